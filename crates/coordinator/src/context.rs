@@ -44,7 +44,7 @@ pub(super) struct Context {
     pub gate: Gate,
     pub audit: Audit,
     pub leases: Leases,
-    /// Whether the leader only waits for the log to record that it cannot be trusted.
+    /// Whether the leader only waits for the log, to hand over to a new coordinator.
     pub is_resigning: bool,
     /// What the store last said when it failed, unless it has worked since.
     pub store_error: Option<String>,

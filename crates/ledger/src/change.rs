@@ -18,6 +18,7 @@ use stepwise_tensor::Tensor;
 
 use super::catalog::{Declaration, Division, SavedState};
 use super::history::Request;
+use super::lineage::Lineage;
 use super::manifest::{Serial, Token};
 use super::packed::Packed;
 use super::saving::SavingEdit;
@@ -45,8 +46,10 @@ pub enum Change {
     Claiming(Token),
     /// The store has given a later token to another cluster.
     FencedOut,
-    /// The leader holds this token, and the store has no manifest that the ledger lacks.
-    Fenced(Token),
+    /// The store is of another lineage, so what the log knew of its serial numbers no longer holds.
+    Diverged,
+    /// The leader holds the last token of this lineage, and the store has no manifest that the ledger lacks.
+    Fenced(Lineage),
     /// Takes the next serial number, for something that belongs to no workspace in the ledger.
     Serial,
     /// A machine has joined for the first time, and takes the next machine id.
@@ -83,10 +86,12 @@ pub enum Change {
     DropWorkspace(WorkspaceId),
     /// An earlier cluster began to drop the workspace with this folder, and this one will finish.
     ResumeDrop(String),
+    /// The store has lost the tombstone of the past drop with this folder, which is to be put back.
+    RepeatDrop(String),
     /// The dropped workspace with this folder has a tombstone, with this serial number.
     TombstoneWritten(String, Serial),
-    /// An agent remembers that the workspace with this folder had a tombstone.
-    PastDrop(String),
+    /// An agent remembers that the workspace with this folder had a tombstone with this serial number.
+    PastDrop(String, Serial),
     /// A dropped workspace's files are deleted. Only its tombstone remains.
     FilesDeleted(String),
     /// An operator has set a user's or a workspace's allowance. The default one removes it.

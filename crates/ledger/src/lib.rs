@@ -6,12 +6,14 @@
 pub mod catalog;
 pub mod change;
 mod checkpoints;
+pub mod drops;
 pub mod fetches;
 pub mod format;
 pub mod history;
 mod invariants;
 pub mod lagging;
 pub mod layers;
+pub mod lineage;
 pub mod manifest;
 pub mod packed;
 mod precedents;
@@ -21,7 +23,7 @@ pub mod sessions;
 pub mod shard_versions;
 pub mod workspace;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -30,13 +32,12 @@ use stepwise_protocol::client::{Allowance, Subject};
 use stepwise_protocol::{ClusterId, ShardId, StoreId, WorkspaceId};
 
 use self::change::{Change, Edit};
+use self::drops::PastDrops;
 use self::history::History;
 pub use self::invariants::Branch;
+use self::lineage::Lineage;
 use self::manifest::{Serial, Token};
 use self::workspace::WorkspaceState;
-
-/// How many drops are remembered. Every agent keeps their folders' names too.
-const PAST_DROPS: usize = 512;
 
 /// The state that the masters' log builds. A snapshot is its serde form; a clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,6 +46,8 @@ pub struct Ledger {
     pub log_position: LogPosition,
     /// The cluster's identity, which tells its workers' state from that of any earlier cluster.
     pub cluster: ClusterId,
+    /// The first identity that this log gave its cluster. It tells the log from every other.
+    pub log: Option<ClusterId>,
     /// The identity of the checkpoint store, once it is known. No other store is ever used.
     pub store: Option<StoreId>,
     /// Whether every workspace in the store has been taken in. Until then, none is served.
@@ -55,6 +58,8 @@ pub struct Ledger {
     pub serial: Serial,
     /// The highest token that this cluster may have claimed. It is not known while the log may be old, or is new.
     pub claimed: Option<Token>,
+    /// That of the last token that it has held.
+    pub lineage: Lineage,
     /// Whether another cluster has taken the store over. If so, this one never writes a manifest again.
     pub is_fenced_out: bool,
     /// By machine id.
@@ -75,8 +80,8 @@ pub struct Ledger {
     pub allowances_stored: Option<Serial>,
     /// The folders of dropped workspaces that the store may still hold, each with its tombstone once it has one.
     pub dropped: BTreeMap<String, Option<Serial>>,
-    /// The folders of the last workspaces to be given tombstones, oldest first. A backup of the store could bring them back.
-    pub past_drops: VecDeque<String>,
+    /// The last workspaces to be given tombstones. A backup of the store could bring them back.
+    pub past_drops: PastDrops,
     /// The stems of the workspaces that could not be recovered, and why.
     pub damaged: BTreeMap<String, String>,
     /// The history of a workspace that is being recovered, which is too large for one record.
@@ -217,10 +222,22 @@ impl Ledger {
         self.workspaces.values().map(|state| &state.metadata.folder).chain(self.dropped.keys())
     }
 
-    fn remember_drop(&mut self, folder: &str) {
-        self.past_drops.retain(|other| other != folder);
-        self.past_drops.push_back(folder.into());
-        self.past_drops.drain(..self.past_drops.len().saturating_sub(PAST_DROPS));
+    /// Starts from nothing but what is known of the store.
+    fn found(&mut self, cluster: ClusterId) {
+        let old = std::mem::take(self);
+        *self = Self {
+            log_position: old.log_position,
+            log: old.log.or(Some(cluster)),
+            cluster,
+            store: old.store,
+            serial: old.serial,
+            lineage: old.lineage,
+            is_fenced_out: old.is_fenced_out,
+            allowances: old.allowances,
+            allowances_stored: old.allowances_stored,
+            past_drops: old.past_drops,
+            ..Self::default()
+        }
     }
 
     fn count_presence(&mut self, before: Presence, after: Presence) {
@@ -232,31 +249,7 @@ impl Ledger {
     /// Makes one change. The leader calls this on its own copy as soon as it decides, ahead of the log.
     pub fn change(&mut self, change: &Change) {
         match change {
-            Change::Found(cluster) => {
-                let old = std::mem::take(self);
-                let Self {
-                    log_position,
-                    serial,
-                    store,
-                    is_fenced_out,
-                    allowances,
-                    allowances_stored,
-                    past_drops,
-                    ..
-                } = old;
-                let (cluster, rest) = (*cluster, Self::default());
-                *self = Self {
-                    log_position,
-                    serial,
-                    store,
-                    is_fenced_out,
-                    allowances,
-                    allowances_stored,
-                    past_drops,
-                    cluster,
-                    ..rest
-                }
-            }
+            Change::Found(cluster) => self.found(*cluster),
             Change::Store(store) => self.store = Some(*store),
             Change::Recovered(recovered) => self.recovered = *recovered,
             Change::Term => {
@@ -277,10 +270,13 @@ impl Ledger {
             Change::Claiming(token) => self.claimed = self.claimed.map(|claimed| claimed.max(*token)),
             Change::FencedOut => self.is_fenced_out = true,
             Change::AllowancesStored(serial) => self.allowances_stored = Some(*serial),
-            Change::Fenced(token) => {
-                assert!(*token > self.serial.token, "tokens only grow");
-                self.serial = Serial { token: *token, count: 0 };
-                self.claimed = self.claimed.max(Some(*token));
+            Change::Diverged => (self.lineage, self.past_drops, self.allowances_stored) = Default::default(),
+            Change::Fenced(lineage) => {
+                let token = lineage.last;
+                assert!(token > self.serial.token, "tokens only grow");
+                self.serial = Serial { token, count: 0 };
+                self.claimed = self.claimed.max(Some(token));
+                self.lineage.clone_from(lineage);
                 // Each is about to be read again, and may have been repaired or removed.
                 self.damaged.clear();
             }
@@ -307,14 +303,20 @@ impl Ledger {
             }
             Change::Damaged { stem, reason } => drop(self.damaged.insert(stem.clone(), reason.clone())),
             Change::DropWorkspace(id) => {
-                self.dropped.extend(self.workspaces.remove(id).map(|state| (state.metadata.folder, None)));
+                if let Some(state) = self.workspaces.remove(id) {
+                    self.change(&Change::ResumeDrop(state.metadata.folder));
+                }
             }
-            Change::ResumeDrop(folder) => _ = self.dropped.insert(folder.clone(), None),
+            Change::ResumeDrop(folder) => {
+                self.past_drops.forget(folder);
+                self.dropped.insert(folder.clone(), None);
+            }
+            Change::RepeatDrop(folder) => _ = self.dropped.insert(folder.clone(), None),
             Change::TombstoneWritten(folder, serial) => {
                 self.dropped.insert(folder.clone(), Some(*serial));
-                self.remember_drop(folder);
+                self.past_drops.remember(folder, *serial);
             }
-            Change::PastDrop(folder) => self.remember_drop(folder),
+            Change::PastDrop(folder, serial) => self.past_drops.remember(folder, *serial),
             Change::FilesDeleted(folder) => _ = self.dropped.remove(folder),
             Change::Allow(subject, allowance) if *allowance == Allowance::default() => {
                 self.allowances.remove(subject);

@@ -255,12 +255,10 @@ pub struct Join {
 pub struct Memo {
     /// The store.
     pub store: StoreId,
-    /// The highest fencing token that it has given out.
-    pub token: u32,
     /// The users who have been revoked.
     pub revoked: Vec<String>,
-    /// The folders of the last workspaces to be dropped.
-    pub dropped: Vec<String>,
+    /// The last workspaces to be dropped, and the lineage of the leader's fencing token. Only leaders decode it.
+    pub drops_and_lineage: Vec<u8>,
 }
 
 /// A computer, which may pose as many machines.

@@ -18,6 +18,8 @@ pub enum Probe {
     // Durability.
     /// A leader found that the fence it tried to create was there already.
     TokenTaken,
+    /// A leader that was about to write found that the store no longer had its fence.
+    FenceWasMissing,
     /// The store had a manifest that the masters' log lacked.
     StoreAheadOfLog,
     /// The simulator's store took a manifest after one with a later token, and the same stem.

@@ -105,7 +105,7 @@ pub(super) fn advance(cx: &mut Context) {
 
 fn begin_listing(cx: &mut Context) {
     let expected = expected_manifests(&cx.ledger);
-    let drops: BTreeSet<_> = cx.ledger.past_drops.iter().cloned().collect();
+    let drops: BTreeSet<_> = cx.ledger.past_drops.iter().map(|(folder, _)| folder.clone()).collect();
     let stems = drops.iter().map(|folder| stem_of_folder(folder)).chain(expected.keys().map(String::as_str));
     let folders: BTreeSet<_> = stems.chain([ALLOWANCES]).map(manifests_of).collect();
     let is_by_stem = !cx.has_passed_audit(cx.audit.wanted) && cx.audit.names > NAMES_A_STEM * folders.len();
@@ -146,10 +146,9 @@ fn end_listing(
     }
     let mut gaps = find_gaps(&cx.ledger, &expected, &paths);
     // A tombstone that is younger than the listing need not be in it. The next listing looks for it.
-    let later_drops = cx.ledger.past_drops.iter().filter(|folder| !drops.contains(*folder));
-    let later_stems: BTreeSet<_> = later_drops.map(|folder| stem_of_folder(folder)).collect();
-    gaps.revived.retain(|folder| !later_stems.contains(stem_of_folder(folder)));
-    let is_dropping = cx.ledger.past_drops.iter().any(|folder| cx.ledger.dropped.get(folder) == Some(&None));
+    gaps.revived.retain(|folder| drops.contains(folder));
+    let mut past_drops = cx.ledger.past_drops.iter();
+    let is_dropping = past_drops.any(|(folder, _)| cx.ledger.dropped.get(folder) == Some(&None));
     if !gaps.lacks_allowances && gaps.revived.is_empty() && !is_dropping {
         cx.audit.passed = cx.audit.passed.max(number);
         if cx.has_passed_audit(cx.audit.wanted) {
@@ -173,16 +172,16 @@ pub(super) fn find_gaps(ledger: &Ledger, expected: &BTreeMap<String, Serial>, pa
     names.sort();
     let newest: BTreeMap<_, _> = names.iter().map(|name| (name.stem.as_str(), name)).collect();
     let is_lacking = |stem: &str| newest.get(stem).map(|name| &name.serial) < expected.get(stem);
-    let is_revived = |folder: &&String| {
+    let is_revived = |(folder, tombstone): &&(String, Serial)| {
         let stem = stem_of_folder(folder);
-        newest.get(stem).is_some_and(|name| !name.is_tombstone && name.serial <= ledger.serial)
+        newest.get(stem).is_some_and(|name| !name.is_tombstone && name.serial < *tombstone)
             && !ledger.damaged.contains_key(stem)
             && ledger.folders().all(|other| stem_of_folder(other) != stem)
     };
     Gaps {
         lacks_allowances: is_lacking(ALLOWANCES),
         lacks_manifest: ledger.workspaces.values().any(|it| is_lacking(stem_of_folder(&it.metadata.folder))),
-        revived: ledger.past_drops.iter().filter(is_revived).cloned().collect(),
+        revived: ledger.past_drops.iter().filter(is_revived).map(|(folder, _)| folder.clone()).collect(),
     }
 }
 

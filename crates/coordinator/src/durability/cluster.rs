@@ -116,7 +116,7 @@ impl ClusterDurability {
             self.allowances.note_missing();
         }
         self.has_lost_saves |= lacks_manifest;
-        revived.into_iter().for_each(|folder| cx.record(Change::ResumeDrop(folder)));
+        revived.into_iter().for_each(|folder| cx.record(Change::RepeatDrop(folder)));
     }
 
     /// Sets an allowance, and answers once the store has it.

@@ -6,16 +6,20 @@
 //!    is in the listing of every later leader.
 //! 4. A leader deletes only what is older than a manifest of its own that counts.
 //! 5. After the masters restart, a workspace opens only once it has such a manifest.
+//! 6. A store that is put back from a backup gives tokens out again. So each fence has its token's lineage, a log is believed
+//!    only if its own lineage agrees with the store's, and a leader writes only to a store that still has its fence.
 //!
 //! Fences are never deleted, since a deleted one could be created again. `tests/fence_model` checks these rules.
 
 use stepwise_ledger::change::Change;
+use stepwise_ledger::format::encode_fence;
 use stepwise_ledger::manifest::{ManifestName, Token, fence_path};
 use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::coverage::Probe;
 
 use super::{Progress, StoreResult};
 use crate::context::Context;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::{Effect, StoreCall, StoreCallId, StoreOutput};
 
 /// Whether this leader may write manifests.
 #[derive(Debug, Default)]
@@ -39,8 +43,12 @@ enum State {
 #[derive(Debug)]
 pub(super) struct FencedWrite {
     name: ManifestName,
+    /// The writer's.
+    token: Token,
     /// The workspace that hears the store's answers, or else the cluster does.
     listener: Option<WorkspaceId>,
+    /// What it holds, until that is sent.
+    unsent: Option<Vec<u8>>,
     call: StoreCallId,
 }
 
@@ -76,6 +84,12 @@ pub(super) fn yield_store(cx: &mut Context) {
     cx.store_error = cx.fence.error();
 }
 
+/// Hands over to a new coordinator, once the changes so far are durable. This one decides nothing more.
+pub(super) fn resign(cx: &mut Context) {
+    cx.out.after_log(Effect::Resign);
+    cx.is_resigning = true;
+}
+
 impl FencedWrite {
     pub fn start(
         cx: &mut Context,
@@ -83,10 +97,11 @@ impl FencedWrite {
         name: ManifestName,
         bytes: Vec<u8>,
     ) -> Self {
-        assert_eq!(cx.fence.token(), Some(name.serial.token), "a manifest is named by its writer's token");
-        assert_eq!(name.serial, cx.ledger.serial, "a manifest takes a serial number of its own");
-        let call = cx.store(listener, StoreCall::Create(name.path(), bytes));
-        Self { name, listener, call }
+        let token = cx.fence.token().expect("only a leader that holds a token writes");
+        let is_new = name.serial.token == token && name.serial == cx.ledger.serial;
+        assert!(is_new || name.is_tombstone, "a manifest takes a serial number of its own");
+        let call = cx.store(listener, StoreCall::Get(fence_path(token)));
+        Self { name, token, listener, unsent: Some(bytes), call }
     }
 
     pub fn name(&self) -> &ManifestName {
@@ -98,10 +113,13 @@ impl FencedWrite {
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, answer: &StoreResult) -> Progress {
+        if let Some(bytes) = self.unsent.take() {
+            return self.send(cx, bytes, answer);
+        }
         match answer {
             // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
             Ok(StoreOutput::Created(_)) => {
-                let next_fence = fence_path(self.name.serial.token.next());
+                let next_fence = fence_path(self.token.next());
                 self.call = cx.store(self.listener, StoreCall::Get(next_fence));
                 Progress::Pending
             }
@@ -113,5 +131,21 @@ impl FencedWrite {
             }
             _ => Progress::Failed,
         }
+    }
+
+    /// Writes the manifest if the store's answer is this leader's own fence.
+    ///
+    /// Rule: a leader writes only to a store that has its fence. Any other may have been taken over with a lower token, so it is
+    /// left to the next coordinator, which starts by reading the fences.
+    fn send(&mut self, cx: &mut Context, bytes: Vec<u8>, answer: &StoreResult) -> Progress {
+        let Ok(StoreOutput::Got(fence)) = answer else { return Progress::Failed };
+        if *fence != Some(encode_fence(&cx.leadership.address, cx.leadership.term, &cx.ledger.lineage)) {
+            Probe::FenceWasMissing.hit();
+            tracing::warn!("the checkpoint store has lost this leader's fence, so it will claim another");
+            resign(cx);
+            return Progress::Pending;
+        }
+        self.call = cx.store(self.listener, StoreCall::Create(self.name.path(), bytes));
+        Progress::Pending
     }
 }

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stepwise_ledger::change::Change;
+use stepwise_ledger::drops::PastDrops;
+use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::manifest::{Serial, Token};
 use stepwise_protocol::control::{Command, Memo};
 
@@ -20,7 +22,7 @@ pub(super) struct Memos {
     brought: Vec<Memo>,
     has_met_agent: bool,
     /// What the present memo was made from: the token, the allowances' serial number and the last drop.
-    source: (Token, Option<Serial>, Option<String>),
+    source: (Token, Option<Serial>, Option<(String, Serial)>),
     told: BTreeSet<ConnectionId>,
 }
 
@@ -35,16 +37,30 @@ impl Memos {
         !self.has_met_agent && now < FIRST_AGENT
     }
 
-    /// Gives the ledger the drops that it lacks, before it is compared with the store. Says which tokens have been used.
-    pub fn recall(&self, cx: &mut Context) -> Option<Token> {
+    /// Gives the ledger the drops that it lacks, before it is compared with a store of this lineage. Says which tokens have
+    /// been used.
+    pub fn recall(&self, cx: &mut Context, stored: &Lineage) -> Token {
         let store = cx.ledger.store;
-        let memos = || self.brought.iter().filter(|memo| Some(memo.store) == store);
-        for folder in memos().flat_map(|memo| &memo.dropped) {
-            if cx.ledger.claimed.is_none() && !cx.ledger.past_drops.contains(folder) {
-                cx.record(Change::PastDrop(folder.clone()));
+        let memos = self.brought.iter().filter(|memo| Some(memo.store) == store);
+        let mut highest = Token::default();
+        for memo in memos {
+            let Ok((drops, lineage)) = postcard::from_bytes::<(PastDrops, Lineage)>(&memo.drops_and_lineage)
+            else {
+                continue;
+            };
+            highest = highest.max(lineage.last);
+            // Rule: a drop holds only in its own lineage. Another may have given its folder's name to a new workspace.
+            if cx.ledger.claimed.is_some() || lineage.has_diverged_from(stored) {
+                continue;
+            }
+            for (folder, tombstone) in drops.iter() {
+                let is_known = cx.ledger.past_drops.tombstone_of(folder) >= Some(*tombstone);
+                if !is_known && !cx.ledger.dropped.contains_key(folder) {
+                    cx.record(Change::PastDrop(folder.clone(), *tombstone));
+                }
             }
         }
-        memos().map(|memo| Token(memo.token)).max()
+        highest
     }
 
     /// The users that agents have known to be revoked, since the last call. A revocation is for good, so it is never too late.
@@ -56,7 +72,7 @@ impl Memos {
     /// Sends the present memo to the agents that lack it.
     pub fn spread(&mut self, cx: &mut Context) {
         let (Some(token), Some(store)) = (cx.fence.token(), cx.ledger.store) else { return };
-        let source = (token, cx.ledger.allowances_stored, cx.ledger.past_drops.back().cloned());
+        let source = (token, cx.ledger.allowances_stored, cx.ledger.past_drops.iter().next_back().cloned());
         if self.source != source {
             self.source = source;
             self.told.clear();
@@ -66,11 +82,9 @@ impl Memos {
             cx.members.by_connection.iter().filter(|(connection, _)| self.told.insert(**connection));
         for machine in Vec::from_iter(machines.map(|(_, &machine)| machine)) {
             let revoked = cx.revoked_users().map(Into::into).collect();
-            let dropped = cx.ledger.past_drops.iter().cloned().collect();
-            cx.command(
-                machine,
-                Command::Remember(Box::new(Memo { store, token: token.0, revoked, dropped })),
-            );
+            let drops_and_lineage = postcard::to_stdvec(&(&cx.ledger.past_drops, &cx.ledger.lineage))
+                .expect("the ledger always serializes");
+            cx.command(machine, Command::Remember(Box::new(Memo { store, revoked, drops_and_lineage })));
         }
     }
 }

@@ -3,8 +3,8 @@
 //! Raft keeps the log while a quorum of masters keeps running. It cannot help when they all return on old or empty
 //! disks, and it cannot stop a write that is already on its way to the store. This folder answers four questions:
 //!
-//! - *Which manifest is the truth?* The one with the highest serial number, because of the `fence`. `recovery`
-//!   compares the log with it at the start of each term. The `publisher`, `tombstones` and `allowances` write new ones,
+//! - *Which manifest is the truth?* The one with the highest serial number, because of the `fence`. Each term starts with a
+//!   `claim`, and `recovery` then compares the log with the store. The `publisher`, `tombstones` and `allowances` write new ones,
 //!   and each then has a `sweep` delete what is obsolete and under none of the `leases`.
 //! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know.
 //! - *Has the store been put back from a backup?* The `audit` asks the log. If that is lost too, agents bring `memos`.
@@ -15,6 +15,7 @@
 
 mod allowances;
 mod audit;
+mod claim;
 mod cluster;
 mod fence;
 mod gate;

@@ -8,8 +8,9 @@ use stepwise_ledger::change::{Change, Edit, RollBack};
 use stepwise_ledger::format::{
     Flaw, {self},
 };
+use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::manifest::{
-    ALLOWANCES, FENCES, MANIFESTS, ManifestName, Token, {self},
+    ALLOWANCES, MANIFESTS, ManifestName, {self},
 };
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::workspace::Metadata;
@@ -19,11 +20,12 @@ use stepwise_protocol::coverage::Probe;
 
 use super::allowances::adopt_allowances;
 use super::audit::{self, Gaps};
-use super::fence::yield_store;
+use super::claim::{Claim, Outcome};
+use super::fence::resign;
 use super::memos::Memos;
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
-use crate::io::{Effect, StoreCall, StoreCallId, StoreOutput};
+use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
 /// Files of history that are read at once.
 const READS_IN_FLIGHT: usize = 16;
@@ -35,6 +37,7 @@ const FORMER_MACHINE: u32 = 1 << 31;
 #[derive(Debug, Default)]
 pub(super) struct Recovery {
     stage: Stage,
+    claim: Claim,
     /// When the stage's calls may be made, or made again.
     due_at: Duration,
     /// The path of each call that is outstanding.
@@ -45,12 +48,10 @@ pub(super) struct Recovery {
 
 #[derive(Debug, Default)]
 enum Stage {
+    /// Waits for the claim of a token.
     #[default]
-    ListFences,
-    /// Agents may know of a higher token than this, which is the highest in the store.
-    AwaitAgents(Option<Token>),
-    CreateFence(Token),
-    ListManifests(Token),
+    Claim,
+    ListManifests(Lineage),
     /// Reads these, the last first.
     ReadManifests(Vec<ManifestName>),
     /// Reads the history of a workspace, and then goes on with the `rest` of the manifests.
@@ -74,23 +75,13 @@ impl Recovery {
                 (unread.pop().expect("it is not empty"), StoreCall::Get)
             }
             _ if !self.calls.is_empty() => return,
-            Stage::ListFences if cx.ledger.is_fenced_out => return self.give_up(cx),
-            Stage::ListFences => (FENCES.into(), StoreCall::List),
-            &mut Stage::AwaitAgents(highest) => {
-                match cx.ledger.claimed {
-                    Some(claimed) if highest > Some(claimed) => return self.give_up(cx),
-                    None if highest.is_some() && memos.is_too_soon(cx.now) => return,
-                    _ => {}
-                }
-                let recalled = memos.recall(cx);
-                self.stage = claim_after(cx, highest.max(recalled));
+            Stage::Claim => {
+                self.stage = match self.claim.advance(cx, memos) {
+                    None => return,
+                    Some(Outcome::Held(lineage)) => Stage::ListManifests(lineage),
+                    Some(Outcome::GivenUp) => Stage::Done,
+                };
                 return self.advance(cx, memos);
-            }
-            Stage::CreateFence(token) => {
-                let path = manifest::fence_path(*token);
-                let fence = format::encode_fence(&cx.leadership.address, cx.leadership.term);
-                self.calls.insert(cx.store(None, StoreCall::Create(path.clone(), fence)), path);
-                return;
             }
             Stage::ListManifests(_) => (MANIFESTS.into(), StoreCall::List),
             Stage::ReadManifests(names) => match names.last() {
@@ -109,20 +100,15 @@ impl Recovery {
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, memos: &Memos, call: StoreCallId, answer: &StoreResult) {
+        if self.claim.awaits(call) {
+            self.claim.on_answer(cx, answer);
+            return self.advance(cx, memos);
+        }
         let Some(path) = self.calls.remove(&call) else { return };
         self.stage = match (std::mem::take(&mut self.stage), answer) {
-            (Stage::ListFences, Ok(StoreOutput::Listed(paths))) => {
-                Stage::AwaitAgents(paths.iter().filter_map(|path| manifest::fence_token(path)).max())
-            }
-            // Rule: a leader holds a token only if it created the fence, and lists the manifests only then.
-            (Stage::CreateFence(token), Ok(StoreOutput::Created(true))) => Stage::ListManifests(token),
-            (Stage::CreateFence(_), Ok(_)) => {
-                Probe::TokenTaken.hit();
-                Stage::ListFences
-            }
-            (Stage::ListManifests(token), Ok(StoreOutput::Listed(paths))) => {
+            (Stage::ListManifests(lineage), Ok(StoreOutput::Listed(paths))) => {
                 self.gaps = audit::find_gaps(&cx.ledger, &audit::expected_manifests(&cx.ledger), paths);
-                compare(cx, token, paths)
+                self.compare(cx, lineage, paths)
             }
             (Stage::ReadManifests(mut rest), Ok(StoreOutput::Got(Some(bytes)))) => {
                 let name = rest.pop().expect("one is being read");
@@ -138,7 +124,8 @@ impl Recovery {
             // Only a later leader deletes the newest manifest.
             (Stage::ReadManifests(_), Ok(_)) => {
                 self.due_at = cx.now + STORE_RETRY;
-                Stage::ListFences
+                self.claim = Claim::default();
+                Stage::Claim
             }
             (Stage::ReadHistory { metadata, unread, mut stretches, rest }, Ok(StoreOutput::Got(bytes))) => {
                 match bytes.as_deref().map_or(Err("it is missing".into()), format::decode_history) {
@@ -167,9 +154,35 @@ impl Recovery {
         cx.fence.token().map(|_| Gaps { revived: Vec::new(), ..std::mem::take(&mut self.gaps) })
     }
 
-    fn give_up(&mut self, cx: &mut Context) {
-        yield_store(cx);
-        self.stage = Stage::Done;
+    /// Decides from the names of the manifests whether the log is old, and which of them must be read.
+    fn compare(&mut self, cx: &mut Context, lineage: Lineage, paths: &[String]) -> Stage {
+        let mut by_stem = BTreeMap::<_, BTreeSet<_>>::new();
+        for name in paths.iter().filter_map(|path| ManifestName::parse(path)) {
+            by_stem.entry(name.stem.clone()).or_default().insert(name);
+        }
+        let newest = || by_stem.values().filter_map(|names| names.last());
+        let highest = newest().map(|name| name.serial.token).max().unwrap_or_default();
+        if highest >= lineage.last {
+            // There is a later leader, or the manifests were copied here without their fences.
+            self.claim = Claim::above(highest);
+            return Stage::Claim;
+        }
+        // Rule: every serial number is in the log before it is in the store, so a higher one there shows the log to be
+        // old. The allowances are always taken from the store, so a log that lacks only those will do.
+        let ledger = &cx.ledger;
+        if ledger.recovered && newest().any(|name| name.stem != ALLOWANCES && name.serial > ledger.serial) {
+            Probe::StoreAheadOfLog.hit();
+            distrust_log(cx, "the store");
+            return Stage::Done;
+        }
+        let known: BTreeSet<_> = ledger.folders().map(|folder| manifest::stem_of_folder(folder)).collect();
+        // A drop deletes the older manifests last, so a tombstone that is alone needs nothing more.
+        let is_wanted = |name: &&ManifestName| {
+            !known.contains(name.stem.as_str()) && (!name.is_tombstone || by_stem[&name.stem].len() > 1)
+        };
+        let wanted = newest().filter(is_wanted).cloned().collect();
+        cx.record(Change::Fenced(lineage));
+        Stage::ReadManifests(wanted)
     }
 
     /// An older manifest would bring back less than was saved, and so is never tried.
@@ -209,48 +222,7 @@ pub fn blind_generation(cx: &Context, metadata: &Metadata) -> Generation {
 pub(super) fn distrust_log(cx: &mut Context, witness: &str) {
     tracing::error!("{witness} is ahead of the masters' log, so the cluster will recover from the store");
     cx.record(Change::Recovered(false));
-    cx.out.after_log(Effect::Resign);
-    cx.is_resigning = true;
-}
-
-/// The ledger's token is above the store's only if the store has been put back from a backup.
-fn claim_after(cx: &mut Context, highest: Option<Token>) -> Stage {
-    // Rule: a claim follows a record. A deposed leader that has seen its successor's fence cannot commit one.
-    let next = highest.unwrap_or_default().max(cx.ledger.serial.token).next();
-    // An earlier leader's claim may yet land. Below it, this one would take that for another cluster's.
-    let token = next.max(cx.ledger.claimed.unwrap_or_default());
-    cx.record(Change::Claiming(token));
-    Stage::CreateFence(token)
-}
-
-/// Decides from the names of the manifests whether the log is old, and which of them must be read.
-fn compare(cx: &mut Context, token: Token, paths: &[String]) -> Stage {
-    let mut by_stem = BTreeMap::<_, BTreeSet<_>>::new();
-    for name in paths.iter().filter_map(|path| ManifestName::parse(path)) {
-        by_stem.entry(name.stem.clone()).or_default().insert(name);
-    }
-    let newest = || by_stem.values().filter_map(|names| names.last());
-    let highest = newest().map(|name| name.serial.token).max();
-    if highest >= Some(token) {
-        // There is a later leader, or the manifests were copied here without their fences.
-        return claim_after(cx, highest);
-    }
-    // Rule: every serial number is in the log before it is in the store, so a higher one there shows the log to be
-    // old. The allowances are always taken from the store, so a log that lacks only those will do.
-    let ledger = &cx.ledger;
-    if ledger.recovered && newest().any(|name| name.stem != ALLOWANCES && name.serial > ledger.serial) {
-        Probe::StoreAheadOfLog.hit();
-        distrust_log(cx, "the store");
-        return Stage::Done;
-    }
-    let known: BTreeSet<_> = ledger.folders().map(|folder| manifest::stem_of_folder(folder)).collect();
-    // A drop deletes the older manifests last, so a tombstone that is alone needs nothing more.
-    let is_wanted = |name: &&ManifestName| {
-        !known.contains(name.stem.as_str()) && (!name.is_tombstone || by_stem[&name.stem].len() > 1)
-    };
-    let wanted = newest().filter(is_wanted).cloned().collect();
-    cx.record(Change::Fenced(token));
-    Stage::ReadManifests(wanted)
+    resign(cx);
 }
 
 /// Acts on the newest object of a stem. If it is a workspace's manifest, gives that, whose history is still to be read.
@@ -265,8 +237,9 @@ fn take_in(cx: &mut Context, name: &ManifestName, bytes: &[u8]) -> Result<Option
         if manifest::stem_of_folder(&folder) != name.stem {
             return Err(MISPLACED.into());
         }
-        // This tombstone may never have counted, so nothing is deleted until there is a new one.
-        cx.record(Change::ResumeDrop(folder));
+        // Any other tombstone may never have counted, so nothing is deleted until there is a new one.
+        let has_counted = cx.ledger.past_drops.tombstone_of(&folder) >= Some(name.serial);
+        cx.record(if has_counted { Change::RepeatDrop(folder) } else { Change::ResumeDrop(folder) });
         return Ok(None);
     }
     let metadata = format::decode_manifest(bytes)?;
@@ -274,8 +247,8 @@ fn take_in(cx: &mut Context, name: &ManifestName, bytes: &[u8]) -> Result<Option
     if metadata.serial != name.serial || stems != [&name.stem; 2] {
         return Err(MISPLACED.into());
     }
-    if cx.ledger.past_drops.contains(&metadata.folder) {
-        cx.record(Change::ResumeDrop(metadata.folder));
+    if cx.ledger.past_drops.tombstone_of(&metadata.folder) > Some(name.serial) {
+        cx.record(Change::RepeatDrop(metadata.folder));
         return Ok(None);
     }
     Ok(Some(metadata))

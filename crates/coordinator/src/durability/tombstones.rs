@@ -1,7 +1,8 @@
 //! Removes dropped workspaces from the store.
 //!
 //! A tombstone is the workspace's last manifest. It is written first and stays, until a new workspace takes the name,
-//! so that neither a deletion cut short nor a late manifest can bring the old one back.
+//! so that neither a deletion cut short nor a late manifest can bring the old one back. If the store loses it, it is put back
+//! under the serial number that it had, and so outranks no later workspace of that name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -61,8 +62,11 @@ impl Tombstones {
             let stage = if tombstone.is_some() {
                 delete_data(cx, &folder)
             } else {
-                cx.record(Change::Serial);
-                let name = tombstone_name(&folder, cx.ledger.serial);
+                let serial = cx.ledger.past_drops.tombstone_of(&folder).unwrap_or_else(|| {
+                    cx.record(Change::Serial);
+                    cx.ledger.serial
+                });
+                let name = tombstone_name(&folder, serial);
                 Stage::WriteTombstone(FencedWrite::start(cx, None, name, encode_tombstone(&folder)))
             };
             self.drops.insert(folder, stage);

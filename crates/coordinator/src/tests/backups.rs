@@ -66,6 +66,61 @@ fn a_new_workspace_with_a_dropped_ones_name_is_not_dropped_again() {
     }
 }
 
+/// Makes the workspace, or opens it as a new run, and saves one step.
+fn save_step(world: &mut World, key: &str) -> Client {
+    let mut client = world.client(key);
+    world.run(&mut client, key).unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    client
+}
+
+#[test]
+fn a_drop_that_is_made_again_in_a_backup_spares_its_namesake_in_the_real_store() {
+    for has_mended_the_backup in [true, false] {
+        let (mut world, mut client) = resting();
+        let backup = world.store.clone();
+        world.call(&mut client, Request::DropWorkspace).unwrap();
+        save_step(&mut world, "new");
+        let real = std::mem::replace(&mut world.store, backup);
+        world.store_is_full = !has_mended_the_backup;
+        lose_log(&mut world);
+        assert!(world.ledger.workspaces.is_empty());
+        (world.store, world.store_is_full) = (real, false);
+        world.pass(seconds(10));
+        lose_log_and_agents(&mut world);
+        assert_recovers(&mut world, &["new"]);
+    }
+}
+
+#[test]
+fn a_memo_that_comes_late_drops_nothing_that_was_saved_since_the_backup_came_back() {
+    // In the first two cases a new workspace gets the very folder of the dropped one.
+    for (is_in_backup, elections) in [(false, 0), (false, 2), (true, 0), (true, 2)] {
+        let mut world = World::new();
+        if is_in_backup {
+            save_step(&mut world, "a");
+        }
+        let backup = world.store.clone();
+        if !is_in_backup || elections > 0 {
+            world.elect();
+        }
+        let mut client = save_step(&mut world, "old");
+        (0..elections).for_each(|_| world.elect());
+        world.reconnect(&mut client);
+        world.call(&mut client, Request::DropWorkspace).unwrap();
+        world.pass(seconds(1));
+        let memo = world.agents[0].memo.clone();
+
+        world.store = backup;
+        lose_log_and_agents(&mut world);
+        save_step(&mut world, "new");
+        world.agents[0].memo = memo;
+        lose_log(&mut world);
+        world.pass(seconds(10));
+        assert_recovers(&mut world, if is_in_backup { &["a", "new"] } else { &["new"] });
+    }
+}
+
 #[test]
 fn a_revoked_user_stays_out() {
     for aftermath in AFTERMATHS {

@@ -1,7 +1,5 @@
 //! The store's fence, in the cases that its model shows to matter.
 
-use std::collections::BTreeMap;
-
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
 use stepwise_ledger::manifest::fence_path;
@@ -11,14 +9,6 @@ use stepwise_protocol::client::{Allowance, Error, Reply, Request, Subject};
 use super::old_disks::{busy, expect_loss, resting, still_on_their_way};
 use super::world::{World, seconds};
 
-/// Another set of masters, with no log, starts on a copy of the store.
-fn second_cluster(store: &BTreeMap<String, Vec<u8>>) -> World {
-    let mut world = World::new();
-    (world.store, world.ledger) = (store.clone(), Ledger::default());
-    world.elect();
-    world
-}
-
 pub fn lose_log(world: &mut World) {
     world.ledger = Ledger::default();
     world.elect();
@@ -27,7 +17,7 @@ pub fn lose_log(world: &mut World) {
 #[test]
 fn a_cluster_whose_store_was_taken_over_acknowledges_and_deletes_nothing() {
     let (mut first, mut client) = busy();
-    let mut second = second_cluster(&first.store);
+    let mut second = first.second_cluster("other");
     let mut newcomer = second.client("newcomer");
     second.run(&mut newcomer, "saved").unwrap();
     second.call(&mut newcomer, Request::Save).unwrap();
@@ -38,16 +28,16 @@ fn a_cluster_whose_store_was_taken_over_acknowledges_and_deletes_nothing() {
         assert!(refusal.contains("another cluster has taken it over"), "{refusal}");
     }
     assert!(second.store.iter().all(|(path, bytes)| first.store.get(path) == Some(bytes)));
-    let mut third = second_cluster(&first.store);
+    let mut third = first.second_cluster("third");
     let mut client = third.client("run");
     assert_eq!(third.history(&mut client), ["a", "saved"]);
 }
 
 #[test]
 fn a_cluster_that_was_fenced_out_never_takes_the_store_back() {
-    for (has_noticed, restarts) in [(true, false), (true, true), (false, false)] {
+    for (has_noticed, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
         let (mut first, mut client) = busy();
-        first.store = second_cluster(&first.store).store;
+        first.store = first.second_cluster("other").store;
         if has_noticed {
             first.call(&mut client, Request::Save).unwrap_err();
         }
@@ -65,6 +55,69 @@ fn a_cluster_that_was_fenced_out_never_takes_the_store_back() {
         let refusal = outcome.unwrap_err().to_string();
         assert!(refusal.contains("another cluster has taken it over"), "{refusal}");
     }
+}
+
+/// What the first cluster may do while a second has its store.
+const RETURNS: [fn(&mut World); 3] = [|_| {}, World::elect, |world| world.resume(world.ledger.clone())];
+
+/// A second cluster at this address saves a step, and the first then meets the store as that has left it.
+fn save_in_second_cluster(first: &mut World, address: &str) {
+    let mut second = first.second_cluster(address);
+    let mut newcomer = second.client("newcomer");
+    second.run(&mut newcomer, "saved").unwrap();
+    second.call(&mut newcomer, Request::Save).unwrap();
+    first.store = second.store;
+}
+
+fn stored_history(world: &World) -> Vec<String> {
+    let mut third = world.second_cluster("third");
+    let mut client = third.client("reader");
+    let history = third.history(&mut client);
+    third.run(&mut client, "loads").unwrap();
+    history
+}
+
+#[test]
+fn masters_that_restart_where_the_second_clusters_were_recover_its_saves_and_report_their_own_loss() {
+    let (mut first, client) = busy();
+    save_in_second_cluster(&mut first, "master");
+    first.resume(first.ledger.clone());
+    assert_eq!(stored_history(&first), ["a", "saved"]);
+    expect_loss(&mut first, client.open.seen.0);
+}
+
+#[test]
+fn a_cluster_that_started_on_a_backup_loses_no_save_to_the_first_and_its_higher_token() {
+    for (address, elections) in [("other", 1), ("other", 3), ("master", 1), ("master", 3)] {
+        for comeback in RETURNS {
+            let (mut first, mut client) = busy();
+            let backup = first.store.clone();
+            (0..elections).for_each(|_| first.elect());
+            first.reconnect(&mut client);
+            first.run(&mut client, "c").unwrap();
+            first.store = backup;
+            save_in_second_cluster(&mut first, address);
+            comeback(&mut first);
+            first.pass(seconds(30));
+            assert_eq!(first.ledger.is_fenced_out, address == "other");
+            assert_eq!(stored_history(&first), ["a", "saved"]);
+        }
+    }
+}
+
+#[test]
+fn a_leader_whose_token_is_far_above_the_stores_still_fences_the_last_one_there() {
+    let (mut first, _) = busy();
+    let backup = first.store.clone();
+    (0..3).for_each(|_| first.elect());
+    first.store = backup;
+    let mut second = first.second_cluster("master");
+    let mut newcomer = second.client("newcomer");
+    first.store = second.store.clone();
+    first.resume(first.ledger.clone());
+    second.store = first.store;
+    let refusal = second.call(&mut newcomer, Request::Save).unwrap_err().to_string();
+    assert!(refusal.contains("another cluster has taken it over"), "{refusal}");
 }
 
 #[test]
@@ -204,7 +257,7 @@ fn manifests_that_were_copied_without_their_fences_are_still_outranked() {
     }
     world.reconnect(&mut client);
     world.store.retain(|path, _| !path.starts_with("fences/"));
-    let (mut copy, stale) = (second_cluster(&world.store), world.store.clone());
+    let (mut copy, stale) = (world.second_cluster("other"), world.store.clone());
     let mut client = copy.client("newcomer");
     copy.run(&mut client, "saved").unwrap();
     copy.call(&mut client, Request::Save).unwrap();

@@ -1,4 +1,4 @@
-//! The stored form of manifests, tombstones, history and allowances.
+//! The stored form of manifests, tombstones, fences, history and allowances.
 //!
 //! An object is one line of header and then one JSON value:
 //!
@@ -13,6 +13,7 @@
 
 mod allowances;
 mod checkpoint;
+mod fence;
 mod history;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 pub use self::allowances::{decode_allowances, encode_allowances};
+pub use self::fence::{decode_fence, encode_fence};
 pub use self::history::{decode_history, encode_history};
 pub use self::workspace::{decode_manifest, encode_manifest};
 
@@ -35,23 +37,11 @@ const EARLY_MAGIC: [&[u8]; 2] = [b"stepwise\x01", b"stepwise\x02"];
 /// Why an object cannot be used, worded to follow its name.
 pub type Flaw = String;
 
-/// Says who claimed a token. The fence works by being there, so this is only for people to read.
-#[derive(Serialize)]
-struct StoredFence<'a> {
-    leader: &'a str,
-    term: u64,
-}
-
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredTombstone {
     /// The folder under `workspaces/` that is to be deleted.
     folder: String,
-}
-
-/// The object by which a leader claims a fencing token.
-pub fn encode_fence(leader: &str, term: stepwise_protocol::Term) -> Vec<u8> {
-    encode("fence", &StoredFence { leader, term: term.0 })
 }
 
 /// The object that takes the place of a manifest once the workspace with this folder is dropped.

@@ -8,13 +8,14 @@ use stepwise_graph::{Constraint, Initializer, Origin, TaskKind, Variable};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Allowance, Priority, Subject};
 use stepwise_protocol::limits::Limit;
-use stepwise_protocol::{Generation, Part, StepNumber, Term, VariableId, Version};
+use stepwise_protocol::{ClusterId, Generation, Part, StepNumber, Term, VariableId, Version};
 use stepwise_tensor::{DType, Tensor};
 
 use super::*;
 use crate::catalog::{Declaration, Entry, SavedState, SavedVariable};
 use crate::history::{Request, RunId, Stretch};
 use crate::layers::Layer;
+use crate::lineage::{Holder, Lineage};
 use crate::manifest::{
     ManifestName, Serial, Token, {self},
 };
@@ -162,7 +163,13 @@ fn allowances_match_their_golden_file() {
 fn tombstones_and_fences_match_their_golden_files() {
     let folder = metadata().folder;
     assert_eq!(decode_tombstone(&golden("tombstone", &encode_tombstone(&folder))), Ok(folder));
-    golden("fence", &encode_fence("master-1:7000", Term(4)));
+    let holder = |log, bootstrap| Holder { log: ClusterId(log), bootstrap };
+    let unknown = Lineage::unknown(Token(9));
+    let known = Lineage::default().extended(holder(u64::MAX, 1), Token(3)).extended(holder(2, 5), Token(9));
+    for (kind, lineage) in [("fence", unknown), ("fence-with-lineage", known)] {
+        let stored = golden(kind, &encode_fence("master-1:7000", Term(4), &lineage));
+        assert_eq!(decode_fence(Token(9), &stored), Ok(("master-1:7000".into(), lineage)));
+    }
 }
 
 #[test]

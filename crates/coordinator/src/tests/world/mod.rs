@@ -57,6 +57,8 @@ pub struct World {
     pub now: Duration,
     last_id: u64,
     bootstrap: u64,
+    /// The address of its only master.
+    pub address: String,
     pub agents: Vec<Agent>,
     pub store: BTreeMap<String, Vec<u8>>,
     pub store_is_down: bool,
@@ -138,6 +140,7 @@ impl World {
             now: Duration::ZERO,
             last_id: 0,
             bootstrap: 0,
+            address: "master".into(),
             agents: (0..3).map(|_| Agent::default()).collect(),
             store: BTreeMap::new(),
             store_is_down: false,
@@ -163,7 +166,8 @@ impl World {
         let is_first = self.last_id == 0;
         let snapshot = postcard::to_stdvec(&self.ledger).unwrap();
         let (ledger, term) = (postcard::from_bytes(&snapshot).unwrap(), self.fresh_id());
-        let leadership = Leadership { bootstrap: self.bootstrap, ..leadership(term) };
+        let (address, masters) = (self.address.clone(), vec![self.address.clone()]);
+        let leadership = Leadership { bootstrap: self.bootstrap, address, masters, ..leadership(term) };
         self.coordinator = Coordinator::new(ledger, leadership, self.settings.clone(), self.now);
         self.inputs.clear();
         self.stalled = None;
@@ -178,6 +182,17 @@ impl World {
     pub fn resume(&mut self, disks: Ledger) {
         (self.ledger, self.bootstrap) = (disks, self.bootstrap + 1);
         self.elect();
+    }
+
+    /// Another set of masters, with no log and with agents of its own, starts at this address on a copy of the store.
+    pub fn second_cluster(&self, address: &str) -> Self {
+        let mut world = Self::new();
+        (0..world.agents.len()).for_each(|machine| world.reboot(machine));
+        (world.store, world.ledger, world.address) = (self.store.clone(), Ledger::default(), address.into());
+        // Its seeds are then none of this one's.
+        world.last_id = self.last_id << 16;
+        world.elect();
+        world
     }
 
     /// The machine forgets everything. Only the next leader hears of it.

@@ -1,0 +1,47 @@
+//! The stored form of a fence.
+
+use serde::{Deserialize, Serialize};
+use stepwise_protocol::{ClusterId, Term};
+
+use super::{Flaw, decode, encode};
+use crate::lineage::{Holder, Lineage, Tenure};
+use crate::manifest::Token;
+
+/// Says who claimed a token. Release 0.2 wrote no lineage, and reads no fence.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredFence {
+    leader: String,
+    term: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    lineage: Vec<StoredTenure>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredTenure {
+    first_token: u32,
+    log: u64,
+    bootstrap: u64,
+}
+
+/// The object by which the leader at this address claims the last token of a lineage.
+pub fn encode_fence(leader: &str, term: Term, lineage: &Lineage) -> Vec<u8> {
+    let store = |&Tenure { first, holder }: &Tenure| StoredTenure {
+        first_token: first.0,
+        log: holder.log.0,
+        bootstrap: holder.bootstrap,
+    };
+    let lineage = lineage.tenures.iter().map(store).collect();
+    encode("fence", &StoredFence { leader: leader.into(), term: term.0, lineage })
+}
+
+/// Gives the address of the leader that claimed this token, and the token's lineage.
+pub fn decode_fence(token: Token, bytes: &[u8]) -> Result<(String, Lineage), Flaw> {
+    let StoredFence { leader, lineage, .. } = decode("fence", bytes)?;
+    let load = |StoredTenure { first_token, log, bootstrap }| Tenure {
+        first: Token(first_token),
+        holder: Holder { log: ClusterId(log), bootstrap },
+    };
+    Ok((leader, Lineage { tenures: lineage.into_iter().map(load).collect(), last: token }))
+}
