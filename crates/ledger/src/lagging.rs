@@ -39,7 +39,7 @@ impl LaggingCopies {
     }
 
     /// Whether no step has written any of them since it was left behind, so that a new leader would take them all back.
-    pub fn have_missed_nothing(&self, metadata: &Metadata) -> bool {
+    pub(super) fn have_missed_nothing(&self, metadata: &Metadata) -> bool {
         self.iter().all(|(shard, copy)| {
             metadata
                 .catalog

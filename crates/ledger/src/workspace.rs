@@ -284,6 +284,16 @@ impl WorkspaceState {
         }
     }
 
+    /// The machines on which a new leader could go on with no rollback. Those of the lagging copies are among them for as long as it
+    /// would take all of those back.
+    pub fn machines_to_resume_on(&self) -> BTreeSet<MachineId> {
+        let mut machines = self.metadata.machines();
+        if self.lagging.have_missed_nothing(&self.metadata) {
+            machines.extend(self.lagging.iter().map(|(_, copy)| copy.task.machine));
+        }
+        machines
+    }
+
     /// The steps that stand and are numbered above `after`, in order.
     pub fn steps(&self, after: StepNumber) -> impl Iterator<Item = (StepNumber, Request)> {
         self.history.steps(after, self.metadata.head).filter(|(step, _)| self.is_step(*step))

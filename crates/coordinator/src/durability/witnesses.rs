@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use stepwise_ledger::Presence;
 use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
 use stepwise_program::MachineId;
 use stepwise_protocol::control::Command;
@@ -90,24 +91,23 @@ impl Witnesses {
         self.told.retain(|witness, _| is_possible(witness));
     }
 
-    /// Who should be the witnesses, if that is not who they are. It prefers machines that hold the workspace's shards:
-    /// when those are gone, there is a rollback anyway.
+    /// Who should be the witnesses, if that is not who they are.
+    ///
+    /// Rule: they are where the next leader would look for the workspace's shards. If those outlive the masters, so does a
+    /// witness, and if they do not there is a rollback anyway. That leader starts from the ledger, so the choice goes by the
+    /// ledger too, and not by who is connected just now.
     pub fn choose(&self, cx: &Context) -> Option<BTreeSet<Witness>> {
         let (state, members) = (cx.state(self.id), &cx.members);
-        // Witnesses that are still finding the leader are not replaced, but a workspace that has none cannot wait.
-        let may_wait = !members.assembled && !state.witnesses.is_empty();
-        if state.activity == Activity::Resting || state.is_doubted || may_wait {
+        // A resting log asks no witness, and one in doubt must ask those that it has.
+        if state.activity == Activity::Resting || state.is_doubted {
             return None;
         }
-        let mut holders = state.metadata.machines();
-        // A leader that takes copies back may be in doubt, and then cannot name a witness beside them.
-        if state.lagging.have_missed_nothing(&state.metadata) {
-            holders.extend(state.lagging.iter().map(|(_, copy)| copy.task.machine));
-        }
-        let (present, away): (Vec<Witness>, Vec<_>) =
-            state.witnesses.iter().partition(|&&it| members.is_present(it));
+        let holders = state.machines_to_resume_on();
+        let (expected, away): (Vec<Witness>, Vec<_>) =
+            state.witnesses.iter().partition(|&&it| is_expected(cx, it));
         let holds = |witness: &Witness| holders.contains(&witness.machine);
-        let candidates = (present.iter().copied().filter(holds))
+        // One that is away comes last, since replies wait for the store in its place.
+        let candidates = (expected.iter().copied().filter(holds))
             .chain(holders.iter().filter_map(|&machine| members.witness(machine)))
             .chain(away.iter().copied().filter(|it| holds(it) && members.witness(it.machine).is_none()));
         let candidates: Vec<_> = candidates.collect();
@@ -124,9 +124,17 @@ impl Witnesses {
         }
         if chosen.is_empty() {
             let others = members.by_connection.values().filter_map(|&machine| members.witness(machine));
-            chosen.extend(present.into_iter().chain(others).next());
+            chosen.extend(expected.into_iter().chain(others).next());
         }
         (!chosen.is_empty() && chosen != state.witnesses).then_some(chosen)
+    }
+}
+
+/// Whether a witness is here, or the ledger has its machine present and it has yet to find this leader.
+fn is_expected(cx: &Context, witness: Witness) -> bool {
+    match cx.members.connection(witness.machine) {
+        Some(_) => cx.members.is_present(witness),
+        None => cx.ledger.machines[witness.machine.index()].presence == Presence::Present,
     }
 }
 

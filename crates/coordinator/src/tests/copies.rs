@@ -2,6 +2,7 @@
 
 use stepwise_ledger::workspace::Activity;
 use stepwise_program::Placer;
+use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
 use stepwise_protocol::control::{ChoreError, Report};
 use stepwise_tensor::Tensor;
@@ -133,6 +134,22 @@ fn a_first_step_has_witnesses_though_a_machine_has_yet_to_find_the_leader() {
     world.submit(&mut client, "a");
     assert!(state(&world).activity != Activity::Resting && !world.coordinator.cx.members.assembled);
     assert!(!state(&world).witnesses.is_empty());
+}
+
+#[test]
+fn a_witness_that_has_yet_to_find_the_leader_keeps_its_place_while_a_restarted_one_is_replaced() {
+    let (mut world, _) = busy();
+    let witnesses =
+        |world: &World| Vec::from_iter(world.ledger.workspaces[&WorkspaceId(0)].witnesses.clone());
+    let before = witnesses(&world);
+    world.agents[before[0].machine.index()].connection = None;
+    world.reboot(before[1].machine.index());
+    world.store_is_down = true;
+    world.elect();
+    world.pass(TICK);
+    assert!(!world.coordinator.cx.members.assembled);
+    let after = witnesses(&world);
+    assert!(after[0] == before[0] && after[1] != before[1], "{before:?} became {after:?}");
 }
 
 /// Otherwise the leader could die between two records, and then the zone that has every witness.
