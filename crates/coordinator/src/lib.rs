@@ -191,6 +191,8 @@ impl Coordinator {
             let Some(workspace) = self.workspaces.get_mut(&id) else { continue };
             if let Some(caller) = workspace.advance(&mut self.cx) {
                 let folder = self.cx.metadata(id).folder.clone();
+                let work = ClusterDurability::work_of_drop(&self.cx);
+                self.cx.charge_work(id, work);
                 self.workspaces.remove(&id).expect("it was just advanced").shut_down(&mut self.cx);
                 self.durability.finish_drop(&mut self.cx, id, folder, caller);
             }
@@ -217,7 +219,7 @@ impl Coordinator {
 
     fn stored(&mut self, call: StoreCallId, outcome: Result<StoreOutput, String>) {
         // A store that can be listed may still refuse every write, so an audit says nothing of how it is.
-        let (is_audit, ends_audit) = (self.cx.audit.awaits(call), self.cx.audit.ends_with(call));
+        let is_audit = self.cx.audit.awaits(call);
         if !is_audit {
             if let (Err(error), None) = (&outcome, &self.cx.store_error) {
                 tracing::warn!(error, "the checkpoint store failed");
@@ -234,7 +236,7 @@ impl Coordinator {
                 if self.durability.take_lost_saves() {
                     self.workspaces.values_mut().for_each(|workspace| workspace.note_lost_saves(&self.cx));
                 }
-                if ends_audit || self.cx.fence.is_checked() && !was_checked {
+                if is_audit || self.cx.fence.is_checked() && !was_checked {
                     self.dirty.extend(self.workspaces.keys());
                 }
             }

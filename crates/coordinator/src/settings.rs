@@ -48,6 +48,8 @@ pub struct Settings {
     pub has_parameter_tasks: bool,
     /// How many checkpoints a workspace keeps.
     pub checkpoints_kept: usize,
+    /// How many tombstones of dropped workspaces the store may have, before one range tombstone takes their place.
+    pub most_tombstones: usize,
     /// The most shards that work on one save or read at once, and the most tasks that load a workspace's shards from the
     /// store. One that must share itself among too many finishes no part in time.
     pub chores_at_once: usize,
@@ -79,6 +81,7 @@ impl Default for Settings {
             shard_grace: Duration::from_secs(45),
             has_parameter_tasks: true,
             checkpoints_kept: 5,
+            most_tombstones: 128,
             chores_at_once: 192,
             least_compaction_bytes: 16 << 10,
             first_stage_bytes: 256 << 20,

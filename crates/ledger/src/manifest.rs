@@ -4,6 +4,7 @@
 //! fences/TOKEN                                   one for each leader, never deleted
 //! manifests/STEM/SERIAL                          the newest describes the workspace with that name,
 //! manifests/STEM/SERIAL.dropped                  or is a tombstone, which says that there is none
+//! manifests/tombstones/SERIAL                    the newest drops every older workspace that it does not name
 //! manifests/allowances/SERIAL                    the newest has every quota and priority
 //! workspaces/FOLDER/history/SERIAL.FIRST-LAST    steps and their keys
 //! workspaces/FOLDER/initializers/SERIAL/...      first values too large for the log
@@ -29,6 +30,8 @@ pub const FENCES: &str = "fences/";
 pub const MANIFESTS: &str = "manifests/";
 /// Takes the place of a stem. It cannot be one, since it has no hash.
 pub const ALLOWANCES: &str = "allowances";
+/// Takes the place of a stem for range tombstones, each of which stands for all the tombstones before it.
+pub const RANGE_TOMBSTONES: &str = "tombstones";
 const TOMBSTONE_SUFFIX: &str = ".dropped";
 /// The step numbers that a manifest reserves. More are asked for when half are left, so even at 10,000 steps
 /// a second the store can be away for minutes before a step waits for it.

@@ -24,6 +24,8 @@ pub enum Probe {
     StoreAheadOfLog,
     /// The simulator's store took a manifest after one with a later token, and the same stem.
     LateManifestOutranked,
+    /// A range tombstone took the place of the tombstones before it.
+    TombstonesCompacted,
     /// A list of the history waited for the manifest that has its last reader.
     HistoryAwaitedManifest,
     // Saves and loads.

@@ -28,11 +28,13 @@ pub enum Limit {
     Snapshots,
     /// What checkpoints, first values and uploads take in the checkpoint store.
     StoreBytes,
+    /// One row of a variable. A task copies, saves and undoes at least a row between any two steps of other users.
+    RowBytes,
 }
 
 impl Limit {
     /// All of them.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Connections,
         Self::Workspaces,
         Self::Shards,
@@ -44,6 +46,7 @@ impl Limit {
         Self::QueuedBytes,
         Self::Snapshots,
         Self::StoreBytes,
+        Self::RowBytes,
     ];
 
     /// What operators and errors call it.
@@ -60,6 +63,7 @@ impl Limit {
             Self::QueuedBytes => "queued_bytes",
             Self::Snapshots => "snapshots",
             Self::StoreBytes => "store_bytes",
+            Self::RowBytes => "row_bytes",
         }
     }
 
@@ -82,13 +86,16 @@ impl Limit {
             Self::QueuedBytes => 1 << 30,
             Self::Snapshots => 256,
             Self::StoreBytes => 16 << 40,
+            Self::RowBytes => 64 << 20,
         }
     }
 
     /// The same for whoever has the nodes' credentials, as everyone does without TLS. It counts for each workspace.
     pub fn for_operators(self) -> u64 {
         match self {
-            Self::Connections | Self::Workspaces | Self::Operations | Self::StoreBytes => u64::MAX,
+            Self::Connections | Self::Workspaces | Self::Operations | Self::StoreBytes | Self::RowBytes => {
+                u64::MAX
+            }
             Self::MessageBytes => 256 << 20,
             Self::Shards | Self::CompiledBytes | Self::RecordBytes => 4 * self.for_users(),
             Self::QueuedSteps | Self::QueuedBytes | Self::Snapshots => self.for_users(),
@@ -115,6 +122,9 @@ impl Limit {
             }
             Self::QueuedSteps | Self::QueuedBytes | Self::Snapshots => "Wait for earlier calls to end",
             Self::StoreBytes => "Drop a workspace, which deletes its checkpoints",
+            Self::RowBytes => {
+                "Give the variable a longer first axis and shorter others, and reshape it where it is used"
+            }
         }
     }
 }

@@ -548,6 +548,10 @@ fn with_few_chores(mut settings: Settings) -> Settings {
     if settings.window_steps != 2 {
         settings.least_repaired_instructions = 0;
     }
+    // In about half, every tombstone is soon replaced by a range tombstone.
+    if settings.window_steps == 2 || settings.checkpoints_kept == 1 {
+        settings.most_tombstones = 0;
+    }
     // And in some, most machines send their heartbeats through others.
     if settings.checkpoints_kept == 1 {
         settings.most_relays = 2;

@@ -87,8 +87,7 @@ impl ClusterDurability {
             return self.tick(cx);
         }
         if cx.audit.awaits(call) {
-            let gaps = audit::on_answer(cx, call, answer);
-            return self.mend(cx, gaps);
+            return audit::on_answer(cx, call, answer).into_iter().for_each(|gaps| self.mend(cx, gaps));
         }
         self.recovery.on_answer(cx, &self.memos, call, answer);
         self.follow_recovery(cx);
@@ -106,7 +105,12 @@ impl ClusterDurability {
         }
     }
 
-    fn mend(&mut self, cx: &mut Context, Gaps { lacks_allowances, lacks_manifest, revived }: Gaps) {
+    fn mend(
+        &mut self,
+        cx: &mut Context,
+        Gaps { lacks_allowances, lacks_manifest, revived, tombstones }: Gaps,
+    ) {
+        self.tombstones.note_listed(tombstones);
         if lacks_allowances || lacks_manifest || !revived.is_empty() {
             tracing::warn!(
                 "the checkpoint store has been put back from a backup, so what it lacks is written again"
@@ -122,6 +126,11 @@ impl ClusterDurability {
     /// Sets an allowance, and answers once the store has it.
     pub fn allow(&mut self, cx: &mut Context, caller: Caller, subject: Subject, allowance: Allowance) {
         self.allowances.request(cx, caller, subject, allowance);
+    }
+
+    /// The microseconds that a drop costs the leader. Each agent is sent the names of the last drops, at about eight a microsecond.
+    pub fn work_of_drop(cx: &Context) -> usize {
+        cx.members.by_connection.len() * cx.ledger.past_drops.iter().count() / 8
     }
 
     /// Follows a workspace's removal from the ledger, and answers once it has a tombstone.

@@ -5,7 +5,7 @@
 //!
 //! - *Which manifest is the truth?* The one with the highest serial number, because of the `fence`. Each term starts with a
 //!   `claim`, and `recovery` then compares the log with the store. The `publisher`, `tombstones` and `allowances` write new ones,
-//!   and each then has a `sweep` delete what is obsolete and under none of the `leases`.
+//!   and each then has a `sweep` delete what is obsolete and under none of the `leases`. `compaction` bounds the tombstones.
 //! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know.
 //! - *Has the store been put back from a backup?* The `audit` asks the log. If that is lost too, agents bring `memos`.
 //! - *When may a reply leave?* The `gate` holds each until the store or the witnesses know what it says.
@@ -17,6 +17,7 @@ mod allowances;
 mod audit;
 mod claim;
 mod cluster;
+mod compaction;
 mod fence;
 mod gate;
 mod identity;

@@ -10,7 +10,7 @@ use stepwise_ledger::format::{
 };
 use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::manifest::{
-    ALLOWANCES, MANIFESTS, ManifestName, {self},
+    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, {self},
 };
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::workspace::Metadata;
@@ -21,6 +21,7 @@ use stepwise_protocol::coverage::Probe;
 use super::allowances::adopt_allowances;
 use super::audit::{self, Gaps};
 use super::claim::{Claim, Outcome};
+use super::compaction::RangeTombstone;
 use super::fence::resign;
 use super::memos::Memos;
 use super::{STORE_RETRY, StoreResult};
@@ -44,6 +45,8 @@ pub(super) struct Recovery {
     calls: BTreeMap<StoreCallId, String>,
     /// What the store was found to have forgotten. Once this leader has written manifests, that would no longer show.
     gaps: Gaps,
+    /// It is read before any manifest.
+    range_tombstone: Option<RangeTombstone>,
 }
 
 #[derive(Debug, Default)]
@@ -112,7 +115,7 @@ impl Recovery {
             }
             (Stage::ReadManifests(mut rest), Ok(StoreOutput::Got(Some(bytes)))) => {
                 let name = rest.pop().expect("one is being read");
-                match take_in(cx, &name, bytes) {
+                match take_in(cx, &name, bytes, &mut self.range_tombstone) {
                     Ok(Some(metadata)) => {
                         let (unread, stretches) = (manifest::history_paths(&metadata), Vec::new());
                         Stage::ReadHistory { metadata: Box::new(metadata), unread, stretches, rest }
@@ -180,7 +183,9 @@ impl Recovery {
         let is_wanted = |name: &&ManifestName| {
             !known.contains(name.stem.as_str()) && (!name.is_tombstone || by_stem[&name.stem].len() > 1)
         };
-        let wanted = newest().filter(is_wanted).cloned().collect();
+        let mut wanted: Vec<_> = newest().filter(is_wanted).cloned().collect();
+        wanted.sort_by_key(|name| name.stem == RANGE_TOMBSTONES);
+        self.range_tombstone = None;
         cx.record(Change::Fenced(lineage));
         Stage::ReadManifests(wanted)
     }
@@ -226,10 +231,20 @@ pub(super) fn distrust_log(cx: &mut Context, witness: &str) {
 }
 
 /// Acts on the newest object of a stem. If it is a workspace's manifest, gives that, whose history is still to be read.
-fn take_in(cx: &mut Context, name: &ManifestName, bytes: &[u8]) -> Result<Option<Metadata>, Flaw> {
+fn take_in(
+    cx: &mut Context,
+    name: &ManifestName,
+    bytes: &[u8],
+    range_tombstone: &mut Option<RangeTombstone>,
+) -> Result<Option<Metadata>, Flaw> {
     const MISPLACED: &str = "it belongs under another name";
     if name.stem == ALLOWANCES {
         adopt_allowances(cx, name, bytes);
+        return Ok(None);
+    }
+    if name.stem == RANGE_TOMBSTONES {
+        *range_tombstone =
+            Some(RangeTombstone { serial: name.serial, spared: format::decode_range_tombstone(bytes)? });
         return Ok(None);
     }
     if name.is_tombstone {
@@ -249,6 +264,14 @@ fn take_in(cx: &mut Context, name: &ManifestName, bytes: &[u8]) -> Result<Option
     }
     if cx.ledger.past_drops.tombstone_of(&metadata.folder) > Some(name.serial) {
         cx.record(Change::RepeatDrop(metadata.folder));
+        return Ok(None);
+    }
+    // It came late, or an operator has copied it here. Nothing is deleted, since only the operator knows which.
+    if range_tombstone.as_ref().is_some_and(|it| it.drops(&metadata.folder, name.serial)) {
+        tracing::warn!(
+            workspace = metadata.name,
+            "the store has a manifest of a dropped workspace. If it is wanted, delete {MANIFESTS}{RANGE_TOMBSTONES} there and restart the leader"
+        );
         return Ok(None);
     }
     Ok(Some(metadata))

@@ -1,8 +1,8 @@
 //! Removes dropped workspaces from the store.
 //!
-//! A tombstone is the workspace's last manifest. It is written first and stays, until a new workspace takes the name,
-//! so that neither a deletion cut short nor a late manifest can bring the old one back. If the store loses it, it is put back
-//! under the serial number that it had, and so outranks no later workspace of that name.
+//! A tombstone is the workspace's last manifest. It is written first, and stays until a new workspace takes the name or a
+//! [range tombstone](super::compaction) stands for it. So neither a deletion cut short nor a late manifest can bring the old one back.
+//! If the store loses it, it is put back under the serial number that it had, and so outranks no later workspace of that name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +14,7 @@ use stepwise_program::MachineId;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::control::Command;
 
+use super::compaction::Compaction;
 use super::fence::FencedWrite;
 use super::gate::{
     Awaited, {self},
@@ -29,6 +30,7 @@ pub(super) struct Tombstones {
     drops: BTreeMap<String, Stage>,
     /// The dropped workspaces whose change counts machines may still keep.
     witnessed: BTreeSet<(MachineId, WorkspaceId)>,
+    compaction: Compaction,
 }
 
 #[derive(Debug)]
@@ -46,7 +48,13 @@ impl Tombstones {
         self.witnessed.insert((machine, workspace));
     }
 
+    /// Takes the number of tombstones that a listing has found to be of no more use to a drop.
+    pub fn note_listed(&mut self, tombstones: usize) {
+        self.compaction.note_listed(tombstones);
+    }
+
     pub fn advance(&mut self, cx: &mut Context) {
+        self.compaction.advance(cx);
         if cx.ledger.dropped.values().all(Option::is_some) {
             for (machine, workspace) in std::mem::take(&mut self.witnessed) {
                 cx.command(machine, Command::ForgetWorkspace(workspace));
@@ -74,6 +82,7 @@ impl Tombstones {
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        self.compaction.on_answer(cx, call, answer);
         let Some((folder, stage)) = self.drops.iter_mut().find(|(_, stage)| stage.awaits(call)) else {
             return;
         };
@@ -93,6 +102,7 @@ impl Tombstones {
             }
             (Progress::Done, _) => {
                 self.drops.remove(&folder);
+                self.compaction.note_drop();
                 return cx.record(Change::FilesDeleted(folder));
             }
             (Progress::Failed, _) => Stage::RetryAt(cx.now + STORE_RETRY),

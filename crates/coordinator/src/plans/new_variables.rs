@@ -10,7 +10,9 @@ use stepwise_ledger::change::Edit;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_program::{Homes, Standbys, TaskId};
 use stepwise_protocol::client::{Error, SessionId};
+use stepwise_protocol::limits::Limit;
 use stepwise_protocol::{ShardId, WorkspaceId};
+use stepwise_tensor::Tensor;
 
 use super::Plans;
 use super::compiled::Compiled;
@@ -184,6 +186,9 @@ fn check_new_variables<'a>(
     new: impl Iterator<Item = &'a Variable> + Clone,
 ) -> Result<(), Error> {
     cx.check_new_shards(budget.workspace, new.clone().map(|variable| u64::from(variable.shards)).sum())?;
+    let widest =
+        new.clone().map(|it| Tensor::bytes_for(it.dtype, it.row_shape()).unwrap_or(usize::MAX)).max();
+    Limit::RowBytes.check(widest.unwrap_or(0) as u64, cx.limit_in(budget.workspace, Limit::RowBytes))?;
     match new.map(record_bytes_of).sum() {
         0 => Ok(()),
         bytes => Ok(budget.check_records(cx, bytes)?),

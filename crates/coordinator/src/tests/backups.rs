@@ -7,7 +7,7 @@ use super::fence::lose_log;
 use super::old_disks::{busy, resting};
 use super::world::{Client, World, seconds};
 
-fn lose_log_and_agents(world: &mut World) {
+pub(super) fn lose_log_and_agents(world: &mut World) {
     (0..3).for_each(|machine| world.reboot(machine));
     lose_log(world);
 }
@@ -166,7 +166,7 @@ fn no_save_is_acknowledged_by_a_store_that_has_forgotten_a_revocation() {
     assert!(is_shut_out(&mut world, "eve"));
 }
 
-fn open_other(world: &mut World) -> Client {
+pub(super) fn open_other(world: &mut World) -> Client {
     let mut client = world.stranger("run", None);
     client.open.workspace = "other".into();
     world.open(&mut client).unwrap();
@@ -188,7 +188,7 @@ fn a_drop_during_a_saves_listing_does_not_hold_the_save_back() {
 }
 
 #[test]
-fn among_many_tombstones_a_save_lists_few_and_still_finds_what_the_store_has_forgotten() {
+fn many_tombstones_are_compacted_and_a_save_still_finds_what_the_store_has_forgotten() {
     let (mut world, mut operator) = busy();
     for number in 0..500 {
         let stem = stem_of_name(&format!("gone-{number}"));
@@ -197,14 +197,13 @@ fn among_many_tombstones_a_save_lists_few_and_still_finds_what_the_store_has_for
     }
     let mut other = open_other(&mut world);
     world.pass(seconds(6));
+    assert!(!world.store.keys().any(|path| path.ends_with(".dropped")));
     let backup = world.store.clone();
-    world.listings = Some(Vec::new());
     revoke(&mut world, &mut operator, "eve");
     world.call(&mut other, Request::DropWorkspace).unwrap();
     world.store = backup;
     world.call(&mut operator, Request::Save).unwrap();
 
-    world.listings = None;
     lose_log_and_agents(&mut world);
     assert!(world.ledger.folders().all(|folder| !folder.starts_with("other")));
     assert!(is_shut_out(&mut world, "eve"));

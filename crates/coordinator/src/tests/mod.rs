@@ -20,5 +20,6 @@ mod sharing;
 mod slow_steps;
 mod starvation;
 mod store_waits;
+mod tombstones;
 mod upkeep;
 mod world;

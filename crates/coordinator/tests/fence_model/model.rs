@@ -26,7 +26,7 @@ pub enum Rule {
     DeleteOnlyOlderNames,
     /// Fences are never deleted.
     KeepFences,
-    /// A tombstone is deleted only like any other manifest, once there is a newer one.
+    /// A tombstone is deleted only like any other manifest, once there is a newer one. A range tombstone counts as one.
     KeepTombstones,
 }
 

@@ -20,6 +20,8 @@ mod tests;
 mod variable;
 mod workspace;
 
+use std::collections::BTreeSet;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -44,6 +46,13 @@ struct StoredTombstone {
     folder: String,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredRangeTombstone {
+    /// The folders of the workspaces that exist, and the stems of those that are too damaged to tell.
+    spared: BTreeSet<String>,
+}
+
 /// The object that takes the place of a manifest once the workspace with this folder is dropped.
 pub fn encode_tombstone(folder: &str) -> Vec<u8> {
     encode("tombstone", &StoredTombstone { folder: folder.into() })
@@ -52,6 +61,16 @@ pub fn encode_tombstone(folder: &str) -> Vec<u8> {
 /// Gives the dropped workspace's folder.
 pub fn decode_tombstone(bytes: &[u8]) -> Result<String, Flaw> {
     decode("tombstone", bytes).map(|tombstone: StoredTombstone| tombstone.folder)
+}
+
+/// The object that drops every workspace whose manifests are all older than it, except for these folders and stems.
+pub fn encode_range_tombstone(spared: BTreeSet<String>) -> Vec<u8> {
+    encode("range-tombstone", &StoredRangeTombstone { spared })
+}
+
+/// Gives the folders and stems that are spared.
+pub fn decode_range_tombstone(bytes: &[u8]) -> Result<BTreeSet<String>, Flaw> {
+    decode("range-tombstone", bytes).map(|tombstone: StoredRangeTombstone| tombstone.spared)
 }
 
 fn encode(kind: &str, value: &impl Serialize) -> Vec<u8> {

@@ -1,6 +1,6 @@
 //! The files in `golden` are what a store holds. `UPDATE_GOLDEN=1` rewrites those of a version not yet released.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -148,7 +148,8 @@ fn history_matches_its_golden_file() {
 fn allowances_match_their_golden_file() {
     let allowance =
         |memory_bytes, priority| Allowance { memory_bytes, priority: Some(priority), ..Allowance::default() };
-    let limits = Limit::ALL.into_iter().zip(1..).collect();
+    // These are the limits that release 0.2 had.
+    let limits = Limit::ALL[..11].iter().copied().zip(1..).collect();
     let allowances = BTreeMap::from([
         (Subject::EachUser, allowance(Some(1 << 40), Priority::Low)),
         (Subject::User("ada".into()), allowance(None, Priority::Normal)),
@@ -162,6 +163,9 @@ fn allowances_match_their_golden_file() {
 #[test]
 fn tombstones_and_fences_match_their_golden_files() {
     let folder = metadata().folder;
+    let spared = BTreeSet::from([folder.clone()]);
+    let range_tombstone = golden("range-tombstone", &encode_range_tombstone(spared.clone()));
+    assert_eq!(decode_range_tombstone(&range_tombstone), Ok(spared));
     assert_eq!(decode_tombstone(&golden("tombstone", &encode_tombstone(&folder))), Ok(folder));
     let holder = |log, bootstrap| Holder { log: ClusterId(log), bootstrap };
     let unknown = Lineage::unknown(Token(9));

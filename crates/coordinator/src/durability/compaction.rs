@@ -1,0 +1,144 @@
+//! Keeps the number of tombstones in the store bounded, however many workspaces users make and drop.
+//!
+//! A range tombstone names the workspaces that exist, and drops every other whose manifests are all older than it. Once it
+//! counts, it does the work of every earlier tombstone, and those are deleted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stepwise_ledger::Ledger;
+use stepwise_ledger::change::Change;
+use stepwise_ledger::format::encode_range_tombstone;
+use stepwise_ledger::manifest::{MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, stem_of_folder};
+use stepwise_protocol::coverage::Probe;
+
+use super::fence::FencedWrite;
+use super::{Progress, STORE_RETRY, StoreResult};
+use crate::context::Context;
+use crate::io::{StoreCall, StoreCallId, StoreOutput};
+
+/// The most tombstones that one call to the store deletes, so that it ends well within its time.
+const DELETIONS_A_CALL: usize = 1000;
+
+#[derive(Debug, Default)]
+pub(super) struct Compaction {
+    /// How many tombstones could be deleted, as far as this leader knows.
+    tombstones: usize,
+    stage: Option<Stage>,
+    /// The stems that the range tombstone under way does not stand for.
+    spared_stems: BTreeSet<String>,
+    due_at: Duration,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Write(FencedWrite),
+    List(StoreCallId, Serial),
+    /// With the paths that later calls are to delete.
+    Delete(StoreCallId, Vec<String>),
+}
+
+/// The newest range tombstone in the store.
+#[derive(Debug)]
+pub(super) struct RangeTombstone {
+    pub serial: Serial,
+    pub spared: BTreeSet<String>,
+}
+
+impl RangeTombstone {
+    /// Whether it drops the workspace with this folder, whose newest manifest has this serial number.
+    pub fn drops(&self, folder: &str, newest: Serial) -> bool {
+        newest < self.serial && !self.spared.contains(folder) && !self.spared.contains(stem_of_folder(folder))
+    }
+}
+
+impl Compaction {
+    /// Takes the number that a listing has found.
+    pub fn note_listed(&mut self, tombstones: usize) {
+        self.tombstones = self.tombstones.max(tombstones);
+    }
+
+    /// Notes that one more workspace has left nothing but its tombstone.
+    pub fn note_drop(&mut self) {
+        self.tombstones += 1;
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        let is_due = self.tombstones > cx.settings.most_tombstones && cx.now >= self.due_at;
+        if !is_due || self.stage.is_some() || cx.fence.token().is_none() {
+            return;
+        }
+        self.tombstones = 0;
+        self.spared_stems = stems_in_use(&cx.ledger).map(Into::into).collect();
+        let spared = cx.ledger.folders().chain(cx.ledger.damaged.keys()).cloned().collect();
+        cx.record(Change::Serial);
+        let name =
+            ManifestName { stem: RANGE_TOMBSTONES.into(), serial: cx.ledger.serial, is_tombstone: false };
+        self.stage = Some(Stage::Write(FencedWrite::start(cx, None, name, encode_range_tombstone(spared))));
+    }
+
+    /// A compaction that fails is begun again once an audit has found the tombstones still there.
+    pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        let Some(stage) = self.stage.take_if(|stage| stage.awaits(call)) else { return };
+        self.due_at = cx.now + STORE_RETRY;
+        self.stage = match (stage, answer) {
+            (Stage::Write(mut write), _) => match write.on_answer(cx, answer) {
+                Progress::Pending => Some(Stage::Write(write)),
+                // Rule: a tombstone is deleted only once a range tombstone that stands for it counts.
+                Progress::Done => {
+                    Some(Stage::List(cx.store(None, StoreCall::List(MANIFESTS.into())), write.name().serial))
+                }
+                Progress::Failed => None,
+            },
+            (Stage::List(_, serial), Ok(StoreOutput::Listed(paths))) => {
+                Probe::TombstonesCompacted.hit();
+                delete_some(cx, self.superseded(paths, serial))
+            }
+            (Stage::Delete(_, rest), Ok(_)) => delete_some(cx, rest),
+            _ => None,
+        };
+    }
+
+    /// The paths that the range tombstone with this serial number has made needless.
+    fn superseded(&self, paths: &[String], serial: Serial) -> Vec<String> {
+        let names: Vec<_> = paths.iter().filter_map(|path| ManifestName::parse(path)).collect();
+        let tombstones = lone_tombstones(&names).filter(|name| !self.spared_stems.contains(&name.stem));
+        let range_tombstones = names.iter().filter(|name| name.stem == RANGE_TOMBSTONES);
+        tombstones
+            .chain(range_tombstones)
+            .filter(|name| name.serial < serial)
+            .map(ManifestName::path)
+            .collect()
+    }
+}
+
+impl Stage {
+    fn awaits(&self, call: StoreCallId) -> bool {
+        match self {
+            Self::Write(write) => write.awaits(call),
+            Self::List(awaited, _) | Self::Delete(awaited, _) => *awaited == call,
+        }
+    }
+}
+
+/// How many of these names a compaction would delete.
+pub(super) fn count_tombstones(ledger: &Ledger, names: &[ManifestName]) -> usize {
+    let in_use: BTreeSet<_> = stems_in_use(ledger).collect();
+    lone_tombstones(names).filter(|name| !in_use.contains(name.stem.as_str())).count()
+}
+
+fn stems_in_use(ledger: &Ledger) -> impl Iterator<Item = &str> {
+    ledger.folders().map(|folder| stem_of_folder(folder)).chain(ledger.damaged.keys().map(String::as_str))
+}
+
+/// A tombstone with a manifest beside it is of a drop that the next leader is to finish, and stays for that.
+fn lone_tombstones(names: &[ManifestName]) -> impl Iterator<Item = &ManifestName> {
+    let mut counts = BTreeMap::<&str, usize>::new();
+    names.iter().for_each(|name| *counts.entry(&name.stem).or_default() += 1);
+    names.iter().filter(move |name| name.is_tombstone && counts[name.stem.as_str()] == 1)
+}
+
+fn delete_some(cx: &mut Context, mut paths: Vec<String>) -> Option<Stage> {
+    let some = paths.split_off(paths.len().saturating_sub(DELETIONS_A_CALL));
+    (!some.is_empty()).then(|| Stage::Delete(cx.store(None, StoreCall::Delete(some)), paths))
+}

@@ -1,0 +1,85 @@
+//! A range tombstone takes the place of many tombstones, and does all that they did.
+
+use stepwise_protocol::client::Request;
+
+use super::backups::{lose_log_and_agents, open_other};
+use super::world::{Client, World, seconds};
+
+/// Every tombstone is compacted. The workspace "w" has saved the step "kept", and "other" is open.
+fn compacting() -> (World, Client) {
+    let mut world = World::new();
+    world.settings.most_tombstones = 0;
+    world.elect();
+    let mut keeper = world.client("keeper");
+    world.run(&mut keeper, "kept").unwrap();
+    world.call(&mut keeper, Request::Save).unwrap();
+    let other = open_other(&mut world);
+    (world, other)
+}
+
+fn drop_and_compact(world: &mut World, client: &mut Client) {
+    world.call(client, Request::DropWorkspace).unwrap();
+    world.pass(seconds(2));
+    assert!(!world.store.keys().any(|path| path.ends_with(".dropped")));
+    assert_eq!(world.store.keys().filter(|path| path.starts_with("manifests/tombstones/")).count(), 1);
+}
+
+fn names(world: &World) -> Vec<&str> {
+    let mut names: Vec<_> = world.ledger.workspaces.values().map(|it| it.metadata.name.as_str()).collect();
+    names.sort_unstable();
+    names
+}
+
+#[test]
+fn a_late_manifest_brings_no_workspace_back_and_the_others_are_recovered() {
+    let (mut world, mut other) = compacting();
+    let late = world.store.clone();
+    drop_and_compact(&mut world, &mut other);
+    world.store.extend(late);
+    lose_log_and_agents(&mut world);
+    let mut keeper = world.client("keeper");
+    assert_eq!(world.history(&mut keeper), ["kept"]);
+    assert_eq!(names(&world), ["w"]);
+
+    open_other(&mut world);
+    lose_log_and_agents(&mut world);
+    world.pass(seconds(1));
+    assert_eq!(names(&world), ["other", "w"], "a new workspace may take the name");
+}
+
+#[test]
+fn nor_does_an_old_disk() {
+    let (mut world, mut other) = compacting();
+    let disks = world.ledger.clone();
+    drop_and_compact(&mut world, &mut other);
+    (0..3).for_each(|machine| world.reboot(machine));
+    world.resume(disks);
+    world.pass(seconds(6));
+    assert_eq!(names(&world), ["w"]);
+}
+
+#[test]
+fn a_workspace_that_was_damaged_meanwhile_comes_back_once_it_is_repaired() {
+    let (mut world, _) = compacting();
+    let is_kept = |path: &&String| path.starts_with("manifests/w-");
+    let path = world.store.keys().rfind(is_kept).unwrap().clone();
+    let sound = world.store.insert(path.clone(), Vec::new()).unwrap();
+    lose_log_and_agents(&mut world);
+    let mut other = open_other(&mut world);
+    drop_and_compact(&mut world, &mut other);
+    assert!(names(&world).is_empty());
+
+    world.store.insert(path, sound);
+    world.elect();
+    world.pass(seconds(1));
+    assert_eq!(names(&world), ["w"]);
+}
+
+#[test]
+fn each_range_tombstone_replaces_the_last() {
+    let (mut world, mut other) = compacting();
+    for _ in 0..3 {
+        drop_and_compact(&mut world, &mut other);
+        other = open_other(&mut world);
+    }
+}
