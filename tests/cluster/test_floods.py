@@ -113,7 +113,8 @@ def test_one_answer_shows_only_so_many_large_plans(session):
 def test_moves_that_each_have_room_do_not_overfill_a_task_together(session):
     names = [variable_on(session, task, 80) for task in ("parameter-1", "compute-0", "compute-1")]
     moves = [session._connection.start({"Move": {"shards": [[it, 0]], "to": "parameter-0"}}) for it in names]
-    assert sum(move.exception() is None for move in moves) == 1
+    errors = [type(error) for move in moves if (error := move.exception()) is not None]
+    assert errors == [sw.PlacementError] * 2
     assert sum(info.homes == ("parameter-0",) for info in session.variables()) == 1
 
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::TaskKind;
 use stepwise_ledger::catalog::Entry;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Task, place_copies};
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{Error, Move, Reply};
@@ -32,7 +33,25 @@ pub(super) struct Moves {
 struct Waiting {
     caller: Caller,
     shards: Vec<(ShardId, TaskId)>,
+    /// Each shard's home when the move was asked for.
+    homes: Vec<Option<TaskId>>,
+    /// Why it cannot go on, if other shards have taken its room.
+    lost_room: Option<Error>,
     patience: Patience,
+}
+
+impl Waiting {
+    /// What to say when `cause` ends the move. Only [`Error::Unconfirmed`] may be said of one that has changed something.
+    fn refusal(&self, metadata: &Metadata, cause: Error) -> Error {
+        let has_moved =
+            |&(&(shard, to), &before): &_| before != Some(to) && home_of(metadata, shard) == Some(to);
+        match self.shards.iter().zip(&self.homes).filter(has_moved).count() {
+            0 => cause,
+            moved => {
+                Error::Unconfirmed(format!("{moved} of {} shards have moved: {cause}", self.shards.len()))
+            }
+        }
+    }
 }
 
 impl Moves {
@@ -73,17 +92,19 @@ impl Shards {
                 )
             }
         };
-        let no_room = |shard: ShardId| {
-            let variable = &metadata.catalog[&shard.variable].declaration.variable;
-            Error::Placement(
-                variable.blame(format!("no parameter task there has room for its shard {}", shard.index)),
-            )
+        let pair = |(shard, task): (ShardId, Option<TaskId>)| {
+            Ok((shard, task.ok_or_else(|| no_room(metadata, shard))?))
         };
-        let pair =
-            |(shard, task): (ShardId, Option<TaskId>)| Ok((shard, task.ok_or_else(|| no_room(shard))?));
+        let homes = shards.iter().map(|&shard| home_of(metadata, shard)).collect();
         let shards = shards.into_iter().zip(tasks).map(pair).collect::<Result<Vec<_>, Error>>()?;
         self.moves.destinations.extend(shards.iter().copied());
-        self.moves.waiting.push(Waiting { caller, shards, patience: Patience::new(cx.now) });
+        self.moves.waiting.push(Waiting {
+            caller,
+            shards,
+            homes,
+            lost_room: None,
+            patience: Patience::new(cx.now),
+        });
         Ok(())
     }
 
@@ -96,24 +117,30 @@ impl Shards {
         let free = |task: Task| (task.id, task.spec.memory_bytes.saturating_sub(task.used_bytes));
         let mut room: BTreeMap<_, _> =
             cx.leaving_room(cx.whole_cluster(), self.id, 0).tasks.into_iter().map(free).collect();
+        let mut refused = BTreeSet::new();
         streams.retain(|stream @ (shard, task)| {
             let bytes = cx.metadata(self.id).catalog[&shard.variable].declaration.shard_bytes(shard.index);
             let room = room.entry(*task).or_default();
             if bytes > *room && asked.contains(stream) {
                 self.moves.destinations.remove(shard);
+                refused.insert(*stream);
                 return false;
             }
             *room = room.saturating_sub(bytes);
             true
         });
+        for waiting in &mut self.moves.waiting {
+            if let Some(&(shard, _)) = waiting.shards.iter().find(|stream| refused.contains(stream)) {
+                waiting.lost_room = Some(no_room(cx.metadata(self.id), shard));
+            }
+        }
     }
 
     /// Forgets the destinations that have been reached, and those that cannot be.
     pub(super) fn forget_hopeless_destinations(&mut self, cx: &Context) {
         let catalog = &cx.metadata(self.id).catalog;
         self.moves.destinations.retain(|shard, task| {
-            let home =
-                catalog.get(&shard.variable).and_then(|entry| entry.homes.get(shard.index as usize).copied());
+            let home = home_of(cx.metadata(self.id), *shard);
             home.is_some_and(|home| home != *task && !cx.members.is_cut(home.machine, task.machine))
                 && (cx.can_host(*task) || is_suspected(cx, *task))
         });
@@ -132,8 +159,12 @@ impl Shards {
     pub fn answer_moves(&mut self, cx: &mut Context) -> Vec<Wait> {
         let mut waits = Vec::new();
         for mut waiting in std::mem::take(&mut self.moves.waiting) {
-            let progress =
-                Wait::gravest(waiting.shards.iter().map(|&(shard, to)| self.check_move(cx, shard, to)));
+            let progress = match waiting.lost_room.take() {
+                Some(error) => Err(Wait::Hopeless(error)),
+                None => {
+                    Wait::gravest(waiting.shards.iter().map(|&(shard, to)| self.check_move(cx, shard, to)))
+                }
+            };
             waits.extend(progress.clone().err());
             match progress.map_err(|wait| waiting.patience.wait_or_fail(wait, cx)) {
                 Ok(()) => cx.out.reply(waiting.caller, Ok(Reply::Done)),
@@ -145,8 +176,8 @@ impl Shards {
                             .extract_if(shard..=shard, |_, task| *task == to)
                             .for_each(drop);
                     }
-                    // Others of its shards may have moved already.
-                    cx.out.refuse(waiting.caller, Error::Unconfirmed(error.to_string()));
+                    let error = waiting.refusal(cx.metadata(self.id), error);
+                    cx.out.refuse(waiting.caller, error);
                 }
             }
         }
@@ -172,6 +203,17 @@ impl Shards {
             Err(Wait::Hopeless(Error::Unavailable(why)))
         }
     }
+}
+
+fn home_of(metadata: &Metadata, shard: ShardId) -> Option<TaskId> {
+    metadata.catalog.get(&shard.variable)?.homes.get(shard.index as usize).copied()
+}
+
+fn no_room(metadata: &Metadata, shard: ShardId) -> Error {
+    let variable = &metadata.catalog[&shard.variable].declaration.variable;
+    Error::Placement(
+        variable.blame(format!("no parameter task there has room for its shard {}", shard.index)),
+    )
 }
 
 /// The task of this name, or the best parameter task on the machine of this name. None if there is no room for the shards.
