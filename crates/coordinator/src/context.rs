@@ -8,8 +8,8 @@ use stepwise_ledger::Ledger;
 use stepwise_ledger::change::{Change, Edit};
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_program::{MachineId, TaskId};
-use stepwise_protocol::control::Command;
-use stepwise_protocol::{ChangeCount, ChoreId, PlanId, StreamId, WorkspaceId};
+use stepwise_protocol::control::{Chore, ChoreOrder, Command};
+use stepwise_protocol::{ChangeCount, ChoreId, PlanId, ShardId, StreamId, VariableId, Version, WorkspaceId};
 
 use crate::cluster::delays::Delays;
 use crate::cluster::demand::Demand;
@@ -149,6 +149,39 @@ impl Context {
             self.members.relays.watch(machine);
             self.out.after_log(Effect::Command(connection, command));
         }
+    }
+
+    /// Gives a task a chore. Whoever awaits its answer must put the id in [`Self::chores`].
+    pub fn send_chore(
+        &mut self,
+        workspace: WorkspaceId,
+        task: TaskId,
+        (shard, version): (ShardId, Version),
+        chore: impl FnOnce(ChoreId) -> Chore,
+    ) -> ChoreId {
+        let exists = self.ledger.workspaces.contains_key(&workspace);
+        let (tenant, priority) =
+            if exists { (self.tenant_id(workspace), self.priority(workspace)) } else { Default::default() };
+        let (id, store) = (ChoreId(self.fresh_id()), self.ledger.store);
+        let order = ChoreOrder {
+            id,
+            task: task.index,
+            workspace,
+            tenant,
+            priority,
+            shard,
+            version,
+            store,
+            chore: chore(id),
+        };
+        self.command(task.machine, Command::Chore(order));
+        id
+    }
+
+    /// The same, for a chore that concerns no shard.
+    pub fn send_workspace_chore(&mut self, workspace: WorkspaceId, task: TaskId, chore: Chore) -> ChoreId {
+        let no_shard = ShardId { variable: VariableId(u32::MAX), index: 0 };
+        self.send_chore(workspace, task, (no_shard, Version::default()), |_| chore)
     }
 
     /// Commands it at once, overtaking any commands that wait for the log.

@@ -20,6 +20,10 @@ pub(super) trait Request {
     fn path(&self) -> &str;
     /// The memory that beginning it takes.
     fn bytes(&self) -> u64;
+    /// Every part is under `workspaces/`, in its workspace's folder.
+    fn folder(&self) -> &str {
+        self.path().split('/').nth(1).unwrap_or_default()
+    }
 }
 
 pub(super) struct Intake<T> {
@@ -30,11 +34,6 @@ pub(super) struct Intake<T> {
     room: usize,
     most_bytes: u64,
     last_ended: Option<Instant>,
-}
-
-/// Every part is under `workspaces/`, in its workspace's folder.
-fn folder_of(request: &impl Request) -> Option<&str> {
-    request.path().split('/').nth(1)
 }
 
 impl<T: Request> Intake<T> {
@@ -48,24 +47,27 @@ impl<T: Request> Intake<T> {
         if self.running == 0 && self.last_ended.is_some_and(|ended| now - ended > BRIEF) {
             self.room = 1;
         }
-        match self.waiting.iter_mut().find(|queue| folder_of(&queue[0]) == folder_of(&request)) {
+        match self.waiting.iter_mut().find(|queue| queue[0].folder() == request.folder()) {
             Some(queue) => queue.push_back(request),
             None => self.waiting.push_back([request].into()),
         }
     }
 
-    /// The next request to begin, if there is room for it.
-    pub fn admit(&mut self) -> Option<T> {
-        let fits = |queue: &mut VecDeque<T>| {
-            self.running == 0
-                || self.running < self.room && self.running_bytes + queue[0].bytes() <= self.most_bytes
-        };
-        let mut queue = self.waiting.pop_front_if(fits)?;
+    /// The next request to begin, if there is room for it, among those of the folders that are within their share.
+    pub fn admit(&mut self, is_within_share: impl Fn(&str) -> bool) -> Option<T> {
+        let next = self.waiting.iter().position(|queue| is_within_share(queue[0].folder()))?;
+        let fits =
+            self.running < self.room && self.running_bytes + self.waiting[next][0].bytes() <= self.most_bytes;
+        let mut queue = (self.running == 0 || fits).then(|| self.waiting.remove(next))??;
         let request = queue.pop_front()?;
         self.waiting.extend((!queue.is_empty()).then_some(queue));
         self.running += 1;
         self.running_bytes += request.bytes();
         Some(request)
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     /// Forgets the waiting requests that are no longer wanted.
@@ -109,9 +111,13 @@ mod tests {
     fn workspaces_take_turns_within_the_memory() {
         let (mut intake, now) = (Intake { room: 64, ..Intake::new(35) }, Instant::now());
         ["w/a/1", "w/a/2", "w/a/3", "w/a/4", "w/b/1"].into_iter().for_each(|path| intake.push(path, now));
-        assert_eq!(Vec::from_iter(std::iter::from_fn(|| intake.admit())), ["w/a/1", "w/b/1", "w/a/2"]);
+        assert_eq!(
+            Vec::from_iter(std::iter::from_fn(|| intake.admit(|_| true))),
+            ["w/a/1", "w/b/1", "w/a/2"]
+        );
         intake.ended(10, now, now);
-        assert_eq!([intake.admit(), intake.admit()], [Some("w/a/3"), None]);
+        assert_eq!(intake.admit(|folder| folder != "a"), None);
+        assert_eq!([intake.admit(|_| true), intake.admit(|_| true)], [Some("w/a/3"), None]);
     }
 
     /// The most reads that 80 tasks ever have in flight, from a store that serves so many a second, in order.
@@ -121,7 +127,7 @@ mod tests {
         tasks.iter_mut().for_each(|task| (0..12).for_each(|_| task.push("", now)));
         for _ in 0..5000 {
             for (index, task) in tasks.iter_mut().enumerate() {
-                at_store.extend(std::iter::from_fn(|| task.admit()).map(|_| (index, now)));
+                at_store.extend(std::iter::from_fn(|| task.admit(|_| true)).map(|_| (index, now)));
             }
             most = most.max(at_store.len());
             let (index, began) = at_store.pop_front().unwrap();

@@ -14,6 +14,7 @@ mod leader;
 mod names;
 mod pace;
 mod store;
+mod store_shares;
 mod task;
 mod threads;
 mod throttle;

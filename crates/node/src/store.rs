@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use stepwise_checkpoint::Store;
 use stepwise_data::{DataError, Roots, TensorRead, TensorRows};
-use stepwise_protocol::control::ChoreError;
+use stepwise_protocol::control::{ChoreError, StoreShare};
 use stepwise_protocol::{Part, Piece, StoreId};
 use stepwise_worker::PartId;
 use tokio::runtime::Runtime;
 
 use super::fd_waker::FdWaker;
 use super::intake::{Intake, Request};
+use super::store_shares::StoreShares;
 
 type Niceness = i32;
 /// Steps come before saves. But they are waiting for loads, which must not starve on a busy machine.
@@ -31,14 +32,17 @@ const LEAST_READING_BYTES: u64 = 32 << 20;
 /// A file system that hangs is like a store that is away. One read is about 16 MB.
 const FILE_READ_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// How often a request that waits for its workspace's share of the store is looked at again.
+const SHARE_POLL: Duration = Duration::from_millis(10);
+
 pub(super) enum Outcome {
     Written(PartId, Result<Part, ChoreError>),
     Read(PartId, Result<Piece, ChoreError>),
     FileRead(u64, Result<TensorRows, ChoreError>),
 }
 
-/// With when its request began, if it had waited for its turn in an [`Intake`].
-type Timed = (Option<Instant>, Outcome);
+/// With its request's folder and when it began, if it had waited for its turn in an [`Intake`].
+type Timed = (Option<(String, Instant)>, Outcome);
 
 /// A read of a part, by the first that asked for it.
 type Read = (PartId, Part);
@@ -78,6 +82,9 @@ pub(super) struct StoreThreads {
     /// Who waits for each part of an upload. Thousands of small shards may all want the same, and it is read once for them.
     upload_readers: HashMap<Part, Vec<PartId>>,
     large_writes: Intake<Write>,
+    shares: StoreShares,
+    /// Until then a request may be waiting for its share, and not for another request to end.
+    shared_until: Option<Instant>,
     /// Outcomes that came with another's.
     settled: VecDeque<Outcome>,
     fd_waker: FdWaker,
@@ -98,6 +105,8 @@ impl StoreThreads {
             reading,
             upload_readers,
             large_writes: Intake::new(0),
+            shares: StoreShares::default(),
+            shared_until: None,
             settled,
             fd_waker,
         }
@@ -114,25 +123,48 @@ impl StoreThreads {
         self.store = None;
     }
 
+    pub(super) fn share(&mut self, share: StoreShare) {
+        let now = Instant::now();
+        self.shares.set(share, now);
+        self.shared_until = Some(now + StoreShare::LEASE);
+    }
+
+    /// How soon [`Self::resume`] must be called, if it must.
+    pub(super) fn delay(&self) -> Option<Duration> {
+        let has_waiting = self.intake.has_waiting() || self.large_writes.has_waiting();
+        (has_waiting && self.shared_until.is_some()).then_some(SHARE_POLL)
+    }
+
+    /// Begins the requests that have waited long enough for their shares.
+    pub(super) fn resume(&mut self) -> io::Result<()> {
+        if self.shared_until.is_none() {
+            return Ok(());
+        }
+        self.shared_until.take_if(|until| *until <= Instant::now());
+        self.begin_reads()?;
+        self.begin_large_writes()
+    }
+
     pub(super) fn write(&mut self, id: PartId, name: String, piece: Piece) -> io::Result<()> {
         if piece.values.bytes().len() < LARGE_BYTES {
-            return self.begin_write((id, name, piece), false);
+            return self.begin_write((id, name, piece), None);
         }
         self.large_writes.push((id, name, piece), Instant::now());
         self.begin_large_writes()
     }
 
     fn begin_large_writes(&mut self) -> io::Result<()> {
-        while let Some(write) = self.large_writes.admit() {
-            self.begin_write(write, true)?;
+        while let Some(write) = self.large_writes.admit(|folder| self.shares.admits(folder, Instant::now())) {
+            let folder = write.folder().into();
+            self.begin_write(write, Some(folder))?;
         }
         Ok(())
     }
 
-    fn begin_write(&mut self, (id, name, piece): Write, is_large: bool) -> io::Result<()> {
+    fn begin_write(&mut self, (id, name, piece): Write, admitted: Option<String>) -> io::Result<()> {
         let store = self.store();
         let write = async move { Ok(store?.write_part(&name, &piece).await?) };
-        self.spawn(WRITING, is_large, async move { Outcome::Written(id, write.await) })
+        self.spawn(WRITING, admitted, async move { Outcome::Written(id, write.await) })
     }
 
     pub(super) fn read(&mut self, id: PartId, part: Part) -> io::Result<()> {
@@ -162,7 +194,7 @@ impl StoreThreads {
 
     /// An import reads its file here, since it has the same need of threads.
     pub(super) fn read_file(&mut self, job: u64, read: TensorRead, roots: Arc<Roots>) -> io::Result<()> {
-        self.spawn(READING, false, async move {
+        self.spawn(READING, None, async move {
             let silence = ChoreError::Store(format!("{} does not answer", read.path));
             let reading = tokio::task::spawn_blocking(move || read.perform(&roots));
             let outcome = match tokio::time::timeout(FILE_READ_TIMEOUT, reading).await {
@@ -179,8 +211,9 @@ impl StoreThreads {
     }
 
     fn begin_reads(&mut self) -> io::Result<()> {
-        while let Some((id, part)) = self.intake.admit() {
-            self.reading.push((id, part.clone()));
+        while let Some(request) = self.intake.admit(|folder| self.shares.admits(folder, Instant::now())) {
+            let (folder, (id, part)) = (request.folder().into(), request.clone());
+            self.reading.push(request);
             let store = self.store();
             let read = async move {
                 Ok(match id {
@@ -188,7 +221,7 @@ impl StoreThreads {
                     _ => store?.read_part(&part).await?,
                 })
             };
-            self.spawn(READING, true, async move { Outcome::Read(id, read.await) })?;
+            self.spawn(READING, Some(folder), async move { Outcome::Read(id, read.await) })?;
         }
         Ok(())
     }
@@ -203,12 +236,13 @@ impl StoreThreads {
         if let Some(outcome) = self.settled.pop_front() {
             return Ok(Some(outcome));
         }
-        let Some((began, outcome)) = self.is_awaited().then(|| self.outcomes.1.try_recv().ok()).flatten()
+        let Some((admitted, outcome)) = self.is_awaited().then(|| self.outcomes.1.try_recv().ok()).flatten()
         else {
             return Ok(None);
         };
         self.outstanding -= 1;
-        match (began, &outcome) {
+        admitted.iter().for_each(|(folder, began)| self.shares.note_ended(folder, *began, Instant::now()));
+        match (admitted.map(|(_, began)| began), &outcome) {
             (None, _) | (_, Outcome::FileRead(..)) => {}
             (Some(began), Outcome::Read(id, piece)) => {
                 let position = self.reading.iter().position(|(other, _)| other == id).expect("it had begun");
@@ -245,7 +279,7 @@ impl StoreThreads {
     fn spawn(
         &mut self,
         niceness: Niceness,
-        was_admitted: bool,
+        admitted: Option<String>,
         request: impl Future<Output = Outcome> + Send + 'static,
     ) -> io::Result<()> {
         let (outcomes, fd_waker) = (self.outcomes.0.clone(), self.fd_waker.clone());
@@ -253,9 +287,10 @@ impl StoreThreads {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(start_runtime(niceness)?),
         };
+        admitted.iter().for_each(|folder| self.shares.note_begun(folder.clone()));
         runtime.spawn(async move {
             // It fails only when the process is on its way out.
-            let _ = outcomes.send((was_admitted.then(Instant::now), request.await));
+            let _ = outcomes.send((admitted.map(|folder| (folder, Instant::now())), request.await));
             fd_waker.wake();
         });
         self.outstanding += 1;

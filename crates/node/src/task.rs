@@ -226,15 +226,15 @@ impl TaskProcess {
             }
         }
         self.data.advance(&mut self.task);
-        Ok(())
+        self.store.resume()
     }
 
     /// Waits for the agent, the waker, or the time for a chore or a bulk transfer. True if the agent is to be read from.
     fn wait(&mut self) -> io::Result<bool> {
         let busy = self.task.is_ready() || self.task.has_chores();
         let rest = if self.task.is_ready() { Duration::ZERO } else { self.rest() };
-        let timeout =
-            busy.then_some(rest).into_iter().chain(self.bulk_delay()).chain(self.slow_read_delay()).min();
+        let delays = [busy.then_some(rest), self.bulk_delay(), self.slow_read_delay(), self.store.delay()];
+        let timeout = delays.into_iter().flatten().min();
         let expects_fd_waker =
             self.store.is_awaited() || self.data.is_awaited() || self.task.awaits_background();
         if timeout.is_none() && !expects_fd_waker {
@@ -279,6 +279,7 @@ impl TaskProcess {
             TaskOutput::Bulk(bytes, transfer) => self.bulk.push(bytes, *transfer),
             TaskOutput::UseStore(location) => self.store.locate(location),
             TaskOutput::ExpectStore(identity) => self.store.expect(identity),
+            TaskOutput::ShareStore(share) => self.store.share(share),
             TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,
             TaskOutput::ReadFile(job, read) => self.store.read_file(job, read, self.data.roots())?,
             TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,

@@ -13,7 +13,7 @@ use stepwise_graph::Initializer;
 use stepwise_program::{MachineId, MachinePlan, Takeover, TaskId, TaskSpec};
 use stepwise_tensor::{DType, Tensor};
 
-use crate::client::SaveProgress;
+use crate::client::{Priority, SaveProgress};
 use crate::step::{Failure, Launch, Watermark};
 use crate::upload::{UploadGrant, UploadId};
 use crate::{
@@ -465,6 +465,10 @@ pub struct ChoreOrder {
     pub task: u16,
     /// The workspace.
     pub workspace: WorkspaceId,
+    /// The workspace's owner, as in a step's launch. Owners take turns, and are charged for their chores' memory.
+    pub tenant: u32,
+    /// The workspace's priority.
+    pub priority: Priority,
     /// The shard.
     pub shard: ShardId,
     /// The version to make, or the committed and pinned version to read.
@@ -499,6 +503,22 @@ pub enum Chore {
     Copy(Pass),
     /// Forgets a stream, at either end. It is not answered.
     CloseStream(StreamId),
+    /// Slows the workspace's transfers to and from the store, those under way too. It is not answered.
+    ShareStore(StoreShare),
+}
+
+/// How much of the store one task may use for a workspace, while other users want it too.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoreShare {
+    /// The workspace's folder in the store.
+    pub folder: String,
+    /// How many parts may be on their way at once. Below one, the task rests between parts, so that this is the average.
+    pub parts: f32,
+}
+
+impl StoreShare {
+    /// A task forgets a workspace's share of the store after this long, unless the leader has repeated it.
+    pub const LEASE: Duration = Duration::from_secs(1);
 }
 
 /// How to make a shard.

@@ -17,6 +17,10 @@ const SAMPLE_BYTES: usize = 32 << 10;
 pub trait Account: Send + Sync {
     /// Says whether a tensor of this size may be made.
     fn admit(&self, bytes: usize) -> Result<()>;
+    /// Says whether a tensor of this size, which it has admitted, may also go on a disk that has this much space.
+    fn admit_to_disk(&self, _bytes: usize, _space: DiskSpace) -> Result<()> {
+        Ok(())
+    }
     /// Adds to the total.
     fn charge(&self, bytes: usize);
     /// Takes away what was charged.
@@ -25,6 +29,15 @@ pub trait Account: Send + Sync {
     fn disk(&self) -> Option<Arc<dyn Account>> {
         None
     }
+}
+
+/// The state of the disk that tensors are spilled to, which other processes use too.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    /// What may still be written.
+    pub free_bytes: usize,
+    /// Its size.
+    pub total_bytes: usize,
 }
 
 thread_local! {
@@ -76,7 +89,12 @@ impl Charge {
 
     /// The same, for a buffer on disk.
     pub(crate) fn for_spilled(bytes: usize) -> Result<Self> {
-        Self::to(CURRENT.with_borrow(|account| account.as_ref()?.disk()), bytes)
+        let account = CURRENT.with_borrow(|account| account.as_ref()?.disk());
+        if let Some(account) = &account {
+            account.admit(bytes)?;
+            crate::spill::disk_space().map_or(Ok(()), |space| account.admit_to_disk(bytes, space))?;
+        }
+        Self::to(account, bytes)
     }
 
     #[inline]

@@ -7,8 +7,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use memmap2::MmapMut;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
+use crate::account::DiskSpace;
 use crate::{Memory, Result, TensorError};
 
 /// Unlike `/tmp`, it is on a disk by convention.
@@ -38,9 +39,20 @@ impl Drop for MappedFile {
     }
 }
 
+fn folder() -> PathBuf {
+    std::env::var_os("TMPDIR").map_or_else(|| DEFAULT_FOLDER.into(), PathBuf::from)
+}
+
+/// The space on the disk of `TMPDIR`, if the system will say. Some file systems give a size of zero instead.
+pub(crate) fn disk_space() -> Option<DiskSpace> {
+    let disk = statvfs(folder()).ok().filter(|disk| disk.f_blocks > 0)?;
+    let bytes = |blocks: u64| usize::try_from(blocks.saturating_mul(disk.f_frsize)).unwrap_or(usize::MAX);
+    Some(DiskSpace { free_bytes: bytes(disk.f_bavail), total_bytes: bytes(disk.f_blocks) })
+}
+
 /// Zeroes in a new file under `TMPDIR`.
 pub(crate) fn map_new_file(bytes: usize) -> Result<MappedFile> {
-    let folder = std::env::var_os("TMPDIR").map_or_else(|| DEFAULT_FOLDER.into(), PathBuf::from);
+    let folder = folder();
     map_in(&folder, bytes).map(|mapping| MappedFile(Some(mapping))).map_err(|error| {
         TensorError::Invalid(format!(
             "{bytes} bytes fit neither in the task's memory nor in its temporary folder, {}: {error}",

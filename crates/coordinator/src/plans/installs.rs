@@ -244,7 +244,7 @@ impl Plans {
         self.entries.values().any(|entry| entry.tuning.has_slowed_by(lag / 2))
     }
 
-    pub fn importing_tasks(&self) -> usize {
+    pub fn importing_tasks(&self) -> BTreeSet<TaskId> {
         self.first_values.importing_tasks()
     }
 

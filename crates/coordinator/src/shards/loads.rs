@@ -1,13 +1,13 @@
 //! Loads the shards that are missing, and says when a step or a chore can use them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_ledger::shard_versions::ShardSubset;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::Error;
-use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, Command};
+use stepwise_protocol::control::{Chore, ChoreError};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{ChoreId, ShardId, VariableId, Version};
 
@@ -115,8 +115,16 @@ impl Shards {
         }
     }
 
-    pub fn loading_tasks(&self) -> usize {
-        self.loads_by_task().len()
+    /// The tasks that are loading shards from the store.
+    pub fn tasks_at_store(&self, cx: &Context) -> BTreeSet<TaskId> {
+        let metadata = cx.metadata(self.id);
+        let is_stored =
+            |variable| metadata.catalog.contains_key(&variable) && is_in_store(metadata, variable);
+        let loads = self.states.loads.values().filter(|(shard, _)| is_stored(shard.variable));
+        loads
+            .map(|&(_, task)| task)
+            .chain(self.successors.iter().flat_map(Successors::loading_tasks))
+            .collect()
     }
 
     fn loads_by_task(&self) -> BTreeMap<TaskId, usize> {
@@ -237,18 +245,8 @@ impl Shards {
     ) -> ChoreId {
         self.enter(cx, home.machine);
         self.holders.insert(home.machine);
-        let (id, workspace) = (ChoreId(cx.fresh_id()), self.id);
-        cx.chores.insert(id, workspace);
-        let order = ChoreOrder {
-            id,
-            task: home.index,
-            workspace,
-            shard,
-            version,
-            store: cx.ledger.store,
-            chore: chore(id),
-        };
-        cx.command(home.machine, Command::Chore(order));
+        let id = cx.send_chore(self.id, home, (shard, version), chore);
+        cx.chores.insert(id, self.id);
         id
     }
 

@@ -57,6 +57,10 @@ impl Successors {
         self.loads.contains_key(&chore)
     }
 
+    pub fn loading_tasks(&self) -> impl Iterator<Item = TaskId> {
+        self.loads.values().map(|load| load.task)
+    }
+
     pub fn load_progressed(&mut self, chore: ChoreId, thousandths: u16) {
         self.loads.entry(chore).and_modify(|load| load.thousandths = thousandths.min(999));
     }

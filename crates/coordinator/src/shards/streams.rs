@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_program::{MachinePlan, TaskId};
-use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, Command, Install, InstalledPart, Pass};
+use stepwise_protocol::control::{Chore, ChoreError, Command, Install, InstalledPart, Pass};
 use stepwise_protocol::{ChoreId, PlanId, ShardId, StreamId, Ticket, Version};
 
 use super::{Interruption, Shards};
@@ -212,10 +212,7 @@ impl Shards {
         cx.incoming.remove(&stream.id);
         stream.pass.inspect(|chore| _ = cx.chores.remove(chore));
         for end in [stream.from, stream.to] {
-            let (id, chore) = (ChoreId(cx.fresh_id()), Chore::CloseStream(stream.id));
-            let (workspace, version) = (self.id, Version::default());
-            let order = ChoreOrder { id, task: end.index, workspace, shard, version, store: None, chore };
-            cx.command(end.machine, Command::Chore(order));
+            cx.send_chore(self.id, end, (shard, Version::default()), |_| Chore::CloseStream(stream.id));
             cx.command(end.machine, Command::Uninstall(self.id, stream.link));
         }
     }

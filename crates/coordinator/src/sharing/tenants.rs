@@ -22,6 +22,8 @@ use crate::settings::PAYLOAD_BYTES;
 const HEADROOM_BYTES: u64 = 128 << 20;
 /// However full a task is, each user may have programs there of its headroom's size, or of this if that is more.
 const LEAST_PROGRAM_BYTES: u64 = 8 << 20;
+/// While a program arrives, its task holds it this many times: as a message, and decoded. Programs arrive one at a time.
+const ARRIVING_COPIES: u64 = 2;
 /// A user who has a quota, and no limit on the store, may keep this many times the quota there. Each of five checkpoints may
 /// take twice the variables' size, and uploads more than that.
 const STORE_BYTES_A_QUOTA: u64 = 20;
@@ -29,6 +31,10 @@ const STORE_BYTES_A_QUOTA: u64 = 20;
 const LEAST_STORE_BYTES: u64 = 1 << 30;
 /// While a higher priority is using the store, all who are outranked share one part in so many.
 const STORE_PARTS_IF_OUTRANKED: usize = 12;
+/// While a higher priority is using the store, all who are outranked have one part on its way for so many of its tasks there.
+const STORE_TASKS_AN_OUTRANKED_PART: f32 = 4.0;
+/// The most parts that a task has on their way to or from the store for a workspace, while another user wants the store as much.
+const STORE_PARTS_BESIDE_PEERS: f32 = 2.0;
 
 /// The work that one user's barriers may do in each tick, in units of about a microsecond.
 const WORK_A_TICK: u64 = 4096;
@@ -51,6 +57,8 @@ pub(crate) struct Usage {
     pub store_bytes: u64,
     /// The chores that are using the store, counting a task's loads or imports as one.
     pub store_chores: u64,
+    /// The tasks that they are on.
+    pub store_tasks: u64,
     pub priority: Priority,
 }
 
@@ -62,12 +70,21 @@ pub(crate) struct Tenants {
     reservations: BTreeMap<PlanId, Vec<(TaskId, u64)>>,
     /// Those of each installed plan.
     programs: BTreeMap<PlanId, Programs>,
-    /// The users who were using the store at the last tick, with their highest priority and their chores.
-    store_users: BTreeMap<u32, (Priority, usize)>,
+    /// The users who were using the store at the last tick.
+    store_users: BTreeMap<u32, StoreUser>,
     /// The work of each user's barriers that ticks have yet to pay for.
     unpaid_work: BTreeMap<u32, u64>,
     /// The same for the bytes of lost keys that their calls were told.
     unpaid_loss_bytes: BTreeMap<u32, u64>,
+}
+
+/// What all of one user's workspaces are doing at the store.
+#[derive(Clone, Copy, Debug)]
+struct StoreUser {
+    /// The highest among them.
+    priority: Priority,
+    chores: usize,
+    tasks: usize,
 }
 
 /// The memory that a plan takes on its tasks for as long as it is installed, whether or not any step is running.
@@ -94,20 +111,40 @@ impl Tenants {
     pub fn replace_usage(&mut self, usage: BTreeMap<(u32, WorkspaceId), Usage>) {
         self.store_users.clear();
         for (&(tenant, _), usage) in usage.iter().filter(|(_, usage)| usage.store_chores > 0) {
-            let (priority, chores) = self.store_users.entry(tenant).or_insert((usage.priority, 0));
-            *priority = usage.priority.max(*priority);
-            *chores += usage.store_chores as usize;
+            let idle = StoreUser { priority: usage.priority, chores: 0, tasks: 0 };
+            let user = self.store_users.entry(tenant).or_insert(idle);
+            user.priority = usage.priority.max(user.priority);
+            user.chores += usage.store_chores as usize;
+            user.tasks += usage.store_tasks as usize;
         }
         self.usage = usage;
     }
 
+    fn other_store_users(&self, tenant: u32) -> impl Iterator<Item = StoreUser> {
+        self.store_users.iter().filter(move |(other, _)| **other != tenant).map(|(_, user)| *user)
+    }
+
     /// How many of the store's `slots` a user may have: whatever others of the same standing leave, or else an equal part.
     fn store_share(&self, tenant: u32, priority: Priority, slots: usize) -> usize {
-        let others = || self.store_users.iter().filter(|(other, _)| **other != tenant).map(|(_, user)| *user);
-        let highest = others().map(|(priority, _)| priority).fold(priority, Priority::max);
+        let others = || self.other_store_users(tenant);
+        let highest = others().map(|other| other.priority).fold(priority, Priority::max);
         let slots = if priority < highest { slots / STORE_PARTS_IF_OUTRANKED } else { slots };
-        let rivals = || others().filter(|&(other, _)| (other < highest) == (priority < highest));
-        slots.saturating_sub(rivals().map(|(_, chores)| chores).sum()).max(slots / (1 + rivals().count()))
+        let rivals = || others().filter(|other| (other.priority < highest) == (priority < highest));
+        slots.saturating_sub(rivals().map(|rival| rival.chores).sum()).max(slots / (1 + rivals().count()))
+    }
+
+    /// A store serves all requests alike, so a user's part of those on their way is that user's part of the bandwidth.
+    fn store_parts_a_task(&self, tenant: u32, priority: Priority, slots: usize) -> Option<f32> {
+        let others = || self.other_store_users(tenant);
+        let highest = others().map(|other| other.priority).max().filter(|&highest| highest >= priority)?;
+        let mut parts = self.store_share(tenant, priority, slots).max(1) as f32;
+        if priority < highest {
+            let tasks: usize =
+                others().filter(|other| other.priority == highest).map(|other| other.tasks).sum();
+            let outranked = 1 + others().filter(|other| other.priority < highest).count();
+            parts = parts.min(tasks as f32 / STORE_TASKS_AN_OUTRANKED_PART / outranked as f32);
+        }
+        Some(STORE_PARTS_BESIDE_PEERS.min(parts / self.store_users.get(&tenant)?.tasks as f32))
     }
 
     fn of_user(&self, tenant: u32) -> impl Iterator<Item = (WorkspaceId, &Usage)> {
@@ -198,12 +235,20 @@ impl Context {
         Limit::StoreBytes.check(wanted, self.limit_in(id, Limit::StoreBytes))
     }
 
-    /// How many of a workspace's chores may use the store at once. Each paces itself to the store in the same way, so that is
-    /// its share of the bandwidth.
+    /// How many of a workspace's chores may use the store at once. Those that have begun go on, within
+    /// [`Self::store_parts_a_task`].
     pub fn store_slots(&self, id: WorkspaceId) -> usize {
         let slots = self.settings.chores_at_once;
         let share = self.tenants.store_share(self.tenant_id(id), self.priority(id), slots);
         share.saturating_sub(self.used_elsewhere(id, |it| it.store_chores) as usize).max(1)
+    }
+
+    /// How many parts each of a workspace's tasks may have on their way. There is no bound unless it is using the store beside
+    /// another user of at least its priority.
+    pub fn store_parts_a_task(&self, id: WorkspaceId) -> Option<f32> {
+        let tenant = (self.tenants.store_users.len() > 1).then(|| self.tenant_id(id))?;
+        let usage = self.tenants.usage.get(&(tenant, id)).filter(|usage| usage.store_tasks > 0)?;
+        self.tenants.store_parts_a_task(tenant, usage.priority, self.settings.chores_at_once)
     }
 
     pub fn check_new_shards(&self, id: WorkspaceId, new: u64) -> Result<(), Exceeded> {
@@ -240,12 +285,12 @@ impl Context {
             let used = task.used_bytes.saturating_sub(replaced.get(&task.id).copied().unwrap_or(0));
             let room = task.spec.memory_bytes.saturating_sub(used);
             if let Some(&bytes) = large.get(&task.id)
-                && bytes > room
+                && ARRIVING_COPIES * bytes > room
                 && own(task.id, bytes) > headroom(&task)
             {
                 return Err(format!(
-                    "its operations and constants take {bytes} bytes on {}, where the limit 'task_memory' leaves {room}. \
-                     Let go of other compiled steps, or make large constants variables",
+                    "its operations and constants take {bytes} bytes on {}, and as much again while they arrive. The limit \
+                     'task_memory' leaves {room}. Let go of other compiled steps, or make large constants variables",
                     task.spec.name
                 ));
             }
@@ -334,14 +379,32 @@ fn headroom(task: &Task) -> u64 {
 mod tests {
     use super::*;
 
+    /// Users 0, 1 and so on have one chore at the store on each of so many tasks.
+    fn at_store(users: &[(Priority, u64)]) -> Tenants {
+        let mut tenants = Tenants::default();
+        let usage = |(tenant, &(priority, tasks))| {
+            let usage = Usage { priority, store_chores: tasks, store_tasks: tasks, ..Usage::default() };
+            ((tenant, WorkspaceId(0)), usage)
+        };
+        tenants.replace_usage((0..).zip(users).map(usage).collect());
+        tenants
+    }
+
     /// A normal user's share of 120 slots, beside others who have so many chores at the store.
     fn share_beside(others: &[(Priority, u64)]) -> usize {
-        let mut tenants = Tenants::default();
-        let usage = |(tenant, &(priority, store_chores))| {
-            ((tenant, WorkspaceId(0)), Usage { priority, store_chores, ..Usage::default() })
-        };
-        tenants.replace_usage((1..).zip(others).map(usage).collect());
-        tenants.store_share(0, Priority::Normal, 120)
+        at_store(&[&[(Priority::Normal, 0)], others].concat()).store_share(0, Priority::Normal, 120)
+    }
+
+    #[test]
+    fn transfers_that_have_begun_are_slowed_for_an_equal_or_a_better() {
+        use Priority::{High, Low, Normal};
+        let parts = |users| at_store(users).store_parts_a_task(0, Normal, 120);
+        assert_eq!(parts(&[(Normal, 120)]), None);
+        assert_eq!(parts(&[(Normal, 120), (Low, 120)]), None);
+        assert_eq!(parts(&[(Normal, 4), (Normal, 1)]), Some(2.0));
+        assert_eq!(parts(&[(Normal, 120), (Normal, 60)]), Some(0.5));
+        assert_eq!(parts(&[(Normal, 4), (High, 4)]), Some(0.25));
+        assert_eq!(parts(&[(Normal, 10), (High, 80), (Low, 120)]), Some(0.5));
     }
 
     #[test]

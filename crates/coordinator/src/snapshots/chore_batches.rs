@@ -6,8 +6,8 @@ use std::time::Duration;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{Error, SaveProgress};
-use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, Command};
-use stepwise_protocol::{ChoreId, ShardId, VariableId, Version, WorkspaceId};
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOutput};
+use stepwise_protocol::{ChoreId, ShardId, Version, WorkspaceId};
 
 use super::store_watch::StoreWatch;
 use crate::cluster::faults::Fault;
@@ -138,13 +138,10 @@ impl ChoreBatches {
         self.chore_batches[&id].shard_chores.len()
     }
 
-    /// How many shards are being saved.
-    pub fn saves_under_way(&self) -> usize {
-        self.chore_batches
-            .values()
-            .filter(|chore_batch| chore_batch.saver.is_some())
-            .map(|chore_batch| chore_batch.outstanding)
-            .sum()
+    /// The task of each shard that is being saved.
+    pub fn saving_tasks(&self) -> impl Iterator<Item = TaskId> {
+        let saves = self.chores.values().filter(|(_, batch, _)| self.chore_batches[batch].saver.is_some());
+        saves.map(|&(task, ..)| task)
     }
 
     pub fn has_found_spent(&self, id: ChoreBatchId) -> bool {
@@ -325,13 +322,9 @@ impl ChoreBatches {
 
 /// Tells every task that may be working on the workspace's save, or waiting to go on with it, to drop it.
 pub(super) fn cancel_saves_on_tasks(cx: &mut Context, workspace: WorkspaceId) {
-    let (store, version) = (cx.ledger.store, Version::default());
     let tasks: BTreeSet<_> =
         cx.metadata(workspace).catalog.values().flat_map(|it| it.holdings()).map(|it| it.1).collect();
     for task in tasks {
-        let (id, shard) = (ChoreId(cx.fresh_id()), ShardId { variable: VariableId(0), index: 0 });
-        let order =
-            ChoreOrder { id, task: task.index, workspace, shard, version, store, chore: Chore::CancelSave };
-        cx.command(task.machine, Command::Chore(order));
+        cx.send_workspace_chore(workspace, task, Chore::CancelSave);
     }
 }

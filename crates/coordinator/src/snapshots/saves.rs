@@ -12,6 +12,7 @@ use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::manifest::{Serial, data_of, history_paths};
 use stepwise_ledger::saving::{Cut, SavingEdit};
+use stepwise_program::TaskId;
 use stepwise_protocol::client::{Checkpoint, DamagedPart, Error, Reply, SaveProgress, SessionId};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Ticket, VariableId};
@@ -58,9 +59,9 @@ enum Conclusion {
 }
 
 impl Snapshots {
-    /// How many shards are being saved.
-    pub fn saves_under_way(&self) -> usize {
-        self.chore_batches.saves_under_way()
+    /// The task of each shard that is being saved, and of each part that is being read for a scrub that a client has asked for.
+    pub fn tasks_at_store(&self) -> impl Iterator<Item = TaskId> {
+        self.chore_batches.saving_tasks().chain(self.scrubber.hurrying_tasks())
     }
 
     pub fn has_saves(&self) -> bool {

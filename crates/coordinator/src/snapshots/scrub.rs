@@ -12,9 +12,9 @@ use stepwise_ledger::manifest::history_paths;
 use stepwise_ledger::saving::SavingEdit;
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{DamagedPart, Error, Reply};
-use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, Command};
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOutput};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{ChoreId, Part, ShardId, VariableId, Version, WorkspaceId};
+use stepwise_protocol::{ChoreId, Part, VariableId, WorkspaceId};
 
 use super::store_watch::StoreWatch;
 use crate::cluster::faults::Fault;
@@ -70,6 +70,12 @@ impl Scrubber {
     pub fn new(workspace: WorkspaceId, now: Duration) -> Self {
         let (pass, callers, damaged, intact) = Default::default();
         Self { workspace, pass, callers, due_at: now + SHORTEST_PAUSE, damaged, intact, recorded_at: now }
+    }
+
+    /// The task of each read that a client is waiting for. Other reads are too slow to count as using the store.
+    pub fn hurrying_tasks(&self) -> impl Iterator<Item = TaskId> {
+        let awaited = self.pass.iter().filter(|pass| !pass.callers.is_empty());
+        awaited.flat_map(|pass| pass.reading_parts.values()).map(|&(task, ..)| task)
     }
 
     /// The caller is answered after a whole pass that begins no sooner than now.
@@ -277,12 +283,8 @@ impl Pass {
             return None;
         };
         let (variable, part) = self.unread_parts.pop()?;
-        let (id, bytes) = (ChoreId(cx.fresh_id()), part.bytes);
+        let (id, bytes) = (cx.send_workspace_chore(workspace, task, Chore::Verify(part.clone())), part.bytes);
         cx.chores.insert(id, workspace);
-        let (shard, version) = (ShardId { variable, index: 0 }, Version::default());
-        let (store, chore) = (cx.ledger.store, Chore::Verify(part.clone()));
-        let order = ChoreOrder { id, task: task.index, workspace, shard, version, store, chore };
-        cx.command(task.machine, Command::Chore(order));
         self.reading_parts.insert(id, (task, variable, part));
         Some(bytes)
     }

@@ -13,6 +13,8 @@ mod store_waits;
 mod turns;
 mod usage;
 
+use std::time::Duration;
+
 use stepwise_ledger::change::{Change, Edit};
 use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::control::{Command, NewEpoch};
@@ -43,6 +45,8 @@ pub(super) struct Workspace {
     /// What its variables, runs and losses take in the ledger, as of the last tick.
     metadata_bytes: u64,
     store_bytes: usage::StoreBytes,
+    /// When its tasks may next be told their share of the store.
+    store_share_due_at: Duration,
     /// Who has dropped the workspace.
     dropped_by: Option<Caller>,
 }
@@ -60,6 +64,7 @@ impl Workspace {
             durability: WorkspaceDurability::new(cx, id),
             metadata_bytes: 0,
             store_bytes: usage::StoreBytes::default(),
+            store_share_due_at: Duration::ZERO,
             dropped_by: None,
         }
     }
@@ -129,6 +134,7 @@ impl Workspace {
             self.durability.note_change();
         }
         self.review_usage(cx);
+        self.share_store(cx);
         self.plans.leave_draining_machines(cx, &self.shards, self.budget());
         self.steps.spread_watermark(cx, &self.shards, &self.snapshots);
         self.appoint_witnesses(cx);

@@ -1,9 +1,13 @@
 //! What a workspace takes of its owner's limits.
 
+use std::collections::BTreeSet;
+
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::workspace::Metadata;
+use stepwise_program::TaskId;
 use stepwise_protocol::VariableId;
+use stepwise_protocol::control::{Chore, StoreShare};
 
 use super::Workspace;
 use crate::context::Context;
@@ -14,6 +18,8 @@ use crate::sharing::tenants::Usage;
 const KEPT_FETCH_BYTES: u64 = 64 << 20;
 /// What a workspace may keep of fetches for retries, however much its owner's other workspaces keep.
 const LEAST_KEPT_BYTES: u64 = 512 << 10;
+/// A task is told its share of the store this many times within the time that it remembers it.
+const RENEWALS_A_LEASE: u32 = 4;
 
 /// What a workspace keeps in the store. Adding that up goes through every part, so it is done only after a change.
 #[derive(Debug, Default)]
@@ -35,6 +41,7 @@ impl StoreBytes {
 impl Workspace {
     pub fn usage(&self, cx: &Context) -> Usage {
         let Budget { record_bytes, queued_steps, queued_bytes, .. } = self.budget();
+        let at_store = self.tasks_at_store(cx);
         Usage {
             compiled_bytes: self.plans.compiled_bytes(),
             record_bytes,
@@ -43,10 +50,28 @@ impl Workspace {
             snapshots: self.snapshots.count() as u64,
             kept_fetch_bytes: cx.state(self.id).fetches.weight() as u64,
             store_bytes: self.store_bytes.bytes,
-            store_chores: (self.snapshots.saves_under_way()
-                + self.shards.loading_tasks()
-                + self.plans.importing_tasks()) as u64,
+            store_chores: at_store.len() as u64,
+            store_tasks: BTreeSet::from_iter(at_store).len() as u64,
             priority: cx.priority(self.id),
+        }
+    }
+
+    /// The task of each chore that is using the store, counting a task's loads or imports as one.
+    fn tasks_at_store(&self, cx: &Context) -> Vec<TaskId> {
+        let loading = self.shards.tasks_at_store(cx).into_iter().chain(self.plans.importing_tasks());
+        self.snapshots.tasks_at_store().chain(loading).collect()
+    }
+
+    /// Tells the tasks that are using the store how much of it they may have, for as long as another user wants it too.
+    pub(super) fn share_store(&mut self, cx: &mut Context) {
+        if cx.now >= self.store_share_due_at
+            && let Some(parts) = cx.store_parts_a_task(self.id)
+        {
+            self.store_share_due_at = cx.now + StoreShare::LEASE / RENEWALS_A_LEASE;
+            let share = StoreShare { folder: cx.metadata(self.id).folder.clone(), parts };
+            for task in BTreeSet::from_iter(self.tasks_at_store(cx)) {
+                cx.send_workspace_chore(self.id, task, Chore::ShareStore(share.clone()));
+            }
         }
     }
 

@@ -10,10 +10,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
+use stepwise_protocol::client::Priority;
 use stepwise_protocol::step::Launch;
 use stepwise_protocol::{PlanId, WorkspaceId};
 use stepwise_shard::Shard;
-use stepwise_tensor::account::{Account, Charging, charging};
+use stepwise_tensor::account::{Account, Charging, DiskSpace, charging};
 use stepwise_tensor::{Result, Tensor, TensorError, ensure};
 
 use super::Shards;
@@ -29,6 +30,11 @@ const SLACK: usize = 16;
 const PINNED_PER_FREE: usize = 2;
 /// Each user may spill this many times the limit to disk. A write needs its rows and the old value, and a save may hold an older one.
 const SPILL_FACTOR: usize = 4;
+/// No spill takes the last of a disk: it leaves a sixteenth of it, up to this much, for whatever else is written there.
+const DISK_HEADROOM_BYTES: usize = 1 << 30;
+/// A user's spills on a task may take this many times what they leave free. So however many users and tasks share a disk, none
+/// fills it, and each that comes finds room.
+const SPILLED_PER_FREE: usize = 4;
 
 /// The memory of one task or agent.
 pub(super) struct Memory {
@@ -37,6 +43,8 @@ pub(super) struct Memory {
     owners: BTreeMap<WorkspaceId, Arc<Holder>>,
     /// What each installed program takes.
     programs: BTreeMap<PlanId, usize>,
+    /// What the buffers of each user's saves take. They have an allowance beside the limit, but count when a culprit is chosen.
+    buffers: BTreeMap<u32, usize>,
     /// The last measurement stands between these times.
     measured: Range<i64>,
 }
@@ -57,7 +65,7 @@ pub(super) struct Holder {
     steps: AtomicUsize,
     /// What writes have made or taken over: shards' new values, and what is needed to undo them or to read a snapshot.
     writes: Arc<Writes>,
-    /// What the user's old versions take: how far that is above the size of the shards, and the rows that snapshots keep.
+    /// What the user's old versions take: how far that is above the size of the shards, and the rows that snapshots and saves keep.
     retained: AtomicUsize,
     /// The priority of the user's latest step. Each level counts as holding a quarter as much.
     level: AtomicUsize,
@@ -74,13 +82,16 @@ struct Writes {
 struct Disk {
     bytes: AtomicUsize,
     limit: usize,
+    /// What they must leave free for others of at least their priority, whose saves may have to spill all of their shards here.
+    reserved: AtomicUsize,
 }
 
 impl Memory {
     pub fn new(limit: usize) -> Self {
         let (taken, used, holders) = Default::default();
         let budget = Budget { limit, taken, used, holders };
-        Self { budget: Arc::new(budget), owners: BTreeMap::new(), programs: BTreeMap::new(), measured: 0..0 }
+        let (owners, programs, buffers) = Default::default();
+        Self { budget: Arc::new(budget), owners, programs, buffers, measured: 0..0 }
     }
 
     pub fn holder_for(&mut self, launch: &Launch) -> Arc<Holder> {
@@ -101,6 +112,10 @@ impl Memory {
 
     pub fn note_program(&mut self, plan: PlanId, bytes: usize) {
         self.programs.insert(plan, bytes);
+    }
+
+    pub fn note_buffers(&mut self, bytes_by_tenant: BTreeMap<u32, usize>) {
+        self.buffers = bytes_by_tenant;
     }
 
     pub fn keep_programs(&mut self, is_installed: impl Fn(&PlanId) -> bool) {
@@ -150,10 +165,17 @@ impl Memory {
         }
         let (values, mut old): (usize, _) = (held.values().map(|(values, _)| values).sum(), 0);
         let holders: BTreeMap<_, _> = self.owners.values().map(|holder| (holder.id, holder)).collect();
+        let mut values_by_level = [0; Priority::ALL.len()];
+        for (&id, holder) in &holders {
+            values_by_level[holder.level.load(Relaxed)] +=
+                held.get(&Some(id)).map_or(0, |(values, _)| *values);
+        }
         for (id, holder) in holders {
             let (values, past) = held.get(&Some(id)).copied().unwrap_or_default();
             let retained = holder.writes.bytes.load(Relaxed).saturating_sub(values) + past;
-            holder.retained.store(retained, Relaxed);
+            holder.retained.store(retained + self.buffers.get(&id).unwrap_or(&0), Relaxed);
+            let at_or_above: usize = values_by_level[holder.level.load(Relaxed)..].iter().sum();
+            holder.writes.disk.reserved.store(at_or_above - values, Relaxed);
             old += retained;
         }
         self.budget.taken.store(values + old + self.programs.values().sum::<usize>(), Relaxed);
@@ -176,7 +198,11 @@ impl Budget {
         holders.retain(|holder| holder.strong_count() > 0);
         holders.iter().filter_map(Weak::upgrade).find(|holder| holder.id == id).unwrap_or_else(|| {
             let (steps, retained, level, was_refused) = Default::default();
-            let disk = Arc::new(Disk { bytes: 0.into(), limit: self.limit.saturating_mul(SPILL_FACTOR) });
+            let disk = Arc::new(Disk {
+                bytes: 0.into(),
+                limit: self.limit.saturating_mul(SPILL_FACTOR),
+                reserved: 0.into(),
+            });
             let writes = Arc::new(Writes { bytes: 0.into(), disk });
             let holder =
                 Arc::new(Holder { id, budget: self.clone(), steps, writes, retained, level, was_refused });
@@ -284,6 +310,19 @@ impl Account for Writes {
 }
 
 impl Account for Disk {
+    fn admit_to_disk(&self, bytes: usize, space: DiskSpace) -> Result<()> {
+        let wanted = self.bytes.load(Relaxed).saturating_add(bytes);
+        let headroom = DISK_HEADROOM_BYTES.min(space.total_bytes / 16);
+        let to_leave = headroom + self.reserved.load(Relaxed).max(wanted / SPILLED_PER_FREE);
+        ensure!(
+            bytes.saturating_add(to_leave) <= space.free_bytes,
+            "your writes and your unsaved or pinned old versions need {bytes} more bytes of this task's disk. It has {} free, and \
+             the limit 'task_disk' keeps {to_leave} for other users",
+            space.free_bytes
+        );
+        Ok(())
+    }
+
     fn admit(&self, bytes: usize) -> Result<()> {
         let wanted = self.bytes.load(Relaxed).saturating_add(bytes);
         ensure!(
@@ -327,6 +366,24 @@ mod tests {
         assert!(make(&modest, 15).is_err(), "it would then hold the most itself");
         drop(hoard);
         assert!(memory.culprit().is_none() && make(&modest, 15).is_ok());
+    }
+
+    #[test]
+    fn users_who_spill_all_that_they_may_leave_room_on_the_disk_for_the_next() {
+        let (memory, total_bytes) = (Memory::new(1 << 30), 1600);
+        let mut free_bytes = total_bytes;
+        let mut fill = |holder: Arc<Holder>| {
+            let disk = &holder.writes.disk;
+            while disk.admit_to_disk(1, DiskSpace { free_bytes, total_bytes }).is_ok() {
+                disk.charge(1);
+                free_bytes -= 1;
+            }
+            disk.bytes.load(Relaxed)
+        };
+        let beside_a_job = memory.budget.holder(0);
+        beside_a_job.writes.disk.reserved.store(1400, Relaxed);
+        assert_eq!(fill(beside_a_job), 100);
+        assert_eq!([1, 2, 3].map(|id| fill(memory.budget.holder(id))), [1120, 224, 45]);
     }
 
     #[test]

@@ -107,6 +107,13 @@ impl Executor {
         self.tables.insert(plan, Tables::new(Table::new(program, variables)));
     }
 
+    /// Counts what the buffers of each user's saves take against that user.
+    pub fn note_buffers(&mut self, bytes_by_tenant: BTreeMap<u32, usize>) {
+        if let Some(memory) = &mut self.memory {
+            memory.note_buffers(bytes_by_tenant);
+        }
+    }
+
     /// Forgets a plan.
     pub fn uninstall(&mut self, plan: PlanId) {
         self.tables.remove(&plan);

@@ -1,9 +1,11 @@
 //! The queue of a task's chores. They go in slices between steps, on the same thread, so shards need no lock.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Poll;
 
 use stepwise_data::TensorRows;
+use stepwise_protocol::client::Priority;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, SaveOrder, ShardAssignment};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{ChoreId, Epoch, Part, Piece, Rows, ShardId, Version, WorkspaceId};
@@ -19,13 +21,17 @@ use crate::executor::Shards;
 
 /// How much of a shard one slice of a chore copies: about a tenth of a millisecond's worth.
 pub(super) const SLICE_BYTES: usize = 256 << 10;
-/// Large saves go one at a time, since more would only take more memory. Small ones mostly wait for the store, so
+/// A user's large saves go one at a time on a task, since more would only take more memory. Small ones mostly wait for the store, so
 /// this many go together while their pieces come to no more than this.
 const MOST_SAVES_AT_ONCE: usize = 16;
 /// Several saves go together on a task only while their pieces come to no more than this.
 const SMALL_SAVES_BYTES: usize = 4 << 20;
+/// The buffers of all users' saves take no more than this share of a task's memory, or the least if that is more.
+const SAVE_BUFFERS_SHARE: usize = 8;
+/// The memory that saves may use for buffers, however small the task is.
+const LEAST_SAVE_BUFFER_BYTES: usize = 32 << 20;
 
-/// After this many slices, the workspace that had the last goes to the back of the queue.
+/// After this many slices, the user who had the last goes to the back of the queue.
 const SLICES_A_TURN: u64 = 16;
 
 /// A read that must look through more overwritten rows than this waits for a turn of its own. A user may send thousands at once.
@@ -74,6 +80,8 @@ struct Job {
     /// More than one if the leader asked for the same thing again. With none, it has lost its leader or its store,
     /// and keeps what it has until it is asked for again.
     chores: Vec<ChoreId>,
+    tenant: u32,
+    priority: Priority,
     shard: (WorkspaceId, ShardId),
     version: Version,
     work: Work,
@@ -86,6 +94,22 @@ impl Job {
 
     fn is_save(&self) -> bool {
         matches!(self.work, Work::Save(_))
+    }
+
+    /// What its buffers take, if it is a save that has begun.
+    fn buffer_bytes(&self) -> usize {
+        match &self.work {
+            Work::Save(save) if save.has_begun() => save.buffer_bytes(),
+            _ => 0,
+        }
+    }
+
+    /// Whether it goes before a job that came earlier. The shortest save goes first, so that a small workspace does not wait for a
+    /// large one's. But a save that is overtaken keeps its buffers, so only one that needs far fewer may overtake its owner's.
+    fn overtakes(&self, other: &Self) -> bool {
+        let Work::Save(save) = &self.work else { return false };
+        let held = if other.tenant == self.tenant { other.buffer_bytes() } else { 0 };
+        other.unsaved_bytes() > Some(save.bytes_left()) && (held == 0 || 2 * save.buffer_bytes() <= held)
     }
 
     fn import(&self) -> Option<&Import> {
@@ -128,6 +152,10 @@ pub(super) struct Chores {
     slices: u64,
     /// What [`Chore::LoadSuccessor`] has made. They outlive a leader, since the log may already count on them.
     successors: Shards,
+    /// What saves' buffers may take together, if memory is limited.
+    most_buffer_bytes: Option<usize>,
+    /// What each user's were last said to take.
+    told_buffers: BTreeMap<u32, usize>,
 }
 
 pub(super) fn invalid(error: TensorError) -> ChoreError {
@@ -152,11 +180,29 @@ fn read(shard: Option<&Shard>, version: Version, rows: Rows) -> Result<ChoreOutp
 }
 
 impl Chores {
+    pub(super) fn limit_memory(&mut self, memory_bytes: usize) {
+        self.most_buffer_bytes = Some(LEAST_SAVE_BUFFER_BYTES.max(memory_bytes / SAVE_BUFFERS_SHARE));
+    }
+
+    /// What each user's saves hold, if that has changed since the last call.
+    pub(super) fn take_changed_buffers(&mut self) -> Option<BTreeMap<u32, usize>> {
+        let mut buffers = BTreeMap::new();
+        for job in self.jobs.iter().filter(|job| job.buffer_bytes() > 0) {
+            *buffers.entry(job.tenant).or_default() += job.buffer_bytes();
+        }
+        (buffers != self.told_buffers).then(|| {
+            self.told_buffers = buffers;
+            self.told_buffers.clone()
+        })
+    }
+
     pub(super) fn begin(&mut self, order: ChoreOrder, shards: &mut Shards, outputs: &mut Vec<TaskOutput>) {
-        let ChoreOrder { id, workspace, shard, version, chore, .. } = order;
+        let ChoreOrder { id, workspace, tenant, priority, shard, version, chore, .. } = order;
         let key = (workspace, shard);
         let work = match chore {
-            Chore::Copy(_) | Chore::CloseStream(_) => unreachable!("streams need no queue"),
+            Chore::Copy(_) | Chore::CloseStream(_) | Chore::ShareStore(_) => {
+                unreachable!("it needs no queue")
+            }
             Chore::Read(rows)
                 if shards.get(&key).is_some_and(|it| it.rows_written_since(version) > QUICK_READ_ROWS) =>
             {
@@ -218,11 +264,21 @@ impl Chores {
         self.last_job += 1;
         match work {
             Ok(work) => {
-                let job = Job { number: self.last_job, chores: vec![id], shard: key, version, work };
-                // The shortest save goes first, so that a small workspace does not wait for a large one's.
-                let is_longer =
-                    |other: &Job| job.unsaved_bytes().is_some_and(|own| other.unsaved_bytes() > Some(own));
-                self.jobs.insert(self.jobs.iter().position(is_longer).unwrap_or(self.jobs.len()), job);
+                let job = Job {
+                    number: self.last_job,
+                    chores: vec![id],
+                    tenant,
+                    priority,
+                    shard: key,
+                    version,
+                    work,
+                };
+                let last_kept_ahead = self.jobs.iter().rposition(|other| {
+                    other.tenant == tenant && other.buffer_bytes() > 0 && !job.overtakes(other)
+                });
+                let mut places = last_kept_ahead.map_or(0, |place| place + 1)..self.jobs.len();
+                let place = places.find(|&place| job.overtakes(&self.jobs[place]));
+                self.jobs.insert(place.unwrap_or(self.jobs.len()), job);
             }
             Err(error) => answer(&[id], &Err(error), outputs),
         }
@@ -395,14 +451,27 @@ impl Chores {
     }
 
     fn first_ready(&self) -> Option<usize> {
-        let (mut saves, mut bytes) = (0, 0);
+        // For each user, the saves so far and the size of their pieces.
+        let mut ahead = BTreeMap::<u32, (usize, usize)>::new();
+        let begun = || self.jobs.iter().filter(|job| job.is_wanted() && job.buffer_bytes() > 0);
+        let buffers = LazyCell::new(|| {
+            (begun().map(Job::buffer_bytes).sum::<usize>(), begun().map(|job| job.priority).max())
+        });
         self.jobs.iter().position(|job| match &job.work {
             _ if !job.is_wanted() => false,
             Work::Load(load, _) => load.is_ready(),
             Work::Import(import) => import.is_ready(),
             Work::Save(save) => {
-                (saves, bytes) = (saves + 1, bytes + save.piece_bytes());
-                (saves == 1 || saves <= MOST_SAVES_AT_ONCE && bytes <= SMALL_SAVES_BYTES) && save.is_ready()
+                let (saves, bytes) = ahead.entry(job.tenant).or_default();
+                (*saves, *bytes) = (*saves + 1, *bytes + save.piece_bytes());
+                let has_turn = *saves == 1 || *saves <= MOST_SAVES_AT_ONCE && *bytes <= SMALL_SAVES_BYTES;
+                let has_room = || {
+                    let (held, highest) = *buffers;
+                    Some(job.priority) > highest
+                        || self.most_buffer_bytes.is_none_or(|most| held + save.buffer_bytes() <= most)
+                };
+                // A save that holds buffers must be able to end, or it could keep those ahead of it from beginning.
+                save.is_ready() && (save.has_begun() || has_turn && has_room())
             }
         })
     }
@@ -415,12 +484,12 @@ impl Chores {
     ) -> Option<(WorkspaceId, ShardId, Version)> {
         self.slices += 1;
         if self.slices.is_multiple_of(SLICES_A_TURN) {
-            // Each workspace's own chores keep their order.
-            let served = self.jobs[self.first_ready()?].shard.0;
-            self.jobs.make_contiguous().sort_by_key(|job| job.shard.0 == served);
+            // Each user's own chores keep their order.
+            let served = self.jobs[self.first_ready()?].tenant;
+            self.jobs.make_contiguous().sort_by_key(|job| job.tenant == served);
         }
         let position = self.first_ready()?;
-        let Job { number, chores, shard, version, work } = &mut self.jobs[position];
+        let Job { number, chores, shard, version, work, .. } = &mut self.jobs[position];
         let progress = match work {
             Work::Import(import) => import.advance(*number, outputs),
             Work::Save(save) => save.advance(*number, shards.get_mut(shard), *version, outputs),

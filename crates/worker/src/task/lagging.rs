@@ -36,6 +36,10 @@ impl LaggingCopies {
         self.0.contains_key(&shard)
     }
 
+    pub(super) fn get_mut(&mut self, shard: (WorkspaceId, ShardId)) -> Option<&mut Shard> {
+        self.0.get_mut(&shard)
+    }
+
     /// Hands a copy over to the stream that will bring it up to date.
     pub(super) fn take(&mut self, shard: (WorkspaceId, ShardId)) -> Option<Shard> {
         self.0.remove(&shard)

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_data::{TensorRead, TensorRows};
 use stepwise_graph::ops::Outputs;
 use stepwise_program::{Action, Instruction};
-use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ShardAssignment};
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ShardAssignment, StoreShare};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{Epoch, Part, Piece, ShardId, StoreId, VariableId, WorkspaceId};
@@ -38,6 +38,8 @@ pub enum TaskOutput {
     UseStore(String),
     /// The store must show this identity from now on.
     ExpectStore(StoreId),
+    /// Use no more of the store than this for one workspace.
+    ShareStore(StoreShare),
     /// Write a piece under this name, and then call [`Task::part_written`].
     WritePart(PartId, String, Piece),
     /// Read a part, and then call [`Task::part_read`].
@@ -70,6 +72,8 @@ const OLD_ROWS_BUDGET: usize = 16 << 20;
 /// A workspace's new epoch, which its shards have yet to enter because large writes are still being undone.
 struct Entering {
     epoch: Epoch,
+    /// Within an epoch, only a copy that has begun to lag is rewound.
+    is_new_epoch: bool,
     assignments: Vec<ShardAssignment>,
     /// The workspace's later messages, which wait for that.
     held: Vec<ToTask>,
@@ -104,6 +108,7 @@ impl Task {
     pub fn isolating_users(mut self, memory_bytes: usize, spawner: Spawner) -> Self {
         self.executor.isolate_users(memory_bytes, spawner);
         self.uploads.limit_memory(memory_bytes);
+        self.chores.limit_memory(memory_bytes);
         self
     }
 
@@ -222,6 +227,9 @@ impl Task {
 
     /// Runs some of the step whose turn it is.
     pub fn advance(&mut self) {
+        if let Some(buffers) = self.chores.take_changed_buffers() {
+            self.executor.note_buffers(buffers);
+        }
         let mut events = Vec::new();
         self.executor.advance(&mut self.shards, &mut events);
         for event in events {
@@ -300,6 +308,7 @@ impl Task {
                 self.streams.abandon(stream);
                 self.shards.get_mut(&shard).into_iter().for_each(|shard| shard.close_stream(Some(stream)));
             }
+            Chore::ShareStore(share) => self.outputs.push(TaskOutput::ShareStore(share)),
             _ => self.chores.begin(order, &mut self.shards, &mut self.outputs),
         }
     }
@@ -307,22 +316,30 @@ impl Task {
     fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch, assignments: Vec<ShardAssignment>) {
         let order = self.executor.enter(workspace, epoch);
         self.uploads.keep_only(|id| self.executor.awaits(id));
-        if order.is_gt() && !self.rewind_some(workspace, &assignments) {
-            self.entering.insert(workspace, Entering { epoch, assignments, held: Vec::new() });
+        let is_new_epoch = order.is_gt();
+        if order.is_ge() && !self.rewind_some(workspace, &assignments, is_new_epoch) {
+            self.entering.insert(workspace, Entering { epoch, is_new_epoch, assignments, held: Vec::new() });
         } else if order.is_ge() {
-            self.take_assignments(workspace, epoch, &assignments, order.is_gt());
+            self.take_assignments(workspace, epoch, &assignments, is_new_epoch);
         }
     }
 
-    /// Undoes some of the writes that a new epoch takes back. False if any are left, or any of the last epoch's folds.
-    fn rewind_some(&mut self, workspace: WorkspaceId, assignments: &[ShardAssignment]) -> bool {
+    /// Undoes some of the writes that the assignments take back. False if any are left, or any of the last epoch's folds.
+    fn rewind_some(
+        &mut self,
+        workspace: WorkspaceId,
+        assignments: &[ShardAssignment],
+        is_new_epoch: bool,
+    ) -> bool {
         let mut budget = OLD_ROWS_BUDGET;
-        let mut rewind = |assignment: &ShardAssignment| {
-            let shard =
-                self.shards.get_mut(&(workspace, assignment.shard)).filter(|it| it.rows() == assignment.rows);
-            shard.is_none_or(|shard| shard.rewind_within(assignment.version, &mut budget))
+        let rewind = |assignment: &ShardAssignment| {
+            let key = (workspace, assignment.shard);
+            let live = self.shards.get_mut(&key).filter(|_| is_new_epoch || assignment.is_lagging);
+            let mut copies = live.into_iter().chain(self.lagging.get_mut(key));
+            copies.all(|it| it.rows() != assignment.rows || it.rewind_within(assignment.version, &mut budget))
         };
-        self.unfolded.iter().all(|(other, _)| *other != workspace) && assignments.iter().all(&mut rewind)
+        let is_folded = !is_new_epoch || self.unfolded.iter().all(|(other, _)| *other != workspace);
+        is_folded && assignments.iter().all(rewind)
     }
 
     fn advance_entering(&mut self) {
@@ -331,8 +348,13 @@ impl Task {
         }
         for workspace in self.entering.keys().copied().collect::<Vec<_>>() {
             let entering = self.entering.remove(&workspace).expect("only this loop takes it away");
-            if self.rewind_some(workspace, &entering.assignments) {
-                self.take_assignments(workspace, entering.epoch, &entering.assignments, true);
+            if self.rewind_some(workspace, &entering.assignments, entering.is_new_epoch) {
+                self.take_assignments(
+                    workspace,
+                    entering.epoch,
+                    &entering.assignments,
+                    entering.is_new_epoch,
+                );
                 entering.held.into_iter().for_each(|message| self.handle(message));
             } else {
                 self.entering.insert(workspace, entering);

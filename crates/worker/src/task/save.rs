@@ -34,7 +34,7 @@ pub(super) struct Save {
     runs: Vec<Run>,
     rows_left: usize,
     row_bytes: usize,
-    most_buffers: usize,
+    buffer_count: usize,
     piece_rows: usize,
     /// The piece being filled, how many rows are in it so far, and their ids if they are listed.
     filling: Option<Tensor>,
@@ -60,6 +60,9 @@ impl Save {
         let (bytes, row_bytes) = (shard.value().bytes().len(), shard.value().row_bytes());
         let piece_bytes = (bytes / 128).clamp(LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
         let longest_run = runs.iter().map(|run| run.count).max().unwrap_or(0);
+        let piece_rows = piece_bytes.div_ceil(row_bytes.max(1)).min(longest_run);
+        let pieces: usize = runs.iter().map(|run| run.count.div_ceil(piece_rows.max(1))).sum();
+        let affordable = bytes / BUFFERS_SHARE / piece_bytes.max(row_bytes);
         let (filling, ids, buffers, parts, pending, failed, error) = Default::default();
         Some(Self {
             folder: order.folder,
@@ -68,8 +71,8 @@ impl Save {
             rows_left: runs.iter().map(|run| run.count).sum(),
             runs,
             row_bytes,
-            most_buffers: (bytes / BUFFERS_SHARE / piece_bytes).clamp(*BUFFERS.start(), *BUFFERS.end()),
-            piece_rows: piece_bytes.div_ceil(row_bytes.max(1)).min(longest_run),
+            buffer_count: affordable.clamp(*BUFFERS.start(), *BUFFERS.end()).min(pieces),
+            piece_rows,
             filling,
             filled: 0,
             ids,
@@ -89,6 +92,11 @@ impl Save {
 
     pub(super) fn piece_bytes(&self) -> usize {
         self.piece_rows * self.row_bytes
+    }
+
+    /// The memory that its buffers take, once it has begun.
+    pub(super) fn buffer_bytes(&self) -> usize {
+        self.buffer_count * self.piece_bytes()
     }
 
     /// Whether it holds any memory yet.
@@ -165,7 +173,7 @@ impl Save {
     }
 
     fn can_copy(&self) -> bool {
-        self.rows_left > 0 && self.pending.len() < self.most_buffers
+        self.rows_left > 0 && self.pending.len() < self.buffer_count
     }
 
     fn write(&self, job: u64, position: usize) -> TaskOutput {

@@ -1,6 +1,7 @@
-//! A load that is interrupted, and reads that take turns.
+//! A load that is interrupted, and reads, saves and rewinds that take turns.
 
-use stepwise_protocol::control::{ChoreOutput, Recipe, Source};
+use stepwise_protocol::client::Priority;
+use stepwise_protocol::control::{ChoreOutput, Recipe, SaveOrder, Source};
 use stepwise_protocol::{ChoreId, Rows, Ticket, Version};
 use stepwise_tensor::{DType, Tensor};
 
@@ -21,15 +22,18 @@ fn ask_to_load(task: &mut Task, save: u64) {
     );
     let chore =
         Chore::Load(Recipe { dtype: DType::I64, shape: vec![ROWS], rows: 0..ROWS, source, implicit, saved });
-    let order = ChoreOrder {
-        id: ChoreId(1),
-        task: 0,
-        workspace: WORKSPACE,
-        shard: SHARD,
-        version: VERSION,
-        store: None,
-        chore,
-    };
+    give(task, (WORKSPACE, 0, Priority::Normal), ChoreId(1), chore);
+}
+
+/// Gives a chore for a workspace, which has this owner and priority.
+fn give(
+    task: &mut Task,
+    (workspace, tenant, priority): (WorkspaceId, u32, Priority),
+    id: ChoreId,
+    chore: Chore,
+) {
+    let (shard, version) = (SHARD, VERSION);
+    let order = ChoreOrder { id, task: 0, workspace, tenant, priority, shard, version, store: None, chore };
     task.handle(ToTask::Chore(Box::new(order)));
 }
 
@@ -121,9 +125,7 @@ fn reads_behind_a_large_write_take_a_turn_each() {
     let mut task = Task::default();
     task.shards.insert((WORKSPACE, SHARD), shard);
     for id in [1, 2].map(ChoreId) {
-        let (workspace, shard, chore) = (WORKSPACE, SHARD, Chore::Read(Rows::Range(7..8)));
-        let order = ChoreOrder { id, task: 0, workspace, shard, version: VERSION, store: None, chore };
-        task.handle(ToTask::Chore(Box::new(order)));
+        give(&mut task, (WORKSPACE, 0, Priority::Normal), id, Chore::Read(Rows::Range(7..8)));
     }
     for id in [1, 2].map(ChoreId) {
         assert!(task.outputs().is_empty() && task.has_slow_reads());
@@ -132,4 +134,62 @@ fn reads_behind_a_large_write_take_a_turn_each() {
         assert_eq!(task.outputs(), [TaskOutput::Agent(FromTask::Chore(id, Ok(old)))]);
     }
     assert!(task.is_idle());
+}
+
+/// Begins to save 16 MiB in a new workspace, and gives the folders that pieces are then written to. The store never answers.
+fn begin_save(task: &mut Task, tenant: u32, priority: Priority) -> BTreeSet<String> {
+    let (workspace, rows) = (WorkspaceId(task.shards.len() as _), 16 << 10);
+    let shard = stepwise_shard::Shard::new(0, Tensor::zeros(DType::F32, &[rows, 256]).unwrap(), VERSION);
+    task.shards.insert((workspace, SHARD), shard);
+    let required = vec![stepwise_protocol::Rewrite { rows: 0..rows, is_dense: true }];
+    let order = SaveOrder { folder: format!("{}/", workspace.0), required, ..SaveOrder::default() };
+    give(task, (workspace, tenant, priority), ChoreId(workspace.0 as _), Chore::Save(order));
+    while task.has_chores() {
+        task.advance_chores();
+    }
+    let folder = |output| match output {
+        TaskOutput::WritePart(_, name, _) => Some(name.split_once('/')?.0.into()),
+        _ => None,
+    };
+    task.outputs().into_iter().filter_map(folder).collect()
+}
+
+#[test]
+fn saves_hold_bounded_buffers_and_none_waits_for_a_lower_priority() {
+    let mut task = Task::default().isolating_users(64 << 20, Box::new(drop));
+    let mut begins = |tenant, priority| !begin_save(&mut task, tenant, priority).is_empty();
+    assert!(begins(1, Priority::Normal));
+    assert!(!begins(1, Priority::Normal), "a user's large saves go one at a time");
+    assert!((2..=4).all(|tenant| begins(tenant, Priority::Normal)), "but no other user waits for them");
+    assert!(!begins(5, Priority::Normal), "the buffers have reached 32 MiB");
+    assert!(begins(6, Priority::High));
+    let buffers = task.chores.take_changed_buffers().unwrap();
+    assert_eq!(Vec::from_iter(buffers), [1, 2, 3, 4, 6].map(|tenant| (tenant, 8 << 20)));
+}
+
+#[test]
+fn a_copy_that_begins_to_lag_is_rewound_in_slices() {
+    let (mut task, row) = (Task::default(), [1, OLD_ROWS_BUDGET / 8]);
+    enter(&mut task, 1, VERSION);
+    let mut shard =
+        stepwise_shard::Shard::new(0, Tensor::zeros(DType::I64, &[ROWS, row[1]]).unwrap(), VERSION);
+    for ticket in 1..=3 {
+        let mut inputs =
+            [Tensor::from_slice(&[1], &[0i64]).unwrap(), Tensor::zeros(DType::I64, &row).unwrap()];
+        let version = Version { ticket: Ticket(ticket), ..VERSION };
+        shard.stage(version, &[stepwise_graph::UpdateKind::ScatterAssign], &mut inputs).unwrap();
+    }
+    task.shards.insert((WORKSPACE, SHARD), shard);
+    let lagging = ShardAssignment {
+        shard: SHARD,
+        rows: 0..ROWS,
+        version: VERSION,
+        restored_from: None,
+        saving: None,
+        is_lagging: true,
+    };
+    task.handle(ToTask::Enter(WORKSPACE, Epoch(1), vec![lagging]));
+    assert_eq!(task.shards[&(WORKSPACE, SHARD)].head().ticket, Ticket(2));
+    (0..3).for_each(|_| task.advance_chores());
+    assert_eq!(task.lagging.take((WORKSPACE, SHARD)).unwrap().head(), VERSION);
 }

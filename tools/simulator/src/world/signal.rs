@@ -95,7 +95,7 @@ impl Signal {
                     Chore::Load(_) | Chore::LoadSuccessor(_) | Chore::Import(_) | Chore::CancelImport(_) => {
                         Cue::Load
                     }
-                    Chore::Save(_) | Chore::CancelSave | Chore::Verify(_) => Cue::Save,
+                    Chore::Save(_) | Chore::CancelSave | Chore::Verify(_) | Chore::ShareStore(_) => Cue::Save,
                     Chore::Copy(Pass { is_last: false, .. }) => Cue::Copy,
                     Chore::Copy(_) | Chore::CloseStream(_) => Cue::Seal,
                     Chore::Read(_) => Cue::Read,

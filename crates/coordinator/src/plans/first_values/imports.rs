@@ -14,10 +14,8 @@ use stepwise_ledger::change::Edit;
 use stepwise_ledger::manifest::{Serial, initializers_of};
 use stepwise_program::{Homes, TaskId};
 use stepwise_protocol::client::Error;
-use stepwise_protocol::control::{
-    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, ImportFrom, ImportOrder,
-};
-use stepwise_protocol::{ChoreId, Part, ShardId, VariableId, Version, WorkspaceId};
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOutput, ImportFrom, ImportOrder};
+use stepwise_protocol::{ChoreId, Part, WorkspaceId};
 
 use super::sources::find_saved;
 use crate::cluster::faults::Fault;
@@ -75,10 +73,11 @@ enum State {
 }
 
 impl Imports {
-    pub fn busy_tasks(&self) -> usize {
-        let tasks =
-            self.chores.values().filter_map(|(step, range)| Some(self.jobs.get(step)?.ranges[*range].task));
-        tasks.collect::<BTreeSet<_>>().len()
+    pub fn busy_tasks(&self) -> BTreeSet<TaskId> {
+        self.chores
+            .values()
+            .filter_map(|(step, range)| Some(self.jobs.get(step)?.ranges[*range].task))
+            .collect()
     }
 
     /// Begins to copy these variables, each by the tasks that a plan has given its shards to. They have been checked.
@@ -240,7 +239,7 @@ impl Imports {
         let folder = format!("{}{}/", initializers_of(&cx.metadata(workspace).folder), job.serial);
         let unfinished = job.ranges.iter().filter(|range| range.parts().is_none());
         for task in unfinished.map(|range| range.task).collect::<BTreeSet<_>>() {
-            send(cx, workspace, task, Chore::CancelImport(folder.clone()));
+            cx.send_workspace_chore(workspace, task, Chore::CancelImport(folder.clone()));
         }
     }
 }
@@ -314,7 +313,7 @@ impl Job {
                 range.state = State::Running;
                 let prefix = format!("{}{}-", range.order.prefix, range.attempt);
                 let order = Box::new(ImportOrder { prefix, ..range.order.clone() });
-                let chore = send(cx, workspace, range.task, Chore::Import(order));
+                let chore = cx.send_workspace_chore(workspace, range.task, Chore::Import(order));
                 cx.chores.insert(chore, workspace);
                 sent.push((index, chore));
             }
@@ -352,13 +351,4 @@ impl RangeCopy {
         self.attempt += 1;
         true
     }
-}
-
-/// These chores concern no shard, since the variable does not exist yet.
-fn send(cx: &mut Context, workspace: WorkspaceId, task: TaskId, chore: Chore) -> ChoreId {
-    let (id, store) = (ChoreId(cx.fresh_id()), cx.ledger.store);
-    let (shard, version) = (ShardId { variable: VariableId(u32::MAX), index: 0 }, Version::default());
-    let order = ChoreOrder { id, task: task.index, workspace, shard, version, store, chore };
-    cx.command(task.machine, Command::Chore(order));
-    id
 }

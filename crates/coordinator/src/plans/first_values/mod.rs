@@ -10,13 +10,13 @@ mod inline;
 mod sources;
 mod uploads;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_graph::{Cuts, ImportSource, Initializer, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::manifest::Serial;
-use stepwise_program::Homes;
+use stepwise_program::{Homes, TaskId};
 use stepwise_protocol::client::{Error, SessionId};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
 use stepwise_protocol::upload::UploadId;
@@ -204,7 +204,7 @@ impl FirstValues {
         self.inline.paths()
     }
 
-    pub fn importing_tasks(&self) -> usize {
+    pub fn importing_tasks(&self) -> BTreeSet<TaskId> {
         self.imports.busy_tasks()
     }
 

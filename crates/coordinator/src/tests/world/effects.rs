@@ -180,7 +180,9 @@ impl World {
                 let part = self.write_part(order.prefix + "0", order.rows, 1000);
                 Ok(ChoreOutput::Imported { parts: vec![part], stamp: None })
             }
-            Chore::CancelImport(_) | Chore::CloseStream(_) | Chore::CancelSave => return,
+            Chore::CancelImport(_) | Chore::CloseStream(_) | Chore::CancelSave | Chore::ShareStore(_) => {
+                return;
+            }
             // Each row holds a hundred times the step that wrote it, plus its id.
             Chore::Read(rows) => {
                 let ids = match rows {

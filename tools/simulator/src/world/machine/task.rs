@@ -165,7 +165,7 @@ impl TaskProcess {
                 self.said.push(message);
             }
             TaskOutput::Bulk(_, transfer) => self.perform(*transfer, env),
-            TaskOutput::UseStore(_) | TaskOutput::ExpectStore(_) => {}
+            TaskOutput::UseStore(_) | TaskOutput::ExpectStore(_) | TaskOutput::ShareStore(_) => {}
             TaskOutput::ReadBatch(_) | TaskOutput::ReadFile(..) => {
                 unreachable!("no simulated workload reads files")
             }
