@@ -76,7 +76,7 @@ pub enum CauseKind {
     Network,
     /// A link's send queue, or the leader's queue of steps.
     Queue,
-    /// The masters' replicated log.
+    /// The masters' replicated log, or the witnesses that vouch for it.
     Log,
     /// The leader was paused or busy.
     Leader,

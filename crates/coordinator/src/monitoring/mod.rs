@@ -8,9 +8,9 @@ mod vitals;
 use std::time::Duration;
 
 use stepwise_graph::{GraphError, Step};
-use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::STEADY;
 use stepwise_protocol::watch::SlowStep;
+use stepwise_protocol::{ChangeCount, WorkspaceId};
 use stepwise_tensor::Tensor;
 
 use self::slow_steps::SlowSteps;
@@ -76,16 +76,16 @@ impl Monitor {
     ) {
         self.meter.outcomes.note_commit(cx.now, key, step, fetches);
         self.meter.latency.record(cx.now - times.arrived);
-        self.slow_steps.note_recorded(cx.out.position(), times);
+        self.slow_steps.note_recorded(cx.out.position(), cx.state(self.id).change_count, times);
     }
 
     pub fn note_failure(&mut self, error: &GraphError) {
         self.meter.outcomes.note_failure(error);
     }
 
-    /// Times the steps whose commits have become durable.
-    pub fn note_durable(&mut self, cx: &Context) {
-        self.slow_steps.note_durable(cx);
+    /// Times the steps whose commits have become durable, and are among the changes that have been `witnessed`.
+    pub fn note_durable(&mut self, cx: &Context, witnessed: ChangeCount) {
+        self.slow_steps.note_durable(cx, witnessed);
     }
 
     /// The slowest steps that committed within `period`, slowest first.

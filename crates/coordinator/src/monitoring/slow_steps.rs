@@ -1,17 +1,17 @@
 //! Keeps a workspace's slowest steps of the last hour, each with the reasons why it was slow.
 //!
 //! With many steps in flight, one stall adds to the latency of all of them. So a step is charged only its *own time*:
-//! from the later of its arrival and the commit before it, until its own commit is durable. After a fault it is also
-//! charged the time of the steps that failed before it, or a rollback would not show at all.
+//! from the later of its arrival and the commit before it, until its own commit is durable and witnessed. After a fault it
+//! is also charged the time of the steps that failed before it, or a rollback would not show at all.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
-use stepwise_protocol::StepNumber;
 use stepwise_protocol::control::Delay;
 use stepwise_protocol::watch::{Cause, CauseKind, SlowStep};
+use stepwise_protocol::{ChangeCount, StepNumber};
 
 use crate::TICK;
 use crate::cluster::delays::overlap;
@@ -51,6 +51,7 @@ pub struct StepTimes {
 #[derive(Debug)]
 struct Entry {
     times: StepTimes,
+    durable: Duration,
     window: Range<Duration>,
     /// The window's length, and any pause of the leader's that its clock left out.
     own_time: Duration,
@@ -66,8 +67,10 @@ struct Entry {
 #[derive(Debug, Default)]
 pub(super) struct SlowSteps {
     /// Commits that are on their way to the log, each with its record's position.
-    undurable: VecDeque<(u64, StepTimes)>,
-    last_durable: Duration,
+    undurable: VecDeque<(u64, ChangeCount, StepTimes)>,
+    /// Commits whose answers wait for the workspace's witnesses, each with when it became durable.
+    unwitnessed: VecDeque<(ChangeCount, Duration, StepTimes)>,
+    last_answered: Duration,
     /// The latest stretch in which steps were pending, with no long break.
     busy: Range<Duration>,
     usual: Duration,
@@ -97,22 +100,25 @@ impl SlowSteps {
     }
 
     /// Notes a step whose commit will be durable with the record at this position.
-    pub fn note_recorded(&mut self, position: u64, times: StepTimes) {
-        self.undurable.push_back((position, times));
+    pub fn note_recorded(&mut self, position: u64, change_count: ChangeCount, times: StepTimes) {
+        self.undurable.push_back((position, change_count, times));
     }
 
-    /// Times the steps whose commits have become durable.
-    pub fn note_durable(&mut self, cx: &Context) {
-        while let Some((_, times)) = self.undurable.pop_front_if(|(position, _)| cx.out.is_durable(*position))
+    /// Times the steps whose commits have become durable, and are among the changes that have been `witnessed`.
+    pub fn note_durable(&mut self, cx: &Context, witnessed: ChangeCount) {
+        while let Some((_, count, times)) = self.undurable.pop_front_if(|(at, ..)| cx.out.is_durable(*at)) {
+            self.unwitnessed.push_back((count, cx.now, times));
+        }
+        while let Some((_, durable, times)) = self.unwitnessed.pop_front_if(|(count, ..)| *count <= witnessed)
         {
             let was_busy = times.arrived.saturating_sub(self.busy.end) <= IDLE;
             let busy_since = if was_busy { self.busy.start.min(times.arrived) } else { times.arrived };
-            let before_launch = busy_since.saturating_sub(IDLE).max(self.last_durable)..times.launched;
+            let before_launch = busy_since.saturating_sub(IDLE).max(self.last_answered)..times.launched;
             let fault = cx.delays.first_fault(&before_launch, &cx.ledger);
             let start = if fault.is_some() { busy_since } else { times.arrived };
-            let window = start.max(self.last_durable)..cx.now;
+            let window = start.max(self.last_answered)..cx.now;
             let own_time = window.end - window.start + cx.delays.leader_pause(&window).1;
-            self.last_durable = cx.now;
+            self.last_answered = cx.now;
             if own_time >= Delay::SHORTEST && self.make_room(own_time, cx.now) {
                 let wait = self
                     .waits
@@ -123,6 +129,7 @@ impl SlowSteps {
                 let usual = if self.averaged == 0 { own_time } else { self.usual };
                 self.entries.push_back(Entry {
                     times,
+                    durable,
                     window,
                     own_time,
                     usual,
@@ -189,8 +196,7 @@ impl Entry {
         let (launched, recorded) = (self.times.launched.max(start), self.times.recorded.max(start));
         let (paused, uncounted) = cx.delays.leader_pause(&self.window);
         let leader = || cx.leadership.address.clone();
-        let stalls = self.stalls_of_install(cx, &(start..launched));
-        let stalled = Duration::from_secs_f64(stalls.first().map_or(0.0, |stall| stall.seconds));
+        let durable = self.durable.max(start);
         let mut causes = vec![
             Cause::new(
                 CauseKind::Leader,
@@ -198,15 +204,22 @@ impl Entry {
                 format!("the leader, {}, was paused or busy", leader()),
                 paused,
             ),
-            self.cause_of_queueing((launched - start).saturating_sub(stalled)),
             Cause::new(
                 CauseKind::Log,
                 leader(),
                 "its commit waited for the masters' disks, or the links between them".into(),
-                end - recorded,
+                durable - recorded,
             ),
         ];
-        causes.extend(stalls);
+        let queueing = self.cause_of_queueing(launched - start);
+        if self.fault.is_none() && self.waited_for.as_deref() == Some(AWAITED_ITS_PLAN) {
+            causes.extend(causes_of_wait_for_agents(cx, queueing, &(start..launched)));
+        } else {
+            causes.push(queueing);
+        }
+        let description = "its answer waited for the workspace's witnesses, or for the store".into();
+        let witnessing = Cause::new(CauseKind::Log, leader(), description, end - durable);
+        causes.extend(causes_of_wait_for_agents(cx, witnessing, &(durable..end)));
         causes.extend(cx.delays.causes(&(launched..recorded), &cx.ledger));
         // Reports are late too while the leader is not reading them.
         let late_report = cx.delays.late_report(self.times.root, &(launched..recorded), &cx.ledger);
@@ -215,16 +228,6 @@ impl Entry {
         causes.retain(|cause| cause.seconds >= least_seconds);
         causes.sort_by(|a, b| b.seconds.total_cmp(&a.seconds));
         causes
-    }
-
-    /// The machines that stalled while the step waited for its plan, longest first. Every agent must answer an install.
-    fn stalls_of_install(&self, cx: &Context, queued: &Range<Duration>) -> Vec<Cause> {
-        if self.fault.is_some() || self.waited_for.as_deref() != Some(AWAITED_ITS_PLAN) {
-            return Vec::new();
-        }
-        let mut stalls = cx.delays.causes(queued, &cx.ledger);
-        stalls.retain(|cause| cause.kind == CauseKind::Machine);
-        stalls
     }
 
     /// Why the attempt that succeeded was launched so long after the window began.
@@ -240,4 +243,14 @@ impl Entry {
             length,
         )
     }
+}
+
+/// An install and a witnessed answer each need word from agents. So such a wait is charged to the machines that stalled
+/// during it, and only what is left of it to the wait itself.
+fn causes_of_wait_for_agents(cx: &Context, mut wait: Cause, times: &Range<Duration>) -> Vec<Cause> {
+    let mut causes = cx.delays.causes(times, &cx.ledger);
+    causes.retain(|cause| cause.kind == CauseKind::Machine);
+    wait.seconds -= causes.first().map_or(0.0, |longest| longest.seconds);
+    causes.push(wait);
+    causes
 }

@@ -112,7 +112,7 @@ impl Workspace {
             self.end_epoch(cx);
         }
         self.steps.note_durable(cx);
-        self.monitor.note_durable(cx);
+        self.monitor.note_durable(cx, self.durability.proven_change_count(cx.state(self.id)));
     }
 
     fn answer_commit(&mut self, cx: &mut Context, committed: CommittedStep) {
