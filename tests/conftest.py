@@ -11,9 +11,17 @@ os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [TOOLS, os.environ.get("
 # A shell starts background jobs with Ctrl-C ignored. Tests that press it need it, here and in children.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
-# Each takes minutes. They start first, so that none is left running alone at the end.
-SLOWEST = ("test_chaos", "test_random_graphs", "test_independent", "test_failures", "test_benchmarks")
+# Each takes a minute or more, and they are in order of length. They start first, so that none is left
+# running alone at the end.
+SLOWEST = (
+    *("test_stores", "test_benchmarks", "test_stores_and_links", "test_survivable", "test_saves"),
+    *("test_writes", "test_random_graphs", "test_failures", "test_chaos", "test_launcher"),
+    *("test_independent", "test_runbook", "test_cut_links", "test_large_checkpoints", "test_warm_starts"),
+    *("test_irregular", "test_owners", "test_stored", "test_checker", "test_corners"),
+    *("test_vanished_client", "test_dashboard", "test_worker_faults", "test_conformance"),
+)
 
 
 def pytest_collection_modifyitems(items):
-    items.sort(key=lambda item: item.path.stem not in SLOWEST)
+    ranks = {name: rank for rank, name in enumerate(SLOWEST)}
+    items.sort(key=lambda item: ranks.get(item.path.stem, len(ranks)))

@@ -1,6 +1,6 @@
 """Short runs of `./run chaos` with a store that misbehaves, and with slow and lossy links."""
 
-from test_chaos import STORE_AND_LINK_FAULTS, chaos
+from runs import STORE_AND_LINK_FAULTS, chaos
 
 FLAGS = "--seed 1 --faults 20 --longest-fault 6 --shard-grace 10 --workspaces 2 --clients 2"
 

@@ -1,0 +1,19 @@
+"""Links that are cut, flap, or are slow or lossy, each in a network of its own."""
+
+from runs import in_private_network
+
+
+def test_a_link_cut_one_way_fails_the_steps_that_cross_it(tmp_path):
+    in_private_network("one_way_cut.py", tmp_path)
+
+
+def test_a_shard_fails_over_from_a_home_that_is_killed_frozen_or_cut_off(tmp_path):
+    in_private_network("lost_holder.py", tmp_path)
+
+
+def test_links_that_flap_are_avoided_and_a_machine_that_was_cut_off_is_used_again(tmp_path):
+    in_private_network("flapping_link.py", tmp_path)
+
+
+def test_an_impaired_link_really_is_slow_or_lossy_until_it_is_repaired(tmp_path):
+    in_private_network("impaired_link.py", tmp_path)
