@@ -17,6 +17,8 @@ use crate::wait::Patience;
 
 /// A step that has been restarted this often is protected.
 const RESTARTS_TO_PROTECT: u32 = 2;
+/// A step fails once this many faults have each undone a long attempt at it, since it may well outlast every lull between them.
+const MOST_LATE_FAULTS: u32 = 10;
 /// How long other sessions wait for it to be launched first, since an aborted slot ahead of it cannot wait for it.
 const HEAD_START: Duration = Duration::from_secs(1);
 
@@ -24,6 +26,8 @@ const HEAD_START: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RestartCosts {
     restarts: u32,
+    /// How many of them were for faults that came after it had run for long.
+    late_faults: u32,
     longest_attempt: Duration,
     restarted_at: Duration,
 }
@@ -41,6 +45,12 @@ impl RestartCosts {
     pub fn note_restart(&mut self, ran_for: Duration, now: Duration) {
         self.restarts = self.restarts.saturating_add(1);
         (self.longest_attempt, self.restarted_at) = (self.longest_attempt.max(ran_for), now);
+    }
+
+    /// Counts a fault that has undone a long attempt, and says whether the step should be given up.
+    pub fn note_late_fault(&mut self) -> bool {
+        self.late_faults += 1;
+        self.late_faults >= MOST_LATE_FAULTS
     }
 
     pub fn has_head_start(&self, now: Duration) -> bool {

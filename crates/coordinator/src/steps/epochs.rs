@@ -38,7 +38,8 @@ impl Steps {
         self.is_epoch_broken
     }
 
-    /// Counts an interruption against each running step. Gives the sessions of those that have had nothing else for too long.
+    /// Counts an interruption against each running step. Gives the sessions of those that have had nothing else for too long,
+    /// or too often.
     pub fn charge_interruption(&mut self, cx: &Context) -> Vec<SessionId> {
         let mut worn_out = Vec::new();
         for Slot { pending, attempt } in &mut self.order.slots {
@@ -46,6 +47,11 @@ impl Steps {
             if cx.now - attempt.launched >= cx.settings.patience {
                 // Whatever troubled it before was over long ago.
                 pending.patience = Patience::new(cx.now);
+                if let RequestKind::Step(step) = &mut pending.kind
+                    && step.restart_costs.note_late_fault()
+                {
+                    worn_out.push(pending.session);
+                }
             }
             if pending.patience.troubled_for(cx.now, cx.now) >= 2 * cx.settings.patience {
                 worn_out.push(pending.session);
