@@ -84,7 +84,7 @@ impl World {
             Request::Open(_) if self.open_refusal.is_some() => self.open_refusal.clone().map(Err),
             Request::Open(_) => {
                 let masters = ["a", "b", "c"].map(String::from).into();
-                Some(Ok(Reply::Opened { generation: Generation(0), masters }))
+                Some(Ok(Reply::Opened { generation: Generation(0), identity: Default::default(), masters }))
             }
             _ => None,
         };
@@ -275,7 +275,10 @@ fn the_wait_for_a_session_to_open_is_not_taken_for_honest_work() {
     let step = world.submit("x");
     (world.leader, world.holds_opens) = ("c", true);
     world.pass(18);
-    world.answer(CallId(1), Ok(Reply::Opened { generation: Generation(0), masters: vec![] }));
+    world.answer(
+        CallId(1),
+        Ok(Reply::Opened { generation: Generation(0), identity: Default::default(), masters: vec![] }),
+    );
     world.pass(8);
     assert_eq!(world.outcomes.get(&step), Some(&unknown("x")));
 }

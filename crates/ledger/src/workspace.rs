@@ -36,6 +36,8 @@ pub struct WorkspaceState {
     pub sessions: Sessions,
     /// Only a step that was launched in this epoch may commit.
     pub epoch: Epoch,
+    /// The generation that it had when this cluster created or recovered it.
+    first_generation: Generation,
     /// The highest ticket that has committed. It is never below the highest number.
     pub ticket: Ticket,
     /// The reserved numbers that were filled after a checkpoint had passed them, until a manifest newer than this says so.
@@ -261,6 +263,7 @@ impl WorkspaceState {
     pub fn new(metadata: Metadata, history: History) -> Self {
         Self {
             ticket: Ticket(metadata.committed.0),
+            first_generation: metadata.generation,
             filled_late: BTreeMap::new(),
             metadata,
             history,
@@ -302,6 +305,11 @@ impl WorkspaceState {
     /// Whether a number in the history is more than an empty reserved number.
     pub fn is_step(&self, number: StepNumber) -> bool {
         !self.metadata.unfilled_numbers.contains(&number)
+    }
+
+    /// The generation of its first loss in this cluster. For a workspace that was recovered from the store, that is the recovery.
+    pub fn first_new_loss(&self) -> Option<Generation> {
+        self.metadata.losses.iter().map(|loss| loss.generation).find(|&it| it > self.first_generation)
     }
 
     /// How many steps all its losses have undone.

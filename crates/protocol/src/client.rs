@@ -14,7 +14,7 @@ use stepwise_tensor::{Tensor, id};
 use crate::limits::{Exceeded, Limit};
 use crate::upload::{UploadId, UploadTargets};
 use crate::watch::{PlanView, SlowStep, VitalsReport, Watch};
-use crate::{Generation, Rows, StepNumber};
+use crate::{ClusterId, Generation, Rows, StepNumber};
 
 id! {
     /// Matches a reply to its request. It grows through a session's life and is kept when a request is sent
@@ -252,6 +252,17 @@ pub struct Open {
     pub generation: Option<Generation>,
     /// The highest step number that the session has been told, or 0. A log that lacks it has been rewound.
     pub seen: StepNumber,
+    /// The workspace as the session last found it, unless it is new.
+    pub identity: Option<WorkspaceIdentity>,
+}
+
+/// Tells a workspace from any other of its name, and from what a later cluster has recovered of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkspaceIdentity {
+    /// Its folder in the store.
+    pub folder: String,
+    /// The cluster that runs it.
+    pub cluster: ClusterId,
 }
 
 impl Open {
@@ -288,6 +299,8 @@ pub enum Reply {
     Opened {
         /// What it has acknowledged.
         generation: Generation,
+        /// The workspace that it is open on.
+        identity: WorkspaceIdentity,
         /// Every master's address.
         masters: Vec<String>,
     },

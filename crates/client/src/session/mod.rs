@@ -16,7 +16,9 @@ pub use io::{Identity, Limits, LinkId, Outcome, Output};
 use search::Search;
 use stepwise_graph::Step;
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, STEADY, SnapshotId};
+use stepwise_protocol::client::{
+    CallId, CompiledId, Error, Open, Reply, Request, STEADY, SnapshotId, WorkspaceIdentity,
+};
 use stepwise_protocol::{Generation, StepNumber};
 use stepwise_tensor::Tensor;
 
@@ -65,6 +67,8 @@ pub struct Session {
     generation: Option<Generation>,
     /// The highest step number that the leader has given.
     seen: StepNumber,
+    /// The workspace as it last found it.
+    workspace: Option<WorkspaceIdentity>,
     search: Search,
     link: Option<Link>,
     calls: Calls,
@@ -87,6 +91,7 @@ impl Session {
             attempt: 0,
             generation: None,
             seen: StepNumber(0),
+            workspace: None,
             search: Search::new(masters),
             link: None,
             calls: Calls::new(),
@@ -311,6 +316,7 @@ impl Session {
                 attempt: self.attempt,
                 generation: self.generation,
                 seen: self.seen,
+                identity: self.workspace.clone(),
             };
             self.outputs.push_back(Output::Send(inquiry, OPEN, Request::Open(open)));
         }
@@ -318,7 +324,8 @@ impl Session {
 
     fn opened(&mut self, outcome: Outcome) {
         match outcome {
-            Ok(Reply::Opened { generation, masters }) => {
+            Ok(Reply::Opened { generation, identity, masters }) => {
+                self.workspace = Some(identity);
                 self.generation.get_or_insert(generation);
                 masters.into_iter().for_each(|address| self.search.learn(address));
                 self.link.iter_mut().for_each(|link| link.open = true);

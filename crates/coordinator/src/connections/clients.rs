@@ -230,6 +230,11 @@ impl Coordinator {
             self.dirty.insert(id);
             return self.await_store(waited);
         }
+        // Rule: a session never passes to another workspace of the same name. It would lose its steps in silence, and a drop that
+        // it sends again would take the new one.
+        if open.identity.as_ref().is_some_and(|known| known.folder != self.cx.metadata(id).folder) {
+            return Err(Error::workspace_is_gone(&open.workspace));
+        }
         // Its answer would be withheld, and the client would never learn why.
         if self.cx.store_error.is_some() && workspace.durability.needs_store_as_witness(&self.cx) {
             return Err(Error::Unavailable(self.cx.store_trouble()));

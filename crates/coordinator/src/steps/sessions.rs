@@ -8,7 +8,7 @@ use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_ledger::history;
 use stepwise_ledger::workspace::weight;
 use stepwise_protocol::Generation;
-use stepwise_protocol::client::{Error, Loss, Open, Reply, Request, SessionId};
+use stepwise_protocol::client::{Error, Loss, Open, Reply, Request, SessionId, WorkspaceIdentity};
 use stepwise_tensor::Tensor;
 
 use super::Steps;
@@ -136,7 +136,9 @@ impl Steps {
             Session { connection, user, run, acknowledged, queue, is_behind, has_queued, withdrawn };
         self.sessions.insert(open.session, session);
         let masters = cx.leadership.masters.clone();
-        cx.out.reply_after_log(caller, Ok(Reply::Opened { generation: acknowledged, masters }));
+        let identity =
+            WorkspaceIdentity { folder: cx.metadata(self.id).folder.clone(), cluster: cx.ledger.cluster };
+        cx.out.reply_after_log(caller, Ok(Reply::Opened { generation: acknowledged, identity, masters }));
     }
 
     /// Forgets what waits in a session, and takes back its running steps.

@@ -122,6 +122,25 @@ fn a_memo_that_comes_late_drops_nothing_that_was_saved_since_the_backup_came_bac
 }
 
 #[test]
+fn a_session_does_not_take_one_recovery_for_another_that_had_the_same_generation() {
+    let (mut world, mut client) = resting();
+    let backup = world.store.clone();
+    let recover_and_run = |world: &mut World, client: &mut Client| {
+        lose_log_and_agents(world);
+        world.reconnect(client);
+        let Err(Error::StepsLost(losses)) = world.run(client, "b") else { panic!("no loss was told") };
+        world.acknowledge(client, losses[0].generation);
+        world.run(client, "b").unwrap()
+    };
+    let mut other = client.clone();
+    (other.open.session.0, other.open.run) = (0, "unnamed-other".into());
+    let step = recover_and_run(&mut world, &mut client);
+    world.store = backup;
+    assert_eq!(recover_and_run(&mut world, &mut other), step);
+    assert!(matches!(world.open(&mut client), Err(Error::Invalid(why)) if why.contains("not the workspace")));
+}
+
+#[test]
 fn a_revoked_user_stays_out() {
     for aftermath in AFTERMATHS {
         let (mut world, mut operator) = resting();

@@ -78,3 +78,15 @@ fn a_busy_session_does_not_keep_its_workspace_from_being_dropped() {
     world.release_log();
     assert_eq!(world.wait(&owner, drop), Ok(Reply::Done));
 }
+
+#[test]
+fn a_session_does_not_come_back_to_a_new_workspace_with_its_dropped_ones_name() {
+    let mut world = World::new();
+    let mut dropper = world.client("dropper");
+    world.run(&mut dropper, "a").unwrap();
+    world.call(&mut dropper, Request::DropWorkspace).unwrap();
+    let mut newcomer = world.client("newcomer");
+    world.run(&mut newcomer, "b").unwrap();
+    world.elect();
+    assert_eq!(world.open(&mut dropper), Err(Error::workspace_is_gone("w")));
+}

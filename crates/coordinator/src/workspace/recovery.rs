@@ -144,13 +144,21 @@ impl Workspace {
     ) -> Result<(), Error> {
         let state = cx.state(self.id);
         let metadata = &state.metadata;
-        if open.seen <= metadata.committed && open.generation <= Some(metadata.generation()) {
+        // A session of an earlier cluster cannot have heard of this one's recovery. If it seems to have, then the store has gone
+        // back and that generation has been used twice.
+        let is_from_elsewhere =
+            open.identity.as_ref().is_some_and(|known| known.cluster != cx.ledger.cluster);
+        let would_miss_recovery = is_from_elsewhere && open.generation >= state.first_new_loss();
+        if open.seen <= metadata.committed
+            && open.generation <= Some(metadata.generation())
+            && !would_miss_recovery
+        {
             return Ok(());
         }
         if !cx.fence.is_checked() {
             return Err(Error::Unavailable(cx.store_trouble()));
         }
-        // Its workspace may have been dropped, and this one made under the same name.
+        // The store has gone back too, so nobody can say which of its steps stand.
         if state.sessions.get(open.session).is_none() {
             let name = &metadata.name;
             return Err(Error::Invalid(format!(

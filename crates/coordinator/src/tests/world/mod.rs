@@ -294,6 +294,7 @@ impl World {
             attempt: 0,
             generation: None,
             seen: StepNumber(0),
+            identity: None,
         };
         Client {
             connection: ConnectionId(0),
@@ -310,8 +311,9 @@ impl World {
         self.input(Input::ClientConnected(client.connection, client.user.clone()));
         self.send_as(client, CallId(1), Request::Open(client.open.clone()));
         self.wait(client, CallId(1)).inspect(|reply| {
-            let Reply::Opened { generation, .. } = reply else { panic!("{reply:?}") };
+            let Reply::Opened { generation, identity, .. } = reply else { panic!("{reply:?}") };
             client.open.generation = Some(*generation);
+            client.open.identity = Some(identity.clone());
         })
     }
 
