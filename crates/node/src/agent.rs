@@ -30,7 +30,7 @@ const HEARTBEAT_TICKS: u64 = 5;
 
 /// Runs a machine until the leader says to stop. Tasks die with the calling thread.
 pub fn run_agent(config: AgentConfig) -> Result<(), WorkerError> {
-    super::code_pages::enlarge();
+    super::enlarge_code_pages();
     let mut process = AgentProcess::start(config)?;
     let mut events = Events::with_capacity(256);
     loop {

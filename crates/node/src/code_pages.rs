@@ -2,32 +2,42 @@
 //!
 //! A worker that has just woken runs a little of each of a hundred small pages, and looking one up can take longer
 //! than running it. The pages belong to the file, so all of a host's workers share them, and they cost no memory.
+//!
+//! The kernel locks each page while it enlarges it, and every process that needs that code waits. So only one process on a host
+//! asks, and it does so before it starts others. When a thousand starved agents all asked, tasks waited for up to 24 s.
 
+use std::fs::{File, TryLockError};
 use std::io;
 use std::ops::Range;
-
-use super::TICK;
+use std::time::Duration;
 
 /// The size of a huge page. Only whole ones within the executable's read-only mappings are used.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// An attempt fails if a page is in use just then, as when many processes are starting.
-const ATTEMPTS: usize = 10;
+/// An attempt fails if a page is in use just then, so there are this many.
+const ATTEMPTS: usize = 5;
+/// The pause after an attempt to enlarge the code's pages has failed.
+const PAUSE: Duration = Duration::from_millis(10);
 
-/// Only a request, and made on a thread of its own since the first on a host copies the code. It takes a kernel and a
+/// Asks for the executable's code to be kept in huge pages, unless a process that is still running has. That takes a kernel and a
 /// file system that can cache files in huge pages, and the alignment that the executable's build script asks for.
-pub(super) fn enlarge() {
-    let work = || {
-        let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
-        let mut spans = read_only_spans(&maps, enlarge as fn() as usize);
-        for _ in 0..ATTEMPTS {
-            spans.retain(|span| collapse(span).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock));
-            if spans.is_empty() {
-                return;
-            }
-            std::thread::sleep(3 * TICK);
+pub fn enlarge_code_pages() {
+    let Ok(executable) = File::open("/proc/self/exe") else { return };
+    if matches!(executable.try_lock(), Err(TryLockError::WouldBlock)) {
+        return;
+    }
+    // The pages of a file that has just been installed cannot be enlarged until they are on the disk.
+    let _ = executable.sync_data();
+    // The lock is held until this process ends.
+    std::mem::forget(executable);
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let mut spans = read_only_spans(&maps, enlarge_code_pages as fn() as usize);
+    for _ in 0..ATTEMPTS {
+        spans.retain(|span| collapse(span).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock));
+        if spans.is_empty() {
+            return;
         }
-    };
-    let _ = std::thread::Builder::new().name("code pages".into()).spawn(work);
+        std::thread::sleep(PAUSE);
+    }
 }
 
 /// The whole huge pages in each read-only mapping of the file that is mapped at `address`.

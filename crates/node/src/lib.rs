@@ -24,6 +24,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use agent::run_agent;
+pub use code_pages::enlarge_code_pages;
 use stepwise_program::TaskSpec;
 use stepwise_protocol::Incarnation;
 use stepwise_transport::Security;

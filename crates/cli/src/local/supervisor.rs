@@ -45,6 +45,8 @@ pub fn supervise(
 ) -> anyhow::Result<()> {
     process::raise_open_files_limit();
     process::adopt_orphans()?;
+    // An agent would otherwise do it, with little of a core and while all the others are starting.
+    stepwise_node::enlarge_code_pages();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let unwanted = unwanted(supervision)?;
