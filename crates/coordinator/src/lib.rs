@@ -205,7 +205,7 @@ impl Coordinator {
         let (now, workspaces) = (self.cx.now, || self.workspaces.values());
         self.cx.watch_health(
             workspaces().flat_map(|it| it.steps().machines_at_work(it.plans(), now)),
-            |cx, machine, silence| workspaces().any(|it| it.is_held_up_by(cx, machine, silence)),
+            |cx, suspect, silence| workspaces().any(|it| it.is_held_up_by(cx, suspect, silence)),
         );
         self.cx.gauges.tick(self.cx.now);
         self.cx.precedence.tick(self.cx.now);

@@ -321,7 +321,7 @@ impl AgentProcess {
     }
 
     /// Replaces tasks. What was meant for an old one must not reach the new. The leader hears only once all have
-    /// started, since it would take one that is missing for frozen.
+    /// started, since it would take one that is missing for has_changedn.
     fn restart(&mut self, tasks: &[u16]) {
         tasks.iter().for_each(|&task| self.children.kill(task));
         self.speak();
@@ -338,15 +338,15 @@ impl AgentProcess {
         self.next_tick = Instant::now() + TICK;
         self.ticks += 1;
         self.mesh.tick();
-        let froze = self.children.tick(self.slack);
+        let has_changed = self.children.tick(self.slack);
         let known =
             self.mesh.unreachable().map(MachineId).eq(self.join.borrow().health.unreachable.iter().copied());
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS * u64::from(self.slack.factor())) {
             match &self.children.vacancies()[..] {
-                [] => self.heartbeat(known && !froze),
+                [] => self.heartbeat(known && !has_changed),
                 vacancies => self.restart(vacancies),
             }
-        } else if froze || !known {
+        } else if has_changed || !known {
             self.heartbeat(false);
         }
     }

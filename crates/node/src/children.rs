@@ -12,21 +12,14 @@ use mio::unix::pipe;
 use mio::{Interest, Registry, Token};
 use stepwise_fabric::local::{Channel, RegionPool, Segment};
 use stepwise_program::TaskSpec;
-use stepwise_protocol::control::TaskHealth;
+use stepwise_protocol::control::{Liveness, TaskHealth};
 use stepwise_protocol::{Incarnation, Slack};
 use stepwise_transport::frame;
-use stepwise_worker::{FromTask, ToTask};
+use stepwise_worker::{FromTask, ToTask, Watchdog};
 
 use super::task::Setup;
 use super::{host, new_incarnation};
 
-/// A running task counts as frozen after this many ticks without a beat. A large cluster's slack adds to that.
-const FROZEN_TICKS: u32 = 30;
-/// How long a task has for its first beat. It doubles for each that was killed before it: when thousands start at
-/// once on one host, restarting the slow ones only makes all of them slower.
-const STARTING_TICKS: u32 = 80;
-/// The most ticks that a task is given for its first beat, however many before it were too slow.
-const MOST_STARTING_TICKS: u32 = 8 * STARTING_TICKS;
 /// Regions beyond one a task. A dead task's stays in use until the steps that borrow from it are dropped.
 const SPARE_REGIONS: usize = 16;
 
@@ -40,9 +33,6 @@ struct Child {
     /// Whether it is listed in [`Children::unflushed`].
     unflushed: bool,
     beats: u64,
-    ticks_since_beat: u32,
-    /// How long it may go without a beat. Longer until it has had its first.
-    patience_ticks: u32,
 }
 
 /// Task `i` has the tokens `2i` and `2i + 1`.
@@ -53,8 +43,8 @@ pub(super) struct Children {
     pool: RegionPool,
     /// `None` for a task that is dead and could not be started again yet.
     living: Vec<Option<Child>>,
-    /// How long the next life of each has to start.
-    starting_ticks: Vec<u32>,
+    /// For each task's present life, or else its next.
+    watchdogs: Vec<Watchdog>,
     dead: Vec<Child>,
     free_regions: Vec<usize>,
     unflushed: Vec<u16>,
@@ -72,7 +62,7 @@ impl Children {
         stepwise_tensor::use_pool(Box::new(pool.clone()));
         let (living, free_regions) = (specs.iter().map(|_| None).collect(), (1..regions).rev().collect());
         Ok(Self {
-            starting_ticks: vec![STARTING_TICKS; specs.len()],
+            watchdogs: specs.iter().map(|_| Watchdog::default()).collect(),
             specs,
             read_roots,
             registry: registry.try_clone()?,
@@ -113,18 +103,7 @@ impl Children {
         let to = pipe::Sender::from(process.stdin.take().expect("piped"));
         let from = pipe::Receiver::from(process.stdout.take().expect("piped"));
         let channel = Channel::new(self.pool.clone());
-        let child = Child {
-            process,
-            incarnation,
-            region,
-            channel,
-            to,
-            from,
-            unflushed: false,
-            beats: 0,
-            ticks_since_beat: 0,
-            patience_ticks: self.starting_ticks[usize::from(index)],
-        };
+        let child = Child { process, incarnation, region, channel, to, from, unflushed: false, beats: 0 };
         self.free_regions.pop();
         let child = self.living[usize::from(index)].insert(child);
         match child.connect(&setup, &self.registry, 2 * usize::from(index)) {
@@ -138,9 +117,8 @@ impl Children {
 
     pub(super) fn kill(&mut self, index: u16) {
         if let Some(mut child) = self.living[usize::from(index)].take() {
-            let was_too_slow = child.beats == 0 && child.is_frozen();
-            self.starting_ticks[usize::from(index)] =
-                if was_too_slow { MOST_STARTING_TICKS.min(2 * child.patience_ticks) } else { STARTING_TICKS };
+            let watchdog = &mut self.watchdogs[usize::from(index)];
+            *watchdog = watchdog.successor();
             // These fail only if it has gone already.
             let _ = child.process.kill();
             let _ = self.registry.deregister(&mut child.from);
@@ -184,24 +162,15 @@ impl Children {
         Some(index)
     }
 
-    /// Reads each task's heartbeat and buries the dead. True if a task has frozen or thawed.
+    /// Reads each task's heartbeat and buries the dead. True if a task's liveness has changed.
     pub(super) fn tick(&mut self, slack: Slack) -> bool {
         let segment = self.pool.segment();
         let mut changed = false;
-        for child in self.living.iter_mut().flatten() {
-            let (was_frozen, beats) =
-                (child.is_frozen(), segment.heartbeat(child.region).beats.load(Relaxed));
-            child.ticks_since_beat =
-                if beats == child.beats { child.ticks_since_beat.saturating_add(1) } else { 0 };
-            child.beats = beats;
-            if child.is_frozen() && !was_frozen && host::is_runnable(child.process.id()) {
-                // It is only waiting for a core, as when thousands of tasks start or make their shards on one host.
-                child.ticks_since_beat = 0;
-            }
-            if beats > 0 {
-                child.patience_ticks = slack.patience(FROZEN_TICKS);
-            }
-            changed |= child.is_frozen() != was_frozen;
+        for (child, watchdog) in self.living.iter_mut().zip(&mut self.watchdogs) {
+            let Some(child) = child else { continue };
+            let beats = segment.heartbeat(child.region).beats.load(Relaxed);
+            let has_beaten = std::mem::replace(&mut child.beats, beats) != beats;
+            changed |= watchdog.tick(has_beaten, || host::activity(child.process.id()), slack);
             child.flush();
         }
         self.dead.retain_mut(|child| {
@@ -225,15 +194,18 @@ impl Children {
     }
 
     pub(super) fn health(&self) -> Vec<TaskHealth> {
-        let health = |child: &Child| TaskHealth {
+        let health = |child: &Child, watchdog: &Watchdog| TaskHealth {
             incarnation: child.incarnation,
             pid: child.process.id(),
-            frozen: child.is_frozen(),
+            liveness: watchdog.liveness(),
             busy_seconds: self.pool.segment().heartbeat(child.region).busy_nanoseconds.load(Relaxed) as f64
                 / 1e9,
         };
-        let absent = || TaskHealth { frozen: true, ..TaskHealth::default() };
-        self.living.iter().map(|child| child.as_ref().map_or_else(absent, health)).collect()
+        let absent = || TaskHealth { liveness: Liveness::Frozen, ..TaskHealth::default() };
+        let tasks = self.living.iter().zip(&self.watchdogs);
+        tasks
+            .map(|(child, watchdog)| child.as_ref().map_or_else(absent, |child| health(child, watchdog)))
+            .collect()
     }
 }
 
@@ -251,10 +223,6 @@ impl Child {
         self.from.set_nonblocking(true)?;
         registry.register(&mut self.from, Token(token), Interest::READABLE)?;
         registry.register(&mut self.to, Token(token + 1), Interest::WRITABLE)
-    }
-
-    fn is_frozen(&self) -> bool {
-        self.ticks_since_beat >= self.patience_ticks
     }
 
     fn flush(&mut self) {

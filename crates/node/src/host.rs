@@ -4,6 +4,7 @@ use std::fs::{read_dir, read_to_string};
 use std::hash::BuildHasher;
 
 use stepwise_protocol::control::Host;
+use stepwise_worker::Activity;
 
 /// Machines cloned from one image may share a boot id, and unrelated ones a name, so it takes both.
 pub(super) fn identify() -> Host {
@@ -19,12 +20,18 @@ pub(super) fn processor_nanos(pid: u32) -> u64 {
     figures.split(' ').next().and_then(|nanos| nanos.parse().ok()).unwrap_or(0)
 }
 
-/// Whether any of a process's threads is running or waiting for a core. None of a stopped or frozen process's is.
-pub(super) fn is_runnable(pid: u32) -> bool {
+/// What the busiest of a process's threads is doing.
+pub(super) fn activity(pid: u32) -> Activity {
     let threads = read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let figures = threads.filter_map(|thread| read_to_string(thread.path().join("stat")).ok());
     // The state follows the thread's name, which is in brackets and may hold anything.
-    let mut figures = threads.filter_map(|thread| read_to_string(thread.path().join("stat")).ok());
-    figures.any(|figures| figures.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('R')))
+    let activity = |figures: String| match figures.rsplit_once(") ").and_then(|(_, rest)| rest.chars().next())
+    {
+        Some('R') => Activity::Runnable,
+        Some('D') => Activity::Blocked,
+        _ => Activity::Halted,
+    };
+    figures.map(activity).max().unwrap_or(Activity::Halted)
 }
 
 #[cfg(test)]
@@ -39,11 +46,11 @@ mod tests {
     fn a_busy_process_is_runnable_until_it_is_stopped() {
         let mut busy = Command::new("sh").args(["-c", "while :; do :; done"]).spawn().unwrap();
         // It may still be waiting for its program to be read.
-        let was_runnable = (0..100_000).any(|_| is_runnable(busy.id()));
+        let was_runnable = (0..100_000).any(|_| activity(busy.id()) == Activity::Runnable);
         kill_process(Pid::from_child(&busy), Signal::STOP).unwrap();
         waitpid(Some(Pid::from_child(&busy)), WaitOptions::UNTRACED).unwrap();
-        let found = (was_runnable, is_runnable(busy.id()));
+        let found = (was_runnable, activity(busy.id()));
         busy.kill().and_then(|()| busy.wait()).unwrap();
-        assert_eq!(found, (true, false));
+        assert_eq!(found, (true, Activity::Halted));
     }
 }

@@ -363,10 +363,22 @@ pub struct TaskHealth {
     pub incarnation: Incarnation,
     /// Its process.
     pub pid: u32,
-    /// Whether it has shown no sign of life for some seconds. A long computation does show them.
-    pub frozen: bool,
+    /// Whether it shows signs of life. A long computation does show them.
+    pub liveness: Liveness,
     /// The time that it has spent running instructions in this life.
     pub busy_seconds: f64,
+}
+
+/// Whether a task shows signs of life.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Liveness {
+    /// It does, or is only waiting for a core.
+    #[default]
+    Alive,
+    /// Its process has been halted for half a second or more, or is very slow to start, so the leader may suspect it.
+    Silent,
+    /// It has shown none for some seconds, so the leader gives it up.
+    Frozen,
 }
 
 /// The start of an epoch, as one machine needs to know it.

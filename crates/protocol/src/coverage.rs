@@ -85,10 +85,12 @@ pub enum Probe {
     NeededPlanReplacedSearch,
     /// The leader took a machine's heartbeat from its relay.
     HeartbeatRelayed,
-    /// Steps went on without a machine that had not answered a ping.
+    /// Steps went on without a machine that had not answered a ping, or a task that was halted.
     SuspectWasLeft,
-    /// Such a machine answered after all.
+    /// Such a suspect went on after all.
     SuspicionWasWrong,
+    /// A task was suspected, while its machine went on answering.
+    TaskWasSuspected,
     /// A slow machine's shard made its standby its home.
     StragglerHandedOver,
     // Workers.

@@ -9,9 +9,11 @@ mod executor;
 mod fragments;
 mod message;
 mod task;
+mod watchdog;
 
 pub use agent::{Agent, AgentOutput, LONGEST_DEFERRAL};
 pub use executor::{BatchRequest, Clock, Event, Executor, Job, Shards, Spawner};
 pub use fragments::SendQueues;
 pub use message::{FragmentHead, FromTask, PeerMessage, StreamMessage, ToTask};
 pub use task::{PartId, Task, TaskOutput};
+pub use watchdog::{Activity, Watchdog};

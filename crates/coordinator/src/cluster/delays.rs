@@ -14,7 +14,7 @@ use stepwise_protocol::control::{Delay, DelaySource};
 use stepwise_protocol::watch::{Cause, CauseKind};
 use stepwise_trace::lateness::{Lateness, Stamp};
 
-use crate::cluster::faults::Fault;
+use crate::cluster::faults::{Fault, Suspect};
 
 /// This is several seconds' worth when every machine of a large cluster is late.
 const MOST_DELAYS: usize = 1 << 14;
@@ -142,9 +142,13 @@ fn describe(fault: Fault, ledger: &Ledger) -> (String, String) {
     let link = |one, other| format!("{} -> {}", machine_name(one, ledger), machine_name(other, ledger));
     let (noun, name, event) = match fault {
         Fault::MachineLost(machine) => ("machine", machine_name(machine, ledger), "was lost"),
-        Fault::Suspected(machine) => ("machine", machine_name(machine, ledger), "stopped answering"),
+        Fault::Suspected(Suspect::Machine(machine)) => {
+            ("machine", machine_name(machine, ledger), "stopped answering")
+        }
         Fault::TaskCrashed(task) => ("task", task_name(task, ledger), "crashed"),
-        Fault::TaskStopped(task) => ("task", task_name(task, ledger), "froze"),
+        Fault::TaskStopped(task) | Fault::Suspected(Suspect::Task(task)) => {
+            ("task", task_name(task, ledger), "froze")
+        }
         Fault::LinkBroke(one, other) => ("the link", link(one, other), "broke"),
         Fault::Cut(one, other) => ("the link", link(one, other), "was cut"),
     };

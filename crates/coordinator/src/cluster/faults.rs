@@ -2,12 +2,33 @@
 
 use stepwise_program::{MachineId, TaskId};
 
+/// What is silent, so that steps may go on without it, though it has not been given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Suspect {
+    /// It does not answer the leader's ping.
+    Machine(MachineId),
+    /// Its agent has found it halted.
+    Task(TaskId),
+}
+
+impl Suspect {
+    pub fn machine(self) -> MachineId {
+        match self {
+            Self::Machine(machine) | Self::Task(TaskId { machine, .. }) => machine,
+        }
+    }
+
+    pub fn includes(self, task: TaskId) -> bool {
+        self == Self::Task(task) || self == Self::Machine(task.machine)
+    }
+}
+
 /// Something that went wrong in the cluster.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Fault {
     MachineLost(MachineId),
-    /// A machine is holding steps up and does not answer. It may only have stalled, so its chores go on.
-    Suspected(MachineId),
+    /// A suspect is holding steps up. It may only have stalled, so its chores go on.
+    Suspected(Suspect),
     /// A task died, perhaps because of a step, and has restarted empty.
     TaskCrashed(TaskId),
     /// A task froze, or was restarted for that.
@@ -31,7 +52,8 @@ impl Fault {
     /// The machine that it happened on, unless it happened between two.
     pub fn machine(self) -> Option<MachineId> {
         match self {
-            Self::MachineLost(machine) | Self::Suspected(machine) => Some(machine),
+            Self::MachineLost(machine) => Some(machine),
+            Self::Suspected(suspect) => Some(suspect.machine()),
             Self::TaskCrashed(task) | Self::TaskStopped(task) => Some(task.machine),
             Self::LinkBroke(..) | Self::Cut(..) => None,
         }

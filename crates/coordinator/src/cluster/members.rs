@@ -11,6 +11,7 @@ use stepwise_protocol::control::{Health, Host};
 use stepwise_protocol::{Incarnation, Slack};
 
 use crate::cluster::absences::Absences;
+use crate::cluster::faults::Suspect;
 use crate::cluster::kept_plans::KeptPlans;
 use crate::cluster::relays::Relays;
 use crate::context::Context;
@@ -78,10 +79,20 @@ pub(crate) struct Machine {
     pub heard_at_step: u64,
     /// When it last said that some other machine had answered it.
     pub echoed_at: Duration,
+    /// The tasks that are silent and not yet frozen.
+    pub silent: BTreeMap<u16, SilentTask>,
     /// The tasks that are frozen, and since when.
     pub frozen: BTreeMap<u16, Duration>,
     /// The lives that the leader has ordered ended, which are no step's fault.
     pub condemned: BTreeMap<u16, Incarnation>,
+}
+
+/// A task that its agent has found halted.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SilentTask {
+    pub since: Duration,
+    /// Whether steps have gone on without it.
+    pub is_suspected: bool,
 }
 
 /// Why a task cannot be used.
@@ -95,6 +106,12 @@ pub(crate) enum Outage {
     Since(Duration),
 }
 
+impl Machine {
+    fn suspected_since(&self, task: u16) -> Option<Duration> {
+        self.silent.get(&task).filter(|task| task.is_suspected).map(|task| task.since)
+    }
+}
+
 impl Members {
     pub fn connection(&self, machine: MachineId) -> Option<ConnectionId> {
         self.machines.get(machine.index())?.connection
@@ -105,10 +122,30 @@ impl Members {
         self.connection(machine).is_some() && !self.machines[machine.index()].is_suspected
     }
 
-    /// The machines that are connected but suspected, and when each was last heard.
-    pub fn suspects(&self) -> impl Iterator<Item = (MachineId, Duration)> {
-        let suspects = self.by_connection.values().filter(|&&machine| !self.is_responsive(machine));
-        suspects.filter_map(|&machine| Some((machine, self.machines[machine.index()].heard?)))
+    /// The suspects on the machines that are connected, and when each was last heard.
+    pub fn suspects(&self) -> impl Iterator<Item = (Suspect, Duration)> {
+        self.by_connection.values().flat_map(|&id| {
+            let machine = &self.machines[id.index()];
+            let tasks = machine.silent.iter().filter(|(_, task)| task.is_suspected);
+            let tasks =
+                tasks.map(move |(&index, task)| (Suspect::Task(TaskId { machine: id, index }), task.since));
+            machine
+                .heard
+                .filter(|_| machine.is_suspected)
+                .map(|heard| (Suspect::Machine(id), heard))
+                .into_iter()
+                .chain(tasks)
+        })
+    }
+
+    /// The suspect that a task is, or is part of.
+    pub fn suspicion(&self, task: TaskId) -> Option<Suspect> {
+        let machine =
+            self.machines.get(task.machine.index()).filter(|machine| machine.connection.is_some())?;
+        if machine.is_suspected {
+            return Some(Suspect::Machine(task.machine));
+        }
+        machine.suspected_since(task.index).map(|_| Suspect::Task(task))
     }
 
     /// The life of a machine's agent, if it is responsive.
@@ -140,7 +177,12 @@ impl Context {
         let machine = &self.members.machines[task.machine.index()];
         match (machine.connection, machine.heard) {
             (Some(_), Some(heard)) if machine.is_suspected => Some(Outage::Since(heard)),
-            (Some(_), _) => machine.frozen.get(&task.index).copied().map(Outage::Since),
+            (Some(_), _) => machine
+                .frozen
+                .get(&task.index)
+                .copied()
+                .or(machine.suspected_since(task.index))
+                .map(Outage::Since),
             (None, Some(heard)) => Some(Outage::Since(heard)),
             (None, None) => Some(Outage::Unseen),
         }

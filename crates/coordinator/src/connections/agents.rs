@@ -8,7 +8,7 @@ use stepwise_ledger::{MachineEntry, Presence};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::control::{
-    Command, Health, Join, NewEpoch, RelayedHeartbeat, Report, TaskHealth, Welcome,
+    Command, Health, Join, Liveness, NewEpoch, RelayedHeartbeat, Report, TaskHealth, Welcome,
 };
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Epoch, WorkspaceId};
@@ -310,7 +310,7 @@ impl Coordinator {
             else {
                 continue;
             };
-            let state = |task: &TaskHealth| (task.incarnation, task.frozen);
+            let state = |task: &TaskHealth| (task.incarnation, task.liveness);
             if !health.tasks.iter().map(state).eq(machine.health.tasks.iter().map(state)) {
                 // A change is reported on the member's own connection, so one of the two heartbeats has been held up.
                 cx.members.relays.watch(id);
@@ -331,8 +331,9 @@ impl Coordinator {
             let machine = &mut self.cx.members.machines[id.index()];
             let before = machine.health.tasks[usize::from(index)].incarnation;
             let restarted = before != now.incarnation;
-            let thawed = (restarted || !now.frozen) && machine.frozen.remove(&index).is_some();
-            let froze = now.frozen && !machine.frozen.contains_key(&index);
+            let is_frozen = now.liveness == Liveness::Frozen;
+            let thawed = (restarted || !is_frozen) && machine.frozen.remove(&index).is_some();
+            let froze = is_frozen && !machine.frozen.contains_key(&index);
             if froze {
                 machine.frozen.insert(index, self.cx.now);
             }
@@ -345,7 +346,7 @@ impl Coordinator {
                 tracing::warn!(task = self.cx.task_name(task), "a task froze");
                 self.tell_all(Fault::TaskStopped(task));
             }
-            if thawed {
+            if self.cx.note_liveness(task, now.liveness, restarted) || thawed {
                 self.note_growth();
                 self.cx.end_absences();
             }

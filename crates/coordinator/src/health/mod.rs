@@ -2,7 +2,7 @@
 //!
 //! The leader `pings` every machine that has work. One that does not answer, while a step waits for it and could go on without
 //! it, is *suspected*. It keeps its connection, its chores and its copies, and the suspicion ends with its answer, so a false
-//! alarm costs only a change of plan. One that answers late, whose tasks stall or work slowly, or that has too many `outages`, is judged by
+//! alarm costs only a change of plan. A task that its agent has found halted is suspected by the same rule. A machine that answers late, whose tasks stall or work slowly, or that has too many `outages`, is judged by
 //! the policy in `stragglers`.
 
 mod congestion;
@@ -14,8 +14,8 @@ mod stragglers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stepwise_program::MachineId;
-use stepwise_protocol::control::Command;
+use stepwise_program::{MachineId, TaskId};
+use stepwise_protocol::control::{Command, Liveness};
 use stepwise_protocol::coverage::Probe;
 
 use self::congestion::Congestion;
@@ -24,7 +24,8 @@ use self::penalty::Penalty;
 use self::pings::Pings;
 use self::stragglers::Stragglers;
 pub(super) use self::stragglers::{Finding, Symptom, outliers};
-use crate::cluster::members::shard_bytes;
+use crate::cluster::faults::Suspect;
+use crate::cluster::members::{SilentTask, shard_bytes};
 use crate::context::Context;
 
 /// How long a ping may go unanswered. Healthy virtual machines have been seen to stall for 0.4 s.
@@ -123,6 +124,11 @@ impl Health {
         self.retry_links_at.take_if(|at| *at <= now).is_some() || before != self.flapping_links
     }
 
+    fn note_false_alarm(&mut self, now: Duration) {
+        Probe::SuspicionWasWrong.hit();
+        self.wary_until = self.wary_until.max(now) + CALM;
+    }
+
     fn patience(&self, now: Duration) -> Duration {
         let for_alarms =
             PATIENCE_FOR_AN_ALARM.mul_f64(self.wary_until.saturating_sub(now).div_duration_f64(CALM));
@@ -153,14 +159,15 @@ impl Context {
     }
 
     /// `at_work` gives the machines that steps are waiting for, each with the time at which such a step became overdue.
-    /// `is_held_up_by` says whether any steps would do better without a machine that has been silent for so long.
+    /// `is_held_up_by` says whether any steps would do better without a machine or a task that has been silent for so long.
     pub(super) fn watch_health(
         &mut self,
         at_work: impl Iterator<Item = (MachineId, Option<Duration>)>,
-        is_held_up_by: impl Fn(&Self, MachineId, Duration) -> bool,
+        is_held_up_by: impl Fn(&Self, Suspect, Duration) -> bool,
     ) {
         self.send_pings(at_work);
-        self.suspect_silent_machines(is_held_up_by);
+        self.suspect_silent_machines(&is_held_up_by);
+        self.suspect_silent_tasks(&is_held_up_by);
         self.review_stragglers();
     }
 
@@ -177,15 +184,33 @@ impl Context {
         }
         let was_suspected = std::mem::take(&mut self.members.machines[machine.index()].is_suspected);
         if was_suspected {
-            Probe::SuspicionWasWrong.hit();
             tracing::info!(
                 machine = self.ledger.machines[machine.index()].name,
                 "a suspected machine answered"
             );
-            health.wary_until = health.wary_until.max(now) + CALM;
+            health.note_false_alarm(now);
             self.end_absences();
         }
         was_suspected
+    }
+
+    /// Takes in what an agent says of one of its tasks. Says whether the task had been suspected, and can be used again.
+    #[must_use]
+    pub(super) fn note_liveness(&mut self, task: TaskId, liveness: Liveness, has_restarted: bool) -> bool {
+        let silent = &mut self.members.machines[task.machine.index()].silent;
+        if liveness == Liveness::Silent {
+            let since = self.now.saturating_sub(PATIENCE);
+            silent.entry(task.index).or_insert(SilentTask { since, is_suspected: false });
+            return false;
+        }
+        let Some(SilentTask { is_suspected, .. }) = silent.remove(&task.index) else { return false };
+        self.health.outages.note_machine(task.machine, self.now);
+        let is_back = is_suspected && liveness == Liveness::Alive;
+        if is_back && !has_restarted {
+            tracing::info!(task = self.task_name(task), "a suspected task went on");
+            self.health.note_false_alarm(self.now);
+        }
+        is_back
     }
 
     /// Counts a link's failure against its ends. If only one of them holds shards, the other is the cheaper one to do without.
@@ -235,7 +260,7 @@ impl Context {
         }
     }
 
-    fn suspect_silent_machines(&mut self, is_held_up_by: impl Fn(&Self, MachineId, Duration) -> bool) {
+    fn suspect_silent_machines(&mut self, is_held_up_by: impl Fn(&Self, Suspect, Duration) -> bool) {
         let silence = |(machine, pinged_at): (MachineId, Duration)| {
             let state = &self.members.machines[machine.index()];
             // If it has said anything since, the ping may only be queued behind a long command.
@@ -250,7 +275,7 @@ impl Context {
         }
         // Machines that fail together were pinged at different times, and should cost only one plan.
         let holds_up = |&(machine, silence): &(MachineId, Duration)| {
-            2 * silence >= patience && is_held_up_by(self, machine, silence)
+            2 * silence >= patience && is_held_up_by(self, Suspect::Machine(machine), silence)
         };
         let suspects: Vec<_> = silent.into_iter().filter(holds_up).collect();
         let is_anyone_left = self.members.by_connection.values().any(|&machine| {
@@ -265,6 +290,24 @@ impl Context {
                 );
                 self.members.machines[machine.index()].is_suspected = true;
             }
+        }
+    }
+
+    fn suspect_silent_tasks(&mut self, is_held_up_by: impl Fn(&Self, Suspect, Duration) -> bool) {
+        let mut suspects = Vec::new();
+        for &machine in self.members.by_connection.values() {
+            for (&index, state) in &self.members.machines[machine.index()].silent {
+                let (task, silence) = (TaskId { machine, index }, self.now - state.since);
+                let is_due = !state.is_suspected && silence >= self.health.patience(self.now);
+                suspects
+                    .extend((is_due && is_held_up_by(self, Suspect::Task(task), silence)).then_some(task));
+            }
+        }
+        for task in suspects {
+            Probe::TaskWasSuspected.hit();
+            tracing::warn!(task = self.task_name(task), "suspecting a task");
+            let silent = &mut self.members.machines[task.machine.index()].silent;
+            silent.entry(task.index).and_modify(|state| state.is_suspected = true);
         }
     }
 

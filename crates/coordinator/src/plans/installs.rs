@@ -280,7 +280,8 @@ impl Plans {
         for entry in self.entries.values_mut() {
             let (Some(layout), Some(route)) = (&entry.layout, entry.route()) else { continue };
             let is_spoilt = match fault {
-                Fault::MachineLost(machine) | Fault::Suspected(machine) => route.has(machine),
+                Fault::MachineLost(machine) => route.has(machine),
+                Fault::Suspected(suspect) => route.depends_on(suspect),
                 Fault::TaskCrashed(task) | Fault::TaskStopped(task) => route.uses(task),
                 Fault::Cut(one, other) => {
                     layout.plan.machines.get(&one).is_some_and(|p| p.peers.contains(&other))

@@ -8,6 +8,7 @@ use stepwise_program::{MachineId, Place, TaskId};
 use stepwise_protocol::control::Command;
 use stepwise_protocol::{PlanId, ShardId, VariableId, WorkspaceId};
 
+use crate::cluster::faults::Suspect;
 use crate::context::Context;
 use crate::sharing::precedence::Footprint;
 
@@ -42,6 +43,13 @@ impl Route {
 
     pub fn uses(&self, task: TaskId) -> bool {
         self.tasks.binary_search(&task).is_ok()
+    }
+
+    pub fn depends_on(&self, suspect: Suspect) -> bool {
+        match suspect {
+            Suspect::Machine(machine) => self.has(machine),
+            Suspect::Task(task) => self.uses(task),
+        }
     }
 
     pub fn writes_to(&self, variable: &VariableId) -> bool {

@@ -16,6 +16,7 @@ use stepwise_protocol::{ShardId, Ticket, VariableId};
 
 use super::lagging::LaggingInventory;
 use super::{Interruption, Shards};
+use crate::cluster::faults::Suspect;
 use crate::cluster::members::Outage;
 use crate::context::Context;
 use crate::health::Finding;
@@ -61,8 +62,8 @@ impl Copies {
 
 /// What the choice of holders depends on, beside the shards themselves.
 pub struct Needs<'a> {
-    /// Whether steps are pending, and none that is running uses this machine.
-    pub are_steps_waiting_on: &'a dyn Fn(MachineId) -> bool,
+    /// Whether steps are pending, and none that is running uses this machine or task.
+    pub are_steps_waiting_on: &'a dyn Fn(Suspect) -> bool,
     /// Whether a machine that lags by this much would slow some step noticeably.
     pub would_notice: &'a dyn Fn(Duration) -> bool,
     /// Whether some step has slowed by as much as such a lag would explain.
@@ -284,9 +285,13 @@ impl Shards {
                     // It is about to be reinstated.
                     (None, Some(copy)) if copy.version == entry.version_of(shard.index) => {}
                     (None, Some(copy)) => streams.push((shard, copy.task)),
-                    // A lagging copy's machine is about to answer, or to be given up.
+                    // A lagging copy's machine or task is about to answer, or to be given up.
                     (None, None)
-                        if state.lagging.of(shard).iter().any(|copy| is_suspected(cx, copy.task)) => {}
+                        if state
+                            .lagging
+                            .of(shard)
+                            .iter()
+                            .any(|copy| cx.members.suspicion(copy.task).is_some()) => {}
                     (None, None) => short.push(shard),
                 }
             }
@@ -347,13 +352,10 @@ fn has_relay(cx: &Context, one: MachineId, other: MachineId) -> bool {
     cx.cluster().tasks.iter().any(|task| joins(task.id.machine))
 }
 
-pub(super) fn is_suspected(cx: &Context, task: TaskId) -> bool {
-    cx.members.connection(task.machine).is_some() && !cx.members.is_responsive(task.machine)
-}
-
 /// Whether a task has been away for too long to wait for, when another has a copy.
 fn has_lapsed(cx: &Context, needs: &Needs, task: TaskId) -> bool {
-    let are_steps_waiting = (needs.are_steps_waiting_on)(task.machine);
+    let suspect = cx.members.suspicion(task);
+    let are_steps_waiting = (needs.are_steps_waiting_on)(suspect.unwrap_or(Suspect::Machine(task.machine)));
     let grace = FAILOVER_GRACE * cx.slack().factor();
     match cx.outage(task) {
         None => false,
@@ -361,7 +363,7 @@ fn has_lapsed(cx: &Context, needs: &Needs, task: TaskId) -> bool {
         // Machines that an old leader has held on to come late and together. To give up the copies of all but the
         // first would leave none to spare.
         Some(Outage::Unseen) => cx.members.assembled && cx.now - cx.members.found_at >= grace,
-        Some(Outage::Since(_)) if is_suspected(cx, task) => are_steps_waiting,
+        Some(Outage::Since(_)) if suspect.is_some() => are_steps_waiting,
         // A task that its agent calls frozen has been so for seconds already.
         Some(Outage::Since(_)) if cx.members.connection(task.machine).is_some() => true,
         Some(Outage::Since(since)) => cx.now - since >= if are_steps_waiting { grace / 4 } else { grace },

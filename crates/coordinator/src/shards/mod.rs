@@ -34,7 +34,7 @@ pub use self::reshard::ReshardStage;
 use self::reshard::Successors;
 use self::states::CopyStates;
 use self::streams::Streams;
-use crate::cluster::faults::Fault;
+use crate::cluster::faults::{Fault, Suspect};
 use crate::context::Context;
 use crate::outbox::Caller;
 
@@ -86,11 +86,11 @@ impl Shards {
         }
     }
 
-    /// Whether every shard on a machine has a copy on another that can be reached.
-    pub fn has_copies_elsewhere(&self, cx: &Context, machine: MachineId) -> bool {
+    /// Whether every shard that a suspect holds has another copy that can be reached.
+    pub fn has_copies_elsewhere(&self, cx: &Context, suspect: Suspect) -> bool {
         cx.metadata(self.id).catalog.values().all(|entry| {
-            entry.holdings().filter(|(_, task)| task.machine == machine).all(|(shard, _)| {
-                entry.holders(shard).any(|task| task.machine != machine && cx.outage(task).is_none())
+            entry.holdings().filter(|&(_, task)| suspect.includes(task)).all(|(shard, _)| {
+                entry.holders(shard).any(|task| !suspect.includes(task) && cx.outage(task).is_none())
             })
         })
     }
@@ -121,8 +121,8 @@ impl Shards {
                 self.entered.remove(&machine);
                 self.holders.remove(&machine)
             }
-            Fault::Suspected(machine) => {
-                if self.holders.contains(&machine) {
+            Fault::Suspected(suspect) => {
+                if self.holders.contains(&suspect.machine()) {
                     self.copies.unsettle(cx.now);
                 }
                 false

@@ -12,7 +12,7 @@ use stepwise_protocol::limits::Limit;
 use stepwise_protocol::{ShardId, WorkspaceId};
 
 use super::Shards;
-use super::copies::{is_suspected, missing_copy};
+use super::copies::missing_copy;
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::wait::{Patience, Wait};
@@ -142,7 +142,7 @@ impl Shards {
         self.moves.destinations.retain(|shard, task| {
             let home = home_of(cx.metadata(self.id), *shard);
             home.is_some_and(|home| home != *task && !cx.members.is_cut(home.machine, task.machine))
-                && (cx.can_host(*task) || is_suspected(cx, *task))
+                && (cx.can_host(*task) || cx.members.suspicion(*task).is_some())
         });
         self.moves.standbys.retain(|shard, task| {
             let entry =

@@ -20,7 +20,8 @@ impl Steps {
     /// Breaks the epoch if the fault touches a running step. `is_shared` says whether it hit several workspaces.
     pub fn note_fault(&mut self, fault: Fault, is_shared: bool) {
         self.is_epoch_broken |= self.order.attempts().any(|Attempt { route, .. }| match fault {
-            Fault::MachineLost(machine) | Fault::Suspected(machine) => route.has(machine),
+            Fault::MachineLost(machine) => route.has(machine),
+            Fault::Suspected(suspect) => route.depends_on(suspect),
             Fault::TaskCrashed(task) | Fault::TaskStopped(task) => route.uses(task),
             Fault::LinkBroke(one, other) | Fault::Cut(one, other) => route.has(one) && route.has(other),
         });

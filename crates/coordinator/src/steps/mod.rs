@@ -25,7 +25,6 @@ mod stalls;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use stepwise_program::MachineId;
 use stepwise_protocol::client::{Request, SessionId};
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{PlanId, StepKey, Ticket, WorkspaceId};
@@ -39,6 +38,7 @@ use self::order::Order;
 pub use self::sequencer::Turn;
 pub use self::sessions::Barrier;
 use self::sessions::Session;
+use crate::cluster::faults::Suspect;
 use crate::context::Context;
 use crate::outbox::Caller;
 
@@ -135,9 +135,9 @@ impl Steps {
         self.order.running > 0 && self.order.attempts().all(|attempt| attempt.route.plan == plan)
     }
 
-    /// Whether steps are pending, and none that is running uses this machine.
-    pub fn are_waiting_on(&self, machine: MachineId) -> bool {
-        self.pending_steps > 0 && !self.order.attempts().any(|attempt| attempt.route.has(machine))
+    /// Whether steps are pending, and none that is running uses this machine or task.
+    pub fn are_waiting_on(&self, suspect: Suspect) -> bool {
+        self.pending_steps > 0 && !self.order.attempts().any(|attempt| attempt.route.depends_on(suspect))
     }
 
     /// Whether a session has any step or barrier in the order.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use stepwise_program::MachineId;
 
 use super::Steps;
+use crate::cluster::faults::Suspect;
 use crate::context::Context;
 use crate::plans::{InstalledPlan, Plans};
 
@@ -31,15 +32,17 @@ impl Steps {
         })
     }
 
-    /// Whether steps are waiting for a machine that has been silent for this long, and would do better to go on without it.
-    pub fn is_held_up_by(&self, cx: &Context, plans: &Plans, machine: MachineId, silence: Duration) -> bool {
-        let is_stalled = plans.installed().filter(|plan| plan.route.has(machine)).any(|plan| {
+    /// Whether steps are waiting for something that has been silent for this long, and would do better to go on without it.
+    pub fn is_held_up_by(&self, cx: &Context, plans: &Plans, suspect: Suspect, silence: Duration) -> bool {
+        let is_stalled = plans.installed().filter(|plan| plan.route.depends_on(suspect)).any(|plan| {
             let waited = self.waiting_since(plan, cx.now).map(|since| cx.now - since);
-            // Steps that have gone on committing show that the machine is there.
+            // Steps that have gone on committing show that it is there.
             waited.is_some_and(|waited| !plan.is_ready || 2 * waited >= silence)
         });
-        let mut attempts =
-            self.order.attempts().filter(|attempt| attempt.route.has(machine) && attempt.outcome.is_none());
+        let mut attempts = self
+            .order
+            .attempts()
+            .filter(|attempt| attempt.route.depends_on(suspect) && attempt.outcome.is_none());
         let is_cheap = attempts
             .all(|attempt| cx.now - attempt.launched.max(self.committed_at) <= SHARE_OF_WORK * silence);
         is_stalled && is_cheap

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::client::{CompiledId, Reply, Request};
-use stepwise_protocol::control::{Chore, Report};
+use stepwise_protocol::control::{Chore, Liveness, Report};
 use stepwise_tensor::Tensor;
 
 use super::world::{COMPUTE, Client, PARAMETER, World, adding_with_copies, seconds};
@@ -93,6 +93,39 @@ fn a_wrong_suspicion_costs_no_copy_and_the_homes_go_back() {
     world.pass(millis(500));
     assert_eq!(holders(&world), before);
     assert!(!world.chores.iter().any(|order| matches!(order.chore, Chore::Copy(_))));
+}
+
+#[test]
+fn steps_go_on_without_a_silent_task_and_it_keeps_its_copies() {
+    let (mut world, mut client) = training(2);
+    let before = format!("{:?}", holders(&world));
+    let call = world.submit(&mut client, "b");
+    world.pass(millis(500));
+    world.agents[PARAMETER].liveness = Liveness::Silent;
+    world.pass(millis(200));
+    assert_eq!(holders(&world), [["machine-1"]; 2]);
+    assert_eq!(world.take_launches().len(), 2, "it should have been launched again");
+    world.pass(seconds(2));
+    world.launches = None;
+    world.agents[PARAMETER].liveness = Liveness::Alive;
+    assert!(world.wait(&client, call).is_ok());
+    world.pass(seconds(1));
+    assert_eq!(format!("{:?}", holders(&world)), before);
+    assert!(!world.chores.iter().any(|order| matches!(order.chore, Chore::Copy(_))));
+}
+
+#[test]
+fn a_silent_task_is_waited_for_if_it_has_the_only_copy_or_the_step_is_long() {
+    for (copies, head_start) in [(1, 0), (2, 60)] {
+        let (mut world, mut client) = training(copies);
+        world.submit(&mut client, "b");
+        world.pass(seconds(head_start));
+        world.agents[PARAMETER].liveness = Liveness::Silent;
+        world.pass(seconds(2));
+        world.agents[PARAMETER].liveness = Liveness::Alive;
+        world.pass(seconds(1));
+        assert_eq!(world.take_launches().len(), 1, "with {copies} copies");
+    }
 }
 
 #[test]

@@ -147,7 +147,7 @@ impl Workspace {
         let interruption = self.shards.apply_rebalances(cx, self.steps.longest_run(cx.now), has_pins);
         self.interrupt_for_shards(cx, interruption);
         let needs = Needs {
-            are_steps_waiting_on: &|machine| self.steps.are_waiting_on(machine),
+            are_steps_waiting_on: &|suspect| self.steps.are_waiting_on(suspect),
             would_notice: &|lag| self.plans.would_notice(lag),
             have_slowed_by: &|lag| self.plans.have_slowed_by(lag),
             is_pinned_before: &|ticket| self.snapshots.pins().any(|pin| pin < ticket),

@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use stepwise_ledger::change::{Edit, RollBack};
 use stepwise_ledger::manifest::Serial;
-use stepwise_program::MachineId;
 use stepwise_protocol::client::{Error, Open};
 use stepwise_protocol::coverage::Probe;
 
 use super::Workspace;
-use crate::cluster::faults::Fault;
+use crate::cluster::faults::{Fault, Suspect};
 use crate::context::Context;
 use crate::durability::{Verdict, blind_generation};
 use crate::shards::{Interruption, Rehoming};
@@ -33,20 +32,20 @@ impl Workspace {
         self.plans.note_fault(cx, fault);
     }
 
-    /// Whether steps are waiting for a machine that has been silent for this long, and could go on without it.
-    pub fn is_held_up_by(&self, cx: &Context, machine: MachineId, silence: Duration) -> bool {
-        self.steps.is_held_up_by(cx, &self.plans, machine, silence)
-            && !self.shards.is_loading_on(machine)
-            && self.shards.has_copies_elsewhere(cx, machine)
+    /// Whether steps are waiting for something that has been silent for this long, and could go on without it.
+    pub fn is_held_up_by(&self, cx: &Context, suspect: Suspect, silence: Duration) -> bool {
+        self.steps.is_held_up_by(cx, &self.plans, suspect, silence)
+            && !self.shards.is_loading_on(suspect.machine())
+            && self.shards.has_copies_elsewhere(cx, suspect)
     }
 
-    /// Breaks the epoch, and retires the plans, that a suspected machine is holding up.
+    /// Breaks the epoch, and retires the plans, that a suspect is holding up.
     pub(super) fn go_on_without_suspects(&mut self, cx: &mut Context) {
         let suspects: Vec<_> =
-            cx.members.suspects().map(|(machine, heard)| (machine, cx.now - heard)).collect();
-        for (machine, silence) in suspects {
-            if Probe::SuspectWasLeft.hit_if(self.is_held_up_by(cx, machine, silence)) {
-                self.note_fault(cx, Fault::Suspected(machine), false);
+            cx.members.suspects().map(|(suspect, heard)| (suspect, cx.now - heard)).collect();
+        for (suspect, silence) in suspects {
+            if Probe::SuspectWasLeft.hit_if(self.is_held_up_by(cx, suspect, silence)) {
+                self.note_fault(cx, Fault::Suspected(suspect), false);
             }
         }
     }

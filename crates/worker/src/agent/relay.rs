@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
-use stepwise_protocol::control::{Health, RelayRole, RelayedHeartbeat, Report};
+use stepwise_protocol::control::{Health, Liveness, RelayRole, RelayedHeartbeat, Report};
 
 use super::{Agent, AgentOutput};
 use crate::PeerMessage;
@@ -55,7 +55,7 @@ impl Agent {
         health.stalled.retain(|&peer| self.reports_link_to(peer));
         let has_fault = !health.unreachable.is_empty()
             || !health.stalled.is_empty()
-            || health.tasks.iter().any(|task| task.frozen);
+            || health.tasks.iter().any(|task| task.liveness != Liveness::Alive);
         let is_answered = is_regular && std::mem::take(&mut self.relaying.is_answered);
         match &self.relaying.role {
             &RelayRole::Member((relay, _)) if is_answered && !has_fault => {

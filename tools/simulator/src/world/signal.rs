@@ -5,7 +5,7 @@ use stepwise_coordinator::Input;
 use stepwise_ledger::Ledger;
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{CallId, Request};
-use stepwise_protocol::control::{Chore, ChoreError, Command, Pass, Report};
+use stepwise_protocol::control::{Chore, ChoreError, Command, Liveness, Pass, Report};
 use stepwise_protocol::{ClusterId, Incarnation, Part, Piece};
 use stepwise_worker::{PartId, PeerMessage};
 
@@ -77,7 +77,8 @@ impl Signal {
             Self::Tick | Self::Turn | Self::Task(_, _, TaskSignal::Turn | TaskSignal::Spoke) => true,
             Self::Received(_, Message::Ping | Message::Command(Command::Pong | Command::Redirect(_))) => true,
             Self::Received(_, Message::Report(Report::Heartbeat(health))) => {
-                health.unreachable.is_empty() && health.tasks.iter().all(|task| !task.frozen)
+                health.unreachable.is_empty()
+                    && health.tasks.iter().all(|task| task.liveness == Liveness::Alive)
             }
             _ => false,
         }

@@ -13,8 +13,8 @@ use stepwise_ledger::{Ledger, Record};
 use stepwise_program::{MachineId, MachinePlan, Placer, TaskSpec};
 use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
 use stepwise_protocol::control::{
-    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, InstalledPart, Join, Memo, NewEpoch, Recipe,
-    Report, SaveOrder, TaskHealth,
+    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, InstalledPart, Join, Liveness, Memo,
+    NewEpoch, Recipe, Report, SaveOrder, TaskHealth,
 };
 use stepwise_protocol::step::Launch;
 use stepwise_protocol::{
@@ -39,6 +39,8 @@ pub struct Agent {
     /// While it is stalled, its reports wait here.
     pub stalled: Option<Vec<Report>>,
     pub unreachable: Vec<MachineId>,
+    /// What it says of its task.
+    pub liveness: Liveness,
     /// Those of its newest plan.
     pub peers: Vec<MachineId>,
     life: u64,
@@ -386,8 +388,8 @@ impl World {
     }
 
     pub fn health(&self, machine: usize) -> Health {
-        let task =
-            TaskHealth { incarnation: Incarnation(self.agents[machine].life), ..TaskHealth::default() };
+        let Agent { life, liveness, .. } = self.agents[machine];
+        let task = TaskHealth { incarnation: Incarnation(life), liveness, ..TaskHealth::default() };
         Health {
             tasks: vec![task],
             unreachable: self.agents[machine].unreachable.clone(),

@@ -205,14 +205,14 @@ impl Machine {
         self.leader.tick(&self.join, env).into_iter().for_each(|event| self.hear_leader(event, env));
         self.mesh.tick(env);
         self.agent.send_deferred();
-        // Most of a seed's time is idle, and probing all through it would be most of the work.
+        // Most of a seed's time is idle, and timing echoes all through it would be most of the work.
         if std::mem::take(&mut self.has_worked) {
             self.agent.request_echo();
         }
-        let froze = self.tasks.iter_mut().fold(false, |froze, task| task.tick(env) | froze);
+        let has_changed = self.tasks.iter_mut().fold(false, |has_changed, task| task.tick(env) | has_changed);
         let known = self.mesh.unreachable().eq(self.join.health.unreachable.iter().copied());
-        if self.ticks.is_multiple_of(HEARTBEAT_TICKS) || froze || !known {
-            self.heartbeat(known && !froze, env);
+        if self.ticks.is_multiple_of(HEARTBEAT_TICKS) || has_changed || !known {
+            self.heartbeat(known && !has_changed, env);
         }
     }
 

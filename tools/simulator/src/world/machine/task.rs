@@ -6,16 +6,15 @@ use stepwise_coordinator::{StoreCall, StoreOutput};
 use stepwise_graph::TaskKind;
 use stepwise_program::TaskSpec;
 use stepwise_protocol::Incarnation;
+use stepwise_protocol::Slack;
 use stepwise_protocol::control::{ChoreError, TaskHealth};
 use stepwise_tensor::Tensor;
-use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
+use stepwise_worker::{Activity, FromTask, Task, TaskOutput, ToTask, Watchdog};
 
 use crate::programs::LETHAL;
 use crate::world::Env;
 use crate::world::env::ProcessId;
 use crate::world::signal::{Signal, TaskSignal};
-
-const FROZEN_TICKS: u32 = 30;
 
 #[derive(PartialEq, Eq)]
 enum State {
@@ -39,11 +38,13 @@ pub struct TaskProcess {
     from_store: Vec<TaskSignal>,
     said: Vec<FromTask>,
     has_turn_coming: bool,
-    ticks_since_beat: u32,
+    watchdog: Watchdog,
 }
 
 impl TaskProcess {
     pub fn start(machine: ProcessId, index: u16, spec: &TaskSpec, env: &mut Env) -> Self {
+        let mut watchdog = Watchdog::default();
+        watchdog.tick(true, || Activity::Runnable, Slack::NONE);
         Self {
             task: Task::default().with_clock(crate::world::env::clock),
             lag: Duration::ZERO,
@@ -58,7 +59,7 @@ impl TaskProcess {
             from_store: Vec::new(),
             said: Vec::new(),
             has_turn_coming: false,
-            ticks_since_beat: 0,
+            watchdog,
         }
     }
 
@@ -67,8 +68,8 @@ impl TaskProcess {
     }
 
     pub fn health(&self) -> TaskHealth {
-        let frozen = self.ticks_since_beat >= FROZEN_TICKS;
-        TaskHealth { incarnation: self.incarnation, frozen, ..TaskHealth::default() }
+        let liveness = self.watchdog.liveness();
+        TaskHealth { incarnation: self.incarnation, liveness, ..TaskHealth::default() }
     }
 
     pub fn queue(&mut self, message: ToTask) {
@@ -85,12 +86,10 @@ impl TaskProcess {
         std::mem::take(&mut self.said)
     }
 
-    /// Reads its heartbeat. True if it has just been found frozen, or thawed.
+    /// Reads its heartbeat. True if its liveness has changed.
     pub fn tick(&mut self, env: &mut Env) -> bool {
-        let was_frozen = self.health().frozen;
-        self.ticks_since_beat = if self.state == State::Running { 0 } else { self.ticks_since_beat + 1 };
         self.flush(env);
-        self.health().frozen != was_frozen
+        self.watchdog.tick(self.is_running(), || Activity::Halted, Slack::NONE)
     }
 
     /// It may die in the middle of a write.
