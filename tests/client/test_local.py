@@ -131,8 +131,9 @@ def test_ctrl_c_interrupts_a_wait_on_a_frozen_cluster():
         signals.send(master.pid, signal.SIGSTOP)
         run = functools.partial(step.run, key="once")
         for wait in (run, session.save, session.history, lambda: session.read("count")):
-            threading.Timer(0.2, signal.pthread_kill, (threading.main_thread().ident, signal.SIGINT)).start()
+            ctrl_c = threading.Timer(0.2, signal.pthread_kill, (threading.main_thread().ident, signal.SIGINT))
             with pytest.raises(KeyboardInterrupt):
+                ctrl_c.start()
                 wait()
         signals.send(master.pid, signal.SIGCONT)
         # Ctrl-C cancels the step unless it commits first, and its key settles which.

@@ -18,7 +18,8 @@ def pids(cluster: sw.LocalCluster) -> dict[str, int | None]:
 
 
 def send(cluster: sw.LocalCluster, name: str, signal: int) -> None:
-    signals.send(pids(cluster)[name], signal)
+    """A task's id is unknown until its machine has joined the leader."""
+    signals.send(eventually(lambda: pids(cluster).get(name)), signal)
 
 
 def task_status(cluster: sw.LocalCluster, name: str) -> dict[str, Any]:

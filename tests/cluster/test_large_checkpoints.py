@@ -154,21 +154,32 @@ def test_other_shards_are_refused_with_the_way_to_get_them(session):
 
 
 def test_a_restore_shows_its_progress(cluster, capsys):
-    with cluster.session("progress") as session:
-        table = sw.Graph().variable("table", (3 << 20, 32), init=sw.init.uniform(0, 1))
-        step = session.compile(updates=table.scatter_add([0], np.ones((1, 32))))
-        # Shards go back to the newest checkpoint from memory, so each restore is of the other one.
-        older, newer = [(step.run(), session.save())[1] for _ in range(2)]
-        session._restore(older.id)
+    """On a busy disk the load can end before the restore is confirmed, so each is done until it is seen."""
+
+    def older_checkpoint() -> sw.Checkpoint:
+        """Shards go back to the newest checkpoint from memory."""
+        older, _ = [(step.run(), session.save())[1] for _ in range(2)]
+        return older
+
+    def counts_down() -> bool:
+        session._restore(older_checkpoint().id)
         seen = []
         while left := session._loading()[1]:
             seen.append(left)
-        assert seen == sorted(seen, reverse=True) and seen[0] <= 384 << 20
-        assert len(set(seen)) > 1
+        assert seen == sorted(seen, reverse=True) and max(seen, default=0) <= 384 << 20
         session.acknowledge(session.losses()[-1])
-        session.restore(newer, progress=True)
+        return len(set(seen)) > 1
+
+    def draws_a_bar() -> bool:
+        session.restore(older_checkpoint(), progress=True)
         assert session._loading() == (384 << 20, 0)
-        assert "Loading" in capsys.readouterr().err
+        return "Loading" in capsys.readouterr().err
+
+    with cluster.session("progress") as session:
+        table = sw.Graph().variable("table", (3 << 20, 32), init=sw.init.uniform(0, 1))
+        step = session.compile(updates=table.scatter_add([0], np.ones((1, 32))))
+        eventually(counts_down)
+        eventually(draws_a_bar)
         session.drop_workspace()
 
 

@@ -9,7 +9,7 @@ import time
 import pytest
 import signals
 from waiting import eventually
-from watched import command, compile_training, fetch, gateway, training
+from watched import command, compile_training, fetch, gateway
 
 import stepwise as sw
 
@@ -23,22 +23,16 @@ def cluster():
         yield cluster
 
 
-def last_step(session: sw.RemoteSession) -> int:
-    return session.status()["workspaces"][0]["step"]
-
-
-def blamed(
-    session: sw.RemoteSession, kind: str, name: str, least_seconds: float, number: int | None = None
-) -> sw.SlowStep:
-    """Waits for a slow step whose first cause is this one, but for a busy disk under the log."""
+def blamed(session: sw.RemoteSession, kind: str, name: str, number: int) -> sw.SlowStep:
+    """Waits until this is the first cause of that step, but for a busy disk under the log."""
 
     def matching() -> list[sw.SlowStep]:
         return [
             step
             for step in session.slow_steps(100)
+            if step.step == number
             for cause in [it for it in step.causes if it.kind != "log"][:1]
-            if (cause.kind, cause.name) == (kind, name) and cause.seconds >= least_seconds
-            if number in (None, step.step)
+            if (cause.kind, cause.name) == (kind, name) and cause.seconds >= PAUSE_SECONDS / 2
         ]
 
     try:
@@ -47,15 +41,14 @@ def blamed(
         pytest.fail("\n".join([f"{kind} {name} was not blamed:", *map(str, session.slow_steps(5))]))
 
 
-def held_up(step: sw.CompiledStep, pid: int) -> int:
+def held_up(step: sw.CompiledStep, pid: int, then: int = signal.SIGCONT) -> int:
     """The number of a step that waited for this process throughout a pause, with no other step before it."""
-    for _ in range(20):
-        step.run()
+    step.run()
     signals.send(pid, signal.SIGSTOP)
     held = step.submit()
     eventually(lambda: step.session.status()["workspaces"][0]["pending"], interval=0.001)
     time.sleep(PAUSE_SECONDS)
-    signals.send(pid, signal.SIGCONT)
+    signals.send(pid, then)
     return held.result().step
 
 
@@ -64,11 +57,11 @@ def test_a_paused_task_and_a_paused_machine_are_named_everywhere(cluster):
         train = compile_training(session)
         (home, _) = next(it for it in session.variables() if it.name == "table").homes
         task = next(node for node in cluster.nodes() if node.name == home)
-        step = blamed(asking, "task", task.name, PAUSE_SECONDS / 2, held_up(train, task.pid))
+        step = blamed(asking, "task", task.name, held_up(train, task.pid))
         assert step.seconds >= step.causes[0].seconds and task.machine in str(step)
 
         agent = next(node for node in cluster.nodes("agent") if node.name == task.machine)
-        blamed(asking, "machine", task.machine, PAUSE_SECONDS / 2, held_up(train, agent.pid))
+        blamed(asking, "machine", task.machine, held_up(train, agent.pid))
 
         assert task.name in subprocess.check_output(command(cluster, "slow-steps", "night"), text=True)
         printed = json.loads(subprocess.check_output(command(cluster, "slow-steps", "--json")))["slow_steps"]
@@ -78,22 +71,20 @@ def test_a_paused_task_and_a_paused_machine_are_named_everywhere(cluster):
 
 
 def test_a_task_that_died_is_named(cluster):
-    with training(cluster, "night") as session, cluster.session("night") as asking:
+    with cluster.session("night") as session:
         victim = cluster.nodes("compute")[0]
-        eventually(lambda: last_step(session) > 20)
-        signals.send(victim.pid, signal.SIGSTOP)
-        time.sleep(PAUSE_SECONDS)
-        os.kill(victim.pid, signal.SIGKILL)
-        blamed(asking, "fault", victim.name, PAUSE_SECONDS / 2)
+        blamed(session, "fault", victim.name, held_up(compile_training(session), victim.pid, signal.SIGKILL))
 
 
+@pytest.mark.filterwarnings("ignore:a rollback also undid")
 def test_a_rollback_is_charged_to_the_first_step_after_it():
     with (
         sw.local(2, 4, machines=4, spares=1, shard_grace=PAUSE_SECONDS) as cluster,
-        training(cluster, "night") as session,
+        cluster.session("night") as session,
     ):
-        eventually(lambda: last_step(session) > 20)
+        train = compile_training(session)
+        train.run()
         (home, _) = next(it for it in session.variables() if it.name == "table").homes
         machine = next(node.machine for node in cluster.nodes() if node.name == home)
         os.kill(next(node.pid for node in cluster.nodes("agent") if node.name == machine), signal.SIGKILL)
-        blamed(session, "fault", machine, PAUSE_SECONDS / 2)
+        blamed(session, "fault", machine, sw.fit(train, 1, final_save=False).last.step)
