@@ -1,5 +1,6 @@
 """Each example once an epoch, whatever fails; and no file but those allowed, as they were."""
 
+import fcntl
 import os
 import signal
 import subprocess
@@ -228,6 +229,24 @@ def test_a_corrupt_or_changed_file_fails_the_step_until_it_is_mended(session, fo
     path.unlink()
     put(sound)
     assert epoch(data, step)["row"].tolist() == list(range(ROWS))
+
+
+def test_a_step_whose_file_system_hangs_fails_and_holds_up_no_other(cluster, folder):
+    hung, well = write(folder / "hung"), write(folder / "well")
+    with cluster.session("hung") as session, cluster.session("beside the hung") as neighbour:
+        data, step = reading(session, hung)
+        # Opening a file blocks while another process has a lease on it. That one is told by a signal.
+        with open(hung / "0.parquet", "rb") as leased:
+            try:
+                fcntl.fcntl(leased, fcntl.F_SETSIG, signal.SIGURG)
+                fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            except OSError as error:
+                pytest.skip(f"this file system gives no leases: {error}")
+            pending = step.submit()
+            assert epoch(*reading(neighbour, well))["row"].tolist() == list(range(ROWS))
+            with pytest.raises(sw.Unavailable, match="hung: the file system does not answer"):
+                pending.result()
+        assert epoch(data, step)["row"].tolist() == list(range(ROWS))
 
 
 def test_no_damage_to_a_file_kills_a_task(cluster, folder):

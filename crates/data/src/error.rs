@@ -21,6 +21,9 @@ pub enum DataError {
         /// What happened.
         reason: String,
     },
+    /// The file system under this folder has stopped answering. It may recover.
+    #[error("{0}: the file system does not answer")]
+    Hung(String),
     /// A batch cannot be made, such as for want of memory.
     #[error(transparent)]
     Batch(#[from] TensorError),
@@ -45,6 +48,15 @@ pub enum DataError {
 }
 
 impl DataError {
+    /// Whether the same read may succeed later, with nothing mended by its user.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::Hung(_))
+    }
+
+    pub(crate) fn no_thread(place: &str, refusal: std::io::Error) -> Self {
+        Self::unreachable(place, format!("no thread can read it: {refusal}"))
+    }
+
     pub(crate) fn file(place: &str, reason: impl Display) -> Self {
         Self::File { place: place.into(), reason: reason.to_string() }
     }

@@ -28,8 +28,25 @@ struct Lane {
     /// Weak, so that a lane ends with the last graph or plan that reads it.
     dataset: Weak<Dataset>,
     order: Order,
-    /// Each with the asker that it was loaded for, unless it was fetched ahead.
-    windows: BTreeMap<WindowId, (Loading, Option<u64>)>,
+    windows: BTreeMap<WindowId, Held>,
+}
+
+/// A window of a lane, and the askers that its failure would concern.
+struct Held {
+    loading: Loading,
+    /// There is none if it was fetched ahead.
+    loaded_for: Option<u64>,
+    /// The last that had to wait for it.
+    awaited_by: Option<u64>,
+}
+
+impl Held {
+    /// Whether its failure is this asker's too. Any trouble from before the asker came may be over, but a hang is found only
+    /// while it lasts.
+    fn fails(&self, asker: u64, error: &DataError) -> bool {
+        self.loaded_for == Some(asker)
+            || matches!(error, DataError::Hung(_)) && self.awaited_by == Some(asker)
+    }
 }
 
 /// Every lane that one process reads.
@@ -43,7 +60,7 @@ impl Lanes {
     /// A batch, or else a window that it must wait for. This never blocks.
     ///
     /// `asker` is the same when a step asks again, and never another's. A step is failed only by a load that was
-    /// made for it: any earlier trouble may be over.
+    /// made for it, or that hung while it waited.
     pub fn batch(
         &mut self,
         dataset: &Arc<Dataset>,
@@ -63,12 +80,12 @@ impl Lanes {
         });
         let mut parts = Vec::new();
         for (id, places) in batch {
-            let (loading, loaded_for) = &lane.windows[&id];
-            match loading.0.get() {
+            let held = &lane.windows[&id];
+            match held.loading.0.get() {
                 Some(Ok(window)) => parts.push((window, places)),
-                Some(Err(error)) if *loaded_for == Some(asker) => return Ok(Err(error.clone())),
+                Some(Err(error)) if held.fails(asker, error) => return Ok(Err(error.clone())),
                 // One that failed just now has rung, and is loaded again when the step next asks.
-                _ => return Err(loading.clone()),
+                _ => return Err(held.loading.clone()),
             }
         }
         Ok(gather(&dataset.columns, &parts).map_err(DataError::Batch))
@@ -84,12 +101,15 @@ impl Lane {
     /// Lets go of all but these windows and the one after, and starts loading any that it lacks.
     fn hold(&mut self, needed: &[WindowId], asker: u64, load: impl Fn(&Order, WindowId) -> Loading) {
         let Some(next) = needed.last().map(|&last| self.order.after(last)) else { return };
-        self.windows.retain(|id, (loading, loaded_for)| match needed.contains(id) {
-            true => *loaded_for == Some(asker) || !matches!(loading.0.get(), Some(Err(_))),
-            false => *id == next,
+        self.windows.retain(|id, held| match held.loading.0.get() {
+            _ if !needed.contains(id) => *id == next,
+            Some(Err(error)) => held.fails(asker, error),
+            _ => true,
         });
         for &id in needed.iter().chain([&next]) {
-            self.windows.entry(id).or_insert_with(|| (load(&self.order, id), (id != next).then_some(asker)));
+            let asker = (id != next).then_some(asker);
+            let begin = || Held { loading: load(&self.order, id), loaded_for: asker, awaited_by: None };
+            self.windows.entry(id).or_insert_with(begin).awaited_by = asker;
         }
     }
 }
@@ -101,14 +121,14 @@ fn load(roots: &Arc<Roots>, dataset: &Arc<Dataset>, order: &Order, id: WindowId,
         let (roots, dataset, order) = (roots.clone(), dataset.clone(), order.clone());
         let (loading, waker) = (loading.clone(), waker.clone());
         move || {
-            loading.0.get_or_init(|| Window::load(&roots, &dataset, &order, id));
+            let folder = dataset.folder.clone();
+            let outcome = roots.watch(&folder, move |roots| Window::load(roots, &dataset, &order, id));
+            loading.0.get_or_init(|| outcome);
             waker();
         }
     };
     if let Err(error) = std::thread::Builder::new().name("data".into()).spawn(work) {
-        loading
-            .0
-            .get_or_init(|| Err(DataError::file(&dataset.folder, format!("no thread can read it: {error}"))));
+        loading.0.get_or_init(|| Err(DataError::no_thread(&dataset.folder, error)));
     }
     loading
 }

@@ -12,6 +12,7 @@ mod object;
 mod order;
 mod roots;
 mod tensor_file;
+mod watchdog;
 mod window;
 
 pub use column::bucket_of;
@@ -19,4 +20,4 @@ pub use error::{DataError, Result};
 pub use file::survey;
 pub use lane::{Lanes, Loading, Waker};
 pub use roots::Roots;
-pub use tensor_file::{TensorRead, TensorRows};
+pub use tensor_file::{HeaderCache, TensorRead, TensorRows};

@@ -14,8 +14,12 @@ use stepwise_checkpoint::Bucket;
 use tokio::runtime::{Builder, Runtime};
 use twox_hash::XxHash3_64;
 
+use crate::watchdog::blocking;
+
 /// No footer or page is this large, unless the file lies.
 const MOST_READ_BYTES: u64 = 1 << 30;
+/// One call to a file system reads no more than this, so that a slow one is not taken for a hung one.
+const CALL_BYTES: usize = 1 << 20;
 /// Folders within folders, which only a cycle of links would exceed.
 const DEEPEST: usize = 16;
 
@@ -30,7 +34,13 @@ pub(crate) struct Object {
 
 enum Backend {
     File(File),
-    Bucket { bucket: Arc<Bucket>, name: Path, tag: Option<String> },
+    /// That of a file which is being dropped.
+    Closed,
+    Bucket {
+        bucket: Arc<Bucket>,
+        name: Path,
+        tag: Option<String>,
+    },
 }
 
 /// Runs a request. It fails as `TimedOut` if the server gave no answer, or none but errors of its own.
@@ -47,10 +57,8 @@ fn wait<T>(bucket: &Bucket, request: impl Future<Output = object_store::Result<T
 
 impl Object {
     pub fn of_file(file: File) -> io::Result<Self> {
-        let metadata = file.metadata()?;
-        let stamp =
-            (metadata.mtime() as u64).wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec() as u64);
-        Ok(Self { backend: Backend::File(file), bytes: metadata.len(), stamp, outage: OnceLock::new() })
+        let (bytes, stamp) = size_and_stamp(&file)?;
+        Ok(Self { backend: Backend::File(file), bytes, stamp, outage: OnceLock::new() })
     }
 
     pub fn in_bucket(bucket: Arc<Bucket>, name: Path) -> io::Result<Self> {
@@ -72,8 +80,12 @@ impl Object {
             _ if range.is_empty() => Ok(Bytes::new()),
             Backend::File(file) => {
                 let mut bytes = vec![0; (range.end - range.start) as usize];
-                file.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
+                for (chunk, offset) in bytes.chunks_mut(CALL_BYTES).zip(range.step_by(CALL_BYTES)) {
+                    blocking(|| file.read_exact_at(chunk, offset))?;
+                }
+                Ok(bytes.into())
             }
+            Backend::Closed => unreachable!("nothing reads an object that is being dropped"),
             Backend::Bucket { bucket, name, tag } => {
                 let options =
                     GetOptions { range: Some(range.into()), if_match: tag.clone(), ..Default::default() };
@@ -92,8 +104,21 @@ impl Object {
     /// Whether it has been written since it was opened. A bucket refuses the reads themselves.
     pub fn has_changed(&self) -> io::Result<bool> {
         let Backend::File(file) = &self.backend else { return Ok(false) };
-        Self::of_file(file.try_clone()?).map(|now| (now.bytes, now.stamp) != (self.bytes, self.stamp))
+        Ok(size_and_stamp(file)? != (self.bytes, self.stamp))
     }
+}
+
+impl Drop for Object {
+    /// Closing a file can hang too.
+    fn drop(&mut self) {
+        blocking(|| self.backend = Backend::Closed);
+    }
+}
+
+fn size_and_stamp(file: &File) -> io::Result<(u64, u64)> {
+    let metadata = blocking(|| file.metadata())?;
+    let seconds = metadata.mtime() as u64;
+    Ok((metadata.len(), seconds.wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec() as u64)))
 }
 
 /// Whether a name is one that writers give to what is not data, such as `_SUCCESS` or `.part.crc`.

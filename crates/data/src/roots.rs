@@ -11,6 +11,7 @@ use stepwise_checkpoint::Bucket;
 use url::Url;
 
 use crate::object::Object;
+use crate::watchdog::{Watchdog, blocking};
 use crate::{DataError, Result};
 
 /// What may be read, and with which credentials. By default, nothing.
@@ -19,6 +20,7 @@ pub struct Roots {
     folders: Vec<PathBuf>,
     /// Each URL is without its query, and ends in `/`.
     buckets: Vec<(String, Arc<Bucket>)>,
+    watchdog: Arc<Watchdog>,
 }
 
 impl Roots {
@@ -37,6 +39,16 @@ impl Roots {
         Ok(self)
     }
 
+    /// Waits for a read of files in `folder`, and fails it if their file system hangs.
+    pub(crate) fn watch<T: Send + 'static>(
+        self: &Arc<Self>,
+        folder: &str,
+        read: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let roots = self.clone();
+        self.watchdog.run(folder, move || read(&roots))
+    }
+
     pub(crate) fn open(&self, place: &str) -> Result<Object> {
         if place.starts_with("s3://") {
             let (bucket, name) = self.bucket_of(place)?;
@@ -45,7 +57,7 @@ impl Roots {
                 _ => DataError::file(place, error),
             });
         }
-        Object::of_file(self.open_file(place)?).map_err(|error| DataError::file(place, error))
+        Object::of_file(blocking(|| self.open_file(place))?).map_err(|error| DataError::file(place, error))
     }
 
     /// The bucket, and the name under its root.
@@ -68,11 +80,11 @@ impl Roots {
         let held = File::options().read(true).custom_flags(libc::O_PATH).open(path).map_err(|error| {
             let nearest = path.ancestors().find(|above| above.symlink_metadata().is_ok());
             let is_inside =
-                nearest.and_then(|above| above.canonicalize().ok()).is_some_and(|at| self.holds(&at));
+                nearest.and_then(|above| above.canonicalize().ok()).is_some_and(|at| self.holds(&at, path));
             if is_inside { failed(error) } else { forbidden() }
         })?;
         let handle = format!("/proc/self/fd/{}", held.as_raw_fd());
-        if !self.holds(&fs::read_link(&handle).map_err(failed)?) {
+        if !self.holds(&fs::read_link(&handle).map_err(failed)?, path) {
             return Err(forbidden());
         }
         if !held.metadata().map_err(failed)?.is_file() {
@@ -81,8 +93,11 @@ impl Roots {
         File::open(handle).map_err(failed)
     }
 
-    fn holds(&self, real: &Path) -> bool {
-        self.folders.iter().any(|root| root.canonicalize().is_ok_and(|root| real.starts_with(root)))
+    /// Whether `real`, which `named` led to, is under a root. The likely roots are asked first, since any other may be hung.
+    fn holds(&self, real: &Path, named: &Path) -> bool {
+        let mut roots = Vec::from_iter(&self.folders);
+        roots.sort_by_key(|root| !real.starts_with(root) && !named.starts_with(root));
+        roots.iter().any(|root| root.canonicalize().is_ok_and(|root| real.starts_with(root)))
     }
 }
 

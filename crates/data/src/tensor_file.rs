@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use serde::Deserialize;
 use stepwise_graph::Import;
 use stepwise_tensor::{DType, Tensor};
 
 use crate::object::Object;
+use crate::watchdog::blocking;
 use crate::{DataError, Result, Roots};
 
 /// The size of the number that begins a safetensors file, and gives the length of its header.
@@ -18,6 +20,7 @@ const MOST_HEADER_BYTES: u64 = 100_000_000;
 const READ_BYTES: usize = 64 << 20;
 /// How many of a file's tensors an error names.
 const NAMES_SHOWN: usize = 12;
+const FOREIGN: &str = "it is not a safetensors file";
 
 /// A request for some rows of a tensor, which are to go into a variable.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +46,18 @@ pub struct TensorRows {
     pub stamp: u64,
 }
 
+/// One file's header, which the reads of one warm start share. It grows with the number of tensors, and so do they.
+#[derive(Default)]
+pub struct HeaderCache(Mutex<Option<Arc<Header>>>);
+
+struct Header {
+    /// That of the file which it was read from.
+    stamp: u64,
+    entries: BTreeMap<String, serde_json::Value>,
+    /// Where the data that the entries refer to starts.
+    data_start: u64,
+}
+
 #[derive(Deserialize)]
 struct Entry {
     dtype: String,
@@ -52,17 +67,23 @@ struct Entry {
 
 impl TensorRead {
     /// Reads the rows, if `roots` allow it.
-    pub fn perform(&self, roots: &Roots) -> Result<TensorRows> {
+    pub fn perform(self, roots: &Arc<Roots>, header: Arc<HeaderCache>) -> Result<TensorRows> {
+        let folder = self.path.rsplit_once('/').map_or("", |(folder, _)| folder).to_string();
+        roots.watch(&folder, move |roots| self.open_and_read(roots, &header))
+    }
+
+    fn open_and_read(&self, roots: &Roots, header: &HeaderCache) -> Result<TensorRows> {
         let object = roots.open(&self.path)?;
-        let values = self.read_from(&object).map_err(|why| match object.outage.get() {
+        let read = header.of(&object).and_then(|header| self.read_from(&object, &header));
+        let values = read.map_err(|why| match object.outage.get() {
             Some(outage) => DataError::unreachable(&self.path, outage),
             None => DataError::file(&self.path, why),
         })?;
-        Ok(TensorRows { values, stamp: object.stamp ^ object.bytes.rotate_left(32) })
+        Ok(TensorRows { values, stamp: stamp_of(&object) })
     }
 
-    fn read_from(&self, object: &Object) -> std::result::Result<Tensor, String> {
-        let (entry, data_start) = self.find(object)?;
+    fn read_from(&self, object: &Object, header: &Header) -> std::result::Result<Tensor, String> {
+        let (entry, data_start) = (header.find(&self.tensor)?, header.data_start);
         let name = &self.tensor;
         let dtype = match entry.dtype.as_str() {
             "BOOL" => DType::Bool,
@@ -98,10 +119,22 @@ impl TensorRead {
             Err(error) => Err(error.to_string()),
         }
     }
+}
 
-    /// The tensor's entry in the header, and where the data that the entry refers to starts.
-    fn find(&self, object: &Object) -> std::result::Result<(Entry, u64), String> {
-        const FOREIGN: &str = "it is not a safetensors file";
+impl HeaderCache {
+    /// The file's header, which is read only if the last one was another file's.
+    fn of(&self, object: &Object) -> std::result::Result<Arc<Header>, String> {
+        // Whoever has the lock may be hung.
+        let mut last = blocking(|| self.0.lock()).unwrap_or_else(PoisonError::into_inner);
+        match last.as_ref().filter(|header| header.stamp == stamp_of(object)) {
+            Some(header) => Ok(header.clone()),
+            None => Ok(last.insert(Arc::new(Header::read(object)?)).clone()),
+        }
+    }
+}
+
+impl Header {
+    fn read(object: &Object) -> std::result::Result<Self, String> {
         let read = |range| object.read(range).map_err(|error| error.to_string());
         if object.bytes < LENGTH_BYTES {
             return Err(FOREIGN.into());
@@ -111,13 +144,21 @@ impl TensorRead {
             return Err(FOREIGN.into());
         }
         let data_start = LENGTH_BYTES + length;
-        let mut header: BTreeMap<String, serde_json::Value> =
+        let mut entries: BTreeMap<String, serde_json::Value> =
             serde_json::from_slice(&read(LENGTH_BYTES..data_start)?).map_err(|_| FOREIGN)?;
-        header.remove("__metadata__");
-        let Some(entry) = header.remove(&self.tensor) else {
-            let (count, shown) = (header.len(), Vec::from_iter(header.keys().take(NAMES_SHOWN)));
-            return Err(format!("it has no tensor '{}'. Among its {count} are {shown:?}", self.tensor));
-        };
-        Ok((serde_json::from_value(entry).map_err(|_| FOREIGN)?, data_start))
+        entries.remove("__metadata__");
+        Ok(Self { stamp: stamp_of(object), entries, data_start })
     }
+
+    fn find(&self, tensor: &str) -> std::result::Result<Entry, String> {
+        let Some(entry) = self.entries.get(tensor) else {
+            let (count, shown) = (self.entries.len(), Vec::from_iter(self.entries.keys().take(NAMES_SHOWN)));
+            return Err(format!("it has no tensor '{tensor}'. Among its {count} are {shown:?}"));
+        };
+        Entry::deserialize(entry).map_err(|_| FOREIGN.into())
+    }
+}
+
+fn stamp_of(object: &Object) -> u64 {
+    object.stamp ^ object.bytes.rotate_left(32)
 }

@@ -3,11 +3,11 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use stepwise_checkpoint::Store;
-use stepwise_data::{DataError, Roots, TensorRead, TensorRows};
+use stepwise_data::{HeaderCache, Roots, TensorRead, TensorRows};
 use stepwise_protocol::control::{ChoreError, StoreShare};
 use stepwise_protocol::{Part, Piece, StoreId};
 use stepwise_worker::PartId;
@@ -29,8 +29,10 @@ const READING_SHARE: u64 = 8;
 /// The memory that a task may use for parts that are being read, however small the task is.
 const LEAST_READING_BYTES: u64 = 32 << 20;
 
-/// A file system that hangs is like a store that is away. One read is about 16 MB.
+/// A warm start's file that is slower than this is like a store that is away. One read is about 16 MB.
 const FILE_READ_TIMEOUT: Duration = Duration::from_secs(20);
+/// A file's header is kept for this long after a warm start last read from it.
+const HEADER_KEPT: Duration = Duration::from_secs(5);
 
 /// How often a request that waits for its workspace's share of the store is looked at again.
 const SHARE_POLL: Duration = Duration::from_millis(10);
@@ -85,6 +87,8 @@ pub(super) struct StoreThreads {
     shares: StoreShares,
     /// Until then a request may be waiting for its share, and not for another request to end.
     shared_until: Option<Instant>,
+    /// By the folder that a warm start writes to, and the path of its file. Another warm start reads the header afresh.
+    headers: HashMap<(String, String), Weak<HeaderCache>>,
     /// Outcomes that came with another's.
     settled: VecDeque<Outcome>,
     fd_waker: FdWaker,
@@ -93,7 +97,7 @@ pub(super) struct StoreThreads {
 impl StoreThreads {
     /// They wake `fd_waker` after each outcome.
     pub(super) fn new(fd_waker: FdWaker, memory_bytes: u64) -> Self {
-        let (location, runtimes, reading, upload_readers, settled) = Default::default();
+        let (location, runtimes, reading, upload_readers, headers, settled) = Default::default();
         Self {
             location,
             identity: None,
@@ -107,6 +111,7 @@ impl StoreThreads {
             large_writes: Intake::new(0),
             shares: StoreShares::default(),
             shared_until: None,
+            headers,
             settled,
             fd_waker,
         }
@@ -193,20 +198,39 @@ impl StoreThreads {
     }
 
     /// An import reads its file here, since it has the same need of threads.
-    pub(super) fn read_file(&mut self, job: u64, read: TensorRead, roots: Arc<Roots>) -> io::Result<()> {
+    pub(super) fn read_file(
+        &mut self,
+        job: u64,
+        read: TensorRead,
+        folder: String,
+        roots: Arc<Roots>,
+    ) -> io::Result<()> {
+        let header = self.header_cache((folder, read.path.clone()));
         self.spawn(READING, None, async move {
             let silence = ChoreError::Store(format!("{} does not answer", read.path));
-            let reading = tokio::task::spawn_blocking(move || read.perform(&roots));
+            let kept = header.clone();
+            let reading = tokio::task::spawn_blocking(move || read.perform(&roots, header));
             let outcome = match tokio::time::timeout(FILE_READ_TIMEOUT, reading).await {
                 Ok(Ok(Ok(rows))) => Ok(rows),
-                Ok(Ok(Err(error @ DataError::Unreachable { .. }))) => {
-                    Err(ChoreError::Store(error.to_string()))
-                }
+                Ok(Ok(Err(error))) if error.is_transient() => Err(ChoreError::Store(error.to_string())),
                 Ok(Ok(Err(error))) => Err(ChoreError::Invalid(error.to_string())),
                 Ok(Err(panic)) => Err(ChoreError::Invalid(panic.to_string())),
                 Err(_) => Err(silence),
             };
+            tokio::spawn(async move {
+                tokio::time::sleep(HEADER_KEPT).await;
+                drop(kept);
+            });
             Outcome::FileRead(job, outcome)
+        })
+    }
+
+    fn header_cache(&mut self, key: (String, String)) -> Arc<HeaderCache> {
+        self.headers.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let header = Arc::default();
+            self.headers.retain(|_, header| header.strong_count() > 0);
+            self.headers.insert(key, Arc::downgrade(&header));
+            header
         })
     }
 

@@ -281,7 +281,9 @@ impl TaskProcess {
             TaskOutput::ExpectStore(identity) => self.store.expect(identity),
             TaskOutput::ShareStore(share) => self.store.share(share),
             TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,
-            TaskOutput::ReadFile(job, read) => self.store.read_file(job, read, self.data.roots())?,
+            TaskOutput::ReadFile(job, read, folder) => {
+                self.store.read_file(job, read, folder, self.data.roots())?
+            }
             TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,
         }
         Ok(())

@@ -46,10 +46,10 @@ fn buckets_of(values: Vec<Vec<u8>>, buckets: std::num::NonZeroU64) -> Vec<u64> {
 /// The whole of a tensor in a file, which must fit in the variable.
 pub(crate) fn read_tensor(path: &str, tensor: &str, variable: &Variable) -> stepwise_data::Result<Tensor> {
     let folder = path.rsplit_once('/').filter(|_| path.starts_with("s3://")).map(|(folder, _)| folder.into());
-    let roots = Roots::clone(&lock(&ROOTS)).allow(folder.as_slice())?;
+    let roots = Arc::new(Roots::clone(&lock(&ROOTS)).allow(folder.as_slice())?);
     let (dtype, shape, rows) = (variable.dtype, variable.shape.clone(), 0..variable.sharding().rows);
-    let values =
-        TensorRead { path: path.into(), tensor: tensor.into(), dtype, shape, rows }.perform(&roots)?.values;
+    let read = TensorRead { path: path.into(), tensor: tensor.into(), dtype, shape, rows };
+    let values = read.perform(&roots, Arc::default())?.values;
     Ok(if variable.shape.is_empty() { values.reshaped(&[])? } else { values })
 }
 

@@ -1,6 +1,6 @@
 //! Reading data is I/O, so it is asked of whoever runs the executor. Everything else goes on meanwhile.
 
-use stepwise_data::{DataError, Result};
+use stepwise_data::Result;
 use stepwise_graph::ops::{Outputs, ReadBatch};
 use stepwise_program::Action;
 use stepwise_protocol::step::Failure;
@@ -60,7 +60,7 @@ impl Executor {
                 None
             }
             Err(error) => {
-                let is_transient = matches!(error, DataError::Unreachable { .. });
+                let is_transient = error.is_transient();
                 let failure = Failure { is_transient, ..Failure::new(instruction.node, error) };
                 Some(self.end(id.run_id, Some(failure)))
             }

@@ -159,7 +159,8 @@ impl Import {
                 self.input = Input::Held { rows: rows.map_err(invalid)?, is_last: true };
             }
             Input::Unread => {
-                outputs.push(TaskOutput::ReadFile(job, self.next_read()));
+                let (folder, _) = self.order.prefix.rsplit_once('/').unwrap_or_default();
+                outputs.push(TaskOutput::ReadFile(job, self.next_read(), folder.into()));
                 self.input = Input::Reading;
             }
             Input::Held { .. } if self.unwritten.len() < WRITES_IN_FLIGHT => self.copy_slice()?,

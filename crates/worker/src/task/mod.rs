@@ -44,8 +44,9 @@ pub enum TaskOutput {
     WritePart(PartId, String, Piece),
     /// Read a part, and then call [`Task::part_read`].
     ReadPart(PartId, Part),
-    /// Read rows of a tensor in a file, and then call [`Task::file_read`] with this number.
-    ReadFile(u64, TensorRead),
+    /// Read rows of a tensor in a file, and then call [`Task::file_read`] with this number. The reads of one warm start
+    /// name the same folder, which is the one that it writes to.
+    ReadFile(u64, TensorRead, String),
     /// Read a batch of data, and then call [`Task::batch_read`].
     ReadBatch(BatchRequest),
     /// Do this when steps can spare the link for so many bytes. Later outputs may overtake it.
