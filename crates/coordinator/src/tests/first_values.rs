@@ -1,10 +1,10 @@
 //! What keeps the parts of imports and uploads in the store for as long as they are needed, and no longer.
 
-use stepwise_graph::{Graph, Import, ImportSource, Initializer, Op, Step, UpdateKind, VariableRef};
+use stepwise_graph::{Graph, Import, ImportSource, Initializer, Op, Step, UpdateKind, Variable, VariableRef};
 use stepwise_program::Placer;
 use stepwise_protocol::Part;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, Submit};
-use stepwise_protocol::control::{Chore, ChoreError, ImportFrom, Report};
+use stepwise_protocol::control::{Chore, ChoreError, ImportFrom, Liveness, Report};
 use stepwise_protocol::upload::UploadId;
 use stepwise_tensor::Tensor;
 
@@ -138,6 +138,97 @@ fn a_range_whose_task_restarts_is_copied_again_under_other_names() {
     assert!(prefixes.len() == 2 && prefixes[0] != prefixes[1], "{prefixes:?}");
     world.release_loads();
     assert!(world.wait(&client, call).is_ok());
+}
+
+#[test]
+fn a_task_hears_of_each_attempt_at_a_range_that_is_given_up() {
+    for is_restarted in [true, false] {
+        let mut world = World::new();
+        let (_, client, call) = importing(&mut world);
+        let mut held = world.loads.replace(Vec::new()).unwrap();
+        let (_, first) = held.extract_if(.., |(machine, _)| *machine == PARAMETER).next().unwrap();
+        if is_restarted {
+            // The order may have crossed the news of the restart, and so have reached the new task.
+            world.restart_task(PARAMETER);
+        } else {
+            world.report(PARAMETER, Report::Chore(first.id, Err(ChoreError::Store("it is down".into()))));
+            world.agents[PARAMETER].liveness = Liveness::Frozen;
+        }
+        world.pass(seconds(2));
+        let mut imports = world.loads.clone().unwrap();
+        imports.retain(|(_, order)| matches!(order.chore, Chore::Import(_)));
+        let [(machine, second)] = &imports[..] else { panic!("{imports:?}") };
+        assert_eq!(*machine == PARAMETER, is_restarted);
+        let (Chore::Import(first), Chore::Import(second)) = (first.chore, &second.chore) else { panic!() };
+        assert!(!second.prefix.starts_with(&first.prefix));
+        let cancel = Chore::CancelImport(first.prefix);
+        assert!(world.chores.iter().any(|order| order.chore == cancel));
+
+        world.agents[PARAMETER].liveness = Liveness::default();
+        world.loads.as_mut().unwrap().extend(held);
+        world.release_loads();
+        assert!(world.wait(&client, call).is_ok());
+    }
+}
+
+#[test]
+fn many_tiny_ranges_are_copied_together_and_their_progress_renews_patience() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    let source = ImportSource::File { path: "/models/tiny.safetensors".into(), tensor: "t".into() };
+    let import = Import { source, rest: Initializer::Value(Tensor::scalar(0i64)) };
+    let like = adding("new", Tensor::scalar(0i64), 4).graph.variables()[0].clone();
+    let (mut graph, mut reads) = (Graph::default(), Vec::new());
+    for index in 0..300 {
+        let init = Initializer::Import(Box::new(import.clone()));
+        let variable =
+            graph.declare(Variable { name: format!("new-{index}"), init, ..like.clone() }).unwrap();
+        reads.push(graph.add(Op::Read(variable), &[], Default::default()).unwrap().into());
+    }
+    let step = Box::new(Step::prune(&graph, &[], &reads, &[]).unwrap());
+    world.pass(seconds(5));
+    world.loads = Some(Vec::new());
+    let call = world.send(&mut client, Request::Compile(CompiledId(1), step, Placer::Cost));
+    world.pass(seconds(8));
+    assert_eq!(world.loads.as_ref().unwrap().len(), 2 * 32);
+
+    let (machine, order) = world.loads.as_mut().unwrap().remove(0);
+    world.chore(machine, order);
+    world.pass(seconds(1));
+    let ping = world.call(&mut client, Request::Ping);
+    assert!(matches!(ping, Ok(Reply::AwaitsStore(Some(age))) if age <= seconds(1)), "{ping:?}");
+    world.release_loads();
+    assert!(world.wait(&client, call).is_ok());
+}
+
+#[test]
+fn of_two_steps_that_race_to_create_a_variable_the_loser_relies_on_no_swept_part() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    let compile = |id: u64| {
+        let first_value = Tensor::from_slice(&[10_000], &[id as i64; 10_000]).unwrap();
+        Request::Compile(CompiledId(id as _), Box::new(adding("large", first_value, 10_000)), Placer::Cost)
+    };
+    world.plans = Some(Vec::new());
+    let calls = world.send_together(&mut client, [compile(1), compile(2)]);
+    world.pass(seconds(1));
+    assert_eq!(world.plans.as_ref().unwrap().len(), 1, "a workspace plans one step at a time");
+    assert_eq!(count_paths(&world, "/initializers/"), 4, "each step has written its own value");
+    world.release_plans();
+    assert!(calls.iter().all(|&call| world.wait(&client, call).is_ok()));
+    world.pass(seconds(5));
+    assert_eq!(count_paths(&world, "/initializers/"), 2);
+
+    world.call(&mut client, Request::DropVariable("large".into())).unwrap();
+    world.chores.clear();
+    world.call(&mut client, compile(2)).unwrap();
+    let recipes = world.chores.iter().filter_map(|order| match &order.chore {
+        Chore::Load(recipe) => Some(recipe),
+        _ => None,
+    });
+    let parts: Vec<_> = recipes.flat_map(|recipe| &recipe.source.parts).collect();
+    assert!(parts.len() == 2 && parts.iter().all(|part| world.store.contains_key(&part.path)), "{parts:?}");
 }
 
 /// Plays the client and the agent of an upload, and gives its one part.

@@ -18,6 +18,8 @@ use crate::io::{ConnectionId, StoreOutput};
 const BRIEF: Duration = Duration::from_secs(3);
 /// A store that is well moves less than this within a brief wait, so a longer one is no work, however many requests succeed.
 const BULK_BYTES: u64 = 1 << 20;
+/// Each shard needs requests of its own, so however small it is, it is as much work for the store as this many bytes.
+const SHARD_OVERHEAD_BYTES: u64 = 4 << 10;
 /// A large request reports nothing until it ends, but its driver fails it after 15 s without a sign of life. So one that has
 /// not failed showed life this long ago, once the client has added its own 5 s.
 const UNREPORTED: Duration = Duration::from_secs(10);
@@ -99,12 +101,19 @@ impl Workspace {
         if self.monitor.is_troubled(cx.now) {
             Reply::Troubled
         } else if self.store_waits.delayed_at.contains_key(&connection) {
-            let incoming = self.plans.first_values().bytes_under_way();
-            let bytes = cx.metadata(self.id).bytes().saturating_add(incoming);
+            let bytes = self.store_work_bytes(cx);
             Reply::AwaitsStore(self.store_waits.progress_age(bytes, self.steps.is_reading_upload(), cx.now))
         } else {
             Reply::Done
         }
+    }
+
+    /// The most work that any wait for the store could be for: all the variables, and those that are being made.
+    fn store_work_bytes(&self, cx: &Context) -> u64 {
+        let (metadata, incoming) = (cx.metadata(self.id), self.plans.first_values());
+        let shards = metadata.catalog.values().map(|entry| entry.homes.len()).sum::<usize>();
+        let overhead = (shards + incoming.shards_under_way()) as u64 * SHARD_OVERHEAD_BYTES;
+        (metadata.bytes() + overhead).saturating_add(incoming.bytes_under_way())
     }
 
     /// A session with no running step may be waiting for shards to load or first values to be written. Any session may be

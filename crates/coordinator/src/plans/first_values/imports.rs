@@ -4,7 +4,7 @@
 //! copies that shard's rows. Only when all are durable is the step planned again and its variables created. So a
 //! failure changes nothing, and a variable never needs its source again. A new leader starts the copy afresh.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -24,8 +24,12 @@ use crate::durability::STORE_RETRY;
 use crate::planner::Fingerprint;
 use crate::wait::Wait;
 
-/// How many ranges one task copies at once.
+/// How many ranges one task copies at once, whatever their size.
 const RANGES_A_TASK: usize = 4;
+/// Small ranges mostly wait for the store, so one task copies this many of them at once.
+const SMALL_RANGES_A_TASK: usize = 32;
+/// A task copies more than a few ranges at once only while they come to no more than this.
+const SMALL_RANGES_BYTES: u64 = 4 << 20;
 /// A copy that no request has waited for in this long is given up.
 const UNWANTED_AFTER: Duration = Duration::from_secs(5);
 /// How long a failure stands as the answer, for the other requests that wait for the same step.
@@ -45,8 +49,17 @@ struct Job {
     /// What each variable will be declared with, and the positions of its ranges. Their parts are laid over that initializer.
     variables: BTreeMap<String, (Initializer, Range<usize>)>,
     ranges: Vec<RangeCopy>,
+    /// The size of all their rows.
+    bytes: u64,
     /// How many of them are done.
     done: usize,
+    /// Each of the others is running, or is listed in one of these. So no look at the copy goes through them all.
+    queued: BTreeMap<TaskId, VecDeque<usize>>,
+    /// Those that have met trouble, in the order of the times at which they are queued again.
+    resting: VecDeque<(Duration, usize)>,
+    running: BTreeMap<TaskId, Running>,
+    /// What the first range to be done found each file to be.
+    stamps: BTreeMap<String, u64>,
     wanted_at: Duration,
     progress_at: Duration,
     /// What has gone wrong since then, if it may pass.
@@ -62,22 +75,22 @@ struct RangeCopy {
     task: TaskId,
     /// A task that was given up may still be writing, so each attempt has names of its own.
     attempt: u32,
-    state: State,
+    /// Whether its task has been given this attempt.
+    has_begun: bool,
+    /// What it wrote, once it is done.
+    parts: Option<Vec<Part>>,
 }
 
-#[derive(Debug)]
-enum State {
-    DueAt(Duration),
-    Running,
-    Done { parts: Vec<Part>, stamp: Option<u64> },
+/// The ranges that one task is copying.
+#[derive(Clone, Copy, Debug, Default)]
+struct Running {
+    count: usize,
+    bytes: u64,
 }
 
 impl Imports {
     pub fn busy_tasks(&self) -> BTreeSet<TaskId> {
-        self.chores
-            .values()
-            .filter_map(|(step, range)| Some(self.jobs.get(step)?.ranges[*range].task))
-            .collect()
+        self.jobs.values().flat_map(|job| job.running.keys().copied()).collect()
     }
 
     /// Begins to copy these variables, each by the tasks that a plan has given its shards to. They have been checked.
@@ -91,17 +104,7 @@ impl Imports {
         cx.edit(workspace, Edit::Serial);
         let serial = cx.metadata(workspace).serial;
         let folder = format!("{}{serial}/", initializers_of(&cx.metadata(workspace).folder));
-        let (inits, ranges, now) = (BTreeMap::new(), Vec::new(), cx.now);
-        let mut job = Job {
-            serial,
-            variables: inits,
-            ranges,
-            done: 0,
-            wanted_at: now,
-            progress_at: now,
-            trouble: None,
-            failure: None,
-        };
+        let mut job = Job::new(serial, cx.now);
         variables.iter().for_each(|(variable, homes)| job.add(cx, &folder, variable, homes));
         log_in!(info, cx.state(workspace), variables = variables.len(), "copying first values");
         self.jobs.insert(step, job);
@@ -134,7 +137,7 @@ impl Imports {
         let job = self.jobs.get(&step).filter(|job| job.failure.is_none() && job.is_done())?;
         let (init, positions) = job.variables.get(&variable.name)?.clone();
         let ranges = job.ranges[positions].iter();
-        let parts: Vec<_> = ranges.filter_map(RangeCopy::parts).flatten().cloned().collect();
+        let parts: Vec<_> = ranges.flat_map(|range| range.parts.iter().flatten()).cloned().collect();
         Some(Declaration { variable: Variable { init, ..variable.clone() }, first_value: Some(parts) })
     }
 
@@ -145,8 +148,16 @@ impl Imports {
 
     /// The size of all the rows of the copies that have not ended.
     pub fn bytes_under_way(&self) -> u64 {
-        let unfinished = self.jobs.values().filter(|job| job.failure.is_none() && !job.is_done());
-        unfinished.flat_map(|job| &job.ranges).map(RangeCopy::bytes).fold(0, u64::saturating_add)
+        self.unfinished().map(|job| job.bytes).fold(0, u64::saturating_add)
+    }
+
+    /// How many shards those rows are of.
+    pub fn shards_under_way(&self) -> usize {
+        self.unfinished().map(|job| job.ranges.len()).sum()
+    }
+
+    fn unfinished(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.values().filter(|job| job.failure.is_none() && !job.is_done())
     }
 
     pub fn awaits(&self, chore: ChoreId) -> bool {
@@ -166,19 +177,21 @@ impl Imports {
         }
         let (step, index) = self.chores.remove(&chore).expect("it is awaited");
         let job = self.jobs.get_mut(&step).expect("cancelling a copy forgets its chores");
-        let range = &mut job.ranges[index];
-        range.state = State::DueAt(now + STORE_RETRY);
-        let blame = |why| range.variable.blame(format!("its first value cannot be read: {why}"));
+        job.end_turn(index);
+        let blame = |job: &Job, why| {
+            job.ranges[index].variable.blame(format!("its first value cannot be read: {why}"))
+        };
         let failure = match outcome {
             Ok(ChoreOutput::Imported { parts, stamp }) => {
-                let changed = Error::Graph(blame("the file changed while it was being read".into()));
-                range.state = State::Done { parts, stamp };
+                job.ranges[index].parts = Some(parts);
                 job.done += 1;
-                job.has_mixed_files(index).then_some(changed)
+                (!job.note_stamp(index, stamp))
+                    .then(|| Error::Graph(blame(job, "the file changed while it was being read".into())))
             }
-            Err(ChoreError::Invalid(why)) => Some(Error::Graph(blame(why))),
-            Err(ChoreError::Damaged(why)) => Some(Error::Checkpoint(blame(why).to_string())),
+            Err(ChoreError::Invalid(why)) => Some(Error::Graph(blame(job, why))),
+            Err(ChoreError::Damaged(why)) => Some(Error::Checkpoint(blame(job, why).to_string())),
             other => {
+                job.resting.push_back((now + STORE_RETRY, index));
                 job.trouble = other.err().map(|error| error.to_string());
                 None
             }
@@ -189,15 +202,16 @@ impl Imports {
     }
 
     /// Takes back the chores that a fault has ended, to give them again.
-    pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
+    pub fn interrupt(&mut self, cx: &mut Context, workspace: WorkspaceId, fault: Fault) {
         let Self { jobs, chores } = self;
         chores.retain(|chore, (step, index)| {
-            let range = &mut jobs.get_mut(step).expect("cancelling a copy forgets its chores").ranges[*index];
-            let is_stopped = fault.stops(range.task);
+            let job = jobs.get_mut(step).expect("cancelling a copy forgets its chores");
+            let is_stopped = fault.stops(job.ranges[*index].task);
             if is_stopped {
                 cx.chores.remove(chore);
-                range.attempt += 1;
-                range.state = State::DueAt(cx.now);
+                job.end_turn(*index);
+                job.ranges[*index].give_up_attempt(cx, workspace);
+                job.queue(*index);
             }
             !is_stopped
         });
@@ -237,7 +251,7 @@ impl Imports {
             cx.chores.remove(&chore);
         }
         let folder = format!("{}{}/", initializers_of(&cx.metadata(workspace).folder), job.serial);
-        let unfinished = job.ranges.iter().filter(|range| range.parts().is_none());
+        let unfinished = job.ranges.iter().filter(|range| range.parts.is_none());
         for task in unfinished.map(|range| range.task).collect::<BTreeSet<_>>() {
             cx.send_workspace_chore(workspace, task, Chore::CancelImport(folder.clone()));
         }
@@ -245,6 +259,25 @@ impl Imports {
 }
 
 impl Job {
+    fn new(serial: Serial, now: Duration) -> Self {
+        let (variables, ranges, queued, resting, running, stamps) = Default::default();
+        Self {
+            serial,
+            variables,
+            ranges,
+            bytes: 0,
+            done: 0,
+            queued,
+            resting,
+            running,
+            stamps,
+            wanted_at: now,
+            progress_at: now,
+            trouble: None,
+            failure: None,
+        }
+    }
+
     fn add(&mut self, cx: &mut Context, folder: &str, variable: &Variable, homes: &Homes) {
         let Import { source, rest } = variable.import().expect("only imports are copied");
         let saved = matches!(source, ImportSource::Checkpoint { .. })
@@ -269,8 +302,11 @@ impl Job {
             let prefix = format!("{folder}{}-", self.ranges.len());
             let (dtype, shape) = (variable.dtype, variable.shape.clone());
             let order = ImportOrder { prefix, dtype, shape, rows, init: init.clone(), from };
-            let (variable, state) = (variable.clone(), State::DueAt(cx.now));
-            self.ranges.push(RangeCopy { variable, order, task, attempt: 0, state });
+            let variable = variable.clone();
+            let range = RangeCopy { variable, order, task, attempt: 0, has_begun: false, parts: None };
+            self.bytes = self.bytes.saturating_add(range.bytes());
+            self.ranges.push(range);
+            self.queue(self.ranges.len() - 1);
         }
         self.variables.insert(variable.name.clone(), (init.clone(), first..self.ranges.len()));
         if let Some((metadata, saved)) = saved {
@@ -283,42 +319,85 @@ impl Job {
         self.done == self.ranges.len()
     }
 
-    /// Whether any range of the same file found it to be another than this range did.
-    fn has_mixed_files(&self, index: usize) -> bool {
-        let Some((path, stamp)) = self.ranges[index].file() else { return false };
-        self.ranges.iter().filter_map(RangeCopy::file).any(|other| other.0 == path && other.1 != stamp)
+    /// Notes what a range found its file to be. False if another range found otherwise.
+    fn note_stamp(&mut self, index: usize, stamp: Option<u64>) -> bool {
+        match (&self.ranges[index].order.from, stamp) {
+            (ImportFrom::File { path, .. }, Some(stamp)) => {
+                *self.stamps.entry(path.clone()).or_insert(stamp) == stamp
+            }
+            _ => true,
+        }
     }
 
-    /// Gives each range that is due to a task with a turn free. Says which chore each became.
+    fn queue(&mut self, index: usize) {
+        self.queued.entry(self.ranges[index].task).or_default().push_back(index);
+    }
+
+    /// Frees the turn that a range had on its task.
+    fn end_turn(&mut self, index: usize) {
+        let range = &self.ranges[index];
+        let running = self.running.get_mut(&range.task).expect("the range was running");
+        running.count -= 1;
+        running.bytes -= range.bytes();
+        if running.count == 0 {
+            self.running.remove(&range.task);
+        }
+    }
+
+    /// Gives the queued ranges to their tasks, as far as those have turns free. Says which chore each became.
     fn send_due(&mut self, cx: &mut Context, workspace: WorkspaceId) -> Vec<(usize, ChoreId)> {
-        let mut running = BTreeMap::<TaskId, usize>::new();
-        for range in self.ranges.iter().filter(|range| matches!(range.state, State::Running)) {
-            *running.entry(range.task).or_default() += 1;
+        while let Some((_, index)) = self.resting.pop_front_if(|(until, _)| *until <= cx.now) {
+            self.queue(index);
         }
-        let mut sent = Vec::new();
-        for (index, range) in self.ranges.iter_mut().enumerate() {
-            if !matches!(range.state, State::DueAt(at) if at <= cx.now) {
+        self.leave_absent_tasks(cx, workspace);
+        let (mut sent, slots) = (Vec::new(), cx.store_slots(workspace));
+        for (&task, queue) in &mut self.queued {
+            if !self.running.contains_key(&task) && self.running.len() >= slots {
                 continue;
             }
-            if cx.outage(range.task).is_some() && !range.move_to_another_task(cx, &running) {
-                self.trouble = Some("no task that has room for it is up".into());
-                range.state = State::DueAt(cx.now + STORE_RETRY);
-                continue;
-            }
-            let has_turn = running
-                .get(&range.task)
-                .map_or(running.len() < cx.store_slots(workspace), |&count| count < RANGES_A_TASK);
-            if has_turn {
-                *running.entry(range.task).or_default() += 1;
-                range.state = State::Running;
-                let prefix = format!("{}{}-", range.order.prefix, range.attempt);
-                let order = Box::new(ImportOrder { prefix, ..range.order.clone() });
-                let chore = cx.send_workspace_chore(workspace, range.task, Chore::Import(order));
-                cx.chores.insert(chore, workspace);
-                sent.push((index, chore));
+            let running = self.running.entry(task).or_default();
+            while let Some(index) = queue.pop_front_if(|index| running.has_room_for(&self.ranges[*index])) {
+                running.count += 1;
+                running.bytes += self.ranges[index].bytes();
+                sent.push((index, self.ranges[index].begin_attempt(cx, workspace)));
             }
         }
+        self.queued.retain(|_, queue| !queue.is_empty());
         sent
+    }
+
+    /// Moves each range that is queued for an absent task to the least busy one of the same kind that has room for its rows.
+    fn leave_absent_tasks(&mut self, cx: &mut Context, workspace: WorkspaceId) {
+        let stranded: Vec<_> = self.queued.extract_if(.., |&task, _| cx.outage(task).is_some()).collect();
+        for (absent, queue) in stranded {
+            let kind = cx.ledger.machines[absent.machine.index()].tasks[usize::from(absent.index)].kind;
+            let mut others = cx.cluster().tasks;
+            others.retain(|task| task.spec.kind == kind);
+            for index in queue {
+                let bytes = self.ranges[index].bytes();
+                let roomy = others.iter().filter(|task| task.used_bytes + bytes <= task.spec.memory_bytes);
+                if let Some(task) = roomy.map(|task| task.id).min_by_key(|&task| self.ranges_of(task)) {
+                    self.ranges[index].give_up_attempt(cx, workspace);
+                    self.ranges[index].task = task;
+                    self.queue(index);
+                } else {
+                    self.trouble = Some("no task that has room for it is up".into());
+                    self.resting.push_back((cx.now + STORE_RETRY, index));
+                }
+            }
+        }
+    }
+
+    /// How many ranges a task is copying, or has queued.
+    fn ranges_of(&self, task: TaskId) -> usize {
+        self.running.get(&task).map_or(0, |it| it.count) + self.queued.get(&task).map_or(0, VecDeque::len)
+    }
+}
+
+impl Running {
+    fn has_room_for(self, range: &RangeCopy) -> bool {
+        self.count < RANGES_A_TASK
+            || self.count < SMALL_RANGES_A_TASK && self.bytes + range.bytes() <= SMALL_RANGES_BYTES
     }
 }
 
@@ -328,27 +407,26 @@ impl RangeCopy {
         (self.order.rows.len() * row_bytes) as u64
     }
 
-    fn parts(&self) -> Option<&[Part]> {
-        if let State::Done { parts, .. } = &self.state { Some(parts) } else { None }
+    /// What the names of this attempt's parts begin with.
+    fn attempt_prefix(&self) -> String {
+        format!("{}{}-", self.order.prefix, self.attempt)
     }
 
-    /// The path and the stamp of the file that it has read.
-    fn file(&self) -> Option<(&str, u64)> {
-        match (&self.order.from, &self.state) {
-            (ImportFrom::File { path, .. }, State::Done { stamp, .. }) => Some((path, (*stamp)?)),
-            _ => None,
+    /// Has its task begin this attempt, or go on with it.
+    fn begin_attempt(&mut self, cx: &mut Context, workspace: WorkspaceId) -> ChoreId {
+        self.has_begun = true;
+        let order = Box::new(ImportOrder { prefix: self.attempt_prefix(), ..self.order.clone() });
+        let chore = cx.send_workspace_chore(workspace, self.task, Chore::Import(order));
+        cx.chores.insert(chore, workspace);
+        chore
+    }
+
+    /// Rule: a task keeps an attempt that its store has failed until it is asked for that again, so it must hear of each that is
+    /// given up. Even one that has restarted may have it, since the order can cross the news of the restart.
+    fn give_up_attempt(&mut self, cx: &mut Context, workspace: WorkspaceId) {
+        if std::mem::take(&mut self.has_begun) {
+            cx.send_workspace_chore(workspace, self.task, Chore::CancelImport(self.attempt_prefix()));
+            self.attempt += 1;
         }
-    }
-
-    /// Takes the least busy task of the same kind that has room for its rows. False if there is none.
-    fn move_to_another_task(&mut self, cx: &Context, running: &BTreeMap<TaskId, usize>) -> bool {
-        let bytes = self.bytes();
-        let kind = cx.ledger.machines[self.task.machine.index()].tasks[usize::from(self.task.index)].kind;
-        let mut tasks = cx.cluster().tasks;
-        tasks.retain(|task| task.spec.kind == kind && task.used_bytes + bytes <= task.spec.memory_bytes);
-        let Some(task) = tasks.iter().min_by_key(|task| running.get(&task.id)) else { return false };
-        self.task = task.id;
-        self.attempt += 1;
-        true
     }
 }

@@ -111,14 +111,15 @@ impl FirstValues {
     ) -> bool {
         let (step, mut sources, mut is_ready) = (compiled.fingerprint, Vec::new(), true);
         let planned: BTreeMap<_, _> = planned.iter().map(|&it| (&it.0.variable.name, it)).collect();
-        // Planning takes time, in which another step may have created a variable, and a client dropped it.
+        // A workspace plans one step at a time, so no other has created a variable since these were declared.
         let is_forgotten = |(index, declared): (usize, &Variable)| {
             let parts = planned.get(&declared.name).and_then(|it| it.0.first_value.as_deref());
             declared.import().is_none() && parts.is_some_and(|parts| !self.inline.holds((step, index), parts))
         };
-        if compiled.step.graph.variables().iter().enumerate().any(is_forgotten) {
-            return false;
-        }
+        assert!(
+            !compiled.step.graph.variables().iter().enumerate().any(is_forgotten),
+            "a variable would be created from parts that may have been swept"
+        );
         for declared in compiled.step.graph.variables().iter().filter(|it| it.import().is_some()) {
             let Some(&(planned, homes)) = planned.get(&declared.name) else {
                 continue;
@@ -200,6 +201,11 @@ impl FirstValues {
             .fold(0, u64::saturating_add)
     }
 
+    /// How many shards' rows are being copied.
+    pub fn shards_under_way(&self) -> usize {
+        self.imports.shards_under_way()
+    }
+
     pub fn inline_paths(&self) -> impl Iterator<Item = &String> {
         self.inline.paths()
     }
@@ -242,7 +248,7 @@ impl FirstValues {
     }
 
     pub(super) fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
-        self.imports.interrupt(cx, fault);
+        self.imports.interrupt(cx, self.id, fault);
     }
 
     /// Replaces a variable's import by parts, if those are there.

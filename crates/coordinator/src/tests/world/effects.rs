@@ -23,7 +23,10 @@ impl World {
             },
             Effect::Confirm if self.is_slow_to_confirm => {}
             Effect::Confirm => self.inputs.extend(self.stalled.is_none().then_some(Input::Confirmed)),
-            Effect::Plan(job) => self.inputs.push_back(Input::Planned(job.run())),
+            Effect::Plan(job) => match &mut self.plans {
+                Some(held) => held.push(Input::Planned(job.run())),
+                None => self.inputs.push_back(Input::Planned(job.run())),
+            },
             Effect::Store(..) if self.store_is_hung => {}
             Effect::Store(id, call) => {
                 let lists_all = matches!(&call, StoreCall::List(folder) if folder == MANIFESTS);

@@ -80,6 +80,8 @@ pub struct World {
     pub loads: Option<Vec<(usize, ChoreOrder)>>,
     /// While listings of all the manifests are slow, their answers wait here.
     pub listings: Option<Vec<Input>>,
+    /// While the planner is slow, its answers wait here.
+    pub plans: Option<Vec<Input>>,
     pub chores: Vec<ChoreOrder>,
     /// The connections that the leader has hung up on, which ends their calls.
     pub closed: Vec<ConnectionId>,
@@ -154,6 +156,7 @@ impl World {
             saves: None,
             loads: None,
             listings: None,
+            plans: None,
             chores: Vec::new(),
             closed: Vec::new(),
             replies: BTreeMap::new(),
@@ -270,6 +273,11 @@ impl World {
         self.settle();
     }
 
+    pub fn release_plans(&mut self) {
+        self.inputs.extend(self.plans.take().into_iter().flatten());
+        self.settle();
+    }
+
     pub fn take_launches(&mut self) -> Vec<Launch> {
         self.launches.replace(VecDeque::new()).unwrap_or_default().into()
     }
@@ -333,6 +341,21 @@ impl World {
         client.last_call = client.last_call.next();
         self.send_as(client, client.last_call, request);
         client.last_call
+    }
+
+    /// The leader takes in all these requests before it acts on any.
+    pub fn send_together<const N: usize>(
+        &mut self,
+        client: &mut Client,
+        requests: [Request; N],
+    ) -> [CallId; N] {
+        let calls = requests.map(|request| {
+            client.last_call = client.last_call.next();
+            self.inputs.push_back(Input::Request(client.connection, client.last_call, request));
+            client.last_call
+        });
+        self.settle();
+        calls
     }
 
     pub fn submit(&mut self, client: &mut Client, key: &str) -> CallId {
