@@ -138,7 +138,7 @@ mod tests {
     /// A read whose one call returns only when the lock is free.
     fn read_behind(lock: &Arc<RwLock<()>>) -> impl FnOnce() -> Result<()> + use<> {
         let lock = lock.clone();
-        move || blocking(|| Ok(drop(lock.read())))
+        move || blocking(|| lock.read().map(drop).map_err(|error| DataError::file("", error)))
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod executor;
 mod fragments;
 mod message;
 mod task;
+mod thresholds;
 mod watchdog;
 
 pub use agent::{Agent, AgentOutput, LONGEST_DEFERRAL};
@@ -16,4 +17,5 @@ pub use executor::{BatchRequest, Clock, Event, Executor, Job, Shards, Spawner};
 pub use fragments::SendQueues;
 pub use message::{FragmentHead, FromTask, PeerMessage, StreamMessage, ToTask};
 pub use task::{PartId, Task, TaskOutput};
+pub use thresholds::Thresholds;
 pub use watchdog::{Activity, Watchdog};

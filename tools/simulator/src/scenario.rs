@@ -7,6 +7,7 @@ use std::time::Duration;
 use stepwise_coordinator::Settings;
 use stepwise_graph::TaskKind;
 use stepwise_program::TaskSpec;
+use stepwise_worker::Thresholds;
 
 use crate::faults::{
     AMNESIA, BACKUPS, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, FLAKY_STORE, Fault, Harm, LATE_WRITES,
@@ -69,6 +70,9 @@ pub enum Family {
     Takeovers,
     /// Commands, reports and transfers overtake one another as their lanes allow, among the clients and faults of another family.
     Lanes,
+    /// Workers treat tiny shards as they do large ones, so they read, write, undo and fold in slices and run kernels on other
+    /// threads, among the clients and faults of another family.
+    Slices,
 }
 
 impl std::fmt::Display for Family {
@@ -135,6 +139,8 @@ pub struct Pace {
     pub stragglers: f64,
     /// Whether a message that has a lane may be held up while others pass it.
     pub has_lanes: bool,
+    /// With none, no work is large enough to be divided or to leave its thread.
+    pub thresholds: Option<Thresholds>,
 }
 
 impl Scenario {
@@ -161,6 +167,7 @@ impl Scenario {
             Family::Backups => Self::draw_with_backups(random),
             Family::Takeovers => Self::draw_with_takeovers(random),
             Family::Lanes => Self::draw_with_lanes(random),
+            Family::Slices => Self::draw_with_slices(random),
         }
     }
 
@@ -344,6 +351,23 @@ impl Scenario {
         ]);
         let mut scenario = Self::draw(kind, random);
         scenario.pace.has_lanes = true;
+        scenario
+    }
+
+    fn draw_with_slices(random: &mut Random) -> Self {
+        use Family::{Copies, Hot, Lanes, Plain, Reshards, SlowSteps, Stores, Training, Uploads, Zones};
+        let kind = random.one_of([
+            Plain, Copies, SlowSteps, Reshards, Hot, Training, Stores, Zones, Uploads, Uploads, Lanes,
+        ]);
+        let mut scenario = Self::draw(kind, random);
+        scenario.pace.thresholds = Some(Thresholds {
+            long_instruction_ns: random.one_of([0.0, 15.0, 50.0]),
+            slice_ns: random.one_of([0.0, 0.0, 30.0]),
+            copied_bytes: random.one_of([1, 64]),
+            old_rows_budget: random.one_of([1, 1, 200]),
+            quick_read_rows: random.one_of([0, 4]),
+            unspilled_bytes: random.one_of([0, 0, usize::MAX]),
+        });
         scenario
     }
 
@@ -537,6 +561,7 @@ impl Pace {
             store: micros([500, 10_000, 100_000]),
             planner: micros([500, 10_000, 200_000]),
             has_lanes: false,
+            thresholds: None,
             stragglers: random.one_of([0.0, 0.002, 0.02]),
         }
     }

@@ -241,3 +241,16 @@ fn the_promises_hold_when_messages_overtake_other_lanes() {
     let summary = kept_promises(Lanes.cases(0..100));
     assert!(summary.steps > 2_000 && summary.faults > 300, "{summary:?}");
 }
+
+#[test]
+fn the_promises_hold_when_work_is_done_in_slices() {
+    let summary = kept_promises(Slices.cases(0..100));
+    for probe in [
+        Probe::WriteStagedInSlices,
+        Probe::WriteUndoneInSlices,
+        Probe::WriteFoldedInSlices,
+        Probe::WriteWasSpilled,
+    ] {
+        assert_reached(&summary, probe);
+    }
+}

@@ -98,6 +98,13 @@ impl Agent {
         self
     }
 
+    /// See [`Executor::use_thresholds`].
+    #[must_use]
+    pub fn with_thresholds(mut self, thresholds: crate::Thresholds) -> Self {
+        self.executor.use_thresholds(thresholds);
+        self
+    }
+
     /// See [`Executor::isolate_users`].
     #[must_use]
     pub fn isolating_users(mut self, memory_bytes: usize, spawner: Spawner) -> Self {

@@ -16,9 +16,8 @@ use super::RunId;
 use super::loops::Unfinished;
 use super::memory::Holder;
 use super::table::Table;
+use crate::Thresholds;
 
-/// The nanoseconds of effort above which an instruction is long. Handing one over costs a thread and a cold cache.
-const LONG: f64 = 20e6;
 /// The nanoseconds of effort above which an instruction is long, if its step may keep one of higher priority waiting.
 const LONG_IF_OUTRANKED: f64 = 0.5e6;
 /// For this many nanoseconds after a step's launch, steps of lower priority count as outranked.
@@ -65,7 +64,7 @@ struct Receipt {
     mailbox: Mailbox,
 }
 
-/// Without a [`Spawner`], as in the simulator, nothing counts as long.
+/// Without a [`Spawner`], nothing counts as long.
 #[derive(Default)]
 pub(super) struct Background {
     spawner: Option<Spawner>,
@@ -86,11 +85,13 @@ impl Background {
 
     /// The most effort that a step may spend on one instruction in the executor's thread.
     #[inline]
-    pub fn longest_instruction(&self, priority: Priority, now: i64) -> f64 {
+    pub fn longest_instruction(&self, priority: Priority, now: i64, thresholds: &Thresholds) -> f64 {
         match self.spawner {
             None => f64::INFINITY,
-            Some(_) if self.is_outranked(priority, now) => LONG_IF_OUTRANKED,
-            Some(_) => LONG,
+            Some(_) if self.is_outranked(priority, now) => {
+                LONG_IF_OUTRANKED.min(thresholds.long_instruction_ns)
+            }
+            Some(_) => thresholds.long_instruction_ns,
         }
     }
 

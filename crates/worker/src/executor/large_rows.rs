@@ -13,16 +13,12 @@ use stepwise_shard::{Shard, SpilledWrite};
 use stepwise_tensor::{DType, Result, Tensor, cancel};
 
 use super::loops::Work;
+use crate::thresholds::{COPIED_BYTES, Thresholds};
 
 /// The rough nanoseconds for each byte that is written to fresh memory.
 const BYTE_NS: f64 = 0.4;
 /// The rough nanoseconds for each row that is looked up, beside its bytes.
 const ROW_NS: f64 = 10.0;
-/// The nanoseconds of one slice of a read or a write.
-const SLICE_NS: f64 = 200e3;
-/// How much is copied between two looks for a cancel. Each slice of an old version goes through all the writes since, so those
-/// are of this size too.
-const COPIED_BYTES: usize = 8 << 20;
 
 /// The work to do in place of `action`, if that would take more than `longest` nanoseconds on this version of this shard.
 #[inline]
@@ -77,8 +73,8 @@ fn row_ns(value: &Tensor) -> f64 {
     ROW_NS + value.row_bytes() as f64 * BYTE_NS
 }
 
-fn rows_a_slice(value: &Tensor) -> usize {
-    1 + (SLICE_NS / row_ns(value)) as usize
+fn rows_a_slice(value: &Tensor, thresholds: &Thresholds) -> usize {
+    1 + (thresholds.slice_ns / row_ns(value)) as usize
 }
 
 /// Whether sending a tensor would first copy it for more than `longest` nanoseconds.
@@ -104,7 +100,7 @@ pub(super) fn ready_to_send(tensor: Tensor) -> Result<Tensor> {
 pub(super) fn new_value(mut stand_in: Shard, updates: &[UpdateKind], inputs: Vec<Tensor>) -> Result<Tensor> {
     let (mut write, version) =
         (SlicedWrite::new(updates, inputs), Version { ticket: Ticket(1), ..Version::default() });
-    while matches!(write.resume(&mut stand_in, version)?, Progress::Paused) {
+    while matches!(write.resume(&mut stand_in, version, &Thresholds::default())?, Progress::Paused) {
         cancel::check();
     }
     Ok(stand_in.into_value())
@@ -124,17 +120,18 @@ impl SlicedWrite {
     }
 
     /// Stages the next slice of `version`.
-    pub fn resume(&mut self, shard: &mut Shard, version: Version) -> Result<Progress> {
+    pub fn resume(
+        &mut self,
+        shard: &mut Shard,
+        version: Version,
+        thresholds: &Thresholds,
+    ) -> Result<Progress> {
+        let most = rows_a_slice(shard.value(), thresholds);
         if self.spilled.is_none() {
-            self.stage_or_spill(shard, version)?;
+            self.stage_or_spill(shard, version, most)?;
         }
         if let Some(write) = &mut self.spilled
-            && shard.stage_spilled_slice(
-                version,
-                write,
-                rows_a_slice(shard.value()),
-                self.updates.is_empty(),
-            )?
+            && shard.stage_spilled_slice(version, write, most, self.updates.is_empty())?
         {
             self.spilled = None;
         }
@@ -144,8 +141,8 @@ impl SlicedWrite {
         Ok(Progress::Done(Outputs::from_buf([Tensor::scratch(DType::Bool, &[0])?])))
     }
 
-    /// Stages a slice of the next update, or moves that update to `spilled`.
-    fn stage_or_spill(&mut self, shard: &mut Shard, version: Version) -> Result<()> {
+    /// Stages up to `most` rows of the next update, or moves that update to `spilled`.
+    fn stage_or_spill(&mut self, shard: &mut Shard, version: Version, most: usize) -> Result<()> {
         let kind = self.updates.pop_front().expect("it is not resumed after its last slice");
         let count = self.inputs.len().min(1 + usize::from(is_scatter(kind)));
         let mut inputs: Vec<_> = self.inputs.drain(..count).collect();
@@ -159,7 +156,7 @@ impl SlicedWrite {
         if self.spilled.is_some() {
             return Ok(());
         }
-        let (row_shape, most) = (shard.value().row_shape(), rows_a_slice(shard.value()));
+        let row_shape = shard.value().row_shape();
         // An update whose shapes are wrong goes whole, and the shard says what is wrong with it.
         if let [ids, x] = &mut inputs[..]
             && ids.len() > most
@@ -187,12 +184,12 @@ pub(super) struct SlicedRead {
 
 impl SlicedRead {
     /// Reads the next slice. The shard holds `version` for as long as the step that needs it is running.
-    pub fn resume(&mut self, shard: &Shard, version: Version) -> Result<Progress> {
+    pub fn resume(&mut self, shard: &Shard, version: Version, thresholds: &Thresholds) -> Result<Progress> {
         const AWAITED: &str = "the version was awaited";
         let (value, width) = (shard.value(), shard.value().row_bytes());
         let (count, most) = match &self.ids {
-            Some(ids) => (ids.len(), rows_a_slice(value)),
-            None => (value.rows(), COPIED_BYTES.div_ceil(width.max(1))),
+            Some(ids) => (ids.len(), rows_a_slice(value, thresholds)),
+            None => (value.rows(), thresholds.copied_bytes.div_ceil(width.max(1))),
         };
         let rows = match (&mut self.rows, &self.ids) {
             (Some(rows), _) => rows,

@@ -86,15 +86,18 @@ impl Executor {
         let charging = run.holder.as_ref().map(Holder::charging_steps);
         let outcome = match (&mut turn.work, run.needed(table, &instruction.action)) {
             _ if run.awaited(table, instruction, shards).is_some() => Err(shard_gone(instruction)),
-            (Work::Rows(read), Some((workspace, id, version))) => {
-                contain_panic(instruction, || read.resume(&shards[&(workspace, id)], version))
-            }
+            (Work::Rows(read), Some((workspace, id, version))) => contain_panic(instruction, || {
+                read.resume(&shards[&(workspace, id)], version, &self.thresholds)
+            }),
             (Work::Scatter(write), Some((workspace, id, _))) => {
                 let _charging = run.holder.as_ref().map(|holder| holder.charging_writes(&[]));
                 let shard = shards.get_mut(&(workspace, id)).expect("it was just looked for");
-                contain_panic(instruction, || write.resume(shard, run.key.version()))
+                contain_panic(instruction, || write.resume(shard, run.key.version(), &self.thresholds))
             }
-            _ => turn.resume(table, self.background.longest_instruction(run.priority, self.recorder.now())),
+            _ => {
+                let now = self.recorder.now();
+                turn.resume(table, self.background.longest_instruction(run.priority, now, &self.thresholds))
+            }
         };
         drop(charging);
         self.follow(turn, outcome, shards, events);

@@ -41,6 +41,7 @@ use self::run::Run;
 use self::schedule::Schedule;
 use self::table::Table;
 pub(crate) use self::table::starts_by_itself;
+use crate::Thresholds;
 
 /// The shards that one process holds.
 pub type Shards = BTreeMap<(WorkspaceId, ShardId), Shard>;
@@ -91,6 +92,7 @@ pub struct Executor {
     /// The loops under way, in the order of their turns.
     loops: VecDeque<Unfinished>,
     background: Background,
+    thresholds: Thresholds,
     /// There is none if memory is not limited.
     memory: Option<Memory>,
     /// Whether the last turn was a loop's.
@@ -174,6 +176,16 @@ impl Executor {
     pub fn isolate_users(&mut self, memory_bytes: usize, spawner: Spawner) {
         self.memory = Some(Memory::new(memory_bytes));
         self.background.use_spawner(spawner);
+    }
+
+    /// Has it divide its work at other sizes than the usual ones.
+    pub fn use_thresholds(&mut self, thresholds: Thresholds) {
+        self.thresholds = thresholds;
+    }
+
+    /// The sizes at which it divides its work.
+    pub fn thresholds(&self) -> &Thresholds {
+        &self.thresholds
     }
 
     /// Whether a thread from the spawner has yet to wake it.

@@ -94,7 +94,7 @@ impl Executor {
         let Self { runs, blocked, registers, loops, recorder, .. } = self;
         let ((table, run), began) = (runs.get_mut(&run_id).expect("a ready id has a run"), recorder.now());
         let (inputs, written) = Default::default();
-        let longest = self.background.longest_instruction(run.priority, began);
+        let longest = self.background.longest_instruction(run.priority, began, &self.thresholds);
         let _charging = run.holder.as_ref().map(Holder::charging_steps);
         let mut turn = Turn {
             run_id,

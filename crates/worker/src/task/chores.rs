@@ -16,8 +16,8 @@ use super::TaskOutput;
 use super::import::Import;
 use super::load::Load;
 use super::save::Save;
-use crate::FromTask;
 use crate::executor::Shards;
+use crate::{FromTask, Thresholds};
 
 /// How much of a shard one slice of a chore copies: about a tenth of a millisecond's worth.
 pub(super) const SLICE_BYTES: usize = 256 << 10;
@@ -33,9 +33,6 @@ const LEAST_SAVE_BUFFER_BYTES: usize = 32 << 20;
 
 /// After this many slices, the user who had the last goes to the back of the queue.
 const SLICES_A_TURN: u64 = 16;
-
-/// A read that must look through more overwritten rows than this waits for a turn of its own. A user may send thousands at once.
-const QUICK_READ_ROWS: usize = 16_384;
 
 /// One request to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -196,7 +193,13 @@ impl Chores {
         })
     }
 
-    pub(super) fn begin(&mut self, order: ChoreOrder, shards: &mut Shards, outputs: &mut Vec<TaskOutput>) {
+    pub(super) fn begin(
+        &mut self,
+        order: ChoreOrder,
+        shards: &mut Shards,
+        thresholds: &Thresholds,
+        outputs: &mut Vec<TaskOutput>,
+    ) {
         let ChoreOrder { id, workspace, tenant, priority, shard, version, chore, .. } = order;
         let key = (workspace, shard);
         let work = match chore {
@@ -204,7 +207,9 @@ impl Chores {
                 unreachable!("it needs no queue")
             }
             Chore::Read(rows)
-                if shards.get(&key).is_some_and(|it| it.rows_written_since(version) > QUICK_READ_ROWS) =>
+                if shards
+                    .get(&key)
+                    .is_some_and(|it| it.rows_written_since(version) > thresholds.quick_read_rows) =>
             {
                 return self.slow_reads.push_back(SlowRead { chore: id, shard: key, version, rows });
             }

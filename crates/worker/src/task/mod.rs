@@ -27,7 +27,7 @@ use self::lagging::LaggingCopies;
 use self::stream::Streams;
 use self::uploads::{Finished, UploadReads};
 use crate::executor::{BatchId, BatchRequest, Clock, Event, Executor, Shards, Spawner};
-use crate::{FromTask, ToTask};
+use crate::{FromTask, Thresholds, ToTask};
 
 /// What a task wants done.
 #[derive(Debug, PartialEq)]
@@ -67,8 +67,6 @@ impl From<Event> for TaskOutput {
 
 /// Each launch that has not been folded keeps about one more write.
 const MOST_UNFOLDED: usize = 8;
-/// How many bytes of one workspace's old rows are folded or put back at a time. That takes a few milliseconds.
-const OLD_ROWS_BUDGET: usize = 16 << 20;
 
 /// A workspace's new epoch, which its shards have yet to enter because large writes are still being undone.
 struct Entering {
@@ -101,6 +99,13 @@ impl Task {
     #[must_use]
     pub fn with_clock(mut self, clock: Clock) -> Self {
         self.executor.use_clock(clock);
+        self
+    }
+
+    /// See [`Executor::use_thresholds`].
+    #[must_use]
+    pub fn with_thresholds(mut self, thresholds: Thresholds) -> Self {
+        self.executor.use_thresholds(thresholds);
         self
     }
 
@@ -310,7 +315,7 @@ impl Task {
                 self.shards.get_mut(&shard).into_iter().for_each(|shard| shard.close_stream(Some(stream)));
             }
             Chore::ShareStore(share) => self.outputs.push(TaskOutput::ShareStore(share)),
-            _ => self.chores.begin(order, &mut self.shards, &mut self.outputs),
+            _ => self.chores.begin(order, &mut self.shards, self.executor.thresholds(), &mut self.outputs),
         }
     }
 
@@ -332,7 +337,7 @@ impl Task {
         assignments: &[ShardAssignment],
         is_new_epoch: bool,
     ) -> bool {
-        let mut budget = OLD_ROWS_BUDGET;
+        let mut budget = self.executor.thresholds().old_rows_budget;
         let rewind = |assignment: &ShardAssignment| {
             let key = (workspace, assignment.shard);
             let live = self.shards.get_mut(&key).filter(|_| is_new_epoch || assignment.is_lagging);
@@ -412,7 +417,7 @@ impl Task {
         let _charging = self.executor.charging_shards_of(workspace);
         let first = (workspace, ShardId { variable: VariableId(0), index: 0 });
         let mut own = self.shards.range_mut(first..).take_while(|((owner, _), _)| *owner == workspace);
-        let mut budget = OLD_ROWS_BUDGET;
+        let mut budget = self.executor.thresholds().old_rows_budget;
         let is_done = own.all(|(_, shard)| shard.fold_within(watermark, &mut budget));
         if is_done && watermark.pins.is_empty() && watermark.saving.is_empty() {
             self.chores.drop_paused_saves(workspace);

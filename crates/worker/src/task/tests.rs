@@ -169,7 +169,7 @@ fn saves_hold_bounded_buffers_and_none_waits_for_a_lower_priority() {
 
 #[test]
 fn a_copy_that_begins_to_lag_is_rewound_in_slices() {
-    let (mut task, row) = (Task::default(), [1, OLD_ROWS_BUDGET / 8]);
+    let (mut task, row) = (Task::default(), [1, Thresholds::default().old_rows_budget / 8]);
     enter(&mut task, 1, VERSION);
     let mut shard =
         stepwise_shard::Shard::new(0, Tensor::zeros(DType::I64, &[ROWS, row[1]]).unwrap(), VERSION);

@@ -66,7 +66,7 @@ impl UploadReads {
         let held = shards.values().map(|shard| shard.value().bytes().len());
         let taken = held.chain(self.reads.values().map(|gather| gather.memory_bytes)).sum();
         let free_bytes = self.memory_bytes.map_or(usize::MAX, |limit| limit.saturating_sub(taken));
-        match Gather::new(id, read, free_bytes, executor) {
+        match Gather::new(id, read, free_bytes.min(executor.thresholds().unspilled_bytes), executor) {
             Ok(gather) => self.advance(self.last_read, gather, outputs),
             Err(error) => Some((id, Err(error))),
         }

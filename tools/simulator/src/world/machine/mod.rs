@@ -3,6 +3,7 @@
 mod leader;
 mod mesh;
 mod task;
+mod threads;
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use stepwise_worker::{Agent, AgentOutput, Task};
 use self::leader::{LeaderEvent, LeaderLink};
 use self::mesh::{Mesh, MeshEvent};
 use self::task::TaskProcess;
+use self::threads::Threads;
 use super::Env;
 use super::env::ProcessId;
 use super::signal::{Signal, TaskSignal};
@@ -20,11 +22,13 @@ use crate::scenario::MachineSpec;
 
 const TICK: Duration = Duration::from_millis(100);
 const HEARTBEAT_TICKS: u64 = 5;
+const AGENT_MEMORY_BYTES: usize = 1 << 30;
 
 pub struct Machine {
     pub agent: Agent,
     me: ProcessId,
     tasks: Vec<TaskProcess>,
+    threads: Threads,
     mesh: Mesh,
     leader: LeaderLink,
     /// What the next leader will be told: how things were at the last heartbeat.
@@ -55,11 +59,26 @@ impl Machine {
         };
         let delay = env.random.around(TICK);
         env.post(me, delay, Signal::Tick);
-        let agent = Agent::new(tasks.iter().map(|task| task.incarnation))
+        let mut agent = Agent::new(tasks.iter().map(|task| task.incarnation))
             .with_clock(super::env::clock)
             .on_host(join.host);
+        let threads = Threads::default();
+        if let Some(thresholds) = env.pace.thresholds {
+            agent = agent.with_thresholds(thresholds).isolating_users(AGENT_MEMORY_BYTES, threads.spawner());
+        }
         let (mesh, leader) = (Mesh::new(me.node), LeaderLink::new(me.node, env.master_addresses()));
-        Self { agent, me, tasks, mesh, leader, join, ticks: 0, has_turn_coming: false, has_worked: false }
+        Self {
+            agent,
+            me,
+            tasks,
+            threads,
+            mesh,
+            leader,
+            join,
+            ticks: 0,
+            has_turn_coming: false,
+            has_worked: false,
+        }
     }
 
     pub fn introduction(&self) -> &Join {
@@ -108,10 +127,13 @@ impl Machine {
                 MeshEvent::Broke(peer) => self.leader.report(Report::LinkBroke(peer), env),
             }
         }
+        self.threads.advance(env);
         self.has_worked |= self.agent.is_ready();
         self.agent.advance();
         self.speak(env);
-        if self.agent.is_ready() && !std::mem::replace(&mut self.has_turn_coming, true) {
+        if (self.agent.is_ready() || self.threads.are_busy())
+            && !std::mem::replace(&mut self.has_turn_coming, true)
+        {
             let delay = env.delay(env.pace.process);
             env.post(self.me, delay, Signal::Turn);
         }

@@ -11,6 +11,7 @@ use stepwise_protocol::control::{ChoreError, TaskHealth};
 use stepwise_tensor::Tensor;
 use stepwise_worker::{Activity, FromTask, Task, TaskOutput, ToTask, Watchdog};
 
+use super::threads::Threads;
 use crate::programs::LETHAL;
 use crate::world::Env;
 use crate::world::env::ProcessId;
@@ -27,6 +28,7 @@ pub struct TaskProcess {
     pub task: Task,
     pub incarnation: Incarnation,
     pub lag: Duration,
+    threads: Threads,
     machine: ProcessId,
     index: u16,
     turn_time: Duration,
@@ -45,8 +47,15 @@ impl TaskProcess {
     pub fn start(machine: ProcessId, index: u16, spec: &TaskSpec, env: &mut Env) -> Self {
         let mut watchdog = Watchdog::default();
         watchdog.tick(true, || Activity::Runnable, Slack::NONE);
+        let (mut task, threads) = (Task::default().with_clock(crate::world::env::clock), Threads::default());
+        if let Some(thresholds) = env.pace.thresholds {
+            task = task
+                .with_thresholds(thresholds)
+                .isolating_users(spec.memory_bytes as usize, threads.spawner());
+        }
         Self {
-            task: Task::default().with_clock(crate::world::env::clock),
+            task,
+            threads,
             lag: Duration::ZERO,
             incarnation: Incarnation(env.random.bits()),
             machine,
@@ -134,6 +143,7 @@ impl TaskProcess {
             }
         }
         self.inbox.drain(..std::mem::take(&mut self.flushed)).for_each(|message| self.task.handle(message));
+        self.threads.advance(env);
         if self.task.is_ready() {
             self.task.advance();
         }
@@ -141,12 +151,16 @@ impl TaskProcess {
         if self.task.has_chores() && env.random.chance(0.3) {
             self.task.advance_chores();
         }
-        while self.task.has_slow_reads() {
+        if self.task.has_slow_reads() && env.random.chance(0.3) {
             self.task.answer_slow_read();
         }
         self.task.shards().values().for_each(|shard| shard.assert_invariants());
         self.task.outputs().into_iter().for_each(|output| self.perform(output, env));
-        if self.task.is_ready() || self.task.has_chores() {
+        if self.task.is_ready()
+            || self.task.has_chores()
+            || self.task.has_slow_reads()
+            || self.threads.are_busy()
+        {
             self.wake(env);
         }
     }
