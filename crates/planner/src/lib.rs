@@ -34,7 +34,7 @@ mod traffic;
 pub use cluster::{Cluster, Task};
 pub use costs::{Costs, Timings};
 pub use earlier::EarlierTasks;
-pub use patch::Patch;
+pub use patch::{Change, Patch, patch};
 pub use place::{MissingCopy, place_copies, place_shards, standby_beside};
 pub use plan::Plan;
 use precedent::Choices;

@@ -37,6 +37,11 @@ pub struct Program {
 }
 
 impl Program {
+    /// How many receives it has. They all come before its other instructions.
+    pub fn receives(&self) -> u32 {
+        self.instructions.partition_point(|instruction| instruction.action == Action::Receive) as u32
+    }
+
     /// About the memory that it takes in the process that runs it.
     pub fn bytes(&self) -> u64 {
         /// An instruction, its slots, and its place in the executor's tables.
@@ -63,6 +68,13 @@ pub struct Instruction {
     pub outputs: Vec<Slot>,
     /// The node to blame if it fails, in the step as the client sent it.
     pub node: NodeId,
+}
+
+impl Instruction {
+    /// Every slot that it waits for.
+    pub fn needs(&self) -> impl Iterator<Item = Slot> {
+        self.inputs.iter().chain(&self.after).copied()
+    }
 }
 
 /// One shard of one of a step's variables.
@@ -241,6 +253,18 @@ pub enum Action {
 }
 
 impl Action {
+    /// The shard that it reads or writes.
+    pub fn shard(&self) -> Option<ShardRef> {
+        match *self {
+            Self::Read(shard)
+            | Self::ReadUnlessKept(shard)
+            | Self::ReadRows(shard)
+            | Self::ReadRowsEarly(shard)
+            | Self::Write(shard, _) => Some(shard),
+            _ => None,
+        }
+    }
+
     /// The name that traces use.
     pub fn name(&self) -> &'static str {
         match self {

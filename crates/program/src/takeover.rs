@@ -3,13 +3,16 @@
 //! The *heir* appends the lost machine's programs to its own. Every other machine only has to readdress what it sent to the
 //! lost one, which it can do for itself, so the leader sends programs to nobody but the heir.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, EdgeId, MachineId, MachinePlan, Place, Program, Slot, TaskId};
+use crate::{Action, EdgeId, MachineId, MachinePlan, Place, Program, Register, Slot, TaskId};
 
 /// One machine's taking over of another's part.
 ///
-/// The heir also takes the lost machine's place in the launch tree, so it must have no children of its own.
+/// The heir also passes launches on to the lost machine's children. It takes that machine's place in the launch tree, unless it is
+/// above it already.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Takeover {
     /// The machine that leaves the plan.
@@ -18,13 +21,16 @@ pub struct Takeover {
     pub heir: MachineId,
     /// The position of the lost agent's first receive in the program of the heir's agent.
     first_receive: u32,
+    /// Whether the lost machine's launches came by way of the heir.
+    is_heir_above: bool,
 }
 
 impl Takeover {
-    /// `heirs` is the heir's part so far, which is empty if it is new to the plan.
-    pub fn new(lost: MachineId, heir: MachineId, heirs: &MachinePlan) -> Self {
-        assert!(heirs.children.is_empty(), "the heir is a leaf of the launch tree");
-        Self { lost, heir, first_receive: receives(&heirs.agent) }
+    /// `machines` are the plan's parts so far. The heir need not have one.
+    pub fn new(lost: MachineId, heir: MachineId, machines: &BTreeMap<MachineId, MachinePlan>) -> Self {
+        let mut above = std::iter::successors(Some(lost), |machine| machines[machine].parent);
+        let first_receive = machines.get(&heir).map_or(0, |part| part.agent.receives());
+        Self { lost, heir, first_receive, is_heir_above: above.any(|machine| machine == heir) }
     }
 
     /// The machine that has the part which `machine` had.
@@ -42,15 +48,12 @@ impl Takeover {
 
     /// Changes the part of any machine to suit. The heir's and the lost machine's then go to [`Self::merge`].
     pub fn readdress(self, part: &mut MachinePlan) {
-        for program in part.tasks.values_mut().chain([&mut part.agent]) {
-            for (to, edge) in sends(program) {
-                self.readdress_send(to, edge);
-            }
-        }
+        sends(&mut part.agent).for_each(|(to, edge)| self.readdress_send(to, edge));
         part.mirrored.iter_mut().for_each(|(to, edge)| self.readdress_send(to, edge));
         part.riders.iter_mut().for_each(|(to, edge, _)| self.readdress_send(to, edge));
         part.parent = part.parent.map(|parent| self.successor(parent));
-        part.children.retain(|&child| child != self.heir);
+        let displaced = if self.is_heir_above { self.lost } else { self.heir };
+        part.children.retain(|&child| child != displaced);
         part.children.iter_mut().for_each(|child| *child = self.successor(*child));
         part.peers.iter_mut().for_each(|peer| *peer = self.successor(*peer));
         part.peers.sort_unstable();
@@ -69,18 +72,20 @@ impl Takeover {
 
     /// Adds the lost machine's part to the heir's. Both have been readdressed.
     pub fn merge(self, heirs: &mut MachinePlan, mut lost: MachinePlan) {
-        for (to, edge) in sends(&mut lost.agent) {
+        let for_standbys = lost.mirrored.iter_mut().map(|(to, edge)| (to, edge));
+        for (to, edge) in sends(&mut lost.agent).chain(for_standbys) {
             if let Place::Task(task) = *to {
                 *to = self.successor_of(*to);
-                edge.0 += heirs.tasks.get(&task.index).map_or(0, receives);
+                edge.0 += heirs.tasks.get(&task.index).map_or(0, Program::receives);
             }
         }
+        lost.tasks.values_mut().flat_map(sends).for_each(|(to, edge)| self.readdress_send(to, edge));
         append(&mut heirs.agent, lost.agent);
         for (index, program) in lost.tasks {
             append(heirs.tasks.entry(index).or_default(), program);
         }
-        heirs.parent = lost.parent;
-        heirs.children = lost.children;
+        heirs.parent = if self.is_heir_above { heirs.parent } else { lost.parent };
+        heirs.children.extend(lost.children);
         heirs.mirrored.extend(lost.mirrored);
         heirs.riders.extend(lost.riders);
         heirs.peers.extend(lost.peers);
@@ -101,20 +106,25 @@ fn sends(program: &mut Program) -> impl Iterator<Item = (&mut Place, &mut EdgeId
     })
 }
 
-/// How many receives a program has. They all come before its other instructions.
-fn receives(program: &Program) -> u32 {
-    program.instructions.partition_point(|instruction| instruction.action == Action::Receive) as u32
+fn registers(program: &mut Program) -> impl Iterator<Item = &mut Register> {
+    program.instructions.iter_mut().filter_map(|instruction| match &mut instruction.action {
+        Action::Keep(register) | Action::Recall { register, .. } | Action::Preview { register, .. } => {
+            Some(register)
+        }
+        _ => None,
+    })
 }
 
-/// The program's own receives keep their positions, and the other's follow them. Registers need no new numbers, because
-/// only machines that hold shards use the same ones.
+/// The program's own receives keep their positions, and the other's follow them. The other's slots and registers get new numbers.
 fn append(program: &mut Program, mut other: Program) {
+    let first_register = registers(program).map(|register| register.0 + 1).max().unwrap_or(0);
+    registers(&mut other).for_each(|register| register.0 += first_register);
     for instruction in &mut other.instructions {
         let slots =
             instruction.inputs.iter_mut().chain(&mut instruction.after).chain(&mut instruction.outputs);
         slots.for_each(|slot| *slot = Slot(slot.0 + program.slots));
     }
-    let (end_of_receives, others_rest) = (receives(program) as usize, receives(&other) as usize);
+    let (end_of_receives, others_rest) = (program.receives() as usize, other.receives() as usize);
     program.instructions.extend(other.instructions.drain(others_rest..));
     program.instructions.splice(end_of_receives..end_of_receives, other.instructions);
     program.slots += other.slots;

@@ -81,6 +81,10 @@ pub enum Probe {
     IdleMachineTookOver,
     /// It went to a machine that already had a part.
     BusyMachineTookOver,
+    /// A plan was patched for shards that had new homes.
+    PatchFollowedHomes,
+    /// A plan was patched for shards that had other standbys.
+    PatchFollowedStandbys,
     /// A step needed a plan while the planner was searching for a better one.
     NeededPlanReplacedSearch,
     /// The leader took a machine's heartbeat from its relay.

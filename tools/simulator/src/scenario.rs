@@ -73,6 +73,8 @@ pub enum Family {
     /// Workers treat tiny shards as they do large ones, so they read, write, undo and fold in slices and run kernels on other
     /// threads, among the clients and faults of another family.
     Slices,
+    /// As in `training`, with two copies on like parameter machines, so that plans are patched for their shards' new holders.
+    Failovers,
 }
 
 impl std::fmt::Display for Family {
@@ -166,6 +168,7 @@ impl Scenario {
             Family::Uploads => Self::draw_with_uploads(random),
             Family::Backups => Self::draw_with_backups(random),
             Family::Takeovers => Self::draw_with_takeovers(random),
+            Family::Failovers => Self::draw_with_failovers(random),
             Family::Lanes => Self::draw_with_lanes(random),
             Family::Slices => Self::draw_with_slices(random),
         }
@@ -311,7 +314,7 @@ impl Scenario {
         scenario
     }
 
-    /// Only a machine that holds no shard is patched around, and only if there is another like it.
+    /// A machine is patched around only if there is another like it.
     fn draw_with_takeovers(random: &mut Random) -> Self {
         let suits = |it: &Self| it.copies == Copies::Single && !it.has_old_disks;
         let mut scenario =
@@ -320,20 +323,24 @@ impl Scenario {
         scenario.machines[0].tasks.retain(|task| task.kind == TaskKind::Parameter);
         let tasks = random.within(1..=2);
         for index in 1..=random.within(3..=7) {
-            let task = |position| TaskSpec {
-                name: format!("compute-{index}-{position}"),
-                kind: TaskKind::Compute,
-                speed: 1.0,
-                memory_bytes: 1 << 30,
-            };
-            scenario.machines.push(MachineSpec {
-                tasks: (0..tasks).map(task).collect(),
-                ..MachineSpec::draw(index, random)
-            });
+            scenario.machines.push(MachineSpec::draw_alike(index, (TaskKind::Compute, tasks), random));
         }
         scenario.settings.least_repaired_instructions = 0;
         let longest_gap_ms = scenario.storm.as_millis() as u64 / random.one_of([8, 32]);
         Self { faults: TAKEOVERS.to_vec(), cue: None, longest_gap_ms, ..scenario }
+    }
+
+    fn draw_with_failovers(random: &mut Random) -> Self {
+        let mut scenario = std::iter::repeat_with(|| Self::draw_with_training(random))
+            .find(|it| it.copies != Copies::Single)
+            .expect("there is no end");
+        let (holders, tasks) = (random.within(3..=4), random.within(1..=2));
+        let kind = |index| if index < holders { TaskKind::Parameter } else { TaskKind::Compute };
+        let machines = 0..holders + random.within(2..=4);
+        scenario.machines =
+            machines.map(|at| MachineSpec::draw_alike(at, (kind(at), tasks), random)).collect();
+        scenario.settings.least_repaired_instructions = 0;
+        scenario
     }
 
     fn draw_with_lanes(random: &mut Random) -> Self {
@@ -525,6 +532,18 @@ impl Scenario {
 }
 
 impl MachineSpec {
+    /// One with so many ordinary tasks of one kind.
+    fn draw_alike(index: usize, (kind, tasks): (TaskKind, usize), random: &mut Random) -> Self {
+        let label = if kind == TaskKind::Parameter { "parameter" } else { "compute" };
+        let task = |position| TaskSpec {
+            name: format!("{label}-{index}-{position}"),
+            kind,
+            speed: 1.0,
+            memory_bytes: 1 << 30,
+        };
+        Self { tasks: (0..tasks).map(task).collect(), ..Self::draw(index, random) }
+    }
+
     /// The first machine can run anything by itself, so there can be progress whichever others leave.
     pub fn draw(index: usize, random: &mut Random) -> Self {
         let least = usize::from(index == 0);

@@ -211,6 +211,14 @@ fn no_step_is_lost_with_a_whole_zone() {
 }
 
 #[test]
+fn the_promises_hold_when_plans_are_patched_for_new_holders() {
+    let summary = kept_promises(Failovers.cases(0..60));
+    for probe in [Probe::PatchFollowedHomes, Probe::PatchFollowedStandbys, Probe::BusyMachineTookOver] {
+        assert!(summary.probes.count(probe) >= 10, "{probe:?}: {summary:?}");
+    }
+}
+
+#[test]
 fn the_promises_hold_when_machines_take_over_one_anothers_parts() {
     let summary = kept_promises(Takeovers.cases(0..150));
     for probe in [Probe::IdleMachineTookOver, Probe::BusyMachineTookOver, Probe::PlanWasInherited] {

@@ -39,6 +39,8 @@ pub(super) struct PlanEntry {
     /// Sessions and their steps hold the other references.
     pub compiled: Arc<Compiled>,
     pub layout: Option<Layout>,
+    /// Its last layout, if it has none because its shards have other holders. That cannot run until it has been patched.
+    pub(super) outdated: Option<Layout>,
     /// The decisions behind its last plan if that was a large one, and how far the cluster had grown when they were made.
     pub precedent: Option<(Arc<Precedent>, u64)>,
     pub refusal: Option<Refusal>,
@@ -61,8 +63,8 @@ pub(super) struct Layout {
     pub homes: Vec<Homes>,
     /// How far the cluster had grown.
     pub growth: u64,
-    /// Whether it is only to run until the planner has made a better one: an outline, or a plan in which a patch has given some
-    /// machine the work of two.
+    /// Whether it is only to run until the planner has made a better one: an outline, or a plan that a patch has made
+    /// slower.
     pub is_provisional: bool,
     /// Whether its programs are only on its machines, which have kept them from the last leader.
     pub is_outline: bool,
@@ -86,15 +88,16 @@ impl Layout {
         machines.flat_map(|(&machine, part)| part.tasks.keys().map(move |&index| TaskId { machine, index }))
     }
 
+    /// Whether its variables are still there, and divided as they were.
+    fn has_same_shards(&self, metadata: &Metadata) -> bool {
+        let mut variables = self.variables.iter().zip(&self.shardings);
+        variables.all(|(id, sharding)| metadata.catalog.get(id).is_some_and(|it| it.sharding() == *sharding))
+    }
+
     fn matches(&self, metadata: &Metadata) -> bool {
-        let mut variables =
-            self.variables.iter().zip(&self.shardings).zip(self.homes.iter().zip(&self.plan.standbys));
-        variables.all(|((id, sharding), held)| {
-            metadata
-                .catalog
-                .get(id)
-                .is_some_and(|entry| (&entry.homes, &entry.standbys) == held && entry.sharding() == *sharding)
-        })
+        let holders =
+            self.variables.iter().map(|id| &metadata.catalog[id]).map(|it| (&it.homes, &it.standbys));
+        self.has_same_shards(metadata) && holders.eq(self.homes.iter().zip(&self.plan.standbys))
     }
 
     /// Whether everything that it uses is up and connected.
@@ -114,6 +117,7 @@ impl PlanEntry {
             compiled: Arc::new(compiled),
             tuning,
             layout: None,
+            outdated: None,
             precedent: None,
             refusal: None,
             installation: None,
@@ -125,6 +129,14 @@ impl PlanEntry {
 
     pub fn route(&self) -> Option<&Arc<Route>> {
         self.installation.as_ref().map(|installation| &installation.route)
+    }
+
+    /// Makes its installation the base of the next, and gives the route that is to be retired.
+    fn spoil(&mut self, now: Duration) -> Option<Arc<Route>> {
+        let installation = self.installation.take()?;
+        let route = installation.route.clone();
+        self.base = installation.is_stamped.then(|| Base::spoilt(installation, now));
+        Some(route)
     }
 
     /// Whether its steps can be launched.
@@ -288,21 +300,25 @@ impl Plans {
                 }
                 Fault::LinkBroke(..) => false,
             };
-            if let Some(installation) = entry.installation.take_if(|_| is_spoilt) {
-                self.retired.push(installation.route.clone());
-                entry.base = installation.is_stamped.then(|| Base::spoilt(installation, cx.now));
+            if is_spoilt {
+                self.retired.extend(entry.spoil(cx.now));
             }
         }
     }
 
-    /// Forgets the plans whose variables have been dropped or moved.
-    pub fn check_variables(&mut self, metadata: &Metadata) {
+    /// Retires the plans whose variables have been dropped, cut or moved. A large one whose shards have only moved is kept, to be patched.
+    pub fn check_variables(&mut self, cx: &Context) {
+        let metadata = cx.metadata(self.id);
         for entry in self.entries.values_mut() {
             (entry.refusal, entry.tuning.trial) = (None, None);
-            if entry.layout.as_ref().is_some_and(|layout| !layout.matches(metadata)) {
-                entry.layout = None;
+            if let Some(layout) = entry.layout.take_if(|layout| !layout.matches(metadata)) {
+                self.retired.extend(entry.spoil(cx.now));
+                entry.outdated = Some(layout);
+            }
+            let is_large = entry.precedent.is_some();
+            let can_be_patched = |it: &Layout| is_large && !it.is_outline && it.has_same_shards(metadata);
+            if entry.outdated.take_if(|layout| !can_be_patched(layout)).is_some() {
                 entry.base = None;
-                self.retired.extend(entry.installation.take().map(|installation| installation.route));
             }
         }
     }

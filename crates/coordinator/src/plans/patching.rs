@@ -1,17 +1,18 @@
-//! Patches a large plan around lost compute machines, without the planner.
+//! Patches a large plan around lost machines and onto its shards' new holders, without a job for the planner.
 //!
-//! The spoilt plan stays installed for a moment as the *base* of the next. Each lost machine's part goes whole to an heir, and every
-//! other machine is sent only the list of takeovers, by which it readdresses its own part.
+//! The spoilt plan stays installed for a moment as the *base* of the next. The few machines whose programs have been rewritten are sent
+//! their parts whole. Every other is sent only the list of takeovers, by which it readdresses its own part.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stepwise_planner::Patch;
+use stepwise_planner::{Change, Patch};
 use stepwise_program::{MachineId, Takeover, TaskId};
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::control::{InstalledPart, PlanStamp};
 use stepwise_protocol::coverage::Probe;
 
+use super::inheritance::Binding;
 use super::installs::{Installation, PlanEntry};
 use crate::context::Context;
 use crate::planner::plan_limits::PlanLimits;
@@ -29,14 +30,14 @@ pub struct Base {
 #[derive(Debug)]
 enum Source {
     /// An installation that a fault has spoilt, and how the step's plan has been patched since.
-    Spoilt(Installation, Vec<Takeover>),
+    Spoilt(Installation, Patch),
     /// One of an earlier leader's, which every machine of the step's plan has kept.
     Kept(PlanStamp),
 }
 
 impl Base {
     pub(super) fn spoilt(installation: Installation, now: Duration) -> Self {
-        Self { source: Source::Spoilt(installation, Vec::new()), since: now }
+        Self { source: Source::Spoilt(installation, Patch::default()), since: now }
     }
 
     pub(super) fn kept(stamp: PlanStamp, now: Duration) -> Self {
@@ -51,11 +52,10 @@ impl Base {
     pub(super) fn part_for(&self, cx: &Context, machine: MachineId) -> Option<InstalledPart> {
         match &self.source {
             Source::Kept(stamp) => Some(InstalledPart::Kept(*stamp)),
-            Source::Spoilt(Installation { route, connections, .. }, takeovers) => {
+            Source::Spoilt(Installation { route, connections, .. }, patch) => {
                 let sent_on = connections[route.machines.binary_search(&machine).ok()?]?;
-                let is_heir = takeovers.iter().any(|takeover| takeover.heir == machine);
-                (cx.members.connection(machine) == Some(sent_on) && !is_heir)
-                    .then(|| InstalledPart::Patched(route.plan, takeovers.clone()))
+                (cx.members.connection(machine) == Some(sent_on) && !patch.rewritten.contains(&machine))
+                    .then(|| InstalledPart::Patched(route.plan, patch.takeovers.clone()))
             }
         }
     }
@@ -64,47 +64,66 @@ impl Base {
         matches!(&self.source, Source::Spoilt(installation, _) if installation.route.uses(task))
     }
 
-    fn note_takeovers(&mut self, more: &[Takeover]) {
-        if let Source::Spoilt(_, takeovers) = &mut self.source {
-            takeovers.extend(more);
+    fn note_patch(&mut self, more: Patch) {
+        if let Source::Spoilt(_, patch) = &mut self.source {
+            patch.takeovers.extend(more.takeovers);
+            patch.rewritten.extend(more.rewritten);
         }
     }
 }
 
 impl PlanEntry {
-    /// Hands the parts of the machines that are away to others. False unless that gives a plan which can be used now.
-    pub(super) fn patch(&mut self, cx: &Context, workspace: WorkspaceId) -> bool {
-        // A small plan has no precedent. A search for it takes no time to speak of, and gives a better plan.
-        let Some(layout) = self.layout.as_mut().filter(|_| self.precedent.is_some()) else { return false };
+    /// Hands the parts of the machines that are away to others, and follows the shards to the holders in `bindings`, which can all be
+    /// reached. False unless that gives a plan which can be used now.
+    pub(super) fn patch(&mut self, cx: &Context, workspace: WorkspaceId, bindings: Vec<Binding>) -> bool {
+        let is_outdated = self.outdated.is_some();
+        let Some(layout) = self.outdated.as_mut().or(self.layout.as_mut()) else { return false };
+        let (variables, homes, standbys, shardings): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
+            bindings.into_iter().collect();
         let machines = layout.plan.machines.keys().copied();
         let lost: BTreeSet<_> = machines.filter(|&machine| !cx.members.is_responsive(machine)).collect();
-        if lost.is_empty() || layout.homes.iter().flatten().any(|home| lost.contains(&home.machine)) {
+        if lost.is_empty() && !is_outdated || variables != layout.variables || shardings != layout.shardings {
             return false;
         }
         let mut cluster =
             cx.loaded(cx.cluster(), |task| self.base.as_ref().is_some_and(|base| base.uses(task)));
         cluster.cuts.extend(cx.health.flapping_links());
-        let planned = (&*self.compiled.step, &layout.plan, &layout.homes[..]);
-        let Some(patch) = Patch::find(planned, &lost, (&cluster, &cx.whole_cluster()), &cx.costs()) else {
-            return false;
+        let change = Change {
+            step: &self.compiled.step,
+            old_homes: &layout.homes,
+            homes: &homes,
+            standbys: &standbys,
+            lost: &lost,
+            cluster: &cluster,
+            whole: &cx.whole_cluster(),
+            costs: &cx.costs(),
         };
-        let is_unbalanced = patch.is_unbalanced();
-        let takeovers = patch.apply(&mut layout.plan);
-        layout.is_provisional |= is_unbalanced;
+        let has_new_standbys = layout.plan.standbys != standbys;
+        let Some(patch) = stepwise_planner::patch(&mut layout.plan, &change) else { return false };
+        let mut layout = self.outdated.take().or(self.layout.take()).expect("it has just been patched");
         let limits = PlanLimits::new(|limit| cx.limit_in(workspace, limit));
-        for &Takeover { lost, heir, .. } in &takeovers {
-            if limits.check(&layout.plan.machines[&heir]).is_err() {
-                self.layout = None;
-                self.base = None;
-                return false;
-            }
+        let mut rewritten = patch.rewritten.iter().filter_map(|machine| layout.plan.machines.get(machine));
+        if rewritten.any(|part| limits.check(part).is_err()) {
+            self.base = None;
+            return false;
+        }
+        let has_new_homes = Probe::PatchFollowedHomes.hit_if(layout.homes != homes);
+        if Probe::PatchFollowedStandbys.hit_if(has_new_standbys) || has_new_homes {
+            tracing::info!(machines = patch.rewritten.len(), "patched a plan for its shards' new holders");
+            layout.plan.description += "\nSince then, it has been patched for its shards' new holders.";
+        }
+        for &Takeover { lost, heir, .. } in &patch.takeovers {
             let [lost, heir] = [lost, heir].map(|machine| &cx.ledger.machines[machine.index()].name);
             tracing::info!(lost, heir, "patched a plan");
             layout.plan.description += &format!("\nSince then, {heir} has taken over the work of {lost}.");
-            if is_unbalanced { Probe::BusyMachineTookOver } else { Probe::IdleMachineTookOver }.hit();
+            if patch.is_provisional { Probe::BusyMachineTookOver } else { Probe::IdleMachineTookOver }.hit();
         }
+        layout.homes = homes;
+        layout.is_provisional |= patch.is_provisional;
         self.tuning.trial = None;
-        self.base.iter_mut().for_each(|base| base.note_takeovers(&takeovers));
-        layout.is_usable(cx)
+        if let Some(base) = &mut self.base {
+            base.note_patch(patch);
+        }
+        self.layout.insert(layout).is_usable(cx)
     }
 }

@@ -116,8 +116,13 @@ impl Plans {
         if entry.layout.as_ref().is_some_and(|layout| layout.is_usable(cx)) || self.inherit(cx, fingerprint) {
             return Ok(());
         }
-        let id = self.id;
-        if self.can_plan(cx, shards) && self.entry(fingerprint).patch(cx, id) {
+        let (id, entry) = (self.id, &self.entries[&fingerprint]);
+        // A small plan has no precedent. A search for it takes no time to speak of, and gives a better plan than a patch.
+        if entry.precedent.is_some()
+            && self.can_plan(cx, shards)
+            && let Some(bindings) = self.bind_all(cx, &entry.compiled)
+            && self.entry(fingerprint).patch(cx, id, bindings)
+        {
             // Whatever the planner is making for this step would use the lost machines.
             self.planning.take_if(|planning| planning.is_of(fingerprint));
             return Ok(());
@@ -129,11 +134,10 @@ impl Plans {
     /// Gives a step that has no plan the one that its machines have kept, if they have.
     fn inherit(&mut self, cx: &mut Context, fingerprint: Fingerprint) -> bool {
         let (id, entry) = (self.id, &self.entries[&fingerprint]);
-        if entry.layout.is_some() || cx.members.kept_plans.is_empty() {
+        if entry.layout.is_some() || entry.outdated.is_some() || cx.members.kept_plans.is_empty() {
             return false;
         }
-        let bindings =
-            self.bind(cx, &entry.compiled).ok().and_then(|bindings| bindings.into_iter().collect());
+        let bindings = self.bind_all(cx, &entry.compiled);
         let has_inherited =
             bindings.is_some_and(|bindings| self.entry(fingerprint).inherit(cx, id, bindings));
         if let Some(planning) =
@@ -266,7 +270,7 @@ impl Plans {
         if is_same {
             cx.demand.release(layout.job);
         }
-        (entry.layout, entry.refusal) = (Some(layout), None);
+        (entry.layout, entry.outdated, entry.refusal) = (Some(layout), None, None);
         if !is_same {
             self.retire(fingerprint);
         }
@@ -300,7 +304,8 @@ impl Plans {
             return Err(Wait::Busy);
         }
         let declarations = self.declare_variables(cx, budget, &compiled, &bindings)?;
-        self.entry(fingerprint).base = None;
+        let entry = self.entry(fingerprint);
+        (entry.base, entry.outdated) = (None, None);
         self.uninstall_retired(cx);
         // A step's old plan is no rival to its new one.
         let own = self.entry(fingerprint).route().cloned();
@@ -393,6 +398,11 @@ impl Plans {
     pub(super) fn can_plan(&self, cx: &Context, shards: &Shards) -> bool {
         let is_settled = cx.members.assembled && cx.members.wave.is_none() && shards.are_holders_settled();
         is_settled && self.planning.as_ref().is_none_or(|planning| !planning.is_needed)
+    }
+
+    /// `None` unless all of a step's variables exist and can be reached.
+    fn bind_all(&self, cx: &Context, compiled: &Compiled) -> Option<Vec<Binding>> {
+        self.bind(cx, compiled).ok()?.into_iter().collect()
     }
 
     fn bind(&self, cx: &Context, compiled: &Compiled) -> Result<Bindings, Wait> {

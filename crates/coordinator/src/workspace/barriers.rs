@@ -192,7 +192,7 @@ impl Workspace {
             self.snapshots.release_variable(cx, &mut self.durability, variable, &present);
             cx.edit(self.id, Edit::DropVariable(variable));
             cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
-            self.plans.check_variables(cx.metadata(self.id));
+            self.plans.check_variables(cx);
             self.durability.note_change();
             self.durability.note_garbage();
             self.end_epoch(cx);

@@ -167,7 +167,7 @@ impl Workspace {
             self.steps.break_epoch();
         }
         if findings.has_failed_over {
-            self.plans.check_variables(cx.metadata(self.id));
+            self.plans.check_variables(cx);
         }
         match findings.loss {
             Some(_) if cx.state(self.id).is_doubted => self.durability.note_missing_shard(),

@@ -203,7 +203,7 @@ impl Workspace {
         for (variable, old, new) in self.shards.promote_successors(cx) {
             self.snapshots.follow_reshard(cx, variable, old, new);
         }
-        self.plans.check_variables(cx.metadata(self.id));
+        self.plans.check_variables(cx);
         self.end_epoch(cx);
         Some(Ok(Reply::Done))
     }

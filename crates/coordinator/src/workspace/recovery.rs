@@ -82,7 +82,7 @@ impl Workspace {
     pub(super) fn interrupt_for_shards(&mut self, cx: &mut Context, interruption: Option<Interruption>) {
         let Some(interruption) = interruption else { return };
         if interruption != Interruption::SlowWriters {
-            self.plans.check_variables(cx.metadata(self.id));
+            self.plans.check_variables(cx);
         }
         self.end_epoch(cx);
         if interruption == Interruption::NewHolders {
@@ -99,7 +99,7 @@ impl Workspace {
         }
         for (variable, homes) in homes {
             if self.shards.move_variable(cx, variable, homes) {
-                self.plans.check_variables(cx.metadata(self.id));
+                self.plans.check_variables(cx);
                 // The next epoch tells the old home to let go, should it only have been frozen.
                 self.steps.break_epoch();
             }
@@ -195,7 +195,7 @@ impl Workspace {
         self.shards.note_rollback();
         self.shards.announce_epoch(cx);
         self.shards.abandon_new_copies(cx);
-        self.plans.check_variables(cx.metadata(self.id));
+        self.plans.check_variables(cx);
         self.durability.note_rollback(cx.now);
         let voided = self.snapshots.follow_rollback(cx, is_loss, &self.steps.pins_of_present(cx));
         for Voided { session, caller, error } in voided {

@@ -18,7 +18,7 @@ pub(super) fn put_off_reads(program: &mut Program) {
     let arrivals = last_arrivals(program);
     for at in reads {
         let rows = program.instructions[at].outputs[0];
-        let readers = program.instructions.iter().filter(|reader| needs(reader).any(|slot| slot == rows));
+        let readers = program.instructions.iter().filter(|reader| reader.needs().any(|slot| slot == rows));
         let mut awaited = readers.map(|reader| last_arrival(reader, &arrivals));
         if let Some(Some(slot)) = awaited.next()
             && awaited.all(|other| other == Some(slot))
@@ -27,10 +27,6 @@ pub(super) fn put_off_reads(program: &mut Program) {
             program.instructions[at].after.push(slot);
         }
     }
-}
-
-fn needs(instruction: &Instruction) -> impl Iterator<Item = Slot> {
-    instruction.inputs.iter().chain(&instruction.after).copied()
 }
 
 /// For each slot, the last in the program of the received slots that it depends on.
@@ -47,5 +43,5 @@ fn last_arrivals(program: &Program) -> Vec<Option<Slot>> {
 }
 
 fn last_arrival(instruction: &Instruction, arrivals: &[Option<Slot>]) -> Option<Slot> {
-    needs(instruction).filter_map(|slot| arrivals[slot.index()]).max()
+    instruction.needs().filter_map(|slot| arrivals[slot.index()]).max()
 }

@@ -59,7 +59,7 @@ impl Allowed {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Anchor {
+pub(crate) enum Anchor {
     Node(NodeId),
     Variable(VariableRef),
 }

@@ -13,6 +13,7 @@ mod variables;
 
 use std::sync::Arc;
 
+pub(crate) use constraints::Anchor;
 use constraints::Constraints;
 pub(crate) use copies::place_standbys;
 pub use copies::{MissingCopy, place_copies, standby_beside};

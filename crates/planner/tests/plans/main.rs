@@ -9,6 +9,7 @@ mod random_graph;
 mod random_trainer;
 mod repair;
 mod runner;
+mod scale;
 mod shape;
 mod sketch;
 mod streams;

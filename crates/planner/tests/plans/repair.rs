@@ -1,15 +1,14 @@
 //! Plans that are repaired after a machine is lost.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
 
 use stepwise_graph::Step;
 use stepwise_graph::serial::Interpreter;
-use stepwise_planner::{Cluster, Costs, Patch, Plan, Request, repair};
+use stepwise_planner::{Cluster, Costs, Plan, Request, repair};
 use stepwise_program::{Action, Homes, MachineId, Placer};
 
 use crate::equivalence::{random_cluster, seeds};
-use crate::models::{Ranker, irregular};
+use crate::models::Ranker;
 use crate::random_graph::{Rng, random_feeds, random_step};
 use crate::runner::Runner;
 use crate::shape::between_hosts;
@@ -101,43 +100,6 @@ fn a_search_and_a_repair_both_share_a_large_machines_replicas_out_in_aligned_blo
         let blocks: Vec<_> = sums.filter(|&(_, replicas)| replicas < 32).collect();
         assert_eq!(Vec::from_iter(blocks.iter().map(|it| it.1)), [4; 8]);
         assert_eq!(BTreeSet::from_iter(blocks.iter().map(|it| it.0)).len(), 8);
-    }
-}
-
-/// Run with `cargo test --release -p stepwise-planner -- --ignored --nocapture`.
-#[test]
-#[ignore = "a benchmark"]
-fn report_repair_times() {
-    let cases = [
-        ("400 towers", Ranker::FULL.step(), cluster(80, 408, 8)),
-        ("4,000 towers", Ranker { towers: 4000, shards: 800, ..Ranker::FULL }.step(), cluster(800, 4000, 32)),
-        ("3,000 operations", irregular(3000, 50, true), cluster(80, 400, 8)),
-    ];
-    for (name, step, cluster) in cases {
-        let (old, homes) = plan(&step, &cluster);
-        let (homes, costs): (Vec<_>, _) = (homes.into_iter().map(Some).collect(), between_hosts());
-        let request = Request {
-            step: &step,
-            cluster: &cluster,
-            homes: &homes,
-            standbys: &[],
-            placer: Placer::Cost,
-            costs: &costs,
-        };
-        for _ in 0..3 {
-            let began = Instant::now();
-            let mut searched = (stepwise_planner::plan(&request).unwrap(), began.elapsed());
-            let began = Instant::now();
-            let repaired = (repair(&request, &old.precedent).unwrap(), began.elapsed());
-            let ((plan, homes), began) = (&mut searched.0, Instant::now());
-            let lost = BTreeSet::from_iter(plan.machines.keys().next_back().copied());
-            let patch = Patch::find((&step, plan, homes), &lost, (&cluster, &cluster), &costs);
-            let patched = patch.map(|patch| patch.apply(plan)).map(|_| began.elapsed());
-            println!(
-                "{name}: searched in {:.1?}, repaired in {:.1?}, patched in {patched:.1?}",
-                searched.1, repaired.1
-            );
-        }
     }
 }
 

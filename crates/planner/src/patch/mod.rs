@@ -1,0 +1,133 @@
+//! Patches a plan after machines have been lost or shards have changed their holders.
+//!
+//! Nothing is placed or lowered. The programs that have to change are edited, so the time follows the loss. There are four edits:
+//!
+//! 1. Standbys that are no longer right lose their work.
+//! 2. Instructions that cannot stay with their program `move`: those of a shard that has a new home, and those that are pinned.
+//! 3. Each lost machine's part goes to one of the `heirs`.
+//! 4. Each standby that lacks its write is sent that write's inputs from the shard's home.
+
+mod editor;
+mod heirs;
+mod moves;
+mod pins;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stepwise_graph::{Step, VariableRef};
+use stepwise_program::{Homes, MachineId, ShardRef, Standbys, Takeover, TaskId};
+
+use self::editor::Editor;
+use self::heirs::Heir;
+use self::moves::Move;
+use self::pins::Pins;
+use crate::{Cluster, Costs, Plan};
+
+type ShardsByTask = BTreeMap<TaskId, BTreeSet<ShardRef>>;
+
+/// What has happened since a plan was made.
+#[derive(Clone, Copy, Debug)]
+pub struct Change<'a> {
+    /// The plan's step.
+    pub step: &'a Step,
+    /// The homes that the plan was made for.
+    pub old_homes: &'a [Homes],
+    /// The homes as they are now, of as many shards. None that the plan uses is on a lost machine.
+    pub homes: &'a [Homes],
+    /// The same for the standbys.
+    pub standbys: &'a [Standbys],
+    /// The plan's machines that are away.
+    pub lost: &'a BTreeSet<MachineId>,
+    /// The tasks that may be given work.
+    pub cluster: &'a Cluster,
+    /// The cluster with the lost machines still in it.
+    pub whole: &'a Cluster,
+    /// They say which machines are slow.
+    pub costs: &'a Costs,
+}
+
+/// How a plan has been patched.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Patch {
+    /// By these, in turn, each machine that has not been rewritten can change its own part.
+    pub takeovers: Vec<Takeover>,
+    /// The machines that have to be sent their parts whole.
+    pub rewritten: BTreeSet<MachineId>,
+    /// Whether a repair would be faster, since some machine has the work of two or some tensor goes a long way round.
+    pub is_provisional: bool,
+}
+
+/// Makes a plan suit a change. Gives `None`, and leaves the plan as it was, if some lost machine has no like one left or some
+/// operation has no task left that its constraint allows.
+pub fn patch(plan: &mut Plan, change: &Change) -> Option<Patch> {
+    let pins = Pins::new(change.step);
+    let heirs = heirs::choose(plan, change, &pins)?;
+    let moves = moves::choose(plan, change, &pins, &heirs)?;
+    let is_disturbed = |task: TaskId| heirs.contains_key(&task.machine) || moves.contains_key(&task);
+    let (dropped, mut missing) = review_standbys(plan, change, is_disturbed);
+    let is_provisional =
+        !(moves.is_empty() && dropped.is_empty() && missing.is_empty()) || heirs.values().any(Heir::is_busy);
+
+    let mut editor = Editor::new(&mut plan.machines);
+    for (task, shards) in dropped {
+        // A standby's arithmetic for one shard may have led to its write of another.
+        let unwritten = editor.drop_standby_work(task, |shard| shards.contains(&shard));
+        let is_standby = |shard: &ShardRef| holders_of(change.standbys, *shard).contains(&task);
+        missing.entry(task).or_default().extend(unwritten.into_iter().filter(is_standby));
+    }
+    Move::apply_all(moves, &mut editor);
+    let mut rewritten = editor.finish();
+
+    rewritten.extend(heirs.iter().flat_map(|(&left, heir)| [left, heir.machine]));
+    let takeovers = heirs.into_iter().map(|(left, heir)| heir.take_over(left, plan)).collect();
+
+    let mut editor = Editor::new(&mut plan.machines);
+    for (standby, shards) in missing {
+        shards
+            .into_iter()
+            .for_each(|shard| editor.repeat_write(shard, *holders_of(change.homes, shard), standby));
+    }
+    rewritten.extend(editor.finish());
+    plan.standbys = change.standbys.to_vec();
+    Some(Patch { takeovers, rewritten, is_provisional })
+}
+
+/// A shard's home, or its standbys.
+fn holders_of<T>(all: &[Vec<T>], shard: ShardRef) -> &T {
+    &all[shard.variable.index()][shard.index as usize]
+}
+
+impl Change<'_> {
+    /// Each shard, with its old home and its new one.
+    fn shards(&self) -> impl Iterator<Item = (ShardRef, TaskId, TaskId)> {
+        let variables = (0..).map(VariableRef).zip(self.old_homes.iter().zip(self.homes));
+        variables.flat_map(|(variable, (old, new))| {
+            let homes = (0..).zip(old.iter().zip(new));
+            homes.map(move |(index, (&old, &new))| (ShardRef { variable, index }, old, new))
+        })
+    }
+}
+
+/// The shards for which each task is to lose its work as a standby, and those whose writes it will then lack.
+///
+/// A standby's work is kept only if its shard's home stays, and nothing moves out of its own program.
+fn review_standbys(
+    plan: &Plan,
+    change: &Change,
+    is_disturbed: impl Fn(TaskId) -> bool,
+) -> (ShardsByTask, ShardsByTask) {
+    let (mut dropped, mut missing) = (ShardsByTask::new(), ShardsByTask::new());
+    for (shard, old_home, home) in change.shards() {
+        let (old, new) = (holders_of(&plan.standbys, shard), holders_of(change.standbys, shard));
+        let is_kept = |task: &TaskId| {
+            old_home == home && old.contains(task) && new.contains(task) && !is_disturbed(*task)
+        };
+        for &task in old.iter().filter(|task| !is_kept(task)) {
+            dropped.entry(task).or_default().insert(shard);
+        }
+        for &task in new.iter().filter(|task| !is_kept(task)) {
+            missing.entry(task).or_default().insert(shard);
+        }
+    }
+    (dropped, missing)
+}
