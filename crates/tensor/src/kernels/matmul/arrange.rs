@@ -14,6 +14,8 @@ use crate::{Result, Tensor, prefetch};
 const TRANSPOSE_COST: usize = 12;
 /// A flipped product is made about this much at a time, and transposed while it is in the first-level cache.
 const FLIPPED_ELEMENTS: usize = 1024;
+/// But it is made at least this many rows at a time, which fill whole tiles of either height.
+const LEAST_BAND_ROWS: usize = 24;
 
 /// The tiles for one type, compiled for an instruction set that this processor has.
 pub(super) struct Tiles<T> {
@@ -101,7 +103,7 @@ impl<T: Number> Tiles<T> {
         let (left, right) = (b.transposed(), a.transposed());
         let dense = self.densified(right)?;
         let right = dense.as_ref().map_or(right, Matrix::of);
-        let band = (FLIPPED_ELEMENTS / rows).max(1).next_multiple_of(self.width).min(columns);
+        let band = (FLIPPED_ELEMENTS / rows).max(LEAST_BAND_ROWS).next_multiple_of(self.width).min(columns);
         let mut flipped = Tensor::scratch(T::DTYPE, &[band, rows])?;
         for start in (0..columns).step_by(band) {
             let height = band.min(columns - start);
