@@ -133,8 +133,9 @@ def argsort(x: Like, axis: int | None = -1) -> Tensor:
 
 
 def sort(x: Like, axis: int | None = -1) -> Tensor:
-    """An axis in ascending order, with NaN last."""
-    return _along("sort", x, axis)
+    """An axis in ascending order."""
+    x, axis = (ravel(x), 0) if axis is None else (tensor(x, "sort"), axis)
+    return take_along_axis(x, argsort(x, axis), axis)
 
 
 def top_k(x: Like, k: int, axis: int = -1, *, largest: bool = True) -> tuple[Tensor, Tensor]:

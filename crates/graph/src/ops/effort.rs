@@ -24,9 +24,7 @@ impl Pure {
         let elements = match (self, inputs) {
             (Self::Constant(_) | Self::Dim { .. } | Self::Identity(_) | Self::StopGradient(_), _) => 0.0,
             (Self::Reshape(_) | Self::ExpandDims(_) | Self::Squeeze(_), _) => 0.0,
-            (Self::Argsort(_) | Self::Sort(_) | Self::Unique(_) | Self::TopK(_), _) => {
-                return read() * SORTED_ELEMENT_NS;
-            }
+            (Self::Argsort(_) | Self::Unique(_) | Self::TopK(_), _) => return read() * SORTED_ELEMENT_NS,
             (Self::Matmul(op), [a, b]) => {
                 return read() * ELEMENT_NS + product_ns(a, op.transpose_a, b, op.transpose_b);
             }

@@ -47,7 +47,7 @@ use self::operation::{Inputs, Operation, Sizes};
 pub use self::prepare::{Known, Prepared};
 pub use self::ragged::{Repeat, SegmentMax, SegmentSum, Unique};
 pub use self::random::{RandomIntegers, RandomNormal, RandomUniform};
-pub use self::reduce::{Argmax, Argmin, Argsort, Cumsum, Reduce, Sort, TopK};
+pub use self::reduce::{Argmax, Argmin, Argsort, Cumsum, Reduce, TopK};
 pub use self::reshape::{Arange, BroadcastTo, ExpandDims, Reshape, Squeeze, SumTo};
 pub use self::sharded::{InputAxes, ShardedAxis, ShardedOp};
 pub use self::unary::Unary;
@@ -149,7 +149,6 @@ operations! {
     TopK = "top_k",
     CheckFinite = "check_finite",
     SegmentMax = "segment_max",
-    Sort = "sort",
 }
 
 impl Pure {

@@ -6,7 +6,7 @@ use stepwise_tensor::{DType, Result, Tensor, ensure, kernels};
 use super::backward::{Backward, Emitted, Gradient};
 use super::operation::{Inputs, Operation, Sizes, exactly, one, typed};
 use super::rules::{dim_at, splice};
-use super::{BinaryOp, Outputs, Pure, ReduceOp, TakeAlongAxis};
+use super::{BinaryOp, Outputs, Pure, ReduceOp};
 use crate::{Dim, TensorType, Value};
 
 /// `(x)`: combines the elements along some axes. The type stays the same.
@@ -179,42 +179,6 @@ impl Operation for Argsort {
 
     fn is_rowwise(&self, _: &[&TensorType]) -> bool {
         self.axis > 0
-    }
-}
-
-/// `(x)`: an axis in ascending order, with `-0.0` before `0.0` and NaN last.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Sort {
-    /// The axis to sort.
-    pub axis: usize,
-}
-
-impl Operation for Sort {
-    fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
-        let [x] = inputs.exactly()?;
-        dim_at(x, self.axis)?;
-        Ok(vec![x.clone()])
-    }
-
-    fn eval(&self, inputs: &mut [Tensor]) -> Result<Outputs> {
-        let [x] = exactly(inputs)?;
-        one(kernels::sort(x, self.axis)?)
-    }
-
-    fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
-        sizes.sort_ns()
-    }
-
-    fn is_rowwise(&self, _: &[&TensorType]) -> bool {
-        self.axis > 0
-    }
-
-    /// Each element takes the gradient of the position that a stable sort gives it.
-    fn gradient(&self, back: &Backward<'_>, _: usize) -> Gradient {
-        let axis = self.axis;
-        let order = back.emit(Argsort { axis }, &[back.inputs[0]])?;
-        let ranks = back.emit(Argsort { axis }, &[order])?;
-        back.emit(TakeAlongAxis { axis }, &[back.grad, ranks]).map(Some)
     }
 }
 

@@ -202,7 +202,6 @@ impl Sampler {
             0 => Argmax { axis }.into(),
             1 => Argmin { axis }.into(),
             2 if flag => TopK { axis, k: count, largest: count % 2 == 0 }.into(),
-            2 if count % 2 == 0 => Sort { axis }.into(),
             2 => Argsort { axis }.into(),
             3 => Cumsum { axis, reverse: flag }.into(),
             4 => Softmax { axis }.into(),

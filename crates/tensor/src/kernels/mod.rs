@@ -54,5 +54,5 @@ pub use number::Number;
 pub use order::{argmax, argmin, top_k, unique};
 pub use pairwise::Pairwise;
 pub use reduce::{ReduceOp, cumsum, reduce, sum_to};
-pub use sort::{argsort, sort};
+pub use sort::argsort;
 pub use unary::{UnaryOp, unary};

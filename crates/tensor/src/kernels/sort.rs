@@ -1,21 +1,19 @@
-//! Sorts along an axis, of positions or of the elements themselves.
+//! A stable sort along an axis.
 //!
-//! For positions, each element's key and its position are packed into one integer, a *record*, which is quick to compare and breaks ties
+//! Each element's key and its position are packed into one integer, a *record*, which is quick to compare and breaks ties
 //! stably. If the two do not fit, the key loses its last bits, and the few records that then tie are put in order afterwards.
 //! Short lines go through a sorting network several at a time, with one line in each lane of a vector.
 
-use smallvec::SmallVec;
-
+use super::Number;
 use super::isa::vectorized;
 use super::walk::Around;
-use super::{Number, cast};
 use crate::{DType, Result, Tensor, cancel};
 
 /// Every record starts with the bits 001. It is then also an ordinary positive `f64`, and records are in the same order as
 /// those, whose least and greatest every processor can find a vector at a time.
 const LEADING_BITS: u32 = 3;
-/// How many lines of 64-bit keys go through the network together. Twice as many do if their keys are half as wide.
-const LANES: usize = 16;
+/// How many lines go through the network together.
+const LANES: usize = 8;
 /// Longer lines would not stay in the cache, and the network's extra comparisons would tell.
 const LONGEST_IN_NETWORK: usize = 2048;
 /// A longer sort checks as it goes whether it has been cancelled.
@@ -28,7 +26,7 @@ pub fn argsort(x: &Tensor, axis: usize) -> Result<Tensor> {
     if x.is_empty() {
         return Ok(output);
     }
-    let is_for_network = around.length <= LONGEST_IN_NETWORK && around.outer * around.inner >= LANES / 4;
+    let is_for_network = around.length <= LONGEST_IN_NETWORK && around.outer * around.inner >= LANES / 2;
     // A tensor, so that the limit on memory covers it.
     let mut records =
         Tensor::scratch(DType::I64, &[around.length, if is_for_network { LANES + 1 } else { 1 }])?;
@@ -48,64 +46,6 @@ pub fn argsort(x: &Tensor, axis: usize) -> Result<Tensor> {
         );
         Ok(())
     })?;
-    Ok(output)
-}
-
-/// An axis in ascending order, with `-0.0` before `0.0` and NaN last.
-pub fn sort(x: &Tensor, axis: usize) -> Result<Tensor> {
-    // A float's bits are in the order of a signed integer's, once a negative one has the rest of them flipped.
-    let flip_32 = |bits: i32| bits ^ (bits >> 31) & i32::MAX;
-    let flip_64 = |bits: i64| bits ^ (bits >> 63) & i64::MAX;
-    match x.dtype() {
-        DType::F32 => sort_as_integers::<f32, i32, { 2 * LANES }>(x, axis, flip_32),
-        DType::F64 => sort_as_integers::<f64, i64, LANES>(x, axis, flip_64),
-        DType::I32 => sort_as_integers::<i32, i32, { 2 * LANES }>(x, axis, |bits| bits),
-        DType::I64 => sort_as_integers::<i64, i64, LANES>(x, axis, |bits| bits),
-        DType::Bool => cast(&sort(&cast(x, DType::I32)?, axis)?, DType::Bool),
-    }
-}
-
-/// Sorts `N` lines at a time. `flip` turns an element's bits into its key, and the key back into them.
-fn sort_as_integers<T: Number, K: Number + Ord + Into<i64>, const N: usize>(
-    x: &Tensor,
-    axis: usize,
-    flip: impl Fn(K) -> K,
-) -> Result<Tensor> {
-    let (around, mut output) = (Around::new(x.shape(), axis)?, Tensor::scratch(x.dtype(), x.shape())?);
-    if x.is_empty() {
-        return Ok(output);
-    }
-    let lanes =
-        if around.length <= LONGEST_IN_NETWORK && around.outer * around.inner >= N / 4 { N } else { 1 };
-    let mut keys = Tensor::scratch(K::DTYPE, &[around.length, lanes])?;
-    let (values, sorted, keys) = (x.values::<T>(), output.values_mut::<T>(), keys.values_mut::<K>());
-    let (mut starts, mut covered) = (around.lines().peekable(), cancel::Counter::default());
-    vectorized(
-        #[inline(always)]
-        || {
-            while starts.peek().is_some() {
-                covered.add(keys.len());
-                let group: SmallVec<[usize; 2 * LANES]> = starts.by_ref().take(lanes).collect();
-                for (lane, &start) in group.iter().enumerate() {
-                    for (position, keys) in keys.chunks_exact_mut(lanes).enumerate() {
-                        keys[lane] = bytemuck::cast(values[start + position * around.inner]);
-                    }
-                }
-                keys.iter_mut()
-                    .for_each(|key| *key = flip(bytemuck::cast(bytemuck::cast::<K, T>(*key).canonical())));
-                match lanes {
-                    1 => sort_by_key(keys, |key| key),
-                    _ => merge_exchange(keys.as_chunks_mut::<N>().0),
-                }
-                keys.iter_mut().for_each(|key| *key = flip(*key));
-                for (lane, &start) in group.iter().enumerate() {
-                    for (position, keys) in keys.chunks_exact(lanes).enumerate() {
-                        sorted[start + position * around.inner] = bytemuck::cast(keys[lane]);
-                    }
-                }
-            }
-        },
-    );
     Ok(output)
 }
 
@@ -139,7 +79,7 @@ impl<T: Number> Sorter<'_, T> {
                 group[lane] = Some((start, self.pack(start)));
                 lanes.iter_mut().zip(&*self.line).for_each(|(lanes, &record)| lanes[lane] = record);
             }
-            merge_exchange::<f64, LANES>(bytemuck::cast_slice_mut(lanes));
+            merge_exchange(bytemuck::cast_slice_mut(lanes));
             for (lane, (start, is_exact)) in group.into_iter().flatten().enumerate() {
                 self.line.iter_mut().zip(&*lanes).for_each(|(record, lanes)| *record = lanes[lane]);
                 self.unpack(start, is_exact);
@@ -193,12 +133,12 @@ impl<T: Number> Sorter<'_, T> {
     }
 }
 
-fn sort_by_key<R: Copy + Into<i64>, K: Ord>(records: &mut [R], key: impl Fn(R) -> K) {
+fn sort_by_key<K: Ord>(records: &mut [i64], key: impl Fn(i64) -> K) {
     if records.len() <= LONGEST_UNINTERRUPTED {
         records.sort_unstable_by_key(|&record| key(record));
     } else {
         records.sort_unstable_by(|&a, &b| {
-            cancel::check_now_and_then(a.into());
+            cancel::check_now_and_then(a);
             key(a).cmp(&key(b))
         });
     }
@@ -206,7 +146,7 @@ fn sort_by_key<R: Copy + Into<i64>, K: Ord>(records: &mut [R], key: impl Fn(R) -
 
 /// Batcher's merge exchange, which sorts each lane of any number of rows by comparisons that do not depend on the data.
 #[inline(always)]
-fn merge_exchange<K: Copy + PartialOrd, const N: usize>(rows: &mut [[K; N]]) {
+fn merge_exchange(rows: &mut [[f64; LANES]]) {
     let half = rows.len().next_power_of_two() / 2;
     for block in (0..(2 * half).max(1).ilog2()).rev().map(|bit| 1 << bit) {
         compare_blocks(rows, 0, block, block);
@@ -220,48 +160,35 @@ fn merge_exchange<K: Copy + PartialOrd, const N: usize>(rows: &mut [[K; N]]) {
 
 /// Orders the rows of every other block, from `first` on, with those `distance` further down.
 #[inline(always)]
-fn compare_blocks<K: Copy + PartialOrd, const N: usize>(
-    rows: &mut [[K; N]],
-    first: usize,
-    block: usize,
-    distance: usize,
-) {
+fn compare_blocks(rows: &mut [[f64; LANES]], first: usize, block: usize, distance: usize) {
     let (end, mut at) = (rows.len().saturating_sub(distance), first);
     while at < end {
         let (before, after) = rows.split_at_mut(at + distance);
-        let count = block.min(end - at);
-        order(before[at..at + count].as_flattened_mut(), after[..count].as_flattened_mut());
-        at += 2 * block;
+        order(&mut before[at], &mut after[0]);
+        at += 1;
+        at += (at ^ first) & block;
     }
 }
 
 #[inline(always)]
-fn order<K: Copy + PartialOrd>(lows: &mut [K], highs: &mut [K]) {
-    for (low, high) in lows.iter_mut().zip(highs) {
-        let (a, b) = (*low, *high);
-        *low = if a < b { a } else { b };
-        *high = if b > a { b } else { a };
-    }
+fn order(low: &mut [f64; LANES], high: &mut [f64; LANES]) {
+    let (a, b) = (*low, *high);
+    *low = std::array::from_fn(|lane| if a[lane] < b[lane] { a[lane] } else { b[lane] });
+    *high = std::array::from_fn(|lane| if b[lane] > a[lane] { b[lane] } else { a[lane] });
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::kernels::random::hash;
-    use crate::kernels::{Isa, take_along_axis};
-
-    fn keys_of(x: &Tensor) -> Result<Vec<u64>> {
-        for_type!(any, x.dtype(), |T| Ok(x.values::<T>().iter().map(|x| x.sort_key()).collect()))
-    }
+    use crate::kernels::{Isa, cast};
 
     #[test]
     fn every_shape_and_type_is_sorted_stably() {
         // Neighbouring numbers differ only in the bits that a record drops.
         let pool = [f64::NAN, -0.0, 0.0, 1.0, 1.0f64.next_up(), 1.0f64.next_down(), -1e300, 1e18, 7.0, -3.0];
         let lengths = (1..40).chain([255, 256, 257, LONGEST_IN_NETWORK, LONGEST_IN_NETWORK + 1]);
-        for (length, [outer, inner]) in
-            lengths.flat_map(|n| [[1, 1], [35, 1], [3, 3], [1, 3]].map(|it| (n, it)))
-        {
+        for (length, [outer, inner]) in lengths.flat_map(|n| [[1, 1], [11, 1], [2, 3]].map(|it| (n, it))) {
             let draw = |at| match hash(at as u64 + length as u64) as usize % 1000 {
                 number @ 500.. => number as f64,
                 choice => pool[choice % pool.len()],
@@ -270,7 +197,9 @@ mod tests {
             let values = Tensor::from_slice(&[outer, length, inner], &values).unwrap();
             for dtype in [DType::F64, DType::F32, DType::I64, DType::I32, DType::Bool] {
                 let x = cast(&values, dtype).unwrap();
-                let keys = keys_of(&x).unwrap();
+                let keys: Result<Vec<u64>> =
+                    for_type!(any, dtype, |T| Ok(x.values::<T>().iter().map(|x| x.sort_key()).collect()));
+                let keys = keys.unwrap();
                 for isa in Isa::ALL {
                     isa.limit_this_thread();
                     let sorted = argsort(&x, 1).unwrap();
@@ -280,13 +209,6 @@ mod tests {
                         let got = sorted.values::<i64>()[start..].iter().step_by(inner).take(length);
                         assert!(got.eq(&expected), "{dtype} {:?}", x.shape());
                     }
-                    let [got, expected] = [sort(&x, 1), take_along_axis(&x, &sorted, 1)].map(Result::unwrap);
-                    assert_eq!(
-                        keys_of(&got).unwrap(),
-                        keys_of(&expected).unwrap(),
-                        "{dtype} {:?}",
-                        x.shape()
-                    );
                 }
             }
         }

@@ -53,7 +53,6 @@ impl Pure {
             Self::LogSoftmax(op) => unless_along(op.axis),
             Self::Cumsum(op) => unless_along(op.axis),
             Self::Argsort(op) => unless_along(op.axis),
-            Self::Sort(op) => unless_along(op.axis),
             Self::TopK(op) => unless_along(op.axis),
             Self::Slice(op) => unless_along(op.axis),
             Self::Unslice(op) if op.slice.axis == axis && op.slice.step > 0 => op.length.map(|_| vec![None]),
