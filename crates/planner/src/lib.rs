@@ -39,7 +39,7 @@ pub use place::{MissingCopy, place_copies, place_shards, standby_beside};
 pub use plan::Plan;
 use precedent::Choices;
 pub use precedent::Precedent;
-pub use predict::{Calibration, Forecast, Model, Observation, Spent, Timing, quantile};
+pub use predict::{Calibration, Forecast, Model, Observation, Overheads, Spent, Timing, quantile};
 pub use request::Request;
 use stepwise_graph::GraphError;
 use stepwise_program::{ExchangeForm, Homes, Placer, Standbys};

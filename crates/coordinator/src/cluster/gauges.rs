@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use stepwise_planner::{Costs, quantile};
+use stepwise_planner::{Costs, Overheads, quantile};
 use stepwise_protocol::control::RoundTrip;
 
 use crate::context::Context;
@@ -25,8 +25,10 @@ const LINK_FRAME_SECONDS: f64 = 80e-6;
 
 #[derive(Debug, Default)]
 pub(crate) struct Gauges {
-    /// With the overheads of messages and frames as they were last fitted.
-    pub fitted: Costs,
+    /// What the reviews of all plans have shown of the costs of transfers.
+    overheads: Overheads,
+    /// The costs of transfers and wake-ups for a step that has not been reviewed itself.
+    fitted: Costs,
     /// The steps committed in this term, in all workspaces.
     pub steps: u64,
     /// The seconds of the latest round trips between agents.
@@ -38,6 +40,13 @@ pub(crate) struct Gauges {
 }
 
 impl Gauges {
+    /// Takes in what one plan's review has found.
+    pub fn note_fit(&mut self, overheads: Overheads, costs: &Costs) {
+        let Costs { message_latency_seconds, wake_jitter_seconds, .. } = *costs;
+        self.overheads.add(overheads);
+        self.fitted = Costs { message_latency_seconds, wake_jitter_seconds, ..self.overheads.costs() };
+    }
+
     pub fn hear(&mut self, trips: &[RoundTrip]) {
         for trip in trips {
             let seconds = trip.nanos as f64 / 1e9;
@@ -68,11 +77,12 @@ impl Gauges {
 }
 
 impl Context {
-    /// The best that is known of what things cost, apart from any one step's instructions.
-    pub fn costs(&self) -> Costs {
+    /// The best that is known of what things cost, apart from any one step's instructions. A step that has been reviewed gives the
+    /// costs that were `fitted` to it.
+    pub fn costs(&self, fitted: Option<&Costs>) -> Costs {
         let gauges = &self.gauges;
         let lags = self.health.stragglers().map(|it| (it.machine, it.lag.as_secs_f64())).collect();
-        let mut costs = Costs { lags, ..gauges.fitted.clone() };
+        let mut costs = Costs { lags, ..fitted.unwrap_or(&gauges.fitted).clone() };
         let mut hosts: BTreeMap<u64, (u32, u32)> = BTreeMap::new();
         for machine in self.members.machines.iter().filter(|machine| machine.connection.is_some()) {
             hosts.entry(machine.host.id).or_insert((machine.host.cores, 0)).1 += 1;

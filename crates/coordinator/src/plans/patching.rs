@@ -96,7 +96,7 @@ impl PlanEntry {
             lost: &lost,
             cluster: &cluster,
             whole: &cx.whole_cluster(),
-            costs: &cx.costs(),
+            costs: &cx.costs(None),
         };
         let has_new_standbys = layout.plan.standbys != standbys;
         let Some(patch) = stepwise_planner::patch(&mut layout.plan, &change) else { return false };

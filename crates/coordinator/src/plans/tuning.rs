@@ -72,6 +72,8 @@ impl Effort {
 #[derive(Debug, Default)]
 pub(super) struct Tuning {
     timings: Arc<Timings>,
+    /// With the costs of transfers and wake-ups that its last review found.
+    fitted: Option<Costs>,
     /// How many steps its clients keep in flight.
     in_flight: Option<u32>,
     /// The share of its recent launches that had no predecessor.
@@ -106,7 +108,7 @@ impl Tuning {
             contention: cx.demand.of_others(own, cx.now),
             steps_in_flight,
             runs_in_succession,
-            ..cx.costs()
+            ..cx.costs(self.fitted.as_ref())
         }
     }
 
@@ -270,12 +272,12 @@ impl Plans {
         let Some(entry) = entries.find(|entry| entry.route().is_some_and(|route| route.plan == plan)) else {
             return;
         };
-        let (Some((Calibration { costs, lags, sent_bytes }, forecast)), Some(layout)) =
+        let (Some((Calibration { costs, overheads, lags, sent_bytes }, forecast)), Some(layout)) =
             (findings, &mut entry.layout)
         else {
             return;
         };
-        let Tuning { timings, pace, log_correction, .. } = &mut entry.tuning;
+        let Tuning { timings, fitted, pace, log_correction, .. } = &mut entry.tuning;
         let late = outliers(Symptom::SlowWork, lags);
         tracing::debug!(
             predicted = forecast.seconds,
@@ -292,14 +294,15 @@ impl Plans {
             socket_bytes_per_second,
             ..
         } = costs;
-        cx.gauges.fitted = Costs {
+        cx.gauges.note_fit(overheads, &costs);
+        *fitted = Some(Costs {
             message_seconds,
             message_latency_seconds,
             wake_jitter_seconds,
             frame_seconds,
             socket_bytes_per_second,
             ..Costs::default()
-        };
+        });
         // A slow machine's lag is only a guess, and the next plan will be rid of it.
         if let Some(seconds) = pace.seconds.filter(|_| late.is_empty() && slow_machines(cx, layout) == 0)
             && let error = (seconds / forecast.seconds).ln()

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
 use stepwise_program::{MachineId, Place};
 
-use super::{Kind, Model, Priced, steady};
+use super::{Kind, Model, Overheads, Priced, steady};
 use crate::costs::Timings;
 use crate::{Cluster, Costs, SentBytes};
 
@@ -63,6 +63,8 @@ pub struct Spent {
 pub struct Calibration {
     /// The costs as before, but for those that were measured.
     pub costs: Costs,
+    /// What it says of other plans' transfers.
+    pub overheads: Overheads,
     /// For each machine that was traced, how much longer its work took in a step than such work usually does.
     pub lags: Vec<(MachineId, Duration)>,
     /// What the processes sent.
@@ -87,10 +89,10 @@ impl Model {
         let samples: Vec<Sample> =
             seen.timings.iter().filter_map(|timing| Some((timing, estimate(timing)?))).collect();
         let mut costs = Costs { timings: fit_timings(&samples, &costs.timings).into(), ..costs.clone() };
-        self.fit_overheads(&seen.spent, cluster, &mut costs);
+        let overheads = self.fit_overheads(&seen.spent, cluster, &mut costs);
         self.fit_wakes(&seen.wake_seconds, cluster, &mut costs);
         let lags = lags(&samples, &costs.timings);
-        Calibration { costs, lags, sent_bytes: seen.sent_bytes.clone() }
+        Calibration { costs, overheads, lags, sent_bytes: seen.sent_bytes.clone() }
     }
 
     /// The quick wake-ups give the latency. The others waited for a core, which a forecast works out for itself, or
@@ -106,7 +108,12 @@ impl Model {
 
     /// Whatever processor time the instructions do not explain went on messages, frames and their bytes, or else on
     /// interruptions and page faults, which grow with the instructions' own time.
-    fn fit_overheads(&self, spent: &BTreeMap<MachineId, Spent>, cluster: &Cluster, costs: &mut Costs) {
+    fn fit_overheads(
+        &self,
+        spent: &BTreeMap<MachineId, Spent>,
+        cluster: &Cluster,
+        costs: &mut Costs,
+    ) -> Overheads {
         let (priced, usual) = (Priced::new(self, cluster, costs), Costs::default());
         let mut rows: BTreeMap<(MachineId, bool), (f64, [f64; 4])> = BTreeMap::new();
         for (&machine, spent) in spent {
@@ -136,7 +143,8 @@ impl Model {
             parts[1] += frames * usual.frame_seconds;
             parts[2] += bytes as f64 / usual.socket_bytes_per_second;
         }
-        let [message, frame, byte, overhead] = fit_scales(&Vec::from_iter(rows.into_values()));
+        let rows = Vec::from_iter(rows.into_values());
+        let [message, frame, byte, overhead] = fit_scales(&rows);
         if let Some(scale) = overhead {
             Arc::make_mut(&mut costs.timings).overhead = USUAL_OVERHEAD * scale;
         }
@@ -147,6 +155,9 @@ impl Model {
                 if costs.has_slower_wire() { rate.min(costs.network_bytes_per_second) } else { rate };
             costs.socket_bytes_per_second = rate;
         }
+        let total: f64 = spent.values().map(|spent| spent.agent_seconds + spent.task_seconds).sum();
+        let share = |part: usize| (rows.iter().map(|(_, parts)| parts[part]).sum::<f64>() / total).min(1.0);
+        Overheads::of_fit([message, frame, byte], [0, 1, 2].map(share))
     }
 }
 

@@ -3,11 +3,13 @@
 
 mod calibrate;
 mod model;
+mod overheads;
 mod steady;
 
 pub use calibrate::{Calibration, Observation, Spent, Timing, quantile};
 pub use model::Model;
 use model::{Job, Kind};
+pub use overheads::Overheads;
 use stepwise_program::{Place, REACH, TaskId};
 
 use crate::explain::time;
