@@ -12,7 +12,7 @@ mod problem;
 
 use list::Aim;
 use model::{Cost, Estimator, Outline};
-use multilevel::{Partitioner, Schedule};
+use multilevel::{Partitioner, Start};
 use problem::{Problem, Site};
 use stepwise_graph::{GraphError, VariableRef};
 
@@ -132,7 +132,7 @@ fn cheapest<T>(candidates: impl IntoIterator<Item = (Cost, T)>) -> Option<(Cost,
     candidates.into_iter().reduce(|best, next| if next.0 < best.0 { next } else { best })
 }
 
-/// Searches from two starts. A partition sends the fewest bytes, and a list schedule keeps apart what is due at the same time.
+/// Searches from two starts. A partition sends the fewest bytes, and linear clustering keeps apart what is due at the same time.
 /// A hasty plan has no search, and takes the `earlier` tasks of its units in place of a partition if it has any.
 fn best_in_steady_state(problem: &Problem, earlier: Option<&[Option<usize>]>) -> Assignment {
     let plain = list::schedule(problem, Aim::EarliestArrival, &[]);
@@ -149,9 +149,9 @@ fn best_in_steady_state(problem: &Problem, earlier: Option<&[Option<usize>]>) ->
     };
     if !problem.costs.is_hasty {
         let periods = CLUSTER_SCALES.map(|scale| scale * partitioner.least_seconds);
-        let schedules = periods.into_iter().flat_map(|period| partitioner.schedules(period));
-        let priced = schedules.map(|schedule| (estimator.cost_of_units(&schedule.assignment), schedule));
-        let (cost, Schedule { assignment, clusters }) = cheapest(priced).expect("there are scales");
+        let starts = periods.into_iter().flat_map(|period| partitioner.linear_clusterings(period));
+        let priced = starts.map(|start| (estimator.cost_of_units(&start.assignment), start));
+        let (cost, Start { assignment, clusters }) = cheapest(priced).expect("there are scales");
         found.push((cost, assignment));
         for (cost, assignment) in &mut found {
             let improved = anneal::improve(problem, &clusters, assignment);

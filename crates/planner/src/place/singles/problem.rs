@@ -39,6 +39,13 @@ pub(super) struct Job {
     pub is_read: bool,
 }
 
+impl Job {
+    /// `None` if its spot is fixed.
+    pub fn unit(&self) -> Option<usize> {
+        if let Site::Unit(unit) = self.site { Some(unit) } else { None }
+    }
+}
+
 /// What one job hands to others.
 pub(super) struct Product {
     pub maker: usize,

@@ -3,11 +3,17 @@
 use super::outline::{Flow, Outline};
 use crate::place::singles::problem::{Problem, Spot};
 
+/// An agent that is never idle handles several messages or frames each time that it looks, so each takes only this share of its
+/// usual fixed cost.
+const BATCHED_SHARE: f64 = 0.5;
+
 pub(super) struct Load<'a> {
     problem: &'a Problem<'a>,
     outline: &'a Outline,
     /// For each task, and then each agent.
-    pub busy: Vec<f64>,
+    busy: Vec<f64>,
+    /// For the same processes, what each would save by batching if it were never idle.
+    savings: Vec<f64>,
     /// For the same processes, the last product that each has handled.
     last_products: Vec<usize>,
     /// The processor time and the wake-ups that all transfers take together.
@@ -16,13 +22,22 @@ pub(super) struct Load<'a> {
 
 impl<'a> Load<'a> {
     pub fn new(problem: &'a Problem<'a>, outline: &'a Outline) -> Self {
-        Self { problem, outline, busy: Vec::new(), last_products: Vec::new(), transfer_seconds: 0.0 }
+        Self {
+            problem,
+            outline,
+            busy: Vec::new(),
+            savings: Vec::new(),
+            last_products: Vec::new(),
+            transfer_seconds: 0.0,
+        }
     }
 
     pub fn tally(&mut self, spots: &[Spot]) {
         let (problem, outline) = (self.problem, self.outline);
         self.busy.clone_from(&problem.busy);
         self.busy.resize(self.agent(problem.machines), problem.agent_busy);
+        self.savings.clear();
+        self.savings.resize(self.busy.len(), 0.0);
         self.last_products.clear();
         self.last_products.resize(self.busy.len(), usize::MAX);
         self.transfer_seconds = 0.0;
@@ -41,6 +56,12 @@ impl<'a> Load<'a> {
                 self.add_transfer(flow, from, to, &mut crossings);
             }
         }
+    }
+
+    /// Each process that has any work, and the shortest time per step that it allows.
+    pub fn limits(&self) -> impl Iterator<Item = (usize, f64)> {
+        let limits = self.busy.iter().zip(&self.savings).map(|(busy, saving)| busy - saving);
+        limits.enumerate().filter(|&(_, seconds)| seconds > 0.0)
     }
 
     /// The processor time on the busiest host, for each of its cores. A task that is held back sleeps.
@@ -68,6 +89,7 @@ impl<'a> Load<'a> {
             (self.agent(self.problem.machine_of[task]), self.problem.costs.message_seconds);
         self.busy[task] += seconds;
         self.busy[agent] += seconds;
+        self.savings[agent] += (1.0 - BATCHED_SHARE) * seconds;
         self.transfer_seconds += self.problem.costs.local_hop();
     }
 
@@ -97,7 +119,13 @@ impl<'a> Load<'a> {
             let frame = problem.costs.frame(product.bytes);
             let sender = if *crossings < product.source_copies { source } else { target };
             *crossings += 1;
-            [sender, target].into_iter().flatten().for_each(|agent| self.busy[agent] += frame);
+            // Batching saves nothing of the time that frames take on a real link.
+            let saving =
+                (1.0 - BATCHED_SHARE) * problem.costs.frame_seconds - problem.costs.link_frame_seconds;
+            for agent in [sender, target].into_iter().flatten() {
+                self.busy[agent] += frame;
+                self.savings[agent] += saving.max(0.0);
+            }
             self.transfer_seconds += 2.0 * frame;
         }
     }

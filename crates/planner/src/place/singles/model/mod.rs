@@ -23,6 +23,10 @@ const TRANSFERS_WEIGHT: f64 = 0.08;
 const LATE_WAKES_PER_PROCESS: f64 = 2.0;
 /// The limit of the processes is that of the busiest, mixed with this share of a norm in which those close behind it count too.
 const RUNNERS_UP_WEIGHT: f64 = 0.3;
+/// On one host, processes beyond this many for each core are woken late, because they find no core free.
+const MOST_PROCESSES_PER_CORE: f64 = 0.9;
+/// Each further process for each core makes the limit of the cores longer by this share.
+const CROWDING_WEIGHT: f64 = 0.5;
 
 /// The lesser is the better.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -58,7 +62,7 @@ impl<'a> Estimator<'a> {
     pub fn cost(&mut self, spots: &[Spot]) -> Cost {
         let (costs, (last_end, mean_end)) = (self.problem.costs, self.simulation.run(spots));
         self.load.tally(spots);
-        let busy = || self.load.busy.iter().copied().enumerate().filter(|&(_, seconds)| seconds > 0.0);
+        let busy = || self.load.limits();
         let (process, busiest) = busy().max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or_default();
         let overlap = if self.outline.is_chain { 1.0 } else { costs.steps_in_flight.into() };
         self.bottleneck = (busiest > last_end / overlap).then_some(process);
@@ -68,7 +72,9 @@ impl<'a> Estimator<'a> {
             + LATE_WAKES_PER_PROCESS * costs.wake_jitter_seconds * busy().count() as f64;
         let processes =
             busiest + RUNNERS_UP_WEIGHT * (soft_max(busy().map(|(_, seconds)| seconds)) - busiest);
-        let seconds = soft_max([path / overlap, processes, self.load.on_busiest_cores() / USABLE_CORES]);
+        let crowding = costs.shared_cores.map_or(0.0, |cores| busy().count() as f64 / f64::from(cores));
+        let usable = USABLE_CORES / (1.0 + CROWDING_WEIGHT * (crowding - MOST_PROCESSES_PER_CORE).max(0.0));
+        let seconds = soft_max([path / overlap, processes, self.load.on_busiest_cores() / usable]);
         Cost { excess_bytes: self.excess_bytes(spots), seconds }
     }
 

@@ -38,10 +38,34 @@ pub(super) fn coarsen(
     let mut order: Vec<(f32, usize)> = (0..count).map(weight).zip(0..).collect();
     order.sort_by(|a, b| a.0.total_cmp(&b.0));
     order.into_iter().for_each(|(_, vertex)| merger.visit(vertex));
-    let Merger { mut parents, clusters, .. } = merger;
-    if clusters.len() as f64 >= (1.0 - LEAST_SHRINKAGE) * count as f64 {
-        return None;
+    let Merger { parents, clusters, .. } = merger;
+    ((clusters.len() as f64) < (1.0 - LEAST_SHRINKAGE) * count as f64)
+        .then(|| contract(graph, parents, &clusters))
+}
+
+/// The level at which the vertices of each group are one, as far as they may use the same tasks and fit on them.
+pub(super) fn merge_groups(problem: &Problem, graph: &Hypergraph, groups: &[u32]) -> (Vec<u32>, Hypergraph) {
+    let (parents, clusters, overlaps) = Default::default();
+    let mut merger = Merger { problem, graph, period: 0.0, grain: 0.0, parents, clusters, overlaps };
+    let mut open = FxHashMap::<u32, usize>::default();
+    for (vertex, &group) in graph.vertices.iter().zip(groups) {
+        let joined = open.get(&group).and_then(|&cluster| {
+            merger.clusters[cluster] = merger.union(vertex, &merger.clusters[cluster].clone())?;
+            Some(cluster)
+        });
+        let cluster = joined.unwrap_or_else(|| {
+            merger.clusters.push(vertex.clone());
+            merger.clusters.len() - 1
+        });
+        if vertex.tasks.len() > 1 {
+            open.insert(group, cluster);
+        }
+        merger.parents.push(cluster as u32);
     }
+    contract(graph, merger.parents, &merger.clusters)
+}
+
+fn contract(graph: &Hypergraph, mut parents: Vec<u32>, clusters: &[Vertex]) -> (Vec<u32>, Hypergraph) {
     // Numbered as their first members are, which keeps them in the order of the graph.
     let (mut numbers, mut vertices) = (vec![ALONE; clusters.len()], Vec::new());
     for parent in &mut parents {
@@ -53,7 +77,7 @@ pub(super) fn coarsen(
     }
     let net = |net: &Net| Net { pins: net.pins.iter().map(|&pin| parents[pin as usize]).collect(), ..*net };
     let coarser = Hypergraph::of(vertices, graph.nets.iter().map(net).collect());
-    Some((parents, coarser))
+    (parents, coarser)
 }
 
 /// The tasks that two sets have in common, if one holds the other, and the median memory free on those.
@@ -116,7 +140,7 @@ impl Merger<'_> {
     fn merged(&mut self, vertex: usize, other: usize, bond: f32) -> Option<Vertex> {
         let one = &self.graph.vertices[vertex];
         let other = self.clusters.get(self.parents[other] as usize).unwrap_or(&self.graph.vertices[other]);
-        let (load, bytes) = (one.load + other.load, one.bytes.saturating_add(other.bytes));
+        let load = one.load + other.load;
         let is_small = f64::from(load.total()) <= LARGEST_SHARE * self.period
             && f64::from(load.peak()) <= LARGEST_SHARE_OF_PHASE * self.period / PHASES as f64;
         let lesser = one.load.total().min(other.load.total());
@@ -124,6 +148,12 @@ impl Merger<'_> {
         if bond < self.grain * lesser || !is_small && f64::from(lesser) > self.period / 256.0 {
             return None;
         }
+        self.union(one, &other.clone())
+    }
+
+    /// Two vertices as one, if some tasks suit both and have room for them.
+    fn union(&mut self, one: &Vertex, other: &Vertex) -> Option<Vertex> {
+        let (load, bytes) = (one.load + other.load, one.bytes.saturating_add(other.bytes));
         let sets = [&one.tasks, &other.tasks];
         let (tasks, free_bytes) = self
             .overlaps
