@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import contextlib
 import dataclasses
 import itertools
 
@@ -11,6 +12,8 @@ from stepwise.bench import Options, run
 from stepwise.bench.irregular import FAMILIES, unequal_tasks
 
 PLACERS = ["cost", "hand", "greedy", "round_robin"]
+WAIT_SECONDS = 20
+"""How long to wait for a cluster that is still starting."""
 
 
 def main() -> None:
@@ -22,11 +25,19 @@ def main() -> None:
     parser.add_argument("--parameter-tasks", type=int)
     parser.add_argument("--compute-tasks", type=int)
     parser.add_argument("--verify", action="store_true")
+    parser.add_argument("--save-every", type=float, help="seconds, or 0 for never (default: twice in a run)")
+    parser.add_argument("--connect", help="the masters of a running cluster, in place of one on this box")
+    parser.add_argument("--credentials", help="a user's folder, for that cluster")
     settings = vars(parser.parse_args())
     rounds = itertools.product(*(settings.pop(name) for name in ("seeds", "families", "placers")))
-    options = Options("irregular", save_every=settings["seconds"] / 2, progress=False, **settings)
-    with sw.local(*options.local_size, options.masters, tls=True, **unequal_tasks(options)) as cluster:
-        options = dataclasses.replace(options, connect=cluster.address, credentials=cluster.credentials)
+    if settings["save_every"] is None:
+        settings["save_every"] = settings["seconds"] / 2
+    options = Options("irregular", progress=False, wait=WAIT_SECONDS, **settings)
+    with contextlib.ExitStack() as stack:
+        if options.connect is None:
+            cluster = sw.local(*options.local_size, options.masters, tls=True, **unequal_tasks(options))
+            stack.enter_context(cluster)
+            options = dataclasses.replace(options, connect=cluster.address, credentials=cluster.credentials)
         print(
             "seed family          placer      step_ms predicted modelled at_first tasks first_step_s verified"
         )
