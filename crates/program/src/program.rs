@@ -42,6 +42,19 @@ impl Program {
         self.instructions.partition_point(|instruction| instruction.action == Action::Receive) as u32
     }
 
+    /// About the size of its message, which its process holds beside it while it arrives.
+    pub fn message_bytes(&self) -> u64 {
+        /// An instruction, once it is encoded.
+        const ENCODED_INSTRUCTION_BYTES: u64 = 32;
+        let constants = |instruction: &Instruction| match &instruction.action {
+            Action::Compute(pure) => {
+                pure.constant_bytes() + ENCODED_INSTRUCTION_BYTES * pure.inner_operations()
+            }
+            _ => 0,
+        };
+        self.instructions.iter().map(|instruction| ENCODED_INSTRUCTION_BYTES + constants(instruction)).sum()
+    }
+
     /// About the memory that it takes in the process that runs it.
     pub fn bytes(&self) -> u64 {
         /// An instruction, its slots, and its place in the executor's tables.

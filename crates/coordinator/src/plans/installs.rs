@@ -181,8 +181,9 @@ impl PlanEntry {
     pub(super) fn programs(&self) -> Programs {
         let layout = self.layout.as_ref().expect("a step is laid out before it is installed");
         let programs = layout.plan.machines.values().flat_map(|part| part.tasks.values());
+        let message_bytes = programs.clone().map(Program::message_bytes).max().unwrap_or(0);
         let bytes = layout.tasks().zip(programs.map(Program::bytes)).collect();
-        Programs { step: self.compiled.fingerprint.0, bytes }
+        Programs { step: self.compiled.fingerprint.0, bytes, message_bytes }
     }
 
     /// Every installation has an id of its own, so no answer about an earlier one can be taken for its.

@@ -22,8 +22,6 @@ use crate::settings::PAYLOAD_BYTES;
 const HEADROOM_BYTES: u64 = 128 << 20;
 /// However full a task is, each user may have programs there of its headroom's size, or of this if that is more.
 const LEAST_PROGRAM_BYTES: u64 = 8 << 20;
-/// While a program arrives, its task holds it this many times: as a message, and decoded. Programs arrive one at a time.
-const ARRIVING_COPIES: u64 = 2;
 /// A user who has a quota, and no limit on the store, may keep this many times the quota there. Each of five checkpoints may
 /// take twice the variables' size, and uploads more than that.
 const STORE_BYTES_A_QUOTA: u64 = 20;
@@ -93,6 +91,8 @@ pub struct Programs {
     /// Tells the plan's step from the others in its workspace.
     pub step: u128,
     pub bytes: Vec<(TaskId, u64)>,
+    /// The most that a task needs beside that while its program arrives. Programs arrive one at a time.
+    pub message_bytes: u64,
 }
 
 impl Tenants {
@@ -285,13 +285,13 @@ impl Context {
             let used = task.used_bytes.saturating_sub(replaced.get(&task.id).copied().unwrap_or(0));
             let room = task.spec.memory_bytes.saturating_sub(used);
             if let Some(&bytes) = large.get(&task.id)
-                && ARRIVING_COPIES * bytes > room
+                && bytes + programs.message_bytes > room
                 && own(task.id, bytes) > headroom(&task)
             {
                 return Err(format!(
-                    "its operations and constants take {bytes} bytes on {}, and as much again while they arrive. The limit \
+                    "its operations and constants take {bytes} bytes on {}, and {} more while they arrive. The limit \
                      'task_memory' leaves {room}. Let go of other compiled steps, or make large constants variables",
-                    task.spec.name
+                    task.spec.name, programs.message_bytes
                 ));
             }
         }
