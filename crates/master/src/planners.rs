@@ -17,7 +17,7 @@ const BYTES_A_USER: u64 = 1 << 30;
 const MOST_THREADS: usize = 128;
 /// How much nicer a job is than the leader's own thread, if it is outranked or is not its user's first.
 const NICENESS: i32 = 10;
-/// An outranked job that is larger than this runs only on cores that nobody else wants.
+/// An outranked job that is larger than this, or that could only make a working step faster, runs only on cores that nobody else wants.
 const LARGE_JOB_BYTES: u64 = 4 << 20;
 /// The size of each planning thread's stack.
 const STACK_BYTES: usize = 16 << 20;
@@ -65,7 +65,8 @@ impl Planners {
                 if !claim.is_awaited && (claim.is_outranked || !is_first && claim.priority < Priority::High) {
                     // On Linux this is the thread's alone. If the system refuses, others are merely a little slower.
                     let _ = rustix::process::nice(NICENESS);
-                    if claim.is_outranked && claim.bytes > LARGE_JOB_BYTES {
+                    if claim.is_outranked && (claim.bytes > LARGE_JOB_BYTES || !claim.is_needed) {
+                        token.give_way();
                         use_only_idle_cores();
                     }
                 }

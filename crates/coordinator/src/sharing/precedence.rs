@@ -1,7 +1,7 @@
 //! Holds back the steps of a workspace while one of higher priority is busy on the same machines.
 //!
 //! Executors already run the higher step first, but tasks also share cores, agents and links, where only doing
-//! less helps. So few outranked steps run at once, and a large one is followed by a rest. None waits for long.
+//! less helps. So few outranked steps run at once, and few in a second, and a large one is followed by a rest. Users take turns.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,7 +14,9 @@ use crate::TICK;
 
 /// How many outranked steps run at once, in the whole cluster.
 const OUTRANKED_STEPS: usize = 4;
-/// A workspace that has waited this long goes anyway, and a step that has run this long no longer counts.
+/// Outranked steps are launched this far apart on average, in the whole cluster. So what they cost does not grow with the number of users.
+const SPACING: Duration = Duration::from_millis(5);
+/// A workspace that has waited this long goes however many outranked steps are running, and a step that has run this long no longer counts.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// A step as wide as the one that outranks it rests for this many times as long as it ran.
 const REST: f64 = 5.0;
@@ -48,13 +50,22 @@ struct OutrankedStep {
     width: f64,
 }
 
+#[derive(Debug)]
+struct Waiting {
+    workspace: WorkspaceId,
+    tenant: u32,
+    since: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Precedence {
     /// For each priority, so that the usual case of no one above costs nothing.
     busy: [BTreeMap<WorkspaceId, Busy>; Priority::ALL.len()],
     outranked_steps: BTreeMap<StepKey, OutrankedStep>,
-    /// The workspaces that want to launch one, and since when.
-    waiting: VecDeque<(WorkspaceId, Duration)>,
+    /// When the launches so far would have ended, had they been evenly spaced.
+    spaced_until: Duration,
+    /// The workspaces that want to launch one, in order of arrival.
+    waiting: VecDeque<Waiting>,
     /// The one that has been told that it may go.
     called: Option<WorkspaceId>,
     rested_at: BTreeMap<WorkspaceId, Duration>,
@@ -91,31 +102,37 @@ impl Precedence {
     }
 
     /// Whether an outranked step may be launched now. If not, its workspace is called or ticked when it may.
-    pub fn admits(&mut self, id: WorkspaceId, now: Duration) -> bool {
+    pub fn admits(&mut self, id: WorkspaceId, tenant: u32, now: Duration) -> bool {
         // Nothing would wake it from a shorter rest, so those add up.
         if self.rested_at.get(&id).is_some_and(|&rested_at| rested_at > now + TICK) {
             return false;
         }
         if self.called.take_if(|called| *called == id).is_some()
-            || (self.waiting.is_empty() && self.has_room(now))
+            || (self.waiting.is_empty() && self.has_room(now) && self.is_spaced(now))
         {
             return true;
         }
-        if !self.waiting.iter().any(|&(waiting, _)| waiting == id) {
-            self.waiting.push_back((id, now));
+        if !self.waiting.iter().any(|waiting| waiting.workspace == id) {
+            self.waiting.push_back(Waiting { workspace: id, tenant, since: now });
         }
         false
     }
 
     /// The next waiting workspace that may go.
     pub fn call_next(&mut self, now: Duration) -> Option<WorkspaceId> {
-        let has_room = self.has_room(now);
-        let next = self.waiting.pop_front_if(|(_, since)| has_room || now - *since >= LONGEST_WAIT);
-        self.called = next.map(|(id, _)| id);
+        let (has_room, is_spaced) = (self.has_room(now), self.is_spaced(now));
+        let next =
+            self.waiting.pop_front_if(|next| is_spaced && (has_room || now - next.since >= LONGEST_WAIT));
+        if let Some(next) = &next {
+            // A user with many workspaces gets no more turns for that.
+            self.waiting.make_contiguous().sort_by_key(|other| other.tenant == next.tenant);
+        }
+        self.called = next.map(|next| next.workspace);
         self.called
     }
 
     pub fn note_launched(&mut self, key: StepKey, width: f64, now: Duration) {
+        self.spaced_until = self.spaced_until.max(now) + SPACING;
         self.outranked_steps.insert(key, OutrankedStep { launched: now, width });
     }
 
@@ -133,11 +150,42 @@ impl Precedence {
         self.rested_at.retain(|_, rested_at| *rested_at > now);
     }
 
+    /// Nothing may wake the leader before its next tick, so a tick's launches may go together.
+    fn is_spaced(&self, now: Duration) -> bool {
+        self.spaced_until < now + TICK
+    }
+
     fn has_room(&self, now: Duration) -> bool {
         self.outranked_steps
             .values()
             .filter(|outranked_step| outranked_step.launched + LONGEST_WAIT > now)
             .count()
             < OUTRANKED_STEPS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_protocol::{Epoch, Ticket};
+
+    use super::*;
+
+    #[test]
+    fn outranked_users_share_a_rate_equally_however_many_workspaces_they_have() {
+        let (mut precedence, mut steps) = (Precedence::default(), [0; 3]);
+        let tenant_of = |workspace: WorkspaceId| workspace.0.min(2) as usize;
+        for millis in 0..10_000 {
+            let now = Duration::from_millis(millis);
+            let mut asking: Vec<_> = (0..100).map(WorkspaceId).collect();
+            while let Some(workspace) = asking.pop().or_else(|| precedence.call_next(now)) {
+                if precedence.admits(workspace, tenant_of(workspace) as u32, now) {
+                    let key = StepKey { workspace, epoch: Epoch(1), ticket: Ticket(millis) };
+                    precedence.note_launched(key, 0.0, now);
+                    precedence.note_finished(key, now);
+                    steps[tenant_of(workspace)] += 1;
+                }
+            }
+        }
+        assert!(steps.iter().all(|steps| (660..=680).contains(steps)), "{steps:?}");
     }
 }

@@ -176,7 +176,10 @@ impl Steps {
             return Err(Turn::Passed);
         }
         let outranked = cx.precedence.outranked(cx.priority(self.id), route.footprint());
-        if outranked.is_some() && (self.order.running_of(id) > 0 || !cx.precedence.admits(self.id, cx.now)) {
+        if outranked.is_some()
+            && (self.order.running_of(id) > 0
+                || !cx.precedence.admits(self.id, cx.tenant_id(self.id), cx.now))
+        {
             return Err(Turn::Passed);
         }
         if self.needs_isolation(cx, key) {

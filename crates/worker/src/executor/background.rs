@@ -59,6 +59,7 @@ impl Drop for Job {
 /// What the executor keeps of a job.
 struct Receipt {
     tenant: u32,
+    priority: Priority,
     run_id: RunId,
     token: CancelToken,
     mailbox: Mailbox,
@@ -81,6 +82,8 @@ impl Background {
 
     pub fn note_launch(&mut self, priority: Priority, now: i64) {
         self.launched_at[priority as usize] = Some(now);
+        let jobs = self.running.iter().chain(self.waiting.iter().map(|(receipt, _)| receipt));
+        jobs.filter(|it| it.priority < priority).for_each(|it| it.token.give_way());
     }
 
     /// The most effort that a step may spend on one instruction in the executor's thread.
@@ -103,11 +106,15 @@ impl Background {
         let (token, mailbox) = (CancelToken::default(), Mailbox::default());
         let receipt = Receipt {
             tenant: run.tenant.id,
+            priority: run.priority,
             run_id: work.run_id,
             token: token.clone(),
             mailbox: mailbox.clone(),
         };
         let (is_outranked, holder) = (self.is_outranked(run.priority, now), run.holder.clone());
+        if is_outranked {
+            token.give_way();
+        }
         let job = Job { is_outranked, table, holder, token, delivery: Some((work, None)), mailbox };
         // The oldest step goes first, as it does in the executor's thread.
         let place = self.waiting.partition_point(|(other, _)| other.run_id <= receipt.run_id);
