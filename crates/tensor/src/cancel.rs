@@ -1,20 +1,44 @@
-//! Stopping a long computation from another thread.
+//! Stopping a long computation from another thread, and having it give way to others.
 //!
 //! Kernels and the planner are pure functions with no handle to pass down. So the token belongs to the thread, and
 //! [`check`] leaves the computation by unwinding, which frees whatever it held.
+//!
+//! A loop over a user's data visits it through [`stretches`] if it is to be vectorized, and otherwise through [`Cancellable`] or a
+//! [`Counter`]. `graph/tests/operations/cancels.rs` holds every operation to that.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// Work that gives way looks at whether the cores are wanted after each stretch of this long.
+const TURN: Duration = Duration::from_millis(4);
+/// It then rests for this many times as long as it has been kept waiting for a core.
+const REST_PER_WAIT: u32 = 16;
+/// But it rests for no more than this many times as long as it has run.
+const MOST_REST_PER_RUN: u32 = 5;
+/// Nor does it rest for longer than this at a time, so that it soon notices a cancel.
+const LONGEST_REST: Duration = Duration::from_millis(200);
 
 thread_local! {
+    /// When this thread's turn began, and the processor time that it had taken by then.
+    static TURN_BEGAN: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
     static CURRENT: RefCell<Option<CancelToken>> = const { RefCell::new(None) };
 }
 
 /// Shared by a computation and whoever may stop it.
 #[derive(Clone, Debug, Default)]
-pub struct CancelToken(Arc<AtomicBool>);
+pub struct CancelToken(Arc<Flags>);
+
+#[derive(Debug, Default)]
+struct Flags {
+    is_cancelled: AtomicBool,
+    gives_way: AtomicBool,
+}
 
 impl CancelToken {
     /// The token that this thread's work runs under, for other threads that help with it.
@@ -24,12 +48,20 @@ impl CancelToken {
 
     /// Makes the computation stop at its next [`check`].
     pub fn cancel(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.0.is_cancelled.store(true, Ordering::Relaxed);
+    }
+
+    /// Makes the computation rest at its checks, for as long as the machine's cores are wanted by others.
+    ///
+    /// The lowest scheduling class is not enough. A thread in it still takes its share of a physical core, of the caches and of the
+    /// memory's bandwidth, whenever one logical processor is free.
+    pub fn give_way(&self) {
+        self.0.gives_way.store(true, Ordering::Relaxed);
     }
 
     /// Whether [`Self::cancel`] has been called.
     pub fn is_cancelled(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.0.is_cancelled.load(Ordering::Relaxed)
     }
 
     /// Does `work` on this thread, and gives its result unless it was cancelled.
@@ -45,21 +77,63 @@ impl CancelToken {
 /// Unwinds to [`CancelToken::run`] if this thread's work has been cancelled. It takes a few nanoseconds.
 #[inline(never)]
 pub fn check() {
-    if CURRENT.with_borrow(|token| token.as_ref().is_some_and(CancelToken::is_cancelled)) {
-        resume_unwind(Box::new("cancelled"));
-    }
+    CURRENT.with_borrow(|token| {
+        let Some(token) = token else { return };
+        if token.0.gives_way.load(Ordering::Relaxed) && !token.is_cancelled() {
+            rest_if_cores_are_wanted();
+        }
+        if token.is_cancelled() {
+            resume_unwind(Box::new("cancelled"));
+        }
+    });
 }
 
-/// Checks for one position in many thousands, and so costs an inner loop next to nothing.
-#[inline(always)]
-pub(crate) fn check_now_and_then(position: i64) {
-    if position & 0xFFFF == 0xFFFF {
-        check();
+/// A thread that has been kept waiting for a core knows that others want them. On a machine with cores to spare it never rests.
+#[cold]
+fn rest_if_cores_are_wanted() {
+    let processor_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    if let Some((began, taken_before)) = TURN_BEGAN.get() {
+        let elapsed = began.elapsed();
+        if elapsed < TURN {
+            return;
+        }
+        let ran = processor_time().saturating_sub(taken_before);
+        std::thread::sleep(rest_after(ran, elapsed.saturating_sub(ran)));
     }
+    TURN_BEGAN.set(Some((Instant::now(), processor_time())));
+}
+
+fn rest_after(ran: Duration, waited: Duration) -> Duration {
+    (waited * REST_PER_WAIT).min(ran * MOST_REST_PER_RUN).min(LONGEST_REST)
 }
 
 /// How many elements a pass over a tensor covers between two checks. That is a few milliseconds' worth at most.
-pub(crate) const STRETCH: usize = 1 << 20;
+pub const STRETCH: usize = 1 << 20;
+/// An item of a [`Cancellable`] iterator counts as this many elements, since its loop is not vectorized and may miss the cache.
+const ELEMENTS_AN_ITEM: usize = 16;
+
+/// Cuts `0..length` into stretches, and checks between them.
+#[inline(always)]
+pub fn stretches(length: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..length.div_ceil(STRETCH)).map(move |index| {
+        if index > 0 {
+            check();
+        }
+        index * STRETCH..length.min((index + 1) * STRETCH)
+    })
+}
+
+/// Any iterator.
+pub trait Cancellable: Iterator + Sized {
+    /// Gives the same items, and checks after each stretch of them.
+    #[inline(always)]
+    fn cancellable(self) -> impl Iterator<Item = Self::Item> {
+        let mut covered = Counter::default();
+        self.inspect(move |_| covered.add_item())
+    }
+}
+
+impl<I: Iterator> Cancellable for I {}
 
 /// Visits a slice a stretch at a time, with where each starts, and checks between stretches.
 #[inline(always)]
@@ -75,7 +149,7 @@ pub(crate) fn in_stretches<T>(values: &mut [T], mut visit: impl FnMut(usize, &mu
 
 /// `copy_from_slice`, with checks if it is long.
 #[inline(always)]
-pub(crate) fn copy<T: Copy>(to: &mut [T], from: &[T]) {
+pub fn copy<T: Copy>(to: &mut [T], from: &[T]) {
     if to.len() <= STRETCH {
         return to.copy_from_slice(from);
     }
@@ -84,9 +158,16 @@ pub(crate) fn copy<T: Copy>(to: &mut [T], from: &[T]) {
 
 /// Counts the elements that a loop over runs of any length has covered, and checks after each stretch.
 #[derive(Default)]
-pub(crate) struct Counter(usize);
+pub struct Counter(usize);
 
 impl Counter {
+    /// Counts one turn of a loop that is not vectorized, such as one comparison in a sort.
+    #[inline(always)]
+    pub fn add_item(&mut self) {
+        self.add(ELEMENTS_AN_ITEM);
+    }
+
+    /// Counts a run of so many elements.
     #[inline(always)]
     pub fn add(&mut self, elements: usize) {
         self.0 += elements;
@@ -94,5 +175,19 @@ impl Counter {
             self.0 = 0;
             check();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_that_gives_way_rests_only_if_it_was_kept_waiting_and_is_never_stopped() {
+        let millis = Duration::from_millis;
+        assert_eq!(rest_after(millis(4), Duration::ZERO), Duration::ZERO);
+        assert_eq!(rest_after(millis(4), millis(1)), millis(16));
+        assert_eq!(rest_after(millis(4), millis(1000)), millis(20));
+        assert_eq!(rest_after(millis(1000), millis(1000)), LONGEST_REST);
     }
 }

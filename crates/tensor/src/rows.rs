@@ -1,5 +1,6 @@
 //! What code that picks rows by id needs.
 
+use crate::cancel::{self, stretches};
 use crate::{DType, Result, Tensor, TensorError};
 
 impl Tensor {
@@ -7,8 +8,10 @@ impl Tensor {
     #[inline]
     pub fn for_each_id(&self, mut each: impl FnMut(i64) -> Result<()>) -> Result<()> {
         match self.dtype() {
-            DType::I32 => self.values::<i32>().iter().try_for_each(|&id| each(id.into())),
-            DType::I64 => self.values::<i64>().iter().try_for_each(|&id| each(id)),
+            DType::I32 => stretches(self.len())
+                .try_for_each(|span| self.values::<i32>()[span].iter().try_for_each(|&id| each(id.into()))),
+            DType::I64 => stretches(self.len())
+                .try_for_each(|span| self.values::<i64>()[span].iter().try_for_each(|&id| each(id))),
             other => Err(TensorError::Mismatch(format!("ids must be integers, not {other}"))),
         }
     }
@@ -36,7 +39,7 @@ pub fn copy_row<T: bytemuck::Pod>(to: &mut [T], from: &[T]) {
         64 => halves::<32>(to, from),
         128 => halves::<64>(to, from),
         256 => halves::<128>(to, from),
-        _ => to.copy_from_slice(from),
+        _ => cancel::copy(to, from),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Constants, lengths, and operations that pass values along.
 
 use serde::{Deserialize, Serialize};
+use stepwise_tensor::cancel::stretches;
 use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure, kernels};
 
 use super::Outputs;
@@ -145,7 +146,7 @@ impl Operation for Check {
     fn eval(&self, inputs: &mut [Tensor]) -> Result<Outputs> {
         let [condition, value] = exactly(inputs)?;
         kernels::check_condition(condition.dtype())?;
-        if condition.bytes().contains(&0) {
+        if stretches(condition.len()).any(|span| condition.bytes()[span].contains(&0)) {
             return Err(TensorError::Invalid(self.message.clone()));
         }
         one(value.clone())

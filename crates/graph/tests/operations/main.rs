@@ -1,5 +1,6 @@
 //! What must hold for every pure operation, tried on random calls. Values are compared with NumPy from Python.
 
+mod cancels;
 mod cases;
 mod eager;
 mod lengths;

@@ -6,6 +6,7 @@ use super::isa::vectorized;
 use super::loops::{PairLoop, Run, each, pairs};
 use super::number::{Float, Integer};
 use super::{Number, math};
+use crate::cancel::in_stretches;
 use crate::{DType, Result, Tensor, TensorError, ensure};
 
 named_enum! {
@@ -207,9 +208,15 @@ pub fn accumulate<T: Number>(sums: &mut [T], terms: &[T]) {
     vectorized(
         #[inline(always)]
         || {
-            for (sum, &term) in sums.iter_mut().zip(terms) {
-                *sum = sum.plus(term).canonical()
-            }
+            in_stretches(
+                sums,
+                #[inline(always)]
+                |start, sums| {
+                    for (sum, &term) in sums.iter_mut().zip(&terms[start..]) {
+                        *sum = sum.plus(term).canonical()
+                    }
+                },
+            )
         },
     );
 }

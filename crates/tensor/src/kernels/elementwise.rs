@@ -102,8 +102,7 @@ pub fn select(condition: &Tensor, a: &mut Tensor, b: &mut Tensor) -> Result<Tens
 fn overlay<T: Copy>(walk: &Walk<2>, output: &mut [T], flags: &[u8], wanted: bool, values: &[T]) {
     let steps = walk.steps();
     let choose = |out: &mut T, flag: u8, value: T| *out = if (flag != 0) == wanted { value } else { *out };
-    walk.for_each(output, 1, |run, [flag, value]| {
-        let (flags, values) = (&flags[flag..], &values[value..]);
+    let visit = |run: &mut [T], flags: &[u8], values: &[T]| {
         vectorized(
             #[inline(always)]
             || match (steps, values[0]) {
@@ -122,5 +121,10 @@ fn overlay<T: Copy>(walk: &Walk<2>, output: &mut [T], flags: &[u8], wanted: bool
                 }
             },
         );
+    };
+    walk.for_each(output, 1, |run, [flag, value]| {
+        in_stretches(run, |done, run| {
+            visit(run, &flags[flag + done * steps[0]..], &values[value + done * steps[1]..])
+        })
     });
 }

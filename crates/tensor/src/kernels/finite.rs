@@ -2,6 +2,7 @@
 
 use super::vectorized;
 use crate::DType;
+use crate::cancel::stretches;
 
 /// Whether no element is NaN or infinite. `bytes` are the elements of a tensor of type `dtype`.
 pub fn all_finite(dtype: DType, bytes: &[u8]) -> bool {
@@ -10,11 +11,14 @@ pub fn all_finite(dtype: DType, bytes: &[u8]) -> bool {
     macro_rules! magnitudes_below_infinity {
         ($float:ty, $bits:ty) => {{
             let elements: &[$bits] = bytemuck::cast_slice(bytes);
-            let greatest = vectorized(
-                #[inline(always)]
-                || elements.iter().fold(0, |greatest: $bits, bits| greatest.max(bits & (<$bits>::MAX >> 1))),
-            );
-            greatest < <$float>::INFINITY.to_bits()
+            stretches(elements.len()).all(|span| {
+                let magnitudes = elements[span].iter().map(|bits| bits & (<$bits>::MAX >> 1));
+                let greatest = vectorized(
+                    #[inline(always)]
+                    || magnitudes.fold(0, <$bits>::max),
+                );
+                greatest < <$float>::INFINITY.to_bits()
+            })
         }};
     }
     match dtype {

@@ -4,7 +4,7 @@ use super::checks::check_same_type;
 use super::isa::vectorized;
 use super::walk::{Around, splice};
 use super::{Number, accumulate, cast, check_ids};
-use crate::cancel::{self, Counter, STRETCH, check_now_and_then, in_stretches};
+use crate::cancel::{self, Cancellable, Counter, STRETCH, in_stretches, stretches};
 use crate::{DType, Result, Tensor, TensorError, ensure};
 
 /// Ids that are known to lie on an axis.
@@ -29,21 +29,25 @@ impl Positions {
         let ids = cast(ids, DType::I64)?;
         let (values, end) = (ids.values::<i64>(), i64::try_from(size).unwrap_or(i64::MAX));
         let is_outside = |id: i64| (id < least) | (id >= end);
-        let has_any = vectorized(
-            #[inline(always)]
-            || values.iter().fold(false, |any, &id| any | is_outside(id)),
-        );
-        match has_any.then(|| values.iter().find(|&&id| is_outside(id))).flatten() {
+        let has_any = |stretch: &&[i64]| {
+            vectorized(
+                #[inline(always)]
+                || stretch.iter().fold(false, |any, &id| any | is_outside(id)),
+            )
+        };
+        let flawed = stretches(values.len()).map(|span| &values[span]).find(has_any);
+        match flawed.and_then(|stretch| stretch.iter().find(|&&id| is_outside(id))) {
             Some(&index) => Err(TensorError::OutOfRange { index, size }),
             None => Ok(Self { ids, size }),
         }
     }
 
     fn iter(&self) -> impl Iterator<Item = usize> {
-        self.ids.values::<i64>().iter().enumerate().map(|(position, &id)| {
-            check_now_and_then(position as i64);
-            if id < 0 { self.size - id.unsigned_abs() as usize } else { id as usize }
-        })
+        self.ids
+            .values::<i64>()
+            .iter()
+            .cancellable()
+            .map(|&id| if id < 0 { self.size - id.unsigned_abs() as usize } else { id as usize })
     }
 }
 
@@ -85,7 +89,7 @@ pub fn gather(x: &Tensor, ids: &Tensor, axis: usize) -> Result<Tensor> {
 fn copy_row<T: Copy>(to: &mut [T], from: &[T]) {
     match to {
         [only] => *only = from[0],
-        _ => to.copy_from_slice(from),
+        _ => cancel::copy(to, from),
     }
 }
 
@@ -167,9 +171,11 @@ pub fn segment_max(values: &Tensor, ids: &Tensor, segments: usize) -> Result<Ten
         let mut covered = Counter::default();
         for (position, row) in positions.iter().zip(values.values::<T>().chunks_exact(width)) {
             covered.add(width);
-            for (maximum, &value) in maxima[position * width..][..width].iter_mut().zip(row) {
-                *maximum = maximum.greater(value).canonical();
-            }
+            in_stretches(&mut maxima[position * width..][..width], |start, maxima| {
+                for (maximum, &value) in maxima.iter_mut().zip(&row[start..]) {
+                    *maximum = maximum.greater(value).canonical();
+                }
+            });
         }
         Ok(output)
     })
@@ -228,10 +234,13 @@ pub fn repeat(x: &Tensor, counts: &Tensor) -> Result<Tensor> {
     ensure!(fits, "shape {:?} needs a count for each row, not {:?}", x.shape(), counts.shape());
     let counts = cast(counts, DType::I64)?;
     let counts = counts.values::<i64>();
-    if let Some(count) = counts.iter().find(|&&count| count < 0) {
-        return Err(TensorError::Invalid(format!("cannot repeat a row {count} times")));
+    let mut total = 0;
+    for stretch in stretches(counts.len()).map(|span| &counts[span]) {
+        if let Some(count) = stretch.iter().find(|&&count| count < 0) {
+            return Err(TensorError::Invalid(format!("cannot repeat a row {count} times")));
+        }
+        total = stretch.iter().fold(total, |total: usize, &count| total.saturating_add(count as usize));
     }
-    let total = counts.iter().fold(0usize, |total, &count| total.saturating_add(count as usize));
     let mut output = Tensor::scratch(x.dtype(), &splice(x.shape(), 0, &[total]))?;
     for_type!(any, x.dtype(), |T| {
         if around.inner == 1 {
@@ -240,7 +249,7 @@ pub fn repeat(x: &Tensor, counts: &Tensor) -> Result<Tensor> {
         }
         let mut rows = output.values_mut::<T>().chunks_exact_mut(around.inner.max(1));
         let mut covered = Counter::default();
-        for (row, &count) in x.values::<T>().chunks_exact(around.inner.max(1)).zip(counts) {
+        for (row, &count) in x.values::<T>().chunks_exact(around.inner.max(1)).zip(counts).cancellable() {
             for copy in rows.by_ref().take(count as usize) {
                 covered.add(row.len());
                 copy_row(copy, row);
@@ -254,7 +263,7 @@ pub fn repeat(x: &Tensor, counts: &Tensor) -> Result<Tensor> {
 fn repeat_elements<T: Copy>(mut output: &mut [T], x: &[T], counts: &[i64]) {
     const SHORT: usize = 8;
     let mut covered = Counter::default();
-    for (&x, &count) in x.iter().zip(counts) {
+    for (&x, &count) in x.iter().zip(counts).cancellable() {
         match output.first_chunk_mut::<SHORT>() {
             Some(copies) if count as usize <= SHORT => *copies = [x; SHORT],
             _ => {

@@ -3,7 +3,7 @@
 use super::isa::vectorized;
 use super::walk::{Around, splice};
 use super::{Number, argsort};
-use crate::cancel::{Counter, check_now_and_then};
+use crate::cancel::{Cancellable, Counter, in_stretches, stretches};
 use crate::{DType, Element, Result, Tensor, TensorError, ensure};
 
 /// A line is searched this many elements at a time, so that a second look finds them in the nearest cache.
@@ -51,12 +51,15 @@ fn find_best<T: Number>(x: &Tensor, axis: usize, key: impl Fn(T) -> u64 + Copy) 
                     *found = best_in_line(block, key) as i64;
                     continue;
                 }
-                keys.fill(0);
+                in_stretches(keys, |_, stretch| stretch.fill(0));
                 for (row, position) in block.chunks_exact(around.inner).zip(0..) {
                     covered.add(row.len());
-                    for ((found, best), &x) in found.iter_mut().zip(&mut *keys).zip(row) {
-                        *found = if key(x) > *best { position } else { *found };
-                        *best = key(x).max(*best);
+                    for span in stretches(row.len()) {
+                        let so_far = found[span.clone()].iter_mut().zip(&mut keys[span.clone()]);
+                        for ((found, best), &x) in so_far.zip(&row[span]) {
+                            *found = if key(x) > *best { position } else { *found };
+                            *best = key(x).max(*best);
+                        }
                     }
                 }
             }
@@ -72,9 +75,9 @@ fn best_in_line<T: Number>(line: &[T], key: impl Fn(T) -> u64) -> usize {
     if let Some(position) = line.iter().take(if T::DTYPE == DType::Bool { 8 } else { 0 }).position(is_best) {
         return position;
     }
-    let (mut best, mut start) = (0, 0);
+    let (mut best, mut start, mut covered) = (0, 0, Counter::default());
     for (index, block) in line.chunks(SEARCH_BLOCK).enumerate() {
-        check_now_and_then(index as i64);
+        covered.add(block.len());
         let greatest = match size_of::<T>() {
             8 => block.iter().fold(0, |most, &x| most.max(key(x))),
             _ => block.iter().fold(0, |most: u32, &x| most.max(key(x) as u32)).into(),
@@ -112,7 +115,7 @@ pub fn top_k(x: &Tensor, axis: usize, k: usize, largest: bool) -> Result<Tensor>
             let line = x.values::<T>()[start..].iter().step_by(around.inner).take(around.length);
             let best = least_keys(line.map(|x| x.sort_key() ^ flip), kept);
             let found = positions[first..].iter_mut().step_by(around.inner);
-            found.zip(best).for_each(|(out, &[position, _])| *out = position as i64);
+            found.zip(best).cancellable().for_each(|(out, &[position, _])| *out = position as i64);
         }
         Ok(())
     })?;
@@ -121,19 +124,23 @@ pub fn top_k(x: &Tensor, axis: usize, k: usize, largest: bool) -> Result<Tensor>
 
 /// The least keys in order, each after its position, as many as fill half of `kept`. Most take one comparison to dismiss.
 fn least_keys(keys: impl Iterator<Item = u64>, kept: &mut [[u64; 2]]) -> &[[u64; 2]] {
-    let rank = |&[position, key]: &[u64; 2]| u128::from(key) << 64 | u128::from(position);
+    let (mut compared, rank) =
+        (Counter::default(), |&[position, key]: &[u64; 2]| u128::from(key) << 64 | u128::from(position));
+    let mut order = |a: &[u64; 2], b: &[u64; 2]| {
+        compared.add_item();
+        rank(a).cmp(&rank(b))
+    };
     let (k, mut count, mut to_beat) = (kept.len() / 2, 0, None);
-    for (key, position) in keys.zip(0..) {
-        check_now_and_then(position as i64);
+    for (key, position) in keys.zip(0..).cancellable() {
         if to_beat.is_none_or(|last| key < last) {
             kept[count] = [position, key];
             count += 1;
             if count == kept.len() {
-                (count, to_beat) = (k, Some(kept.select_nth_unstable_by_key(k - 1, rank).1[1]));
+                (count, to_beat) = (k, Some(kept.select_nth_unstable_by(k - 1, &mut order).1[1]));
             }
         }
     }
-    kept[..count].sort_unstable_by_key(rank);
+    kept[..count].sort_unstable_by(order);
     &kept[..k]
 }
 
@@ -145,8 +152,7 @@ pub fn unique(x: &Tensor) -> Result<(Tensor, Tensor)> {
     let count = for_type!(any, x.dtype(), |T| {
         let (values, distinct, inverse) = (x.values::<T>(), distinct.values_mut::<T>(), inverse.values_mut());
         let mut count = 0;
-        for &position in order.values::<i64>() {
-            check_now_and_then(position);
+        for &position in order.values::<i64>().iter().cancellable() {
             let value = values[position as usize].canonical();
             if count == 0 || distinct[count - 1].sort_key() != value.sort_key() {
                 distinct[count] = value;

@@ -9,7 +9,7 @@ use super::loops::each;
 use super::number::Float;
 use super::walk::{Around, check_stretches};
 use super::{AxisSet, Number, Pairwise, accumulate, check_condition, check_float};
-use crate::cancel::{self, Counter, STRETCH, check_now_and_then};
+use crate::cancel::{self, Cancellable, Counter, STRETCH, in_stretches, stretches};
 use crate::{DType, Result, Shape, Tensor, TensorError, ensure};
 
 /// How many partial results a reduction along the last axis keeps. Changing it changes the bits of sums.
@@ -67,7 +67,9 @@ pub fn reduce(op: ReduceOp, x: &Tensor, axes: &[usize], keep_dims: bool) -> Resu
     if op == ReduceOp::Mean {
         output.make_exclusive()?;
         for_type!(floats, x.dtype(), |T| {
-            each(output.bytes_mut(), None, |sum: T| sum / T::narrow(count as f64));
+            in_stretches(output.bytes_mut(), |_, sums| {
+                each(sums, None, |sum: T| sum / T::narrow(count as f64))
+            });
             Ok(())
         })?;
     }
@@ -109,7 +111,7 @@ fn fold<T: Number>(
     f: impl Fn(T, T) -> T + Copy,
 ) -> Result<()> {
     if x.is_empty() {
-        results.fill(identity);
+        in_stretches(results, |_, stretch| stretch.fill(identity));
         return Ok(());
     }
     let is_long =
@@ -122,16 +124,20 @@ fn fold<T: Number>(
     vectorized(
         #[inline(always)]
         || {
+            let mut covered = Counter::default();
             for (results, block) in results.chunks_exact_mut(around.inner).zip(blocks) {
+                covered.add(block.len());
                 match results {
-                    [result] if !is_long || !T::DTYPE.is_float() => *result = fold_short(block, identity, f),
+                    [result] if !is_long || !T::DTYPE.is_float() && block.len() <= STRETCH => {
+                        *result = fold_short(block, identity, f)
+                    }
                     [result] => *result = fold_long(block, identity, f),
                     _ if !is_long => fold_rows(results, block, f),
                     _ => fold_many_rows(results, block, partials, f),
                 }
             }
-            for result in results {
-                *result = result.canonical();
+            for span in stretches(results.len()) {
+                results[span].iter_mut().for_each(|result| *result = result.canonical());
             }
         },
     );
@@ -155,19 +161,32 @@ fn fold_many_rows<T: Copy>(results: &mut [T], block: &[T], partials: &mut [T], f
     fold_many_rows(partial, second, partials, f);
     vectorized(
         #[inline(always)]
-        || results.iter_mut().zip(partial).for_each(|(result, &mut x)| *result = f(*result, x)),
+        || combine(results, partial, &f),
     );
 }
 
 #[inline(always)]
 fn fold_rows<T: Copy>(results: &mut [T], block: &[T], f: impl Fn(T, T) -> T) {
     let (first, rest) = block.split_at(results.len());
-    results.copy_from_slice(first);
+    cancel::copy(results, first);
+    let mut covered = Counter::default();
     for row in rest.chunks_exact(first.len()) {
-        for (result, &x) in results.iter_mut().zip(row) {
-            *result = f(*result, x);
-        }
+        covered.add(row.len());
+        combine(results, row, &f);
     }
+}
+
+#[inline(always)]
+fn combine<T: Copy>(results: &mut [T], row: &[T], f: &impl Fn(T, T) -> T) {
+    in_stretches(
+        results,
+        #[inline(always)]
+        |start, results| {
+            for (result, &x) in results.iter_mut().zip(&row[start..]) {
+                *result = f(*result, x);
+            }
+        },
+    );
 }
 
 #[inline(always)]
@@ -221,7 +240,9 @@ pub fn cumsum(x: &mut Tensor, axis: usize, reverse: bool) -> Result<Tensor> {
     let around = Around::new(x.shape(), axis)?;
     x.make_exclusive()?;
     for_type!(numbers, x.dtype(), |T| {
+        let mut covered = Counter::default();
         for block in x.values_mut::<T>().chunks_exact_mut(around.block().max(1)) {
+            covered.add(block.len());
             match (around.inner, reverse) {
                 (1, false) => run_along(block.iter_mut()),
                 (1, true) => run_along(block.iter_mut().rev()),
@@ -235,8 +256,7 @@ pub fn cumsum(x: &mut Tensor, axis: usize, reverse: bool) -> Result<Tensor> {
 
 fn run_along<'a, T: Number>(mut line: impl Iterator<Item = &'a mut T>) {
     let Some(&mut mut sum) = line.next() else { return };
-    for (position, x) in line.enumerate() {
-        check_now_and_then(position as i64);
+    for x in line.cancellable() {
         sum = x.plus(sum);
         *x = sum.canonical();
     }

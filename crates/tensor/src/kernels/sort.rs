@@ -7,7 +7,8 @@
 use super::Number;
 use super::isa::vectorized;
 use super::walk::Around;
-use crate::{DType, Result, Tensor, cancel};
+use crate::cancel::{self, Cancellable, stretches};
+use crate::{DType, Result, Tensor};
 
 /// Every record starts with the bits 001. It is then also an ordinary positive `f64`, and records are in the same order as
 /// those, whose least and greatest every processor can find a vector at a time.
@@ -97,19 +98,28 @@ impl<T: Number> Sorter<'_, T> {
     fn pack(&mut self, start: usize) -> bool {
         let (bits, values) = (self.position_bits(), &self.values[start..]);
         let keys: &mut [u64] = bytemuck::cast_slice_mut(self.line);
-        match self.around.inner {
-            1 => keys.iter_mut().zip(values).for_each(|(key, x)| *key = x.sort_key()),
-            inner => {
-                keys.iter_mut().zip(values.iter().step_by(inner)).for_each(|(key, x)| *key = x.sort_key())
-            }
-        }
-        let (least, most) = match size_of::<T>() {
-            8 => keys.iter().fold((u64::MAX, 0), |(least, most), &key| (least.min(key), most.max(key))),
+        let (mut least, mut most) = match size_of::<T>() {
+            8 => (u64::MAX, 0),
             size => (0, (1 << (8 * size)) - 1),
         };
+        for span in stretches(keys.len()) {
+            let (values, keys) = (&values[span.start * self.around.inner..], &mut keys[span]);
+            match self.around.inner {
+                1 => keys.iter_mut().zip(values).for_each(|(key, x)| *key = x.sort_key()),
+                inner => {
+                    keys.iter_mut().zip(values.iter().step_by(inner)).for_each(|(key, x)| *key = x.sort_key())
+                }
+            }
+            if size_of::<T>() == 8 {
+                (least, most) =
+                    keys.iter().fold((least, most), |(least, most), &key| (least.min(key), most.max(key)));
+            }
+        }
         let dropped = (bits + LEADING_BITS).saturating_sub((most - least).leading_zeros());
-        for (position, key) in keys.iter_mut().enumerate() {
-            *key = 1 << (u64::BITS - LEADING_BITS) | (*key - least) >> dropped << bits | position as u64;
+        for span in stretches(keys.len()) {
+            for (key, position) in keys[span.clone()].iter_mut().zip(span) {
+                *key = 1 << (u64::BITS - LEADING_BITS) | (*key - least) >> dropped << bits | position as u64;
+            }
         }
         dropped == 0
     }
@@ -120,15 +130,26 @@ impl<T: Number> Sorter<'_, T> {
         let (bits, inner) = (self.position_bits(), self.around.inner);
         let position = |record: i64| record & ((1 << bits) - 1);
         let is_tie = |a: &i64, b: &i64| a >> bits == b >> bits;
-        if !is_exact && self.line.iter().zip(&self.line[1..]).fold(false, |any, (a, b)| any | is_tie(a, b)) {
-            let key = |record| self.values[start + position(record) as usize * inner].sort_key();
-            self.line.chunk_by_mut(is_tie).for_each(|tied| sort_by_key(tied, |record| (key(record), record)));
+        let mut has_tie = false;
+        for span in stretches(if is_exact { 0 } else { self.line.len() }) {
+            let next = &self.line[span.start + 1..];
+            has_tie |= self.line[span].iter().zip(next).fold(false, |any, (a, b)| any | is_tie(a, b));
         }
-        let (outputs, positions) =
-            (self.positions[start..].iter_mut(), self.line.iter().copied().map(position));
-        match inner {
-            1 => outputs.zip(positions).for_each(|(output, position)| *output = position),
-            _ => outputs.step_by(inner).zip(positions).for_each(|(output, position)| *output = position),
+        if has_tie {
+            let key = |record| self.values[start + position(record) as usize * inner].sort_key();
+            let mut covered = cancel::Counter::default();
+            for tied in self.line.chunk_by_mut(is_tie).cancellable() {
+                covered.add(tied.len());
+                sort_by_key(tied, |record| (key(record), record));
+            }
+        }
+        for span in stretches(self.line.len()) {
+            let outputs = self.positions[start + span.start * inner..].iter_mut();
+            let positions = self.line[span].iter().copied().map(position);
+            match inner {
+                1 => outputs.zip(positions).for_each(|(output, position)| *output = position),
+                _ => outputs.step_by(inner).zip(positions).for_each(|(output, position)| *output = position),
+            }
         }
     }
 }
@@ -137,8 +158,9 @@ fn sort_by_key<K: Ord>(records: &mut [i64], key: impl Fn(i64) -> K) {
     if records.len() <= LONGEST_UNINTERRUPTED {
         records.sort_unstable_by_key(|&record| key(record));
     } else {
+        let mut compared = cancel::Counter::default();
         records.sort_unstable_by(|&a, &b| {
-            cancel::check_now_and_then(a);
+            compared.add_item();
             key(a).cmp(&key(b))
         });
     }

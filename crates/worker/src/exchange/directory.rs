@@ -3,9 +3,10 @@
 use rustc_hash::FxHashMap;
 use stepwise_program::REACH;
 use stepwise_protocol::coverage::Probe;
+use stepwise_tensor::cancel::Cancellable;
 use stepwise_tensor::{DType, Result, Tensor};
 
-use super::mismatch;
+use super::{hash_secret, mismatch};
 
 /// What is known of a row that this step uses.
 #[derive(Clone, Copy, Default)]
@@ -37,25 +38,31 @@ pub(crate) fn classify(lookups: usize, inputs: &[Tensor]) -> Result<Vec<Tensor>>
     let (mut rows, capacity) = (Vec::new(), own.iter().map(Tensor::len).max().unwrap_or(0));
     let mut positions: FxHashMap<i64, u32> =
         FxHashMap::with_capacity_and_hasher(capacity, Default::default());
+    let secret = hash_secret();
     let mut position_of = |&id: &i64| {
         let next = rows.len() as u32;
-        let position = *positions.entry(id).or_insert(next);
+        let position = *positions.entry(id ^ secret).or_insert(next);
         rows.extend((position == next).then(Row::default));
         position as usize
     };
     let lists: Vec<Vec<usize>> =
-        own.iter().map(|ids| ids.values().iter().map(&mut position_of).collect()).collect();
+        own.iter().map(|ids| ids.values().iter().cancellable().map(&mut position_of).collect()).collect();
 
     // The oldest first, so that the latest write is the one that stands.
     for (steps_since, [ids, marks]) in past.as_chunks().0.iter().enumerate().rev() {
         let direct = LastWrite::Direct { steps_since: steps_since as u8 };
-        for (id, &mark) in ids.values::<i64>().iter().zip(marks.bytes()) {
-            if let Some(&position) = positions.get(id) {
+        for (id, &mark) in ids.values::<i64>().iter().zip(marks.bytes()).cancellable() {
+            if let Some(&position) = positions.get(&(id ^ secret)) {
                 rows[position as usize].last_write = if mark != 0 { LastWrite::Owned } else { direct };
             }
         }
     }
-    for &position in later.iter().flat_map(Tensor::values::<i64>).filter_map(|id| positions.get(id)) {
+    for &position in later
+        .iter()
+        .flat_map(Tensor::values::<i64>)
+        .cancellable()
+        .filter_map(|id| positions.get(&(id ^ secret)))
+    {
         rows[position as usize].is_wanted = true;
     }
 

@@ -10,9 +10,19 @@ pub(crate) use directory::classify;
 pub(crate) use products::sum_of_products;
 pub(crate) use route::{combine, find, reroute, route, route_to_owners, stitch};
 pub(crate) use rows::{collect, concat, deal, divide, divide_by};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+
 use stepwise_program::Routing;
 use stepwise_tensor::{Result, Tensor, TensorError};
 pub(crate) use tree::tree_sum;
+
+/// What ids are mixed with before they are hashed. No result depends on it. A user who knew the hash could choose ids that all
+/// collide, and so keep a task's thread for hours.
+fn hash_secret() -> i64 {
+    static SECRET: LazyLock<i64> = LazyLock::new(|| RandomState::new().hash_one(0) as i64);
+    *SECRET
+}
 
 fn mismatch(message: impl Into<String>) -> TensorError {
     TensorError::Mismatch(message.into())

@@ -7,11 +7,12 @@ use std::hint::select_unpredictable;
 
 use rustc_hash::FxHashMap;
 use stepwise_program::{OwnerRouting, Routing};
+use stepwise_tensor::cancel::{self, Cancellable, Counter};
 use stepwise_tensor::sum::Addend;
 use stepwise_tensor::{DType, Result, Shape, Tensor, copy_row, prefetch, vectorized, with_addend};
 
 use super::tree::Tree;
-use super::{alike_rows, cut, mismatch, offsets, target_of};
+use super::{alike_rows, cut, hash_secret, mismatch, offsets, target_of};
 
 /// Who asked for each distinct id. It is kept as an int32 tensor, so that it can sit in a slot.
 struct Map<'a> {
@@ -35,7 +36,7 @@ impl<'a> Map<'a> {
         let mut tensor = Tensor::scratch(DType::I32, &[parts.iter().map(|part| part.len()).sum()])?;
         let mut rest: &mut [u32] = bytemuck::cast_slice_mut(tensor.bytes_mut());
         for part in parts {
-            rest.split_off_mut(..part.len()).expect("sized above").copy_from_slice(part);
+            cancel::copy(rest.split_off_mut(..part.len()).expect("sized above"), part);
         }
         Ok(tensor)
     }
@@ -61,12 +62,14 @@ fn number_ids(sources: &[Tensor], total: usize) -> Result<(Vec<i64>, Vec<u32>)> 
     let bits = (total * 2).next_power_of_two().max(2).trailing_zeros();
     let (mut table, mut ids) = (vec![0u32; 1 << bits], vec![0; total + 1]);
     let (mut mentioned, mut count) = (Vec::with_capacity(total), 0);
+    let secret = hash_secret();
     sources.iter().for_each(|source| prefetch(source.bytes()));
     for source in sources {
         source.for_each_id(
             #[inline(always)]
             |id| {
-                let mut at = ((id as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - bits)) as usize;
+                let mut at =
+                    (((id ^ secret) as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - bits)) as usize;
                 // Whether an id is new is a toss-up, so nothing here branches on it.
                 while u64::from(table[at]).min((ids[table[at] as usize] ^ id) as u64) != 0 {
                     at = (at + 1) & (table.len() - 1);
@@ -127,7 +130,8 @@ pub(crate) fn reroute(
     let distinct = Vec::from_iter(ids.iter().map(Tensor::values::<i64>)).concat();
     let marks = Vec::from_iter(marks.iter().map(Tensor::bytes)).concat();
     let bases = offsets(map.counts.iter().copied());
-    let mentioned = map.picks.iter().map(|&[target, position]| bases[target as usize] + position).collect();
+    let mentioned =
+        map.picks.iter().cancellable().map(|&[target, position]| bases[target as usize] + position).collect();
     let target = |position: usize| match marks[position] {
         0 => target_of(far, distinct[position]),
         _ => Ok((far.targets + near.target_of(distinct[position])) as usize),
@@ -146,23 +150,23 @@ fn sort_by_target(
 ) -> Result<Vec<Tensor>> {
     let mut counts = vec![0; targets as usize];
     let mut places = Vec::with_capacity(distinct.len());
-    for position in 0..distinct.len() {
+    for position in (0..distinct.len()).cancellable() {
         let target = target_of(position)?;
         places.push([target as u32, bump(&mut counts[target])]);
     }
     let mut ids = Tensor::scratch(DType::I64, &[places.len()])?;
     let (sorted, bases) = (ids.values_mut::<i64>(), offsets(counts.iter().copied()));
     let rank = |[target, position]: [u32; 2]| bases[target as usize] + position;
-    places.iter().zip(distinct).for_each(|(&place, &id)| sorted[rank(place) as usize] = id);
-    let picks: Vec<[u32; 2]> = mentioned.iter().map(|&id| places[id as usize]).collect();
+    places.iter().zip(distinct).cancellable().for_each(|(&place, &id)| sorted[rank(place) as usize] = id);
+    let picks: Vec<[u32; 2]> = mentioned.iter().cancellable().map(|&id| places[id as usize]).collect();
     let mut times = vec![0; places.len()];
-    for (id, &pick) in mentioned.iter_mut().zip(&picks) {
+    for (id, &pick) in mentioned.iter_mut().zip(&picks).cancellable() {
         *id = rank(pick);
         times[*id as usize] += 1;
     }
     let starts = offsets(times);
     let (mut mentions, mut next, mut mentioned) =
-        (vec![[0; 2]; picks.len()], starts.clone(), mentioned.iter());
+        (vec![[0; 2]; picks.len()], starts.clone(), mentioned.iter().cancellable());
     for (source, shape) in (0..).zip(source_shapes(shapes)) {
         for (position, &id) in (0..shape.iter().product::<usize>() as u32).zip(&mut mentioned) {
             mentions[bump(&mut next[id as usize]) as usize] = [source, position];
@@ -175,17 +179,25 @@ fn sort_by_target(
 
 /// A map for [`stitch`] alone, which takes the row of each id from the first of `lists` that has it.
 pub(crate) fn find(ids: &Tensor, lists: &[Tensor]) -> Result<Tensor> {
-    let total = lists.iter().map(Tensor::len).sum();
+    let (total, secret) = (lists.iter().map(Tensor::len).sum(), hash_secret());
     let mut places: FxHashMap<i64, [u32; 2]> = FxHashMap::with_capacity_and_hasher(total, Default::default());
     for (list, known) in lists.iter().enumerate().rev() {
         places.extend(
-            known.values::<i64>().iter().zip(0..).map(|(&id, position)| (id, [list as u32, position])),
+            known
+                .values::<i64>()
+                .iter()
+                .zip(0..)
+                .cancellable()
+                .map(|(&id, position)| (id ^ secret, [list as u32, position])),
         );
     }
     let pick = |id: &i64| {
-        places.get(id).copied().ok_or_else(|| mismatch(format!("internal error: no owner has row {id}")))
+        places
+            .get(&(id ^ secret))
+            .copied()
+            .ok_or_else(|| mismatch(format!("internal error: no owner has row {id}")))
     };
-    let picks: Vec<[u32; 2]> = ids.values().iter().map(pick).collect::<Result<_>>()?;
+    let picks: Vec<[u32; 2]> = ids.values().iter().cancellable().map(pick).collect::<Result<_>>()?;
     let counts: Vec<u32> = lists.iter().map(|list| list.len() as u32).collect();
     Map { shapes: &[1, picks.len() as u32], counts: &counts, starts: &[], mentions: &picks, picks: &picks }
         .to_tensor()
@@ -228,7 +240,9 @@ fn pick_rows(picks: &[[u32; 2]], targets: &[Tensor], out: &mut [u8]) {
     let width = targets[0].row_bytes();
     let targets: Vec<&[u8]> = targets.iter().map(Tensor::bytes).collect();
     let row = |[target, position]: [u32; 2]| &targets[target as usize][position as usize * width..][..width];
+    let mut covered = Counter::default();
     for (at, (out, &pick)) in out.chunks_exact_mut(width.max(1)).zip(picks).enumerate() {
+        covered.add(width);
         if let Some(&later) = picks.get(at + AHEAD) {
             prefetch(row(later));
         }
@@ -262,8 +276,10 @@ fn sum_mentions<T: Addend>(map: &Map, leaves: &[u32], sources: &[Tensor], sums: 
     let sources: Vec<&[T]> = sources.iter().map(Tensor::values).collect();
     let row = |[source, position]: [u32; 2]| &sources[source as usize][position as usize * width..][..width];
     let (mut coming, mut tree) = (map.mentions.get(AHEAD..).unwrap_or_default().iter(), Tree::new());
+    let mut covered = Counter::default();
     for (distinct, sum) in sums.values_mut::<T>().chunks_exact_mut(width.max(1)).enumerate() {
         let mentions = map.mentions_of(distinct);
+        covered.add(mentions.len() * width);
         for &later in coming.by_ref().take(mentions.len().min(AHEAD)) {
             prefetch(bytemuck::cast_slice(row(later)));
         }

@@ -2,6 +2,7 @@
 
 use stepwise_graph::Sharding;
 use stepwise_program::Routing;
+use stepwise_tensor::cancel::{self, Cancellable, Counter};
 use stepwise_tensor::{DType, Result, Tensor};
 
 use super::{alike_rows, cut, mismatch, target_of};
@@ -34,10 +35,14 @@ pub(crate) fn collect(pairs: &[Tensor]) -> Result<Tensor> {
         if ids.dtype() != DType::I64 || ids.shape() != [values.rows()] {
             return Err(mismatch(format!("{} rows do not fit ids {:?}", values.rows(), ids.shape())));
         }
-        rows.extend(ids.values::<i64>().iter().zip(rows_of(values)));
+        rows.extend(ids.values::<i64>().iter().zip(rows_of(values)).cancellable());
     }
-    rows.sort_by_key(|(id, _)| **id);
-    stack(first, &rows.into_iter().map(|(_, row)| row).collect::<Vec<_>>())
+    let mut compared = Counter::default();
+    rows.sort_by(|(a, _), (b, _)| {
+        compared.add_item();
+        a.cmp(b)
+    });
+    stack(first, &rows.into_iter().cancellable().map(|(_, row)| row).collect::<Vec<_>>())
 }
 
 /// Runs of the parts that `numpy.array_split` would make.
@@ -81,8 +86,10 @@ fn stack(like: &Tensor, rows: &[&[u8]]) -> Result<Tensor> {
 fn join_bytes<'a>(like: &Tensor, rows: usize, runs: impl Iterator<Item = &'a [u8]>) -> Result<Tensor> {
     let mut joined = Tensor::scratch(like.dtype(), &[&[rows], like.row_shape()].concat())?;
     let mut rest = joined.bytes_mut();
+    let mut covered = Counter::default();
     for run in runs {
-        rest.split_off_mut(..run.len()).expect("the runs are whole rows").copy_from_slice(run);
+        covered.add(run.len());
+        cancel::copy(rest.split_off_mut(..run.len()).expect("the runs are whole rows"), run);
     }
     Ok(joined)
 }

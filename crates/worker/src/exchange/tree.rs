@@ -1,5 +1,6 @@
 //! Sums in the one order that the graph allows: along the binary tree over replica indices.
 
+use stepwise_tensor::cancel::{self, STRETCH};
 use stepwise_tensor::sum::Addend;
 use stepwise_tensor::{Result, Tensor, copy_row, vectorized, with_addend};
 
@@ -108,10 +109,19 @@ pub(crate) fn tree_sum(leaves: &[u32], terms: &[Tensor]) -> Result<Tensor> {
 }
 
 fn sum_slices<T: Addend>(tree: &mut Tree<T>, leaves: &[u32], terms: &[&[T]], sum: &mut [T]) {
-    vectorized(
-        #[inline(always)]
-        || tree.sum(sum, leaves.iter().copied().zip(terms.iter().copied())),
-    );
+    // Columns are summed apart from each other, so a long sum can go a stretch at a time.
+    let width = (STRETCH / terms.len().max(1)).next_multiple_of(COLUMNS).max(COLUMNS);
+    for (index, sum) in sum.chunks_mut(width).enumerate() {
+        if index > 0 {
+            cancel::check();
+        }
+        let span = index * width..index * width + sum.len();
+        let terms = terms.iter().map(|term| &term[span.clone()]);
+        vectorized(
+            #[inline(always)]
+            || tree.sum(sum, leaves.iter().copied().zip(terms)),
+        );
+    }
 }
 
 #[cfg(test)]

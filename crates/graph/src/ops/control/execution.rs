@@ -279,7 +279,7 @@ impl Scanning {
             let (first, now) = (stack.row_shape(), piece.shape());
             ensure!(first == now, "a result had shape {first:?} at first, and then {now:?}");
             let width = piece.bytes().len();
-            stack.bytes_mut()[row * width..][..width].copy_from_slice(piece.bytes());
+            stepwise_tensor::cancel::copy(&mut stack.bytes_mut()[row * width..][..width], piece.bytes());
         }
         (self.carry, self.rows_done) = (results, self.rows_done + 1);
         Ok(())

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use stepwise_tensor::cancel::Cancellable;
 use stepwise_tensor::kernels::{self, Stride};
 use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure};
 
@@ -47,7 +48,7 @@ fn resolve(along: &ShardedAxis, ids: &Tensor) -> Result<Vec<usize>> {
         let position = if index < 0 { size.checked_add_signed(index as isize) } else { Some(index as usize) };
         position.filter(|&position| position < size).ok_or(TensorError::OutOfRange { index, size })
     };
-    kernels::cast(ids, DType::I64)?.values::<i64>().iter().map(position).collect()
+    kernels::cast(ids, DType::I64)?.values::<i64>().iter().cancellable().map(position).collect()
 }
 
 fn id_vector(positions: impl Iterator<Item = usize>) -> Result<Tensor> {

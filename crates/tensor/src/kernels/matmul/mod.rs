@@ -17,6 +17,7 @@ use self::tiles::Matrix;
 use super::Pairwise;
 use super::checks::check_same_type;
 use super::walk::{Walk, broadcast};
+use crate::cancel::Counter;
 use crate::{DType, Result, Tensor, ensure};
 
 /// Refuses the types and ranks of operands that cannot be multiplied.
@@ -138,7 +139,9 @@ pub(super) fn transpose_matrices(x: &Tensor, swapped: &[usize]) -> Result<Tensor
     let (matrices, mut output) = (Factor::new(x, false, false), Tensor::scratch(x.dtype(), swapped)?);
     for_type!(numbers, x.dtype(), |T| {
         let (tiles, size) = (T::tiles(), matrices.stored[0] * matrices.stored[1]);
+        let mut covered = Counter::default();
         for (index, one) in output.values_mut::<T>().chunks_exact_mut(size).enumerate() {
+            covered.add(size);
             tiles.write_transposed(one, matrices.matrix(index));
         }
         Ok(output)
@@ -160,10 +163,12 @@ fn multiply_stacks<T: Tiled>(
     let size = left.shape()[0] * right.shape()[1];
     let walk = Walk::broadcasting(stack, [left.stack, right.stack]);
     let ([left_step, right_step], mut outcome) = (walk.steps(), Ok(()));
+    let mut covered = Counter::default();
     walk.for_each(output, size, |run, [left_start, right_start]| {
         for (i, product) in run.chunks_exact_mut(size).enumerate() {
             let (a, b) =
                 (left.matrix(left_start + i * left_step), right.matrix(right_start + i * right_step));
+            covered.add(size * left.shape()[1]);
             if outcome.is_ok() {
                 outcome = tiles.multiply(product, a, b);
             }

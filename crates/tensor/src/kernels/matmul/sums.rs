@@ -54,7 +54,7 @@ pub(super) unsafe fn sum<V: Lanes>(output: &mut [V::Element], terms: &[Term<'_, 
         );
     }
     let mut column = 0;
-    let is_long = output.len().saturating_mul(terms[0].b.shape()[0]) >= LONG_PRODUCT;
+    let is_long = output.len().saturating_mul(terms.len() * terms[0].b.shape()[0]) >= LONG_PRODUCT;
     while column < columns {
         if is_long {
             crate::cancel::check();

@@ -84,8 +84,8 @@ pub(super) unsafe fn transpose<V: Lanes>(
     assert!(output.len() >= (x.columns - 1) * stride + x.rows && x.has_dense_rows());
     let mut covered = crate::cancel::Counter::default();
     for top in (0..x.rows).step_by(V::WIDTH) {
-        covered.add(V::WIDTH * x.columns);
         for left in (0..x.columns).step_by(V::WIDTH) {
+            covered.add(V::WIDTH * V::WIDTH);
             let (rows, columns) = (V::WIDTH.min(x.rows - top), V::WIDTH.min(x.columns - left));
             // SAFETY: only the rows and columns of the square that are inside the matrix are read and written.
             unsafe {
