@@ -44,6 +44,24 @@ def test_a_large_plan_is_patched_around_a_machine_and_then_outlives_its_leader(t
         assert state(session) == state(serial)
 
 
+def test_a_large_plan_is_patched_around_a_machine_that_held_shards(tmp_path):
+    job = Ranker(Options(shard_mb=0.1, copies=2), shards=12).client(towers=36)
+    with sw.local(12, 36, 12, 1, tmp_path) as cluster, cluster.session() as session, sw.serial() as serial:
+        step, reference = (
+            side.compile(job.fetch, job.updates, placer="nested") for side in (session, serial)
+        )
+        victim = cluster.nodes("parameter")[0].machine
+        agent = next(node for node in cluster.nodes("agent") if node.name == victim)
+        pending = [step.submit() for _ in range(40)]
+        pending[0].result()
+        os.killpg(agent.pid, signal.SIGKILL)
+        pending += [step.submit() for _ in range(40)]
+        assert [it.result()["loss"] for it in pending] == [reference.run()["loss"] for _ in pending]
+        assert logged(tmp_path, "patched a plan for its shards' new holders")
+        assert session.losses() == []
+        assert state(session) == state(serial)
+
+
 def test_machines_are_not_given_up_with_the_relays_of_their_heartbeats(tmp_path):
     count = MOST_RELAYS + 12
     with sw.local(1, count - 1, count, 1, tmp_path) as cluster:

@@ -29,10 +29,10 @@ pub(crate) fn steps_that_fit(
     cluster: &Cluster,
     placement: &Placement,
     net: &Net,
-    urgency: &[f64],
+    order: &[u32],
 ) -> Result<u32, GraphError> {
     let mut most = u64::from(u32::MAX);
-    for (task, usage) in peaks(flow, net, urgency).into_iter() {
+    for (task, usage) in peaks(flow, net, order).into_iter() {
         let position = cluster.position(task).expect("a plan uses the cluster's tasks");
         let free_bytes = placement.free_bytes[position];
         if usage.peak_bytes > free_bytes {
@@ -48,15 +48,13 @@ pub(crate) fn steps_that_fit(
     Ok(most as u32)
 }
 
-fn peaks(flow: &Flow, net: &Net, urgency: &[f64]) -> Vec<(TaskId, Usage)> {
+fn peaks(flow: &Flow, net: &Net, order: &[u32]) -> Vec<(TaskId, Usage)> {
     let mut reads = vec![0u32; net.wires.len()];
     net.work.iter().flat_map(|work| &work.inputs).for_each(|wire| reads[wire.index()] += 1);
     let copied = copied_shards(flow, net);
-    let mut order: Vec<usize> = (0..net.work.len()).collect();
-    order.sort_by(|&a, &b| urgency[b].total_cmp(&urgency[a]));
     let mut held = vec![0u64; net.wires.len()];
     let mut usages: FxHashMap<Place, Usage> = FxHashMap::default();
-    for work in order.into_iter().map(|index| &net.work[index]) {
+    for work in net.in_order(order) {
         // An output may take the place of an input.
         for &wire in &work.inputs {
             reads[wire.index()] -= 1;

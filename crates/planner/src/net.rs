@@ -136,6 +136,11 @@ impl Net {
         wires.into_iter().map(|id| self.wire(id).size.bytes).fold(0, u64::saturating_add)
     }
 
+    /// The work at some positions.
+    pub fn in_order<'a>(&'a self, positions: &'a [u32]) -> impl Iterator<Item = &'a Work> {
+        positions.iter().map(|&position| &self.work[position as usize])
+    }
+
     pub fn set_dispatch(&mut self, wire: WireId, dispatch: Dispatch) {
         self.wires[wire.index()].dispatch = dispatch;
     }

@@ -17,17 +17,17 @@ pub(crate) use transfers::insert_transfers;
 
 use crate::links::Links;
 use crate::net::Net;
+use crate::threads::Threads;
 
 /// Each machine's programs, and its place in the launch tree.
 pub(crate) fn machine_plans(
-    net: Net,
-    messages: &[Message],
+    (net, messages, order): (&Net, &[Message], &[u32]),
     root: MachineId,
     links: &Links,
-    urgency: &[f64],
+    threads: Threads,
 ) -> BTreeMap<MachineId, MachinePlan> {
     let mut machines = BTreeMap::from([(root, MachinePlan::default())]);
-    let (programs, edges) = programs::cut(net, messages, urgency);
+    let (programs, edges) = programs::cut(net, messages, order, threads);
     for (message, edge) in messages.iter().zip(edges) {
         if let Place::Agent(from) = message.from {
             let sender = machines.entry(from).or_default();

@@ -1,8 +1,10 @@
 //! Brings each tensor to the places that read it, one link at a time, and to each machine once.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use smallvec::SmallVec;
 use stepwise_program::{Action, MachineId, Place};
 
 use crate::Costs;
@@ -11,38 +13,79 @@ use crate::links::Links;
 use crate::net::{Dispatch, Net, Wire, WireId, Wires, Work, stripes_of};
 
 /// Tensors that go from one machine to the same others, and so can share one tree's frames.
-type Multicast = (MachineId, Vec<MachineId>, bool);
+type Multicast = (MachineId, SmallVec<[MachineId; 2]>, bool);
 
 /// Gives a net in which work reads only its own place's wires, apart from moves.
 pub(crate) fn insert_transfers(Net { work, wires }: Net, links: &Links, costs: &Costs) -> Net {
-    let mut readers: Vec<Vec<Place>> = vec![Vec::new(); wires.len()];
-    for work in &work {
-        let remote = work.needs().filter(|wire| wires[wire.index()].place != work.place);
-        remote.for_each(|wire| readers[wire.index()].push(work.place));
-    }
+    let mut readers = Readers::find(&work, &wires);
     let mut multicast_bytes: FxHashMap<Multicast, u64> = FxHashMap::default();
-    for (wire, readers) in wires.iter().zip(&readers) {
-        let multicast = multicast(wire, readers);
-        if wire.bundled && multicast.1.len() > 1 && wire.dispatch == Dispatch::Early {
-            *multicast_bytes.entry(multicast).or_default() += wire.size.bytes;
+    for (wire, id) in wires.iter().zip((0..).map(WireId)) {
+        if wire.bundled && wire.dispatch == Dispatch::Early && readers.of(id).len() > 1 {
+            *multicast_bytes.entry(multicast(wire, readers.of(id))).or_default() += wire.size.bytes;
         }
     }
-    let net = Net { work: Vec::with_capacity(2 * work.len()), wires };
+    let net = Net { work: Vec::with_capacity(work.len() + 2 * readers.places.len()), wires };
     let mut mover = Mover { net, copies: FxHashMap::default(), multicast_bytes, links, costs };
+    let mut copies = vec![WireId(0); readers.places.len()];
     for mut work in work {
         for wire in work.inputs.iter_mut().chain(&mut work.after) {
-            *wire = mover.copy(*wire, work.place).expect("a wire is delivered as soon as it is made");
+            if mover.net.wire(*wire).place != work.place {
+                *wire = copies[readers.take_next(*wire)];
+            }
         }
         let outputs = work.outputs();
         mover.net.work.push(work);
-        outputs.for_each(|wire| mover.deliver(wire, &readers[wire.index()]));
+        outputs.for_each(|wire| mover.deliver(wire, readers.of(wire), &mut copies[readers.range(wire)]));
     }
     mover.net
 }
 
+/// Every use of a wire in another place than its own.
+struct Readers {
+    /// By wire, and for each in the order of the work.
+    places: Vec<Place>,
+    /// For each wire, the positions in `places` of the uses that have not been taken.
+    ranges: Vec<(u32, u32)>,
+}
+
+impl Readers {
+    fn find(work: &[Work], wires: &[Wire]) -> Self {
+        let uses = work.iter().flat_map(|work| work.needs().map(|wire| (wire, work.place)));
+        let uses: Vec<_> = uses.filter(|&(wire, place)| wires[wire.index()].place != place).collect();
+        let (mut ranges, mut end) = (vec![(0, 0); wires.len()], 0);
+        uses.iter().for_each(|(wire, _)| ranges[wire.index()].1 += 1);
+        for range in &mut ranges {
+            (*range, end) = ((end, end), end + range.1);
+        }
+        let mut places = vec![Place::Agent(MachineId(0)); uses.len()];
+        for (wire, place) in uses {
+            let (_, end) = &mut ranges[wire.index()];
+            places[*end as usize] = place;
+            *end += 1;
+        }
+        Self { places, ranges }
+    }
+
+    fn range(&self, wire: WireId) -> Range<usize> {
+        let (start, end) = self.ranges[wire.index()];
+        start as usize..end as usize
+    }
+
+    fn of(&self, wire: WireId) -> &[Place] {
+        &self.places[self.range(wire)]
+    }
+
+    /// The position of a wire's next use.
+    fn take_next(&mut self, wire: WireId) -> usize {
+        let (start, _) = &mut self.ranges[wire.index()];
+        *start += 1;
+        *start as usize - 1
+    }
+}
+
 fn multicast(wire: &Wire, readers: &[Place]) -> Multicast {
     let source = wire.place.machine();
-    let mut machines: Vec<_> =
+    let mut machines: SmallVec<_> =
         readers.iter().map(|place| place.machine()).filter(|&machine| machine != source).collect();
     machines.sort_unstable();
     machines.dedup();
@@ -51,6 +94,7 @@ fn multicast(wire: &Wire, readers: &[Place]) -> Multicast {
 
 struct Mover<'a> {
     net: Net,
+    /// Where the wire that is being delivered has come to so far, and its stripes.
     copies: FxHashMap<(WireId, Place), WireId>,
     multicast_bytes: FxHashMap<Multicast, u64>,
     links: &'a Links,
@@ -62,14 +106,20 @@ impl Mover<'_> {
         if self.net.wire(wire).place == place { Some(wire) } else { self.copies.get(&(wire, place)).copied() }
     }
 
-    fn deliver(&mut self, wire: WireId, readers: &[Place]) {
+    /// Fills in the copy that each reader is to use.
+    fn deliver(&mut self, wire: WireId, readers: &[Place], copies: &mut [WireId]) {
         if readers.is_empty() {
             return;
         }
         let source = *self.net.wire(wire);
         self.hop(wire, source.place, Place::Agent(source.place.machine()));
         self.broadcast(wire, &multicast(&source, readers));
-        readers.iter().for_each(|&reader| self.hop(wire, Place::Agent(reader.machine()), reader));
+        for (&reader, copy) in readers.iter().zip(copies) {
+            *copy = self.hop(wire, Place::Agent(reader.machine()), reader);
+        }
+        // Clearing takes time in proportion to the capacity, which one broadcast can make large.
+        self.copies.clear();
+        self.copies.shrink_to(4);
     }
 
     fn broadcast(&mut self, wire: WireId, multicast @ (source, machines, _): &Multicast) {
@@ -135,19 +185,24 @@ impl Mover<'_> {
 
     /// From one agent to another, through relays if their link is cut.
     fn cross(&mut self, wire: WireId, from: MachineId, to: MachineId) {
+        if self.links.are_direct(from, to) {
+            self.hop(wire, Place::Agent(from), Place::Agent(to));
+            return;
+        }
         let path: Vec<Place> = self.links.path(from, to).into_iter().map(Place::Agent).collect();
         let nearest = path.iter().rposition(|&agent| self.copy(wire, agent).is_some()).unwrap_or(0);
-        path[nearest..].windows(2).for_each(|link| self.hop(wire, link[0], link[1]));
+        path[nearest..].windows(2).for_each(|link| _ = self.hop(wire, link[0], link[1]));
     }
 
-    /// Over one link, unless it is already there.
-    fn hop(&mut self, wire: WireId, from: Place, to: Place) {
-        if self.copy(wire, to).is_none() {
+    /// Over one link, unless it is already there. Gives the copy.
+    fn hop(&mut self, wire: WireId, from: Place, to: Place) -> WireId {
+        self.copy(wire, to).unwrap_or_else(|| {
             let Wire { size, node, bundled, dispatch, .. } = *self.net.wire(wire);
             let work = Work { action: None, ..Work::new(Action::Receive, to, self.copy(wire, from), node) };
             let copy = self.net.push(work, [size], bundled)[0];
             self.net.set_dispatch(copy, dispatch);
             self.copies.insert((wire, to), copy);
-        }
+            copy
+        })
     }
 }

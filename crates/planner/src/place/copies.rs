@@ -1,13 +1,14 @@
 //! Finds tasks for further copies of shards.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
-use stepwise_graph::{GraphError, TaskKind, Variable};
-use stepwise_program::{Homes, Standbys, TaskId};
+use rustc_hash::FxHashMap;
+use stepwise_graph::{Constraint, GraphError, TaskKind, Variable};
+use stepwise_program::{Homes, MachineId, Standbys, TaskId};
 
 use super::Room;
-use super::constraints::Allowed;
 use super::shards::shard_bytes;
 use crate::Cluster;
 
@@ -43,7 +44,7 @@ pub fn place_copies(missing_copies: &[MissingCopy], cluster: &Cluster) -> Vec<Op
     };
     let mut families: Vec<_> = families.into_values().collect();
     families.sort_by_key(|family| Reverse(bytes(family).max(GRAIN_BYTES).ilog2()));
-    let mut chooser = Chooser { room: Room::new(cluster, None), taken: vec![0; cluster.tasks.len()] };
+    let mut chooser = Chooser::new(cluster);
     let mut chosen = vec![None; missing_copies.len()];
     for family in families {
         let together = chooser.choose(&missing_copies[family[0]], bytes(&family));
@@ -81,11 +82,12 @@ pub(crate) fn place_standbys(
         if standbys[at].iter().flatten().any(|&task| position(&cluster, task).is_none()) {
             return Err(variable.blame("one of its copies is on a task that cannot be reached"));
         }
+        let alike: Vec<_> = standbys.iter().zip(homes).filter(|_| known[at].is_none()).filter(|it| *it.1 == homes[at]).collect();
         for (shard, &home) in (0..).zip(&homes[at]).filter(|_| known[at].is_none()) {
             let task = position(&cluster, home).expect("it was just placed there");
             cluster.tasks[task].used_bytes += shard_bytes(&[variable], shard as usize);
             if variable.copies > 1 {
-                let beside = standby_beside(&homes[at], shard, homes.iter().zip(&standbys));
+                let beside = alike.iter().find_map(|(standbys, _)| standbys[shard as usize].first().copied());
                 missing_copies.push(MissingCopy { variable, shard, holders: vec![home], beside });
                 owners.push(at);
             }
@@ -101,35 +103,86 @@ pub(crate) fn place_standbys(
     Ok(standbys)
 }
 
+/// Looks at one task of each class, so that a choice takes no longer among many like machines than among few.
 struct Chooser<'a> {
     room: Room<'a>,
     /// How many families each task has been given.
     taken: Vec<u32>,
+    classes: BTreeMap<Class<'a>, BTreeSet<TaskId>>,
+    /// The position of the task with each name.
+    named: FxHashMap<&'a str, usize>,
 }
 
-impl Chooser<'_> {
+/// All that a choice depends on, but for a task's name and its machine's id.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Class<'a> {
+    /// The bytes that are free, and in all.
+    memory: (u64, u64),
+    taken: u32,
+    was_used: bool,
+    is_for_parameters: bool,
+    is_spare: bool,
+    zone: Option<&'a String>,
+}
+
+impl<'a> Chooser<'a> {
+    fn new(cluster: &'a Cluster) -> Self {
+        let named = cluster.tasks.iter().map(|task| &task.spec.name[..]).zip(0..).collect();
+        let (room, taken) = (Room::new(cluster, None), vec![0; cluster.tasks.len()]);
+        let mut chooser = Self { room, taken, classes: BTreeMap::new(), named };
+        (0..cluster.tasks.len()).for_each(|at| chooser.enter_class(at));
+        chooser
+    }
+
+    fn class(&self, at: usize) -> Class<'a> {
+        let (cluster, task) = (self.room.cluster, &self.room.cluster.tasks[at]);
+        Class {
+            memory: (self.room.free_bytes[at], task.spec.memory_bytes),
+            taken: self.taken[at],
+            was_used: task.used_bytes > 0,
+            is_for_parameters: task.spec.kind == TaskKind::Parameter,
+            is_spare: task.spare,
+            zone: cluster.zones.get(&task.id.machine),
+        }
+    }
+
+    fn enter_class(&mut self, at: usize) {
+        self.classes.entry(self.class(at)).or_default().insert(self.room.id(at));
+    }
+
     /// A constraint is only a preference here: one that names a single machine could never be met.
     fn choose(&mut self, missing_copy: &MissingCopy, bytes: u64) -> Option<TaskId> {
-        let (cluster, constraint) = (self.room.cluster, &missing_copy.variable.constraint);
-        let allowed = Allowed::by(constraint, cluster).ok();
-        let is_apart = |id: TaskId| missing_copy.holders.iter().all(|holder| holder.machine != id.machine);
-        let fits = |&at: &usize| self.room.free_bytes[at] >= bytes && is_apart(cluster.tasks[at].id);
-        let home_zone = cluster.zones.get(&missing_copy.holders[0].machine);
-        let best = (0..cluster.tasks.len()).filter(fits).min_by_key(|&at| {
-            let task = &cluster.tasks[at];
+        let (cluster, home) = (self.room.cluster, missing_copy.holders[0].machine);
+        let Constraint { tasks: names, kind, .. } = &missing_copy.variable.constraint;
+        let named: BTreeSet<usize> = names.iter().filter_map(|name| self.named.get(&name[..]).copied()).collect();
+        let is_apart = |id: &TaskId| missing_copy.holders.iter().all(|holder| holder.machine != id.machine);
+        let next = TaskId { machine: MachineId(home.0 + 1), index: 0 };
+        let nearest = |tasks: &BTreeSet<TaskId>| tasks.range(next..).chain(tasks).copied().find(is_apart);
+        let candidates = self.classes.values().filter_map(nearest).chain(missing_copy.beside);
+        let candidates = candidates.filter_map(|id| self.room.position(id)).chain(named.iter().copied());
+        let fits = |&at: &usize| self.room.free_bytes[at] >= bytes && is_apart(&cluster.tasks[at].id);
+        let home_zone = cluster.zones.get(&home);
+        let best = candidates.filter(fits).min_by_key(|&at| {
+            let (task, class, grain) = (&cluster.tasks[at], self.class(at), bytes.max(GRAIN_BYTES));
             let used = task.spec.memory_bytes - self.room.free_bytes[at];
-            let grain = bytes.max(GRAIN_BYTES);
             (
-                cluster.zones.get(&task.id.machine) == home_zone,
+                class.zone == home_zone,
                 missing_copy.beside != Some(task.id),
-                !allowed.as_ref().is_some_and(|allowed| allowed.contains(at)),
-                (task.spec.kind != TaskKind::Parameter, task.spare),
-                (used.saturating_add(grain / 2) / grain, self.taken[at], task.used_bytes > 0),
-                task.id.machine.0.wrapping_sub(missing_copy.holders[0].machine.0),
+                !names.is_empty() && !named.contains(&at) || kind.is_some_and(|kind| kind != task.spec.kind),
+                (!class.is_for_parameters, class.is_spare),
+                (used.saturating_add(grain / 2) / grain, class.taken, class.was_used),
+                (task.id.machine.0.wrapping_sub(home.0), at),
             )
         })?;
+        if let Entry::Occupied(mut class) = self.classes.entry(self.class(best)) {
+            class.get_mut().remove(&self.room.id(best));
+            if class.get().is_empty() {
+                class.remove();
+            }
+        }
         self.room.free_bytes[best] -= bytes;
         self.taken[best] += 1;
+        self.enter_class(best);
         Some(cluster.tasks[best].id)
     }
 }

@@ -14,6 +14,7 @@ use stepwise_program::{Place, REACH, TaskId};
 
 use crate::explain::time;
 use crate::net::{Net, Work};
+use crate::threads::Threads;
 use crate::{Cluster, Costs};
 
 /// A smaller share of a task's time delays no other plan.
@@ -50,7 +51,8 @@ impl Model {
     pub fn forecast(&self, cluster: &Cluster, costs: &Costs) -> Forecast {
         let priced = Priced::new(self, cluster, costs);
         let window = self.useful_window(costs);
-        let [latency, chain] = [false, true].map(|chain_alone| steady::one_step(&priced, chain_alone));
+        let (latency, chain) = Threads::for_size(self.jobs.len() as u64)
+            .join(|| steady::one_step(&priced, false), || steady::one_step(&priced, true));
         let mut limits: Vec<_> = priced
             .busiest_processes(cluster)
             .chain(priced.busiest_wire())
@@ -171,8 +173,10 @@ impl<'a> Priced<'a> {
     }
 }
 
-/// For each piece of work, the time along the longest path from its start to the end of the step.
-pub(crate) fn urgency(net: &Net, costs: &Costs) -> Vec<f64> {
+/// The positions of the work, by the time along the longest path from its start to the end of the step, the longest first.
+///
+/// Nothing is more urgent than what it needs, and equals keep their order, so each still follows that.
+pub(crate) fn by_urgency(net: &Net, costs: &Costs) -> Vec<u32> {
     let mut remaining = vec![0.0f64; net.wires.len()];
     let from_start = |work: &Work| {
         let own = match work.action {
@@ -184,7 +188,8 @@ pub(crate) fn urgency(net: &Net, costs: &Costs) -> Vec<f64> {
         work.needs().for_each(|wire| remaining[wire.index()] = remaining[wire.index()].max(total));
         total
     };
-    let mut urgency: Vec<f64> = net.work.iter().rev().map(from_start).collect();
+    let mut urgency: Vec<_> = net.work.iter().rev().map(from_start).zip((0..net.work.len() as u32).rev()).collect();
     urgency.reverse();
-    urgency
+    urgency.sort_by(|a, b| b.0.total_cmp(&a.0));
+    urgency.into_iter().map(|(_, position)| position).collect()
 }

@@ -50,13 +50,13 @@ pub(super) enum Kind {
 }
 
 impl Model {
-    pub(crate) fn new(net: &Net, messages: &[Message], urgency: &[f64], most_in_flight: u32) -> Self {
+    pub(crate) fn new(net: &Net, messages: &[Message], order: &[u32], most_in_flight: u32) -> Self {
         let model = Self::without_jobs(most_in_flight);
         let (processes, needs, stores, owned) = Default::default();
         let mut builder =
             Builder { model, processes, makers: vec![0; net.wires.len()], needs, stores, owned };
         messages.iter().for_each(|message| builder.add_message(message));
-        builder.add_work(net, urgency);
+        builder.add_work(net, order);
         builder.add_launches();
         builder.connect()
     }
@@ -139,18 +139,16 @@ impl Builder {
         self.model.jobs[receive as usize].needs = 1;
     }
 
-    fn add_work(&mut self, net: &Net, urgency: &[f64]) {
-        let work = net.work.iter().zip(urgency);
-        let mut work: Vec<_> =
-            work.filter_map(|(work, &urgency)| Some((work, work.action.as_ref()?, urgency))).collect();
+    fn add_work(&mut self, net: &Net, order: &[u32]) {
+        let work = net.in_order(order).filter_map(|work| Some((work, work.action.as_ref()?)));
         // A write follows at once on what it needs, as in a real program.
-        let is_write = |action: &Action| matches!(action, Action::Write(..) | Action::Keep(_));
-        work.sort_by(|a, b| is_write(b.1).cmp(&is_write(a.1)).then(b.2.total_cmp(&a.2)));
+        let (writes, rest): (Vec<_>, Vec<_>) =
+            work.partition(|(_, action)| matches!(action, Action::Write(..) | Action::Keep(_)));
         let mut is_cold = vec![false; net.wires.len()];
         let arrivals =
             net.work.iter().filter(|work| work.action.is_none() && matches!(work.place, Place::Task(_)));
         arrivals.flat_map(|work| work.outputs()).for_each(|wire| is_cold[wire.index()] = true);
-        for (work, action, _) in work {
+        for (work, action) in writes.into_iter().chain(rest) {
             // The first to read a tensor from elsewhere brings it into the cache.
             let cold = work.inputs.iter().copied().filter(|wire| std::mem::take(&mut is_cold[wire.index()]));
             let cold_bytes = net.bytes(cold);

@@ -1,0 +1,147 @@
+//! From a placement to a plan: chooses the form of its exchange, and writes out its programs.
+
+use stepwise_graph::GraphError;
+use stepwise_program::{ExchangeForm, Homes, Placer, Standbys};
+
+use crate::flow::Flow;
+use crate::links::Links;
+use crate::lower::{self, Ownable};
+use crate::net::Net;
+use crate::partition::{self, Message};
+use crate::place::{self, Placement};
+use crate::precedent::Choices;
+use crate::threads::Threads;
+use crate::{Cluster, EarlierTasks, Forecast, Model, Plan, Precedent, Request, Traffic, explain, memory, predict};
+
+/// Owners are chosen only if they cut a step to this share, since they take more processor time than shards alone.
+const WORTH_OWNERS: f64 = 0.95;
+/// A nested exchange replaces a flat one only if it cuts a step to this share. Each of its further hops waits for the slowest
+/// of many frames, which a forecast leaves out.
+const WORTH_NESTING: f64 = 0.65;
+
+/// What all of one step's drafts share.
+pub(crate) struct Drafter<'a> {
+    request: &'a Request<'a>,
+    flow: &'a Flow<'a>,
+    /// The part of the request's cluster that one plan can use.
+    cluster: &'a Cluster,
+    links: &'a Links,
+    threads: Threads,
+}
+
+/// A placement with all that follows from it, whatever the form of its exchange.
+struct Placed {
+    placement: Placement,
+    standbys: Vec<Standbys>,
+    ownable: Ownable,
+}
+
+/// One form of exchange, worked out in full.
+struct Draft {
+    form: ExchangeForm,
+    net: Net,
+    messages: Vec<Message>,
+    /// The positions of the net's work, the most urgent first.
+    order: Vec<u32>,
+    most_in_flight: u32,
+}
+
+impl Draft {
+    fn model(&self) -> Model {
+        Model::new(&self.net, &self.messages, &self.order, self.most_in_flight)
+    }
+}
+
+impl<'a> Drafter<'a> {
+    pub fn new(request: &'a Request, flow: &'a Flow, cluster: &'a Cluster, links: &'a Links) -> Self {
+        Self { request, flow, cluster, links, threads: Threads::for_size(request.step.expanded_size()) }
+    }
+
+    /// A placement's plan, with the form of exchange that suits it best or else with that of the precedent.
+    pub fn plan(
+        &self,
+        placement: Placement,
+        precedent: Option<&Precedent>,
+    ) -> Result<(Plan, Vec<Homes>), GraphError> {
+        let (Request { homes, standbys, placer, costs, .. }, flow) = (*self.request, self.flow);
+        let standbys =
+            place::place_standbys(flow.graph.variables(), (homes, standbys), &placement.homes, self.cluster)?;
+        let placed = Placed { ownable: Ownable::find(flow, &placement), placement, standbys };
+        let (draft, judged) = match self.forms(&placed, precedent)[..] {
+            [form] => (self.draft(&placed, form)?, None),
+            ref forms => self.best(&placed, forms).map(|(draft, judged)| (draft, Some(judged)))?,
+        };
+        let judge = || {
+            let model = draft.model();
+            let forecast = precedent.map_or_else(|| model.forecast(self.cluster, costs), Precedent::forecast);
+            (model, forecast)
+        };
+        let (Placed { placement, standbys, ownable }, Draft { form, net, messages, order, .. }) = (placed, &draft);
+        let (((model, forecast), traffic), machines) = self.threads.join(
+            || self.threads.join(|| judged.unwrap_or_else(judge), || Traffic::new(flow, net, messages)),
+            || partition::machine_plans((net, messages, order), placement.root, self.links, self.threads),
+        );
+        let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
+        let report = explain::Report { flow, cluster: self.cluster, placement: &placement };
+        let plan = Plan {
+            root: placement.root,
+            machines,
+            standbys,
+            operations,
+            description: report.describe_plan(placer, operations, model.places()) + &ownable.describe(flow, *form),
+            precedent: Precedent::new(&placement, Choices { form: *form }, &forecast).into(),
+            forecast,
+            model: model.into(),
+            searched_tasks: (!costs.is_hasty).then(|| EarlierTasks::new(flow, &placement.tasks).into()),
+            traffic: traffic.into(),
+        };
+        Ok((plan, placement.homes))
+    }
+
+    /// The forms of exchange to choose among. If there are several, the direct one is the first.
+    fn forms(&self, placed: &Placed, precedent: Option<&Precedent>) -> Vec<ExchangeForm> {
+        let possible = placed.ownable.forms();
+        let only = match (precedent.map(|it| it.choices.form), self.request.placer) {
+            (Some(form), _) | (None, Placer::CostWith(form)) if possible.contains(&form) => form,
+            (None, Placer::CostWith(_)) => possible[possible.len() - 1],
+            (None, Placer::Random(seed)) => possible[seed as usize % possible.len()],
+            // Owners add work to take bytes off the links, and machines that share one host's cores have no links.
+            (None, Placer::Cost) if self.request.costs.shared_cores.is_none() => return possible,
+            _ => ExchangeForm::Direct,
+        };
+        vec![only]
+    }
+
+    fn best(&self, placed: &Placed, forms: &[ExchangeForm]) -> Result<(Draft, (Model, Forecast)), GraphError> {
+        let judge = |&form: &ExchangeForm| {
+            let draft = self.draft(placed, form)?;
+            let model = draft.model();
+            let forecast = model.forecast(self.cluster, self.request.costs);
+            Ok((draft, model, forecast))
+        };
+        let mut drafts = self.threads.map(forms, &judge).into_iter();
+        let (mut draft, mut model, mut forecast) = drafts.next().expect("the direct exchange is always possible")?;
+        let mut to_beat = WORTH_OWNERS * forecast.seconds;
+        for other in drafts.flatten() {
+            if other.2.seconds < to_beat {
+                (draft, model, forecast) = other;
+                to_beat = WORTH_NESTING * forecast.seconds;
+            }
+        }
+        Ok((draft, (model, forecast)))
+    }
+
+    fn draft(&self, placed: &Placed, form: ExchangeForm) -> Result<Draft, GraphError> {
+        let (&Self { flow, cluster, links, .. }, costs) = (self, self.request.costs);
+        let net = lower::lower(flow, &placed.placement, &placed.ownable, form);
+        let net = partition::insert_transfers(net, links, costs);
+        let net = partition::mirror_writes(net, &placed.standbys, links, costs);
+        let fit = || {
+            let order = predict::by_urgency(&net, costs);
+            memory::steps_that_fit(flow, cluster, &placed.placement, &net, &order).map(|most| (order, most))
+        };
+        let (fit, messages) = self.threads.join(fit, || partition::bundle(&net));
+        let (order, most_in_flight) = fit?;
+        Ok(Draft { form, net, messages, order, most_in_flight })
+    }
+}
