@@ -11,7 +11,9 @@ use crate::partition::{self, Message};
 use crate::place::{self, Placement};
 use crate::precedent::Choices;
 use crate::threads::Threads;
-use crate::{Cluster, EarlierTasks, Forecast, Model, Plan, Precedent, Request, Traffic, explain, memory, predict};
+use crate::{
+    Cluster, EarlierTasks, Forecast, Model, Plan, Precedent, Request, Traffic, explain, memory, predict,
+};
 
 /// Owners are chosen only if they cut a step to this share, since they take more processor time than shards alone.
 const WORTH_OWNERS: f64 = 0.95;
@@ -76,7 +78,8 @@ impl<'a> Drafter<'a> {
             let forecast = precedent.map_or_else(|| model.forecast(self.cluster, costs), Precedent::forecast);
             (model, forecast)
         };
-        let (Placed { placement, standbys, ownable }, Draft { form, net, messages, order, .. }) = (placed, &draft);
+        let (Placed { placement, standbys, ownable }, Draft { form, net, messages, order, .. }) =
+            (placed, &draft);
         let (((model, forecast), traffic), machines) = self.threads.join(
             || self.threads.join(|| judged.unwrap_or_else(judge), || Traffic::new(flow, net, messages)),
             || partition::machine_plans((net, messages, order), placement.root, self.links, self.threads),
@@ -88,7 +91,8 @@ impl<'a> Drafter<'a> {
             machines,
             standbys,
             operations,
-            description: report.describe_plan(placer, operations, model.places()) + &ownable.describe(flow, *form),
+            description: report.describe_plan(placer, operations, model.places())
+                + &ownable.describe(flow, *form),
             precedent: Precedent::new(&placement, Choices { form: *form }, &forecast).into(),
             forecast,
             model: model.into(),
@@ -112,7 +116,11 @@ impl<'a> Drafter<'a> {
         vec![only]
     }
 
-    fn best(&self, placed: &Placed, forms: &[ExchangeForm]) -> Result<(Draft, (Model, Forecast)), GraphError> {
+    fn best(
+        &self,
+        placed: &Placed,
+        forms: &[ExchangeForm],
+    ) -> Result<(Draft, (Model, Forecast)), GraphError> {
         let judge = |&form: &ExchangeForm| {
             let draft = self.draft(placed, form)?;
             let model = draft.model();
@@ -120,7 +128,8 @@ impl<'a> Drafter<'a> {
             Ok((draft, model, forecast))
         };
         let mut drafts = self.threads.map(forms, &judge).into_iter();
-        let (mut draft, mut model, mut forecast) = drafts.next().expect("the direct exchange is always possible")?;
+        let (mut draft, mut model, mut forecast) =
+            drafts.next().expect("the direct exchange is always possible")?;
         let mut to_beat = WORTH_OWNERS * forecast.seconds;
         for other in drafts.flatten() {
             if other.2.seconds < to_beat {

@@ -56,8 +56,9 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let flow = flow::Flow::new(request.step, costs);
     let placer = if let Placer::CostWith(_) = request.placer { Placer::Cost } else { request.placer };
     let drafter = Drafter::new(request, &flow, &cluster, &links);
-    let search =
-        |placer, is_cautious| drafter.plan(place::place(&flow, &cluster, request.homes, placer, is_cautious)?, None);
+    let search = |placer, is_cautious| {
+        drafter.plan(place::place(&flow, &cluster, request.homes, placer, is_cautious)?, None)
+    };
     // The search knows only roughly what memory a placement takes. If its choice does not fit, a simpler one still may.
     let mut simpler = [Placer::Greedy, Placer::RoundRobin].into_iter().filter(|_| placer == Placer::Cost);
     search(placer, false)

@@ -10,8 +10,8 @@ use crate::{Forecast, Model, Traffic};
 pub struct Plan {
     /// The machine that takes launches and feeds from the leader, and gives back fetches.
     pub root: MachineId,
-    /// Each machine's part.
-    pub machines: BTreeMap<MachineId, MachinePlan>,
+    /// Each machine's part. The message that installs it shares it, so the leader's thread copies nothing.
+    pub machines: BTreeMap<MachineId, Arc<MachinePlan>>,
     /// For each of the step's variables, the standbys that repeat its writes.
     pub standbys: Vec<Standbys>,
     /// Operations as placed, without transfers.
@@ -45,7 +45,7 @@ impl Plan {
         let (forecast, model) = (precedent.forecast(), Model::without_jobs(most_in_flight).into());
         Self {
             root,
-            machines,
+            machines: machines.into_iter().map(|(machine, outline)| (machine, outline.into())).collect(),
             standbys,
             operations,
             forecast,
@@ -59,8 +59,11 @@ impl Plan {
 
     /// Every mention of a shard in its programs.
     pub fn shards_mut(&mut self) -> impl Iterator<Item = &mut ShardRef> {
-        let programs =
-            self.machines.values_mut().flat_map(|part| part.tasks.values_mut().chain([&mut part.agent]));
+        let programs = self
+            .machines
+            .values_mut()
+            .map(Arc::make_mut)
+            .flat_map(|part| part.tasks.values_mut().chain([&mut part.agent]));
         programs.flat_map(|program| &mut program.instructions).filter_map(
             |instruction| match &mut instruction.action {
                 Action::Read(shard)

@@ -4,6 +4,7 @@
 //! lost one, which it can do for itself, so the leader sends programs to nobody but the heir.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +28,7 @@ pub struct Takeover {
 
 impl Takeover {
     /// `machines` are the plan's parts so far. The heir need not have one.
-    pub fn new(lost: MachineId, heir: MachineId, machines: &BTreeMap<MachineId, MachinePlan>) -> Self {
+    pub fn new(lost: MachineId, heir: MachineId, machines: &BTreeMap<MachineId, Arc<MachinePlan>>) -> Self {
         let mut above = std::iter::successors(Some(lost), |machine| machines[machine].parent);
         let first_receive = machines.get(&heir).map_or(0, |part| part.agent.receives());
         Self { lost, heir, first_receive, is_heir_above: above.any(|machine| machine == heir) }

@@ -6,6 +6,7 @@
 //! and running steps, but never a shard, and the leader starts new epochs.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -461,7 +462,7 @@ pub struct KeptPlan {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum InstalledPart {
     /// This is it.
-    Whole(MachinePlan),
+    Whole(Arc<MachinePlan>),
     /// It is the machine's part of a plan that is still installed, readdressed for each of these takeovers in turn.
     Patched(PlanId, Vec<Takeover>),
     /// It is one of the machine's [`Report::KeptPlans`].

@@ -102,7 +102,7 @@ impl Layout {
 
     /// Whether everything that it uses is up and connected.
     pub fn is_usable(&self, cx: &Context) -> bool {
-        let is_linked = |(&machine, part): (&MachineId, &MachinePlan)| {
+        let is_linked = |(&machine, part): (&MachineId, &Arc<MachinePlan>)| {
             cx.members.is_responsive(machine)
                 && !part.peers.iter().any(|&peer| cx.members.is_cut(machine, peer))
         };

@@ -126,7 +126,8 @@ impl Shards {
         let id = StreamId(cx.leadership.seed.wrapping_add(link.0));
         for (machine, peer) in [(from.machine, to.machine), (to.machine, from.machine)] {
             if machine != peer {
-                let plan = InstalledPart::Whole(MachinePlan { peers: vec![peer], ..MachinePlan::default() });
+                let plan =
+                    InstalledPart::Whole(MachinePlan { peers: vec![peer], ..MachinePlan::default() }.into());
                 let addresses = vec![(peer, cx.members.machines[peer.index()].address.clone())];
                 let install = Install {
                     workspace: self.id,

@@ -9,6 +9,7 @@ mod programs;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 pub(crate) use bundle::{Message, bundle};
 pub(crate) use mirror::mirror_writes;
@@ -25,7 +26,7 @@ pub(crate) fn machine_plans(
     root: MachineId,
     links: &Links,
     threads: Threads,
-) -> BTreeMap<MachineId, MachinePlan> {
+) -> BTreeMap<MachineId, Arc<MachinePlan>> {
     let mut machines = BTreeMap::from([(root, MachinePlan::default())]);
     let (programs, edges) = programs::cut(net, messages, order, threads);
     for (message, edge) in messages.iter().zip(edges) {
@@ -56,5 +57,5 @@ pub(crate) fn machine_plans(
     let both_ways: BTreeSet<_> =
         pairs.into_iter().filter(|(a, b)| a != b).flat_map(|(a, b)| [(a, b), (b, a)]).collect();
     both_ways.into_iter().for_each(|(machine, peer)| machines.entry(machine).or_default().peers.push(peer));
-    machines
+    machines.into_iter().map(|(machine, part)| (machine, part.into())).collect()
 }

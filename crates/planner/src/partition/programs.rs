@@ -80,7 +80,13 @@ impl Writer {
     }
 
     /// `needs` are its inputs, and what else it waits for.
-    fn add(&mut self, action: Action, needs: [&[WireId]; 2], outputs: impl IntoIterator<Item = WireId>, node: NodeId) {
+    fn add(
+        &mut self,
+        action: Action,
+        needs: [&[WireId]; 2],
+        outputs: impl IntoIterator<Item = WireId>,
+        node: NodeId,
+    ) {
         let rank = match action {
             Action::Receive => 0,
             Action::Send { .. } | Action::Write(..) | Action::Fetch(_) | Action::Keep(_) => {
@@ -88,7 +94,8 @@ impl Writer {
             }
             _ => self.instructions.len() as u32 + 1,
         };
-        let [inputs, after] = needs.map(|wires| wires.iter().map(|wire| Slot(self.slots[wire.index()].0)).collect());
+        let [inputs, after] =
+            needs.map(|wires| wires.iter().map(|wire| Slot(self.slots[wire.index()].0)).collect());
         let fill = |wire: WireId| {
             self.slots[wire.index()] = (self.filled, rank);
             self.filled += 1;

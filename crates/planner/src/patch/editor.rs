@@ -1,6 +1,7 @@
 //! Edits a plan's programs. Every receive keeps its position, so machines that are not edited need not know.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use stepwise_graph::NodeId;
 use stepwise_program::{
@@ -8,12 +9,12 @@ use stepwise_program::{
 };
 
 pub(super) struct Editor<'a> {
-    machines: &'a mut BTreeMap<MachineId, MachinePlan>,
+    machines: &'a mut BTreeMap<MachineId, Arc<MachinePlan>>,
     edited: BTreeSet<Place>,
 }
 
 impl<'a> Editor<'a> {
-    pub fn new(machines: &'a mut BTreeMap<MachineId, MachinePlan>) -> Self {
+    pub fn new(machines: &'a mut BTreeMap<MachineId, Arc<MachinePlan>>) -> Self {
         Self { machines, edited: BTreeSet::new() }
     }
 
@@ -36,7 +37,7 @@ impl<'a> Editor<'a> {
     }
 
     fn part(&mut self, machine: MachineId) -> &mut MachinePlan {
-        self.machines.get_mut(&machine).expect("a machine is linked to the plan before it is given work")
+        Arc::make_mut(self.machines.get_mut(&machine).expect("a machine is linked before it is given work"))
     }
 
     /// Takes a standby's work for some shards out of its program, and gives the shards whose writes have gone with it.
@@ -109,7 +110,7 @@ impl<'a> Editor<'a> {
         }
         if !self.machines.contains_key(&to) {
             self.part(from).children.push(to);
-            self.machines.insert(to, MachinePlan { parent: Some(from), ..MachinePlan::default() });
+            self.machines.insert(to, MachinePlan { parent: Some(from), ..MachinePlan::default() }.into());
         }
         for (machine, peer) in [(from, to), (to, from)] {
             self.edited.insert(Place::Agent(machine));
@@ -121,7 +122,7 @@ impl<'a> Editor<'a> {
     }
 }
 
-pub(super) fn program_of(machines: &BTreeMap<MachineId, MachinePlan>, task: TaskId) -> Option<&Program> {
+pub(super) fn program_of(machines: &BTreeMap<MachineId, Arc<MachinePlan>>, task: TaskId) -> Option<&Program> {
     machines.get(&task.machine)?.tasks.get(&task.index)
 }
 

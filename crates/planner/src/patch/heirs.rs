@@ -69,11 +69,11 @@ pub(super) fn choose(plan: &Plan, change: &Change, pins: &Pins) -> Option<Heirs>
 fn candidates(plan: &Plan, change: &Change) -> Vec<MachineId> {
     let copies = change.homes.iter().chain(change.standbys.iter().flatten()).flatten();
     let holders: BTreeSet<_> = copies.map(|task| task.machine).collect();
-    let is_sound = |machine: MachineId| {
-        !change.lost.contains(&machine)
-            && change.costs.lag(machine) == 0.0
-            && change.cluster.cuts.iter().all(|&(one, other)| one != machine && other != machine)
-    };
+    // Links to a machine that has just been lost say nothing of their other ends.
+    let cuts = change.cluster.cuts.iter().map(|&(one, other)| [one, other]);
+    let cut: BTreeSet<_> =
+        cuts.filter(|ends| !ends.iter().any(|end| change.lost.contains(end))).flatten().collect();
+    let is_sound = |machine: MachineId| !change.lost.contains(&machine) && !cut.contains(&machine);
     let machines = change.cluster.tasks.chunk_by(|a, b| a.id.machine == b.id.machine);
     let mut firsts: Vec<_> = machines.map(|tasks| &tasks[0]).filter(|it| is_sound(it.id.machine)).collect();
     firsts.sort_by_cached_key(|task| {
@@ -98,8 +98,8 @@ impl Heir {
         let free_bytes = |task: &Task| task.spec.memory_bytes.saturating_sub(task.used_bytes) as f64;
         for &index in plan.machines[&left].tasks.keys() {
             let (old, new) = namesakes(change, (left, machine), index)?;
-            if new.spec.kind != old.spec.kind || !has_shards && (new.spare || new.spec.speed < old.spec.speed)
-            {
+            let is_worse = new.spare || new.spec.speed < old.spec.speed || change.costs.lag(machine) > 0.0;
+            if new.spec.kind != old.spec.kind || is_worse && !has_shards {
                 return None;
             }
             // All that is known of a step's need on a task is that the plan's steps in flight had room there.
@@ -130,15 +130,15 @@ impl Heir {
 
     pub fn take_over(self, left: MachineId, plan: &mut Plan) -> Takeover {
         let takeover = Takeover::new(left, self.machine, &plan.machines);
-        let mut lost = plan.machines.remove(&left).expect("it was in the plan");
-        let mut own = plan.machines.remove(&self.machine).unwrap_or_default();
+        let mut lost = Arc::unwrap_or_clone(plan.machines.remove(&left).expect("it was in the plan"));
+        let mut own = Arc::unwrap_or_clone(plan.machines.remove(&self.machine).unwrap_or_default());
         for machine in BTreeSet::from_iter(lost.peers.iter().copied().chain(own.parent)) {
-            plan.machines.entry(machine).and_modify(|part| takeover.readdress(part));
+            plan.machines.entry(machine).and_modify(|part| takeover.readdress(Arc::make_mut(part)));
         }
         takeover.readdress(&mut lost);
         takeover.readdress(&mut own);
         takeover.merge(&mut own, lost);
-        plan.machines.insert(self.machine, own);
+        plan.machines.insert(self.machine, own.into());
         plan.root = takeover.successor(plan.root);
         for (task, _) in &mut plan.forecast.utilization {
             task.machine = takeover.successor(task.machine);

@@ -82,7 +82,12 @@ pub(crate) fn place_standbys(
         if standbys[at].iter().flatten().any(|&task| position(&cluster, task).is_none()) {
             return Err(variable.blame("one of its copies is on a task that cannot be reached"));
         }
-        let alike: Vec<_> = standbys.iter().zip(homes).filter(|_| known[at].is_none()).filter(|it| *it.1 == homes[at]).collect();
+        let alike: Vec<_> = standbys
+            .iter()
+            .zip(homes)
+            .filter(|_| known[at].is_none())
+            .filter(|it| *it.1 == homes[at])
+            .collect();
         for (shard, &home) in (0..).zip(&homes[at]).filter(|_| known[at].is_none()) {
             let task = position(&cluster, home).expect("it was just placed there");
             cluster.tasks[task].used_bytes += shard_bytes(&[variable], shard as usize);
@@ -154,7 +159,8 @@ impl<'a> Chooser<'a> {
     fn choose(&mut self, missing_copy: &MissingCopy, bytes: u64) -> Option<TaskId> {
         let (cluster, home) = (self.room.cluster, missing_copy.holders[0].machine);
         let Constraint { tasks: names, kind, .. } = &missing_copy.variable.constraint;
-        let named: BTreeSet<usize> = names.iter().filter_map(|name| self.named.get(&name[..]).copied()).collect();
+        let named: BTreeSet<usize> =
+            names.iter().filter_map(|name| self.named.get(&name[..]).copied()).collect();
         let is_apart = |id: &TaskId| missing_copy.holders.iter().all(|holder| holder.machine != id.machine);
         let next = TaskId { machine: MachineId(home.0 + 1), index: 0 };
         let nearest = |tasks: &BTreeSet<TaskId>| tasks.range(next..).chain(tasks).copied().find(is_apart);

@@ -78,7 +78,7 @@ impl Model {
     /// Fits the costs of instructions, messages and frames.
     pub fn calibrate(&self, seen: &Observation, cluster: &Cluster, costs: &Costs) -> Calibration {
         let mut estimates: FxHashMap<(Place, NodeId, &str), f64> = FxHashMap::default();
-        for job in &self.jobs {
+        for job in self.jobs.iter() {
             if let Kind::Work { node, name, seconds, cold_bytes } = job.kind {
                 let key = (self.places[job.process as usize], node, name);
                 *estimates.entry(key).or_default() +=

@@ -143,7 +143,7 @@ impl<'a> Priced<'a> {
 
     fn busiest_wire(&self) -> Option<(f64, String)> {
         let mut directions = vec![[0.0; 2]; self.busy.len()];
-        for job in &self.model.jobs {
+        for job in self.model.jobs.iter() {
             if let Kind::Frame { bytes, is_send, share } = job.kind {
                 directions[job.process as usize][usize::from(is_send)] += self.costs.on_wire(bytes, share);
             }
@@ -188,7 +188,8 @@ pub(crate) fn by_urgency(net: &Net, costs: &Costs) -> Vec<u32> {
         work.needs().for_each(|wire| remaining[wire.index()] = remaining[wire.index()].max(total));
         total
     };
-    let mut urgency: Vec<_> = net.work.iter().rev().map(from_start).zip((0..net.work.len() as u32).rev()).collect();
+    let mut urgency: Vec<_> =
+        net.work.iter().rev().map(from_start).zip((0..net.work.len() as u32).rev()).collect();
     urgency.reverse();
     urgency.sort_by(|a, b| b.0.total_cmp(&a.0));
     urgency.into_iter().map(|(_, position)| position).collect()

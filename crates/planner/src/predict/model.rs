@@ -1,6 +1,7 @@
 //! A plan as jobs that wait for one another.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -16,8 +17,8 @@ const RIDER_SHARE: f64 = 0.15;
 /// All that is needed to predict a plan's cost, or to compare a trace with it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Model {
-    /// Of two that are ready in one process, the earlier runs first.
-    pub(super) jobs: Vec<Job>,
+    /// Of two that are ready in one process, the earlier runs first. A patch shares them with the model that it changes.
+    pub(super) jobs: Arc<Vec<Job>>,
     pub(super) places: Vec<Place>,
     pub(super) most_in_flight: u32,
     pub(super) has_owners: bool,
@@ -53,8 +54,9 @@ impl Model {
     pub(crate) fn new(net: &Net, messages: &[Message], order: &[u32], most_in_flight: u32) -> Self {
         let model = Self::without_jobs(most_in_flight);
         let (processes, needs, stores, owned) = Default::default();
+        let jobs = Vec::with_capacity(2 * messages.len() + net.work.len());
         let mut builder =
-            Builder { model, processes, makers: vec![0; net.wires.len()], needs, stores, owned };
+            Builder { model, jobs, processes, makers: vec![0; net.wires.len()], needs, stores, owned };
         messages.iter().for_each(|message| builder.add_message(message));
         builder.add_work(net, order);
         builder.add_launches();
@@ -62,7 +64,7 @@ impl Model {
     }
 
     pub(crate) fn without_jobs(most_in_flight: u32) -> Self {
-        Self { jobs: Vec::new(), places: Vec::new(), most_in_flight, has_owners: false }
+        Self { jobs: Arc::default(), places: Vec::new(), most_in_flight, has_owners: false }
     }
 
     /// How many steps the tasks' memory has room for at once.
@@ -88,6 +90,7 @@ impl Model {
 
 struct Builder {
     model: Model,
+    jobs: Vec<Job>,
     processes: FxHashMap<Place, u32>,
     /// The job that fills each wire.
     makers: Vec<u32>,
@@ -113,7 +116,7 @@ struct Users {
 
 impl Builder {
     fn add(&mut self, place: Place, kind: Kind, chained: bool) -> u32 {
-        let Model { jobs, places, .. } = &mut self.model;
+        let (jobs, places) = (&mut self.jobs, &mut self.model.places);
         let process = *self.processes.entry(place).or_insert_with(|| {
             places.push(place);
             places.len() as u32 - 1
@@ -135,8 +138,8 @@ impl Builder {
         });
         self.needs.extend(message.sent.iter().map(|&wire| (wire, send)));
         message.received.iter().for_each(|wire| self.makers[wire.index()] = receive);
-        self.model.jobs[send as usize].followers.push(receive);
-        self.model.jobs[receive as usize].needs = 1;
+        self.jobs[send as usize].followers.push(receive);
+        self.jobs[receive as usize].needs = 1;
     }
 
     fn add_work(&mut self, net: &Net, order: &[u32]) {
@@ -193,7 +196,7 @@ impl Builder {
     }
 
     fn connect(mut self) -> Model {
-        let jobs = &mut self.model.jobs;
+        let jobs = &mut self.jobs;
         for (wire, follower) in self.needs {
             jobs[self.makers[wire.index()] as usize].followers.push(follower);
             jobs[follower as usize].needs += 1;
@@ -206,6 +209,6 @@ impl Builder {
                     !matches!(store, Store::Shard(shard) if self.owned.contains(&shard.variable));
             }
         }
-        Model { has_owners: !self.owned.is_empty(), ..self.model }
+        Model { jobs: self.jobs.into(), has_owners: !self.owned.is_empty(), ..self.model }
     }
 }

@@ -77,9 +77,9 @@ impl Planned {
         (self.cluster, self.homes) = (left, homes);
         validate(&self.plan, &self.step, &self.cluster, &self.homes);
         for (machine, part) in self.plan.machines.iter().filter(|(id, _)| !patch.rewritten.contains(id)) {
-            let mut own = old.machines[machine].clone();
+            let mut own = (*old.machines[machine]).clone();
             patch.takeovers.iter().for_each(|takeover| takeover.readdress(&mut own));
-            assert!(own == *part, "machine {machine} and the leader differ");
+            assert!(own == **part, "machine {machine} and the leader differ");
         }
         assert!(lost.iter().all(|machine| !self.plan.machines.contains_key(machine)));
         Some(patch)

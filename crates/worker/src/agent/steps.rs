@@ -1,6 +1,7 @@
 //! A step's way through an agent: down the launch tree, through the agent's own program, and back up as "staged".
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use stepwise_program::{EdgeId, MachineId, MachinePlan, Place, Program, TaskId};
@@ -37,7 +38,7 @@ pub(super) struct Staging {
 impl Agent {
     pub(super) fn install(&mut self, Install { workspace, id, variables, plan, stamp, .. }: Install) {
         let mut plan = match plan {
-            InstalledPart::Whole(plan) => plan,
+            InstalledPart::Whole(plan) => Arc::unwrap_or_clone(plan),
             InstalledPart::Kept(stamp) => self.kept_plans.get(workspace, stamp),
             InstalledPart::Patched(base, takeovers) => {
                 assert!(self.parts[&base].stamp.is_some(), "the base has its programs");

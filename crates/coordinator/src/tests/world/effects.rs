@@ -114,7 +114,7 @@ impl World {
                 let mut part =
                     MachinePlan { peers: self.agents[machine].peers.clone(), ..MachinePlan::default() };
                 match install.plan {
-                    InstalledPart::Whole(whole) => part = whole,
+                    InstalledPart::Whole(whole) => part.clone_from(&whole),
                     InstalledPart::Kept(_) => unreachable!("these agents keep no plan"),
                     InstalledPart::Patched(_, takeovers) => {
                         takeovers.iter().for_each(|it| it.readdress(&mut part))
