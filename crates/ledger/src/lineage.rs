@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::ClusterId;
 
-use crate::manifest::Token;
+use crate::manifest::{Serial, Token};
 
 /// How many starts of the masters a fence remembers.
 const TENURES_KEPT: usize = 256;
@@ -23,8 +23,9 @@ pub struct Lineage {
 /// The tokens that one [`Holder`] claimed in a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenure {
-    /// The lowest of them.
-    pub first: Token,
+    /// Where it took over from the tenure before. That one had this token last, and the new holder has seen nothing that it wrote
+    /// under a higher count.
+    pub after: Serial,
     /// Who claimed them.
     pub holder: Holder,
 }
@@ -55,23 +56,27 @@ impl Lineage {
         self.holder_of(token).zip(other.holder_of(token)).is_some_and(|(ours, theirs)| ours != theirs)
     }
 
-    /// This lineage, once a holder has claimed all the later tokens up to `last`.
-    pub fn extended(&self, holder: Holder, last: Token) -> Self {
+    /// Whether this was written by an earlier holder after the next had taken over. If it counted, then the store had lost the
+    /// next one's fence.
+    pub fn excludes(&self, serial: Serial) -> bool {
+        self.tenures.iter().any(|tenure| tenure.after.token == serial.token && tenure.after < serial)
+    }
+
+    /// This lineage, once a holder has claimed all the later tokens up to `last`. It has seen the manifests up to this count.
+    pub fn extended(&self, holder: Holder, count: u64, last: Token) -> Self {
         assert!(last > self.last, "tokens only grow");
         let mut tenures = self.tenures.clone();
         if self.last_holder() != Some(holder) {
-            tenures.push(Tenure { first: self.last.next(), holder });
+            // Masters that have started again have left nobody behind who could go on.
+            let is_restart = self.last_holder().is_some_and(|earlier| earlier.log == holder.log);
+            let after = Serial { token: self.last, count: if is_restart { u64::MAX } else { count } };
+            tenures.push(Tenure { after, holder });
             tenures.drain(..tenures.len().saturating_sub(TENURES_KEPT));
         }
         Self { tenures, last }
     }
 
-    /// This lineage as it was at an earlier token.
-    pub fn until(&self, last: Token) -> Self {
-        Self { tenures: self.tenures.iter().copied().filter(|tenure| tenure.first <= last).collect(), last }
-    }
-
     fn holder_of(&self, token: Token) -> Option<Holder> {
-        self.tenures.iter().rfind(|tenure| tenure.first <= token).map(|tenure| tenure.holder)
+        self.tenures.iter().rfind(|tenure| tenure.after.token < token).map(|tenure| tenure.holder)
     }
 }

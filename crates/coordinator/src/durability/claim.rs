@@ -5,7 +5,7 @@ use std::time::Duration;
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::{decode_fence, encode_fence};
 use stepwise_ledger::lineage::{Holder, Lineage};
-use stepwise_ledger::manifest::{FENCES, Token, fence_path, fence_token};
+use stepwise_ledger::manifest::{FENCES, MANIFESTS, ManifestName, Serial, Token, fence_path, fence_token};
 use stepwise_protocol::coverage::Probe;
 
 use super::fence::yield_store;
@@ -25,6 +25,17 @@ pub(super) struct Claim {
     retry_at: Duration,
 }
 
+/// How far the store has come.
+#[derive(Debug, Default)]
+pub(super) struct Head {
+    /// The address of the leader that created the highest fence.
+    leader: String,
+    /// That of the highest fence.
+    lineage: Lineage,
+    /// The highest count in a manifest of that leader's. It is looked up only if the log could lack that manifest.
+    count: u64,
+}
+
 /// How a claim has ended.
 #[derive(Debug)]
 pub(super) enum Outcome {
@@ -39,11 +50,19 @@ enum Stage {
     #[default]
     ListFences,
     ReadFence(Token),
-    /// The highest fence in the store has this lineage, and was created by the leader at this address.
-    Judge(String, Lineage),
+    ListManifests(Head),
+    Judge(Head),
     /// Creates the fence of this token, on the way to the last one in the lineage.
     CreateFence(Token, Lineage),
     Held(Lineage),
+}
+
+impl Head {
+    /// Whether the store is the past or the future of this lineage, so that serial numbers of the two can be compared.
+    pub fn agrees_with(&self, lineage: &Lineage) -> bool {
+        let newest = Serial { token: self.lineage.last, count: self.count };
+        !self.lineage.has_diverged_from(lineage) && !lineage.excludes(newest)
+    }
 }
 
 impl Claim {
@@ -68,28 +87,29 @@ impl Claim {
             }
             Stage::ListFences => StoreCall::List(FENCES.into()),
             Stage::ReadFence(token) => StoreCall::Get(fence_path(*token)),
-            Stage::Judge(leader, stored) if is_another_clusters(cx, leader, stored) => {
+            Stage::ListManifests(_) => StoreCall::List(MANIFESTS.into()),
+            Stage::Judge(head) if is_another_clusters(cx, head) => {
                 yield_store(cx);
                 return Some(Outcome::GivenUp);
             }
-            // Rule: a log is believed only if its lineage agrees with the store's.
-            Stage::Judge(_, stored) if stored.has_diverged_from(&cx.ledger.lineage) => {
-                cx.record(Change::Diverged);
-                distrust_log(cx, "another lineage in the store");
+            // Rule: a log is believed only in a store that is its own past or future.
+            Stage::Judge(head) if !head.agrees_with(&cx.ledger.lineage) => {
+                leave_lineage(cx);
                 return Some(Outcome::GivenUp);
             }
-            Stage::Judge(_, stored) => {
+            Stage::Judge(head) => {
+                let highest = head.lineage.last;
                 // Agents may know of drops, and of a higher token, that the store has lost.
-                if cx.ledger.claimed.is_none() && stored.last > Token(0) && memos.is_too_soon(cx.now) {
+                if cx.ledger.claimed.is_none() && highest > Token(0) && memos.is_too_soon(cx.now) {
                     return None;
                 }
-                let used = self.used.max(memos.recall(cx, stored));
-                // Rule: the first fence is the very next in the store, which is the one that the last leader there looks for.
-                self.stage = Stage::CreateFence(stored.last.next(), record_claim(cx, stored, used));
+                let used = self.used.max(memos.recall(cx, head));
+                // Rule: fences leave no gap, since each leader looks only for the one after its own.
+                self.stage = Stage::CreateFence(highest.next(), record_claim(cx, head, used));
                 return self.advance(cx, memos);
             }
             Stage::CreateFence(token, lineage) => {
-                let fence = encode_fence(&cx.leadership.address, cx.leadership.term, &lineage.until(*token));
+                let fence = encode_fence(&cx.leadership.address, cx.leadership.term, lineage);
                 StoreCall::Create(fence_path(*token), fence)
             }
             Stage::Held(lineage) => return Some(Outcome::Held(lineage.clone())),
@@ -104,13 +124,21 @@ impl Claim {
         self.stage = match (std::mem::take(&mut self.stage), answer) {
             (Stage::ListFences, Ok(StoreOutput::Listed(paths))) => {
                 let highest = paths.iter().filter_map(|path| fence_token(path)).max();
-                highest.map_or(Stage::Judge(String::new(), Lineage::default()), Stage::ReadFence)
+                highest.map_or(Stage::Judge(Head::default()), Stage::ReadFence)
             }
             // A fence works by being there, so a damaged one only says less.
             (Stage::ReadFence(token), Ok(StoreOutput::Got(Some(bytes)))) => {
                 let unknown = |_| (String::new(), Lineage::unknown(token));
                 let (leader, lineage) = decode_fence(token, bytes).unwrap_or_else(unknown);
-                Stage::Judge(leader, lineage)
+                let is_ours =
+                    cx.ledger.claimed.is_some() && lineage.last_holder().map(|it| it.log) == cx.ledger.log;
+                let head = Head { leader, lineage, count: 0 };
+                if is_ours { Stage::Judge(head) } else { Stage::ListManifests(head) }
+            }
+            (Stage::ListManifests(head), Ok(StoreOutput::Listed(paths))) => {
+                let serials = paths.iter().filter_map(|path| Some(ManifestName::parse(path)?.serial));
+                let newest = serials.filter(|serial| serial.token == head.lineage.last).max();
+                Stage::Judge(Head { count: newest.unwrap_or_default().count, ..head })
             }
             (Stage::ReadFence(_), Ok(_)) => {
                 self.retry_at = cx.now + STORE_RETRY;
@@ -121,7 +149,7 @@ impl Claim {
                 if token == lineage.last {
                     Stage::Held(lineage)
                 } else {
-                    Stage::CreateFence(lineage.last, lineage)
+                    Stage::CreateFence(token.next(), lineage)
                 }
             }
             (Stage::CreateFence(..), Ok(_)) => {
@@ -136,27 +164,33 @@ impl Claim {
     }
 }
 
+/// Gives up a log that the store has parted from. The next coordinator recovers from the store.
+pub(super) fn leave_lineage(cx: &mut Context) {
+    cx.record(Change::Diverged);
+    distrust_log(cx, "another lineage in the store");
+}
+
 /// Whether the store's highest fence shows that another cluster has taken it from this one.
 ///
 /// A whole log knows every token that it may have claimed. An old one does not, but its lost future had the same log, or else
 /// began anew on the same machines. Masters that have never held a token take the store from anyone.
-fn is_another_clusters(cx: &Context, leader: &str, stored: &Lineage) -> bool {
-    let ours = &cx.ledger.lineage;
-    let is_news = ours.last > Token(0) && (stored.last > ours.last || stored.has_diverged_from(ours));
+fn is_another_clusters(cx: &Context, head: &Head) -> bool {
+    let (stored, ours) = (&head.lineage, &cx.ledger.lineage);
+    let is_news = ours.last > Token(0) && (stored.last > ours.last || !head.agrees_with(ours));
     let is_strangers = stored.last_holder().is_some_and(|holder| Some(holder.log) != cx.ledger.log)
-        && cx.leadership.masters.iter().all(|master| master != leader);
+        && !cx.leadership.masters.contains(&head.leader);
     cx.ledger.claimed.is_some_and(|claimed| stored.last > claimed) || (is_news && is_strangers)
 }
 
 /// Chooses the token to claim, and gives its lineage. It is not the very next in the store only if that has lost fences.
-fn record_claim(cx: &mut Context, stored: &Lineage, used: Token) -> Lineage {
-    let ledger = &cx.ledger;
+fn record_claim(cx: &mut Context, head: &Head, used: Token) -> Lineage {
+    let (ledger, stored) = (&cx.ledger, &head.lineage);
     let next = stored.last.max(used).max(ledger.serial.token).next();
     // An earlier leader's claim may yet land. Below it, this one would take that for another cluster's.
     let token = next.max(ledger.claimed.unwrap_or_default());
     let holder = Holder { log: ledger.log.expect("the cluster is founded"), bootstrap: ledger.bootstrap };
     let past = if ledger.lineage.last >= stored.last { &ledger.lineage } else { stored };
-    let lineage = past.extended(holder, token);
+    let lineage = past.extended(holder, head.count, token);
     // Rule: a claim follows a record. A deposed leader that has seen its successor's fence cannot commit one.
     cx.record(Change::Claiming(token));
     lineage

@@ -7,7 +7,7 @@
 //! 4. A leader deletes only what is older than a manifest of its own that counts.
 //! 5. After the masters restart, a workspace opens only once it has such a manifest.
 //! 6. A store that is put back from a backup gives tokens out again. So each fence has its token's lineage, a log is believed
-//!    only if its own lineage agrees with the store's, and a leader writes only to a store that still has its fence.
+//!    only if its own lineage agrees with the store's, fences leave no gap, and a leader writes only to a store that has its fence.
 //!
 //! Fences are never deleted, since a deleted one could be created again. `tests/fence_model` checks these rules.
 

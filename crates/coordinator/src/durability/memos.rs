@@ -9,6 +9,7 @@ use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::manifest::{Serial, Token};
 use stepwise_protocol::control::{Command, Memo};
 
+use super::claim::Head;
 use crate::context::Context;
 use crate::io::ConnectionId;
 
@@ -37,9 +38,9 @@ impl Memos {
         !self.has_met_agent && now < FIRST_AGENT
     }
 
-    /// Gives the ledger the drops that it lacks, before it is compared with a store of this lineage. Says which tokens have
+    /// Gives the ledger the drops that it lacks, before it is compared with the store. Says which tokens have
     /// been used.
-    pub fn recall(&self, cx: &mut Context, stored: &Lineage) -> Token {
+    pub fn recall(&self, cx: &mut Context, head: &Head) -> Token {
         let store = cx.ledger.store;
         let memos = self.brought.iter().filter(|memo| Some(memo.store) == store);
         let mut highest = Token::default();
@@ -50,7 +51,7 @@ impl Memos {
             };
             highest = highest.max(lineage.last);
             // Rule: a drop holds only in its own lineage. Another may have given its folder's name to a new workspace.
-            if cx.ledger.claimed.is_some() || lineage.has_diverged_from(stored) {
+            if cx.ledger.claimed.is_some() || !head.agrees_with(&lineage) {
                 continue;
             }
             for (folder, tombstone) in drops.iter() {

@@ -20,7 +20,7 @@ use stepwise_protocol::coverage::Probe;
 
 use super::allowances::adopt_allowances;
 use super::audit::{self, Gaps};
-use super::claim::{Claim, Outcome};
+use super::claim::{Claim, Outcome, leave_lineage};
 use super::compaction::RangeTombstone;
 use super::fence::resign;
 use super::memos::Memos;
@@ -179,6 +179,11 @@ impl Recovery {
             return Stage::Done;
         }
         let known: BTreeSet<_> = ledger.folders().map(|folder| manifest::stem_of_folder(folder)).collect();
+        // A leader whose fence had been the highest may have gone on writing until this claim began.
+        if newest().any(|name| known.contains(name.stem.as_str()) && ledger.lineage.excludes(name.serial)) {
+            leave_lineage(cx);
+            return Stage::Done;
+        }
         // A drop deletes the older manifests last, so a tombstone that is alone needs nothing more.
         let is_wanted = |name: &&ManifestName| {
             !known.contains(name.stem.as_str()) && (!name.is_tombstone || by_stem[&name.stem].len() > 1)

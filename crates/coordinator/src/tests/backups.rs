@@ -266,6 +266,19 @@ fn an_idle_workspace_is_saved_again_unasked() {
 }
 
 #[test]
+fn and_so_is_one_whose_backup_is_older_than_the_masters_log() {
+    for lost_logs in 1..3 {
+        let (mut world, _) = resting();
+        let backup = world.store.clone();
+        (0..lost_logs).for_each(|_| lose_log_and_agents(&mut world));
+        save_step(&mut world, "b");
+        world.store = backup;
+        world.pass(seconds(12));
+        assert_recovers(&mut world, &["a", "b"]);
+    }
+}
+
+#[test]
 fn and_so_is_one_whose_last_checkpoint_a_scrub_has_found_damaged() {
     let (mut world, _) = resting();
     world.store.retain(|path, _| !path.contains("/parts/"));

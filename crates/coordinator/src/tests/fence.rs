@@ -106,6 +106,23 @@ fn a_cluster_that_started_on_a_backup_loses_no_save_to_the_first_and_its_higher_
 }
 
 #[test]
+fn a_cluster_whose_fence_has_gone_loses_no_save_that_the_first_has_made_since() {
+    for (address, is_during_claim) in [("other", false), ("master", false), ("other", true)] {
+        let (mut first, mut client) = busy();
+        let mut second = first.second_cluster(address);
+        if is_during_claim {
+            (second.store, second.listings) = (first.store.clone(), Some(Vec::new()));
+            second.elect();
+        }
+        first.call(&mut client, Request::Save).unwrap();
+        second.store = first.store.clone();
+        second.release_listings();
+        second.pass(seconds(30));
+        assert_eq!(stored_history(&second), ["a", "b"]);
+    }
+}
+
+#[test]
 fn a_leader_whose_token_is_far_above_the_stores_still_fences_the_last_one_there() {
     let (mut first, _) = busy();
     let backup = first.store.clone();

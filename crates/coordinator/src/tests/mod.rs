@@ -16,6 +16,7 @@ mod order;
 mod parameter_tasks;
 mod regressions;
 mod resharding;
+mod rivals;
 mod sharing;
 mod slow_steps;
 mod starvation;

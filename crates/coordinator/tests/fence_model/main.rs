@@ -2,14 +2,30 @@
 //!
 //! `coordinator::durability` is the code that this describes, and the simulator tests that code.
 
+mod backups;
 mod model;
 
 use std::collections::VecDeque;
-use std::hash::{BuildHasher, RandomState};
+use std::fmt::Debug;
+use std::hash::{BuildHasher, Hash, RandomState};
 
 use rustc_hash::FxHashSet;
 
 use self::model::{Config, Rule, State};
+
+/// A state of a model, which starts from its default.
+trait Model: Default + Hash {
+    type Config;
+
+    /// The promise that would be broken if the log were lost now and the workspace recovered from the store.
+    fn violation(&self) -> Option<&'static str>;
+
+    /// How many changes clients have been told are saved.
+    fn acknowledgements(&self) -> u32;
+
+    /// The states that follow, each with the name of the action that leads to it.
+    fn successors(&self, config: &Self::Config) -> Vec<(&'static str, Self)>;
+}
 
 #[derive(Debug)]
 enum Verdict {
@@ -18,7 +34,7 @@ enum Verdict {
 }
 
 /// Searches breadth first, so a trace is one of the shortest. States are remembered by 128 bits of hash.
-fn check(config: Config) -> Verdict {
+fn check<State: Model>(config: State::Config) -> Verdict {
     let hashers = [RandomState::new(), RandomState::new()];
     let mut seen = FxHashSet::default();
     // For each state but the first, the position of the state before it and the action between them.
@@ -45,20 +61,39 @@ fn check(config: Config) -> Verdict {
     Verdict::Safe { states: arrivals.len(), most_acknowledgements }
 }
 
-fn expect_safe(leaders: usize, manifests: usize) {
-    match check(Config { leaders, manifests, without: None }) {
-        Verdict::Safe { states, most_acknowledgements } => {
-            println!("{leaders} leaders, {manifests} manifests: {states} states");
-            assert_eq!(most_acknowledgements as usize, manifests, "the model never got far");
+impl Verdict {
+    fn expect_safe(self, leaders: usize, manifests: usize) {
+        match self {
+            Self::Safe { states, most_acknowledgements } => {
+                println!("{leaders} leaders, {manifests} manifests: {states} states");
+                assert_eq!(most_acknowledgements as usize, manifests, "the model never got far");
+            }
+            Self::Broken { promise, trace } => panic!("{promise}: {trace:#?}"),
         }
-        Verdict::Broken { promise, trace } => panic!("{promise}: {trace:#?}"),
     }
+
+    fn expect_broken(self, rule: impl Debug) {
+        match self {
+            Self::Broken { promise, trace } => println!("without {rule:?}, {promise}: {}", trace.join("; ")),
+            safe => panic!("nothing goes wrong without {rule:?}: {safe:?}"),
+        }
+    }
+}
+
+fn expect_safe(leaders: usize, manifests: usize) {
+    check::<State>(Config { leaders, manifests, without: None }).expect_safe(leaders, manifests);
+}
+
+fn expect_safe_with_backup(leaders: usize, manifests: u8) {
+    let config = backups::Config { leaders, manifests, without: None };
+    check::<backups::State>(config).expect_safe(leaders, manifests.into());
 }
 
 #[test]
 fn no_interleaving_loses_what_was_acknowledged() {
     expect_safe(3, 2);
     expect_safe(2, 3);
+    expect_safe_with_backup(3, 3);
 }
 
 #[test]
@@ -67,6 +102,7 @@ fn nor_does_any_in_a_larger_model() {
     expect_safe(3, 3);
     expect_safe(2, 4);
     expect_safe(4, 2);
+    expect_safe_with_backup(4, 3);
 }
 
 #[test]
@@ -83,11 +119,15 @@ fn each_rule_is_needed() {
         Rule::KeepFences,
         Rule::KeepTombstones,
     ] {
-        match check(Config { leaders: 3, manifests: 2, without: Some(rule) }) {
-            Verdict::Broken { promise, trace } => {
-                println!("without {rule:?}, {promise}: {}", trace.join("; "))
-            }
-            safe => panic!("nothing goes wrong without {rule:?}: {safe:?}"),
-        }
+        check::<State>(Config { leaders: 3, manifests: 2, without: Some(rule) }).expect_broken(rule);
+    }
+}
+
+#[test]
+fn and_so_is_each_rule_for_a_backup() {
+    use backups::Rule::{CheckOwnFence, CompareEnds, CompareHolders, FillGaps};
+    for rule in [CheckOwnFence, CompareHolders, CompareEnds, FillGaps] {
+        check::<backups::State>(backups::Config { leaders: 3, manifests: 3, without: Some(rule) })
+            .expect_broken(rule);
     }
 }

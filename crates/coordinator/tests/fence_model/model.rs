@@ -5,6 +5,8 @@
 //! land after their cluster is gone, and two clusters that share a store. Raft is not relied on at all: each leader
 //! starts from an empty log, or from any state that any log has ever been in.
 
+use super::Model;
+
 /// A rule of the protocol. The model can run without any one of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -112,9 +114,10 @@ impl Config {
     }
 }
 
-impl State {
-    /// The promise that would be broken if the log were lost now and the workspace recovered from the store.
-    pub fn violation(&self) -> Option<&'static str> {
+impl Model for State {
+    type Config = Config;
+
+    fn violation(&self) -> Option<&'static str> {
         let recovered = self.newest_manifest();
         if self.acknowledged & !recovered.changes != 0 {
             Some("an acknowledged save or drop is lost")
@@ -127,11 +130,11 @@ impl State {
         }
     }
 
-    pub fn acknowledgements(&self) -> u32 {
+    fn acknowledgements(&self) -> u32 {
         self.acknowledged.count_ones()
     }
 
-    pub fn successors(&self, config: &Config) -> Successors {
+    fn successors(&self, config: &Config) -> Successors {
         let mut next = Vec::new();
         if self.leaders.len() < config.leaders && self.leaders.iter().all(|it| it.phase != Phase::ListFences)
         {
@@ -157,7 +160,9 @@ impl State {
         }
         next
     }
+}
 
+impl State {
     fn act(&self, at: usize, config: &Config, next: &mut Successors) {
         let Leader { phase, token, log } = self.leaders[at];
         let mut step = |action, phase, change: &dyn Fn(&mut Self)| {

@@ -5,7 +5,7 @@ use stepwise_protocol::{ClusterId, Term};
 
 use super::{Flaw, decode, encode};
 use crate::lineage::{Holder, Lineage, Tenure};
-use crate::manifest::Token;
+use crate::manifest::{Serial, Token};
 
 /// Says who claimed a token. Release 0.2 wrote no lineage, and reads no fence.
 #[derive(Serialize, Deserialize)]
@@ -20,15 +20,17 @@ struct StoredFence {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredTenure {
-    first_token: u32,
+    after_token: u32,
+    after_count: u64,
     log: u64,
     bootstrap: u64,
 }
 
-/// The object by which the leader at this address claims the last token of a lineage.
+/// The object by which the leader at this address claims the last token of a lineage, or an earlier one on its way there.
 pub fn encode_fence(leader: &str, term: Term, lineage: &Lineage) -> Vec<u8> {
-    let store = |&Tenure { first, holder }: &Tenure| StoredTenure {
-        first_token: first.0,
+    let store = |&Tenure { after, holder }: &Tenure| StoredTenure {
+        after_token: after.token.0,
+        after_count: after.count,
         log: holder.log.0,
         bootstrap: holder.bootstrap,
     };
@@ -39,9 +41,10 @@ pub fn encode_fence(leader: &str, term: Term, lineage: &Lineage) -> Vec<u8> {
 /// Gives the address of the leader that claimed this token, and the token's lineage.
 pub fn decode_fence(token: Token, bytes: &[u8]) -> Result<(String, Lineage), Flaw> {
     let StoredFence { leader, lineage, .. } = decode("fence", bytes)?;
-    let load = |StoredTenure { first_token, log, bootstrap }| Tenure {
-        first: Token(first_token),
+    let load = |StoredTenure { after_token, after_count, log, bootstrap }| Tenure {
+        after: Serial { token: Token(after_token), count: after_count },
         holder: Holder { log: ClusterId(log), bootstrap },
     };
-    Ok((leader, Lineage { tenures: lineage.into_iter().map(load).collect(), last: token }))
+    let tenures = lineage.into_iter().map(load).filter(|tenure| tenure.after.token < token).collect();
+    Ok((leader, Lineage { tenures, last: token }))
 }

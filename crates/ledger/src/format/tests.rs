@@ -169,7 +169,8 @@ fn tombstones_and_fences_match_their_golden_files() {
     assert_eq!(decode_tombstone(&golden("tombstone", &encode_tombstone(&folder))), Ok(folder));
     let holder = |log, bootstrap| Holder { log: ClusterId(log), bootstrap };
     let unknown = Lineage::unknown(Token(9));
-    let known = Lineage::default().extended(holder(u64::MAX, 1), Token(3)).extended(holder(2, 5), Token(9));
+    let known =
+        Lineage::default().extended(holder(u64::MAX, 1), 0, Token(3)).extended(holder(2, 5), 17, Token(9));
     for (kind, lineage) in [("fence", unknown), ("fence-with-lineage", known)] {
         let stored = golden(kind, &encode_fence("master-1:7000", Term(4), &lineage));
         assert_eq!(decode_fence(Token(9), &stored), Ok(("master-1:7000".into(), lineage)));

@@ -315,12 +315,17 @@ impl World {
         }
     }
 
-    pub fn open(&mut self, client: &mut Client) -> Outcome {
+    pub fn send_open(&mut self, client: &mut Client) -> CallId {
         client.connection = ConnectionId(self.fresh_id());
         client.open.attempt += 1;
         self.input(Input::ClientConnected(client.connection, client.user.clone()));
         self.send_as(client, CallId(1), Request::Open(client.open.clone()));
-        self.wait(client, CallId(1)).inspect(|reply| {
+        CallId(1)
+    }
+
+    pub fn open(&mut self, client: &mut Client) -> Outcome {
+        let call = self.send_open(client);
+        self.wait(client, call).inspect(|reply| {
             let Reply::Opened { generation, identity, .. } = reply else { panic!("{reply:?}") };
             client.open.generation = Some(*generation);
             client.open.identity = Some(identity.clone());
