@@ -151,6 +151,19 @@ class Routed:
         remaining.remove(impairment)
         self._set_impairments(host, remaining)
 
+    def throttle(self, links: Iterable[Link], rate_kbit: int) -> None:
+        """Makes links slow for good, and no others on their cables. No two may end at one host."""
+        for source, destination in links:
+            device = self._cables[destination]
+            match = f"filter add dev {device} parent 1: protocol ip prio 1 u32 match ip src {source}"
+            _tc(
+                [
+                    f"qdisc add dev {device} root handle 1: htb",
+                    f"class add dev {device} parent 1: classid 1:1 htb rate {rate_kbit}kbit quantum {MTU}",
+                    f"{match} flowid 1:1",
+                ]
+            )
+
     def _set_impairments(self, host: str, impairments: list[Impairment]) -> None:
         for device, prefix in ((self._cables[host], []), ("eth0", self.wrap(host, []))):
             commands = [f"qdisc del dev {device} root"] if self._impairments.get(host) else []

@@ -385,6 +385,7 @@ fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
         task_nanos,
         task_lag: children.lag(),
         stalled: Vec::new(),
+        slow_link: None,
         round_trips: Vec::new(),
         delays: Vec::new(),
     }

@@ -8,6 +8,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io;
+use std::mem::ManuallyDrop;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -25,10 +26,8 @@ pub fn enlarge_code_pages() {
     if matches!(executable.try_lock(), Err(TryLockError::WouldBlock)) {
         return;
     }
-    // The pages of a file that has just been installed cannot be enlarged until they are on the disk.
-    let _ = executable.sync_data();
     // The lock is held until this process ends.
-    std::mem::forget(executable);
+    let executable = ManuallyDrop::new(executable);
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
     let mut spans = read_only_spans(&maps, enlarge_code_pages as fn() as usize);
     for _ in 0..ATTEMPTS {
@@ -36,6 +35,8 @@ pub fn enlarge_code_pages() {
         if spans.is_empty() {
             return;
         }
+        // The pages of a file that has just been installed cannot be enlarged until they are on the disk.
+        let _ = executable.sync_data();
         std::thread::sleep(PAUSE);
     }
 }

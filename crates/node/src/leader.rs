@@ -265,7 +265,7 @@ async fn keep_asking(
         let ask = async {
             let (mut sender, mut receiver) =
                 transport::connect(&address, Service::Agent, &security).await?.split();
-            let introduction = Report::Join(join.borrow().clone());
+            let introduction = Report::Join(Box::new(join.borrow().clone()));
             sender.send(&introduction).await?;
             Ok::<_, transport::Error>((receiver.recv().await?, sender, receiver))
         };

@@ -84,7 +84,7 @@ fn keep_beating(segment: Arc<Segment>, region: usize) -> io::Result<()> {
         loop {
             heartbeat.beats.fetch_add(1, Relaxed);
             // The sleeps vary, so as not to keep in step with whatever stops the process.
-            let sleep = if delays.was_late() { TICK } else { 4 * TICK }.mul_f64(0.5 + luck());
+            let sleep = if delays.was_late() { TICK } else { 3 * TICK }.mul_f64(0.5 + luck());
             let began = Instant::now();
             std::thread::sleep(sleep);
             delays.push(began.elapsed().saturating_sub(sleep + ORDINARY_WAIT));

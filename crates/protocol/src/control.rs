@@ -169,7 +169,7 @@ pub struct RelayedHeartbeat {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Report {
     /// The first message on a connection.
-    Join(Join),
+    Join(Box<Join>),
     /// Answers a [`Command::Welcome`] to a cluster that the agent already knew: its epoch in each workspace with
     /// the last ticket that it has heard to be committed, and the change counts that it has witnessed. A log that has
     /// less has been rewound.
@@ -311,6 +311,8 @@ pub struct Health {
     pub task_lag: Duration,
     /// The echoes that have come back since the last heartbeat.
     pub round_trips: Vec<RoundTrip>,
+    /// The link whose echoes take far longer than those of its others, if one does.
+    pub slow_link: Option<SlowLink>,
     /// The longest delays that the agent has seen since then.
     pub delays: Vec<Delay>,
 }
@@ -355,6 +357,17 @@ pub struct RoundTrip {
     pub bytes: u32,
     /// How long it took.
     pub nanos: u64,
+}
+
+/// A link that one of its ends finds slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowLink {
+    /// The other end.
+    pub peer: MachineId,
+    /// How much longer most of its recent echoes have taken than those of the other links.
+    pub lag: Duration,
+    /// Whether even the quickest of them was late. A queue is empty now and then, and a slow path never is quick.
+    pub is_never_prompt: bool,
 }
 
 /// How a task is. One that dies is restarted at once, empty and with no plans, under a new incarnation.

@@ -97,6 +97,12 @@ pub enum Probe {
     TaskWasSuspected,
     /// A slow machine's shard made its standby its home.
     StragglerHandedOver,
+    /// A hand-over, or a way round a link, made steps slower and was given up.
+    RemedyWasUndone,
+    /// Plans were told to go round a link that was slow or kept failing.
+    LinkWasAvoided,
+    /// A machine's shards were to move away, because there was no way round its failing links.
+    MachineWasEvacuated,
     // Workers.
     /// A plan's succession ended because another plan had written one of its variables.
     SuccessionEndedByAnotherWriter,

@@ -5,10 +5,17 @@ use std::time::Duration;
 
 /// No lag below this matters.
 pub const LEAST_LAG: Duration = Duration::from_millis(10);
+/// A lag stands out if it is this many times as long as the others, and [`LEAST_LAG`] more.
+const STANDS_OUT: u32 = 2;
 /// The lag is what `LATE` of the last `KEPT` delays have reached.
 const KEPT: usize = 10;
 /// How many of the last [`KEPT`] delays must have reached a length for it to count as the lag.
 const LATE: usize = 6;
+
+/// Whether a lag is so much longer than the others that it would pay to avoid what has it.
+pub fn stands_out(lag: Duration, others: Duration) -> bool {
+    lag >= STANDS_OUT * others + LEAST_LAG
+}
 
 /// The last few delays of something that is timed again and again. Each must begin after the last has ended, so that one stall
 /// lengthens only one of them.
@@ -35,8 +42,18 @@ impl RecentDelays {
         self.lag
     }
 
+    /// The shortest of them.
+    pub fn shortest(&self) -> Duration {
+        self.delays.iter().copied().min().unwrap_or_default()
+    }
+
+    /// The last of them.
+    pub fn newest(&self) -> Duration {
+        self.delays.back().copied().unwrap_or_default()
+    }
+
     /// Whether the newest was long enough to matter, so that the next should be timed soon.
     pub fn was_late(&self) -> bool {
-        self.delays.back().is_some_and(|&delay| delay >= LEAST_LAG)
+        self.newest() >= LEAST_LAG
     }
 }

@@ -4,7 +4,7 @@ use stepwise_protocol::Slack;
 use stepwise_protocol::control::Liveness;
 
 /// A task sleeps for less than this many ticks between two beats.
-const OVERDUE_TICKS: u32 = 7;
+const OVERDUE_TICKS: u32 = 5;
 /// A task whose beat is overdue is silent once it has been seen halted at this many ticks running, which is about as long as a
 /// machine may leave a ping unanswered.
 const SILENT_TICKS: u32 = 5;
@@ -117,7 +117,7 @@ mod tests {
 
     #[test]
     fn only_a_halted_task_is_silent_before_it_is_frozen() {
-        let (silent, frozen) = ((11, Liveness::Silent), (30, Liveness::Frozen));
+        let (silent, frozen) = ((9, Liveness::Silent), (30, Liveness::Frozen));
         assert_eq!(changes(&mut started(), |_| Activity::Halted), [silent, frozen]);
         assert_eq!(changes(&mut started(), |_| Activity::Blocked), [frozen]);
         assert_eq!(changes(&mut started(), |_| Activity::Runnable), []);

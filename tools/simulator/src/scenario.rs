@@ -11,8 +11,8 @@ use stepwise_worker::Thresholds;
 
 use crate::faults::{
     AMNESIA, BACKUPS, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, FLAKY_STORE, Fault, Harm, LATE_WRITES,
-    LATER_FAULTS, SPOILT, STORE_LOSSES, STORE_OUTAGES, STRAND, SURVIVABLE, TAKEOVERS, UNPUBLISHED_LOSSES,
-    ZONE_FAULTS,
+    LATER_FAULTS, LINKS, SPOILT, STORE_LOSSES, STORE_OUTAGES, STRAND, SURVIVABLE, TAKEOVERS,
+    UNPUBLISHED_LOSSES, ZONE_FAULTS,
 };
 use crate::programs::Workspace;
 use crate::random::Random;
@@ -75,6 +75,8 @@ pub enum Family {
     Slices,
     /// As in `training`, with two copies on like parameter machines, so that plans are patched for their shards' new holders.
     Failovers,
+    /// As in `training`, but one link is slow and one machine's links keep stalling, so that plans go round them and shards move.
+    Links,
 }
 
 impl std::fmt::Display for Family {
@@ -170,6 +172,7 @@ impl Scenario {
             Family::Takeovers => Self::draw_with_takeovers(random),
             Family::Failovers => Self::draw_with_failovers(random),
             Family::Lanes => Self::draw_with_lanes(random),
+            Family::Links => Self::draw_with_bad_links(random),
             Family::Slices => Self::draw_with_slices(random),
         }
     }
@@ -312,6 +315,13 @@ impl Scenario {
         clients.for_each(Script::fill_the_window);
         scenario.settings.in_flight = 16;
         scenario
+    }
+
+    fn draw_with_bad_links(random: &mut Random) -> Self {
+        let scenario = Self::draw_with_training(random);
+        // Stalls must be long enough to be noticed, and too short to break a link.
+        let (storm, longest_gap_ms, longest_fault_ms) = (Duration::from_secs(60), 4_000, 2_500);
+        Self { faults: LINKS.to_vec(), cue: None, storm, longest_gap_ms, longest_fault_ms, ..scenario }
     }
 
     /// A machine is patched around only if there is another like it.

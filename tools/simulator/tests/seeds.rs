@@ -219,6 +219,19 @@ fn the_promises_hold_when_plans_are_patched_for_new_holders() {
 }
 
 #[test]
+fn the_promises_hold_when_links_are_slow_or_keep_stalling() {
+    let summary = kept_promises(Links.cases(0..120));
+    for probe in [
+        Probe::LinkWasAvoided,
+        Probe::MachineWasEvacuated,
+        Probe::TaskWasSuspected,
+        Probe::StragglerHandedOver,
+    ] {
+        assert_reached(&summary, probe);
+    }
+}
+
+#[test]
 fn the_promises_hold_when_machines_take_over_one_anothers_parts() {
     let summary = kept_promises(Takeovers.cases(0..150));
     for probe in [Probe::IdleMachineTookOver, Probe::BusyMachineTookOver, Probe::PlanWasInherited] {

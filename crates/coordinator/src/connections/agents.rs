@@ -30,7 +30,7 @@ impl Coordinator {
     pub(crate) fn report(&mut self, connection: ConnectionId, report: Report) {
         let Some(&machine) = self.cx.members.by_connection.get(&connection) else {
             return match report {
-                Report::Join(join) => self.join(connection, join),
+                Report::Join(join) => self.join(connection, *join),
                 _ => self.cx.out.at_once(Effect::Close(connection)),
             };
         };

@@ -3,13 +3,16 @@
 //! The leader `pings` every machine that has work. One that does not answer, while a step waits for it and could go on without
 //! it, is *suspected*. It keeps its connection, its chores and its copies, and the suspicion ends with its answer, so a false
 //! alarm costs only a change of plan. A task that its agent has found halted is suspected by the same rule. A machine that answers late, whose tasks stall or work slowly, or that has too many `outages`, is judged by
-//! the policy in `stragglers`.
+//! the policy in `stragglers`, and a link between workers by the same measures in `links`. Where the remedy could do harm, the
+//! pace of the steps has the last word (`trials`).
 
 mod congestion;
+mod links;
 mod outages;
 mod penalty;
 mod pings;
 mod stragglers;
+mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,11 +22,13 @@ use stepwise_protocol::control::{Command, Liveness};
 use stepwise_protocol::coverage::Probe;
 
 use self::congestion::Congestion;
+use self::links::{Link, Links};
 use self::outages::Outages;
-use self::penalty::Penalty;
 use self::pings::Pings;
 use self::stragglers::Stragglers;
 pub(super) use self::stragglers::{Finding, Symptom, outliers};
+use self::trials::{Confidence, Evidence, Subject, Trials};
+pub(super) use self::trials::{MOST_LAGS_A_STEP, PaceSample};
 use crate::cluster::faults::Suspect;
 use crate::cluster::members::{SilentTask, shard_bytes};
 use crate::context::Context;
@@ -42,8 +47,6 @@ const HEARTBEAT: Duration = Duration::from_millis(500);
 const FLAPS: u32 = 3;
 /// The lag that each recent outage of a flapping machine counts as, when stragglers are chosen.
 const LAG_OF_AN_OUTAGE: Duration = Duration::from_millis(100);
-/// If more links than this flap, it is the whole network that does.
-const MOST_AVOIDED_LINKS: usize = 8;
 /// The most machines for which a plan's explanation says why it leaves them out.
 const IDLE_MACHINES_LISTED: usize = 24;
 
@@ -53,14 +56,12 @@ pub(super) struct Health {
     congestion: Congestion,
     outages: Outages,
     stragglers: Stragglers,
-    flapping_links: BTreeSet<(MachineId, MachineId)>,
+    links: Links,
+    trials: Trials,
     /// What traces have shown since the last review.
     traced: Vec<Finding>,
     /// When all the false alarms so far will have worn off.
     wary_until: Duration,
-    /// Plans go round a cut, so nothing shows that it has healed. This is when they next try the links again.
-    retry_links_at: Option<Duration>,
-    cut_penalty: Penalty,
 }
 
 impl Health {
@@ -73,15 +74,37 @@ impl Health {
         self.stragglers.iter()
     }
 
-    /// Whether a straggler may only be the machine whose link the steps fill first, so that its answers wait behind their data.
-    pub fn may_be_congested(&self, finding: &Finding) -> bool {
-        finding.symptom == Symptom::LateAnswers
-            && self.pings.has_been_within(finding.machine, finding.lag / 2)
+    /// Whether a straggler's shards should hand over to their standbys. `does_lag_matter` goes by the steps' present pace.
+    pub fn should_hand_over(&self, straggler: &Finding, does_lag_matter: bool) -> bool {
+        let subject = Subject::Machine(straggler.machine);
+        (straggler.symptom == Symptom::Flapping || self.trials.calls_for_remedy(subject))
+            && (does_lag_matter || self.trials.has_slowed_steps(subject))
     }
 
-    /// The links that plans go round if they can, each with its lower end first.
-    pub fn flapping_links(&self) -> Vec<(MachineId, MachineId)> {
-        self.flapping_links.iter().copied().collect()
+    /// Whether a machine may be a home. A straggler may if steps were slower after its shards had handed over.
+    pub fn may_be_home(&self, machine: MachineId) -> bool {
+        self.straggler(machine).is_none() || self.trials.has_rejected_remedy(Subject::Machine(machine))
+    }
+
+    /// Notes that a shard's home has moved for want of the old one, and not to stay.
+    pub fn note_hand_over(&mut self, from: MachineId, to: MachineId, now: Duration) {
+        self.trials.note_applied(Subject::Machine(from));
+        self.trials.note_taken_over(to, now);
+    }
+
+    /// Takes in a window of steps. `uses` says which machines their plan has.
+    pub fn note_pace(&mut self, sample: PaceSample, uses: impl Fn(MachineId) -> bool) {
+        self.trials.note_pace(sample, uses);
+    }
+
+    /// The links that plans go round.
+    pub fn avoided_links(&self) -> Vec<Link> {
+        self.links.avoided().to_vec()
+    }
+
+    /// Whether a machine's shards should move to others, because there is no way round its failing links.
+    pub fn is_evacuated(&self, machine: MachineId) -> bool {
+        self.links.evacuated() == Some(machine)
     }
 
     /// Grows whenever a machine becomes a straggler.
@@ -106,7 +129,7 @@ impl Health {
 
     /// Notes that two machines cannot reach each other.
     pub fn note_cut(&mut self, now: Duration) {
-        self.retry_links_at.get_or_insert_with(|| self.cut_penalty.impose(now));
+        self.links.note_cut(now);
     }
 
     pub fn note_lost(&mut self, machine: MachineId, now: Duration) {
@@ -114,14 +137,17 @@ impl Health {
         self.outages.note_machine(machine, now);
     }
 
-    /// Returns whether plans should be made again, for other links.
-    fn review_links(&mut self, now: Duration) -> bool {
-        let flapping = Some(self.outages.links_with(FLAPS)).filter(|links| links.len() <= MOST_AVOIDED_LINKS);
-        let before = std::mem::replace(&mut self.flapping_links, flapping.unwrap_or_default());
-        for (one, other) in self.flapping_links.difference(&before) {
-            tracing::warn!(%one, %other, "a link keeps failing");
-        }
-        self.retry_links_at.take_if(|at| *at <= now).is_some() || before != self.flapping_links
+    /// What is known against each straggler whose lag a hand-over might end. No queue can explain the lag of those in `stalled`.
+    fn late_machines(&self, stalled: &BTreeSet<MachineId>) -> impl Iterator<Item = Evidence> {
+        self.stragglers().filter(|it| it.symptom != Symptom::Flapping).map(
+            |&Finding { machine, symptom, lag }| {
+                let may_be_queue = symptom == Symptom::LateAnswers
+                    && !stalled.contains(&machine)
+                    && self.pings.has_been_within(machine, lag / 2);
+                let confidence = if may_be_queue { Confidence::Fair } else { Confidence::High };
+                Evidence { subject: Subject::Machine(machine), lag, confidence }
+            },
+        )
     }
 
     fn note_false_alarm(&mut self, now: Duration) {
@@ -319,13 +345,22 @@ impl Context {
             (machine, if outages >= FLAPS { LAG_OF_AN_OUTAGE * outages } else { Duration::ZERO })
         };
         let mut findings = outliers(Symptom::Flapping, connected.values().map(flapping).collect());
+        // Both ends of a failing link flap alike, so neither would stand out.
+        let evacuated = health.links.evacuated().as_ref().map(flapping);
+        findings.extend(evacuated.map(|(machine, lag)| Finding { machine, symptom: Symptom::Flapping, lag }));
         let ping_lags = health.pings.lags();
         let task_lag = |&(id, _): &(MachineId, _)| (id, self.members.machines[id.index()].health.task_lag);
         findings.extend(outliers(Symptom::StalledTasks, ping_lags.iter().map(task_lag).collect()));
-        findings.extend(outliers(Symptom::LateAnswers, ping_lags));
         findings.append(&mut health.traced);
-        let have_links_changed = health.review_links(now);
-        if health.stragglers.review(findings, connected.len(), now) || have_links_changed {
+        let stalled = findings.iter().map(|finding| finding.machine).collect();
+        findings.extend(outliers(Symptom::LateAnswers, ping_lags));
+        let has_taken_back = health.stragglers.review(findings, connected.len(), now);
+        self.find_slow_links();
+        let late: Vec<_> = self.health.late_machines(&stalled).chain(self.health.links.slow()).collect();
+        self.health.trials.review(&late, now);
+        let have_links_changed = self.choose_avoided_links();
+        self.choose_evacuated_machine();
+        if has_taken_back || have_links_changed {
             // Unlike a machine that joins, these are no sign that more are about to.
             self.members.growth += 1;
         }

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
-use stepwise_trace::lag::LEAST_LAG;
+use stepwise_trace::lag::stands_out;
 
 use super::penalty::Penalty;
 
-/// A straggler lags this many times as much as the worst machine that stays, and `LEAST_LAG` more.
-const STANDS_OUT: u32 = 2;
+/// When no more machines may be stragglers, one takes the place of another only if it lags this many times as much.
+const FAR_WORSE: u32 = 2;
 /// At most one machine in this many is a straggler, though `LEAST_ALLOWED` always may be.
 const MACHINES_FOR_EACH: usize = 20;
 /// How many machines may count as stragglers at once, however small the cluster is.
@@ -67,7 +67,7 @@ pub fn outliers(symptom: Symptom, mut lags: Vec<(MachineId, Duration)>) -> Vec<F
     let Some(&(_, worst_that_stays)) = lags.get(allowed(lags.len()).min(lags.len() / 2)) else {
         return Vec::new();
     };
-    let late = lags.into_iter().take_while(|&(_, lag)| lag >= STANDS_OUT * worst_that_stays + LEAST_LAG);
+    let late = lags.into_iter().take_while(|&(_, lag)| stands_out(lag, worst_that_stays));
     late.map(|(machine, lag)| Finding { machine, symptom, lag: lag - worst_that_stays }).collect()
 }
 
@@ -104,7 +104,7 @@ impl Stragglers {
             if self.current.len() >= allowed(machines) {
                 // It takes the place of a far milder one, so that noise which moves about does not keep changing plans.
                 let mildest =
-                    self.iter().min_by_key(|it| it.lag).filter(|it| finding.lag > STANDS_OUT * it.lag);
+                    self.iter().min_by_key(|it| it.lag).filter(|it| finding.lag > FAR_WORSE * it.lag);
                 let Some(&Finding { machine, .. }) = mildest else { continue };
                 self.current.remove(&machine);
                 taken_back += 1;

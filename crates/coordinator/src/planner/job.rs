@@ -217,12 +217,7 @@ impl Search {
         if !self.avoided_links.is_empty() {
             let mut cluster = self.cluster.clone();
             cluster.cuts.extend(&self.avoided_links);
-            let can_relay = |task: &stepwise_planner::Task| {
-                cluster.cuts.iter().all(|&(one, other)| ![one, other].contains(&task.id.machine))
-            };
-            if cluster.tasks.iter().any(can_relay)
-                && let Ok(planned) = self.plan_on(&cluster)
-            {
+            if let Ok(planned) = self.plan_on(&cluster) {
                 return Ok(planned);
             }
         }

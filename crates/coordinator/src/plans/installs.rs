@@ -21,6 +21,7 @@ use super::route::Route;
 use super::tuning::Tuning;
 use crate::cluster::faults::Fault;
 use crate::context::Context;
+use crate::health::MOST_LAGS_A_STEP;
 use crate::io::ConnectionId;
 use crate::planner::Fingerprint;
 use crate::shards::Shards;
@@ -249,12 +250,7 @@ impl Plans {
         let mut seconds = self.entries.values().filter_map(|entry| {
             entry.tuning.pace.seconds.or(entry.layout.as_ref().map(|layout| layout.plan.forecast.seconds))
         });
-        seconds.any(|seconds| 5.0 * lag.as_secs_f64() >= seconds)
-    }
-
-    /// Whether some step has become slower, by half of this lag or more.
-    pub fn have_slowed_by(&self, lag: Duration) -> bool {
-        self.entries.values().any(|entry| entry.tuning.has_slowed_by(lag / 2))
+        seconds.any(|seconds| MOST_LAGS_A_STEP * lag.as_secs_f64() >= seconds)
     }
 
     pub fn importing_tasks(&self) -> BTreeSet<TaskId> {

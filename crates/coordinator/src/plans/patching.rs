@@ -87,7 +87,7 @@ impl PlanEntry {
         }
         let mut cluster =
             cx.loaded(cx.cluster(), |task| self.base.as_ref().is_some_and(|base| base.uses(task)));
-        cluster.cuts.extend(cx.health.flapping_links());
+        cluster.cuts.extend(cx.health.avoided_links());
         let change = Change {
             step: &self.compiled.step,
             old_homes: &layout.homes,

@@ -345,7 +345,7 @@ impl Plans {
                 .map(|layout| layout.plan.model.clone()),
             step: compiled.step.clone(),
             cuts: cuts(compiled.step.graph.variables(), &bindings),
-            avoided_links: cx.health.flapping_links(),
+            avoided_links: cx.health.avoided_links(),
             subsets: (0..bindings.len()).map(|at| compiled.subset(at).cloned()).collect(),
             placer: compiled.placer,
             homes: bindings.iter().map(|bound| bound.as_ref().map(|it| it.1.clone())).collect(),

@@ -18,7 +18,7 @@ use super::feeds::FeedShapes;
 use super::installs::Layout;
 use super::pace::{DETECTIONS, DRIFT, Pace};
 use crate::context::Context;
-use crate::health::{Symptom, outliers};
+use crate::health::{PaceSample, Symptom, outliers};
 use crate::io::Effect;
 use crate::planner::Fingerprint;
 use crate::planner::job::{PlanJob, Review};
@@ -82,8 +82,6 @@ pub(super) struct Tuning {
     searched_seconds: Option<f64>,
     /// How many verdicts on stragglers the last search knew of.
     verdicts: u64,
-    /// The best pace of the plan that was running at the last of them, since that verdict may change the plan.
-    seconds_before_verdict: Option<f64>,
     /// The logarithm of the measured pace over the forecast, as the reviews have found it. Plans are compared without it.
     log_correction: f64,
     /// How many new plans have proved slower. Each doubles the gain that the next must promise.
@@ -124,9 +122,7 @@ impl Tuning {
 
     /// Notes that the planner is starting from all that is known now.
     pub fn begin_search(&mut self, cx: &Context) {
-        if std::mem::replace(&mut self.verdicts, cx.health.verdicts()) != self.verdicts {
-            self.seconds_before_verdict = self.pace.best_seconds;
-        }
+        self.verdicts = cx.health.verdicts();
         if self.feeds.is_new() {
             // These were measured against estimates for other shapes.
             (self.timings, self.log_correction, self.pace) = Default::default();
@@ -136,15 +132,6 @@ impl Tuning {
 
     pub fn end_search(&mut self, forecast: &Forecast) {
         self.searched_seconds = (self.pace.reviews >= REVIEWS_BEFORE_SEARCH).then_some(forecast.seconds);
-    }
-
-    /// Whether steps take clearly longer than they did before the last straggler was found, or since, and by at least this much.
-    pub fn has_slowed_by(&self, time: Duration) -> bool {
-        let best = self.seconds_before_verdict.into_iter().chain(self.pace.best_seconds).reduce(f64::min);
-        self.pace
-            .seconds
-            .zip(best)
-            .is_some_and(|(now, best)| now > DRIFT * best && now - best >= time.as_secs_f64())
     }
 
     /// Whether a new straggler so clearly holds a plan up that no forecast is needed.
@@ -207,13 +194,18 @@ impl Plans {
         cx.gauges.steps += 1;
         cx.demand.note_step(plan, launched, cx.now);
         let (is_free, is_rested) = (can_trace && !self.is_reviewing, self.effort.is_rested(cx.now));
-        let entry = self.entry(fingerprint);
+        let (step, entry) = ((self.id, fingerprint), self.entry(fingerprint));
         let route = entry.route().filter(|route| route.plan == plan)?;
         let (most_in_flight, tuning) = (route.most_in_flight, &mut entry.tuning);
         if tuning.pace.plan != Some(plan) {
             tuning.pace = Pace::of(plan);
         }
         let window = tuning.pace.count(cx, launched)?;
+        let sample =
+            PaceSample { step, plan, steps: window.steps, seconds: window.seconds()?, ended_at: cx.now };
+        cx.health.note_pace(sample, |machine| {
+            entry.layout.as_ref().is_some_and(|it| it.plan.machines.contains_key(&machine))
+        });
         let in_flight = (window.flown.as_secs_f64() / window.busy.as_secs_f64()).round().max(1.0) as u32;
         // If memory is what holds steps back, the clients may well be offering more.
         tuning.in_flight = (in_flight < most_in_flight).then_some(in_flight);

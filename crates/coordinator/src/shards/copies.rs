@@ -66,8 +66,6 @@ pub struct Needs<'a> {
     pub are_steps_waiting_on: &'a dyn Fn(Suspect) -> bool,
     /// Whether a machine that lags by this much would slow some step noticeably.
     pub would_notice: &'a dyn Fn(Duration) -> bool,
-    /// Whether some step has slowed by as much as such a lag would explain.
-    pub have_slowed_by: &'a dyn Fn(Duration) -> bool,
     /// Whether a save or a read needs the shards as of an earlier ticket than this.
     pub is_pinned_before: &'a dyn Fn(Ticket) -> bool,
 }
@@ -155,6 +153,7 @@ impl Shards {
             self.copies.displaced.remove(&shard);
         } else if holders[0] != before[0] {
             self.copies.displaced.entry(shard).or_insert(before[0]);
+            cx.health.note_hand_over(before[0].machine, holders[0].machine, cx.now);
         }
         cx.edit(self.id, Edit::Holders(shard, holders));
     }
@@ -205,12 +204,12 @@ impl Shards {
                 *lasting.min_by_key(|&&task| !cx.is_for_shards(task))?
             }
         };
-        // The old home is the first to go, after those that are being drained and those in the new home's zone.
+        // The old home is the first to go, after those on machines that shards are leaving and those in the new home's zone.
         let mut others: Vec<_> = holders.iter().copied().filter(|&task| task != home).collect();
         let chosen = self.moves.standbys.get(&shard).copied();
         others.sort_by_key(|&task| {
             let shares_zone = cx.zone(task.machine) == cx.zone(home.machine);
-            (cx.is_draining(task.machine), shares_zone, Some(task) != chosen, task == holders[0])
+            (is_leaving(cx, task.machine), shares_zone, Some(task) != chosen, task == holders[0])
         });
         let mut kept = vec![home];
         if (needs.is_pinned_before)(self.streams.sealed_at) {
@@ -229,15 +228,13 @@ impl Shards {
     /// present one, unless that is a straggler whose lag matters to the steps.
     fn best_home(&self, cx: &Context, needs: &Needs, shard: ShardId, holders: &[TaskId]) -> TaskId {
         let is_fit = |task: &TaskId| {
-            cx.can_host(*task) && cx.is_for_shards(*task) && cx.health.straggler(task.machine).is_none()
+            cx.can_host(*task)
+                && cx.is_for_shards(*task)
+                && cx.health.may_be_home(task.machine)
+                && !is_leaving(cx, task.machine)
         };
         let former = self.copies.displaced.get(&shard).copied().filter(|task| holders.contains(task));
-        // A hand-over doubles another machine's traffic, so it must not follow from a link that is merely full.
-        let holds_up = |it: &Finding| {
-            (needs.would_notice)(it.lag)
-                && (!cx.health.may_be_congested(it)
-                    || (needs.have_slowed_by)(it.lag) && !self.has_taken_over(cx, it.machine))
-        };
+        let holds_up = |it: &Finding| cx.health.should_hand_over(it, (needs.would_notice)(it.lag));
         // Making shards slows a machine down, and they would hand over one by one as they became ready.
         let is_slow = !self.is_loading() && cx.health.straggler(holders[0].machine).is_some_and(holds_up);
         let standby = holders[1..]
@@ -245,13 +242,6 @@ impl Shards {
             .copied()
             .find(|task| Probe::StragglerHandedOver.hit_if(is_slow && is_fit(task)));
         former.filter(is_fit).or(standby).unwrap_or(holders[0])
-    }
-
-    /// Whether a machine is home to shards that have come from another, and so has more traffic than its fellows.
-    fn has_taken_over(&self, cx: &Context, machine: MachineId) -> bool {
-        let catalog = &cx.metadata(self.id).catalog;
-        let home = |shard: &ShardId| catalog.get(&shard.variable)?.homes.get(shard.index as usize);
-        self.copies.displaced.keys().filter_map(home).any(|home| home.machine == machine)
     }
 
     /// Opens a stream for each shard that has too few copies, has them all in one zone, or is to go where it has none.
@@ -306,8 +296,11 @@ impl Shards {
                 if in_one_zone.contains(&shard) && !Probe::CopyMovedToAnotherZone.hit_if(is_apart) {
                     continue;
                 }
+                if !is_worth_making(cx, &metadata.catalog[&shard.variable], shard.index, task) {
+                    continue;
+                }
                 let relieves = self.copies.displaced.contains_key(&shard) && !homes.contains(&task);
-                if cx.is_for_shards(task) && (relieves || cx.is_draining(missing_copy.holders[0].machine)) {
+                if cx.is_for_shards(task) && (relieves || is_leaving(cx, missing_copy.holders[0].machine)) {
                     self.moves.destinations.entry(shard).or_insert(task);
                 }
                 streams.push((shard, task));
@@ -340,10 +333,26 @@ fn shards(metadata: &Metadata) -> impl Iterator<Item = (ShardId, &Entry)> {
     })
 }
 
-/// On how many machines that are not being drained a shard has a copy.
+/// Whether a machine's shards should move to others.
+fn is_leaving(cx: &Context, machine: MachineId) -> bool {
+    cx.is_draining(machine) || cx.health.is_evacuated(machine)
+}
+
+/// Whether a new copy on a task is worth making. One that only replaces a copy on an evacuated machine must be as safe as that.
+fn is_worth_making(cx: &Context, entry: &Entry, shard: u32, task: TaskId) -> bool {
+    let (evacuated, staying): (Vec<_>, Vec<_>) =
+        entry.holders(shard).partition(|it| cx.health.is_evacuated(it.machine));
+    let is_apart =
+        !cx.has_zones() || staying.iter().all(|other| cx.zone(other.machine) != cx.zone(task.machine));
+    evacuated.is_empty()
+        || evacuated.len() + staying.len() < entry.copies as usize
+        || cx.is_for_shards(task) && is_apart
+}
+
+/// On how many machines that shards are not leaving a shard has a copy.
 fn lasting_copies(cx: &Context, entry: &Entry, shard: u32) -> usize {
     let machines: BTreeSet<MachineId> = entry.holders(shard).map(|task| task.machine).collect();
-    machines.into_iter().filter(|&machine| !cx.is_draining(machine)).count()
+    machines.into_iter().filter(|&machine| !is_leaving(cx, machine)).count()
 }
 
 /// Whether a plan could go round a cut by way of a third machine.

@@ -11,13 +11,16 @@ use super::world::{COMPUTE, Client, PARAMETER, World, adding_with_copies, second
 
 const OTHER_PARAMETER: usize = 1;
 
-fn millis(millis: u64) -> Duration {
+pub(super) fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
 /// One step has committed. Later ones run until the test stages them.
 fn training(copies: u32) -> (World, Client) {
-    let mut world = World::new();
+    training_in(World::new(), copies)
+}
+
+pub(super) fn training_in(mut world: World, copies: u32) -> (World, Client) {
     let mut client = world.stranger("run", None);
     world.open(&mut client).unwrap();
     let step = Box::new(adding_with_copies("v", Tensor::scalar(0i64), 4, copies));
@@ -28,7 +31,7 @@ fn training(copies: u32) -> (World, Client) {
     (world, client)
 }
 
-fn holders(world: &World) -> Vec<Vec<&str>> {
+pub(super) fn holders(world: &World) -> Vec<Vec<&str>> {
     world.ledger.copies().map(|copies| copies.holders.iter().map(|&(machine, _)| machine).collect()).collect()
 }
 
@@ -38,7 +41,7 @@ fn stall(world: &mut World, machine: usize, time: Duration) {
     world.wake(machine);
 }
 
-fn avoided(world: &mut World, client: &mut Client) -> Vec<String> {
+pub(super) fn avoided(world: &mut World, client: &mut Client) -> Vec<String> {
     let Ok(Reply::Status(status)) = world.call(client, Request::Status) else { panic!() };
     status.machines.into_iter().filter(|it| it.avoided.is_some()).map(|it| it.name).collect()
 }

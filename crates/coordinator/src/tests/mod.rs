@@ -15,6 +15,7 @@ mod old_disks;
 mod order;
 mod parameter_tasks;
 mod regressions;
+mod remedies;
 mod resharding;
 mod rivals;
 mod sharing;

@@ -149,7 +149,6 @@ impl Workspace {
         let needs = Needs {
             are_steps_waiting_on: &|suspect| self.steps.are_waiting_on(suspect),
             would_notice: &|lag| self.plans.would_notice(lag),
-            have_slowed_by: &|lag| self.plans.have_slowed_by(lag),
             is_pinned_before: &|ticket| self.snapshots.pins().any(|pin| pin < ticket),
         };
         let interruption = self.shards.review_copies(cx, &needs);

@@ -53,6 +53,7 @@ impl Agent {
     pub fn heartbeat(&mut self, mut health: Health, is_regular: bool) -> Vec<Report> {
         health.unreachable.retain(|&peer| self.reports_link_to(peer));
         health.stalled.retain(|&peer| self.reports_link_to(peer));
+        health.slow_link = self.echoes.slow_link();
         let has_fault = !health.unreachable.is_empty()
             || !health.stalled.is_empty()
             || health.tasks.iter().any(|task| task.liveness != Liveness::Alive);

@@ -129,6 +129,18 @@ pub const TAKEOVERS: &[Fault] = &[
     tasks::CRASH_COMPUTE,
 ];
 
+/// Those that make links slow or keep stalling them, and a few that may spoil the remedies.
+pub const LINKS: &[Fault] = &[
+    network::STALL_LINKS,
+    network::STALL_LINKS,
+    network::STALL_LINKS,
+    network::STALL_LINKS,
+    network::SLOW_LINK,
+    machines::SLOW,
+    masters::FREEZE,
+    tasks::FREEZE,
+];
+
 /// Those that destroy parts for good.
 pub const STORE_LOSSES: &[Fault] = &[store::UNSHARED, store::PUT_BACK, store::CORRUPT];
 

@@ -47,6 +47,35 @@ pub const CUT_WORKERS: Fault = Fault {
     },
 };
 
+/// It strikes the same machine for as long as that runs, so its outages add up.
+pub const STALL_LINKS: Fault = Fault {
+    name: "stall a machine's links to other machines",
+    harm: Harm::Steps,
+    strike: |world, random| {
+        let machines = running_machines(world);
+        let (&one, others) = machines.split_first()?;
+        let others = if random.chance(0.7) { others } else { others.get(..1)? };
+        let routes: Vec<_> = others.iter().flat_map(|&other| [(one, other), (other, one)]).collect();
+        routes.iter().for_each(|&(from, to)| world.env.network.cut(from, to));
+        let target = format!("{} <-> {}", world.env.name(one), names(others, world));
+        Injection::new(target, move |world| world.env.mend(&routes))
+    },
+};
+
+/// It never heals.
+pub const SLOW_LINK: Fault = Fault {
+    name: "slow a link down",
+    harm: Harm::Time,
+    strike: |world, random| {
+        let mut machines = running_machines(world);
+        let one = random.pick(&machines).filter(|_| world.env.network.slow_link.is_none())?;
+        machines.retain(|&other| other != one);
+        let ends = [one, random.pick(&machines)?];
+        world.env.network.slow_link = Some((ends, random.span(20, 100)));
+        Injection::passing(names(&ends, world))
+    },
+};
+
 pub const ISOLATE: Fault = Fault {
     name: "isolate a node",
     harm: Harm::Steps,

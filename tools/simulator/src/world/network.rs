@@ -67,6 +67,8 @@ pub struct Network {
     /// Nothing passes from the first to the second. Faults overlap, so a pair may be listed twice.
     cuts: Vec<(Node, Node)>,
     stalled: Vec<Socket>,
+    /// The two ends of a slow link, and how much longer everything takes between them.
+    pub slow_link: Option<([Node; 2], Duration)>,
 }
 
 impl Network {
@@ -212,7 +214,10 @@ impl Env {
     }
 
     fn carry(&mut self, to: Socket) {
-        let delay = self.delay(self.pace.network);
+        let (one, other) = self.network.route(to);
+        let slow_link =
+            self.network.slow_link.filter(|(ends, _)| *ends == [one, other] || *ends == [other, one]);
+        let delay = self.delay(self.pace.network) + slow_link.map_or(Duration::ZERO, |(_, lag)| lag);
         self.schedule(delay, Event::Deliver(to));
     }
 

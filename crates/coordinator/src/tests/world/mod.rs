@@ -14,7 +14,7 @@ use stepwise_program::{MachineId, MachinePlan, Placer, TaskSpec};
 use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
 use stepwise_protocol::control::{
     Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, InstalledPart, Join, Liveness, Memo,
-    NewEpoch, Recipe, Report, SaveOrder, TaskHealth,
+    NewEpoch, Recipe, Report, SaveOrder, SlowLink, TaskHealth,
 };
 use stepwise_protocol::step::Launch;
 use stepwise_protocol::{
@@ -41,6 +41,7 @@ pub struct Agent {
     pub unreachable: Vec<MachineId>,
     /// What it says of its task.
     pub liveness: Liveness,
+    pub slow_link: Option<SlowLink>,
     /// Those of its newest plan.
     pub peers: Vec<MachineId>,
     life: u64,
@@ -420,6 +421,7 @@ impl World {
         let task = TaskHealth { incarnation: Incarnation(life), liveness, ..TaskHealth::default() };
         Health {
             tasks: vec![task],
+            slow_link: self.agents[machine].slow_link,
             unreachable: self.agents[machine].unreachable.clone(),
             ..Health::default()
         }
@@ -446,7 +448,7 @@ impl World {
             workspaces: Vec::new(),
             memo: self.agents[machine].memo.clone(),
         };
-        self.queue_report(machine, Report::Join(join));
+        self.queue_report(machine, Report::Join(Box::new(join)));
     }
 
     fn queue_report(&mut self, machine: usize, report: Report) {

@@ -116,7 +116,7 @@ impl LeaderLink {
                 Some(_) => line.take().into_iter().for_each(|(socket, _)| env.abort(socket)),
                 None => {
                     let socket = env.connect(self.node, address);
-                    env.send(socket, Message::Report(Report::Join(join.clone())));
+                    env.send(socket, Message::Report(Report::Join(Box::new(join.clone()))));
                     *line = Some((socket, 0));
                 }
             }

@@ -11,6 +11,7 @@ use crate::world::signal::{Message, Signal};
 use crate::world::{Env, Node};
 
 const PING_TICKS: u32 = 5;
+const STALL_TICKS: u32 = 8;
 const SILENCE_TICKS: u32 = 30;
 const REDIAL_TICKS: u32 = 6000;
 
@@ -69,6 +70,8 @@ impl Peer {
 
 pub struct Mesh {
     pub events: Vec<MeshEvent>,
+    /// The peers that have been heard again after a silence too short to end their links.
+    pub stalled: BTreeSet<MachineId>,
     node: Node,
     identity: Option<(ClusterId, MachineId)>,
     peers: BTreeMap<MachineId, Peer>,
@@ -76,7 +79,7 @@ pub struct Mesh {
 
 impl Mesh {
     pub fn new(node: Node) -> Self {
-        Self { events: Vec::new(), node, identity: None, peers: BTreeMap::new() }
+        Self { events: Vec::new(), stalled: BTreeSet::new(), node, identity: None, peers: BTreeMap::new() }
     }
 
     pub fn identify(&mut self, cluster: ClusterId, id: MachineId, env: &mut Env) {
@@ -128,7 +131,9 @@ impl Mesh {
         let Some((&id, peer)) = self.peers.iter_mut().find(|(_, peer)| uses_socket(peer)) else {
             return env.close(socket);
         };
-        peer.link.iter_mut().for_each(|link| link.ticks_since_read = 0);
+        if peer.link.as_mut().is_some_and(|link| std::mem::take(&mut link.ticks_since_read) >= STALL_TICKS) {
+            self.stalled.insert(id);
+        }
         match signal {
             Signal::Received(_, Message::Peer(message)) => {
                 self.events.push(MeshEvent::Message(id, message.into()))

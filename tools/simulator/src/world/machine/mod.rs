@@ -244,7 +244,9 @@ impl Machine {
             Health { tasks, unreachable: self.mesh.unreachable().collect(), ..Health::default() };
         self.join.workspaces = self.agent.workspaces();
         let round_trips = self.agent.take_round_trips();
-        let reports = self.agent.heartbeat(Health { round_trips, ..self.join.health.clone() }, is_regular);
+        let stalled = std::mem::take(&mut self.mesh.stalled).into_iter().collect();
+        let reports =
+            self.agent.heartbeat(Health { round_trips, stalled, ..self.join.health.clone() }, is_regular);
         reports.into_iter().for_each(|report| self.leader.report(report, env));
     }
 }

@@ -1,0 +1,144 @@
+//! Decides which links between workers plans go round, and what to do where there is no way round.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stepwise_program::MachineId;
+use stepwise_protocol::coverage::Probe;
+
+use super::FLAPS;
+use super::penalty::Penalty;
+use super::trials::{Confidence, Evidence, Subject};
+use crate::cluster::members::shard_bytes;
+use crate::context::Context;
+
+/// If more links than this flap, or more than this are slow, it is the whole network that does.
+const MOST_AVOIDED_LINKS: usize = 8;
+/// A machine's shards move away after this many recent failures of links that plans cannot go round. That can take minutes, so it
+/// takes more than any other remedy.
+const FLAPS_TO_EVACUATE: u32 = 2 * FLAPS;
+
+/// A link's ends, the lower first.
+pub type Link = (MachineId, MachineId);
+
+#[derive(Debug, Default)]
+pub(super) struct Links {
+    /// What has been found of each slow one, and the end of its penalty. Once plans go round it, it is no longer timed.
+    slow: BTreeMap<Link, (Evidence, Duration)>,
+    penalties: BTreeMap<Link, Penalty>,
+    avoided: Vec<Link>,
+    evacuated: Option<MachineId>,
+    /// Plans go round a cut, so nothing shows that it has healed. This is when they next try the links again.
+    retry_cuts_at: Option<Duration>,
+    cut_penalty: Penalty,
+}
+
+impl Links {
+    pub fn avoided(&self) -> &[Link] {
+        &self.avoided
+    }
+
+    pub fn evacuated(&self) -> Option<MachineId> {
+        self.evacuated
+    }
+
+    pub fn note_cut(&mut self, now: Duration) {
+        self.retry_cuts_at.get_or_insert_with(|| self.cut_penalty.impose(now));
+    }
+
+    pub fn slow(&self) -> impl Iterator<Item = Evidence> {
+        self.slow.values().map(|&(evidence, _)| evidence)
+    }
+}
+
+impl Context {
+    /// Finds the links that are slow. A machine that is slow or busy is late to all of its peers alike, so a link counts only if
+    /// each of its ends finds the other far later than the rest.
+    pub(super) fn find_slow_links(&mut self) {
+        let report = |id: MachineId| {
+            let machine = self.members.machines.get(id.index()).filter(|it| it.connection.is_some())?;
+            machine.health.slow_link.filter(|_| self.health.straggler(id).is_none())
+        };
+        let confirm = |&one: &MachineId| {
+            let ours = report(one).filter(|it| one < it.peer)?;
+            let theirs = report(ours.peer).filter(|it| it.peer == one)?;
+            let is_never_prompt = ours.is_never_prompt && theirs.is_never_prompt;
+            let confidence = if is_never_prompt { Confidence::Fair } else { Confidence::Low };
+            let (subject, lag) = (Subject::Link(one, ours.peer), ours.lag.min(theirs.lag));
+            Some(((one, ours.peer), Evidence { subject, lag, confidence }))
+        };
+        let mut found: BTreeMap<_, _> = self.members.by_connection.values().filter_map(confirm).collect();
+        if found.len() > MOST_AVOIDED_LINKS {
+            found.clear();
+        }
+        let (links, now) = (&mut self.health.links, self.now);
+        links.slow.retain(|link, (_, until)| now < *until || found.contains_key(link));
+        links.penalties.retain(|_, penalty| !penalty.is_forgiven(now));
+        for (link, evidence) in found {
+            if let Some((earlier, _)) = links.slow.get_mut(&link) {
+                *earlier = evidence;
+            } else if links.slow.len() < MOST_AVOIDED_LINKS {
+                let [one, other] = [link.0, link.1].map(|end| &self.ledger.machines[end.index()].name);
+                tracing::warn!(one, other, lag = ?evidence.lag, "a link is slow");
+                links.slow.insert(link, (evidence, links.penalties.entry(link).or_default().impose(now)));
+            }
+        }
+    }
+
+    /// Returns whether plans should be made again, for other links.
+    #[must_use]
+    pub(super) fn choose_avoided_links(&mut self) -> bool {
+        let health = &self.health;
+        let mut bad = Some(health.outages.links_with(FLAPS))
+            .filter(|it| it.len() <= MOST_AVOIDED_LINKS)
+            .unwrap_or_default();
+        let slow = health.links.slow.iter().filter(|(_, (it, _))| health.trials.calls_for_remedy(it.subject));
+        bad.extend(slow.map(|(&link, _)| link));
+        let avoided: Vec<_> = bad.iter().copied().filter(|&link| self.has_way_round(link, &bad)).collect();
+        for &(one, other) in avoided.iter().filter(|link| !self.health.links.avoided.contains(link)) {
+            Probe::LinkWasAvoided.hit();
+            self.health.trials.note_applied(Subject::Link(one, other));
+            let [one, other] = [one, other].map(|end| &self.ledger.machines[end.index()].name);
+            tracing::warn!(one, other, "going round a link that is slow or keeps failing");
+        }
+        let links = &mut self.health.links;
+        let has_changed = std::mem::replace(&mut links.avoided, avoided) != links.avoided;
+        links.retry_cuts_at.take_if(|at| *at <= self.now).is_some() || has_changed
+    }
+
+    /// Chooses the machine, if any, whose links go on failing though plans go round all that they can.
+    pub(super) fn choose_evacuated_machine(&mut self) {
+        let (outages, links) = (&self.health.outages, &self.health.links);
+        let failures = |machine, except| outages.count_on_links(machine, &links.avoided, except);
+        if links.evacuated.is_some_and(|machine| failures(machine, None) >= FLAPS) {
+            return;
+        }
+        let failing: Vec<_> =
+            outages.machines().filter(|&it| failures(it, None) >= FLAPS_TO_EVACUATE).collect();
+        // If other links would go on failing without it, it is the whole network that does.
+        let is_to_blame = |&machine: &MachineId| {
+            failing.iter().all(|&other| other == machine || failures(other, Some(machine)) < FLAPS)
+        };
+        let bytes = |machine: &MachineId| -> u64 {
+            shard_bytes(&self.ledger).iter().filter(|(task, _)| task.machine == *machine).map(|it| it.1).sum()
+        };
+        let chosen = failing.iter().copied().filter(is_to_blame).min_by_key(bytes);
+        if let Some(machine) = chosen {
+            Probe::MachineWasEvacuated.hit();
+            let machine = &self.ledger.machines[machine.index()].name;
+            tracing::warn!(machine, "moving shards off a machine whose links keep failing");
+        }
+        self.health.links.evacuated = chosen;
+    }
+
+    /// Whether some third machine has a good link to each end.
+    fn has_way_round(&self, (one, other): Link, bad: &BTreeSet<Link>) -> bool {
+        let is_good = |end: MachineId, relay: MachineId| {
+            end != relay
+                && !self.members.is_cut(end, relay)
+                && !bad.contains(&(end.min(relay), end.max(relay)))
+        };
+        let mut relays = self.members.by_connection.values().copied();
+        relays.any(|relay| is_good(one, relay) && is_good(other, relay) && !self.is_draining(relay))
+    }
+}

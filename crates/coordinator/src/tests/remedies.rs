@@ -1,0 +1,220 @@
+//! Hand-overs, ways round links and evacuations: when they are made, and when they are undone.
+
+use std::collections::BTreeSet;
+
+use stepwise_program::MachineId;
+use stepwise_protocol::control::{Health, Report, SlowLink};
+use stepwise_protocol::coverage::{Probe, take_hits};
+
+use super::health::{avoided, holders, millis, training_in};
+use super::world::{Agent, COMPUTE, Client, PARAMETER, World, seconds};
+
+/// Steps that take as long as the test says, on a cluster with two or more parameter machines.
+struct Job {
+    world: World,
+    client: Client,
+    steps: u32,
+}
+
+impl Job {
+    fn new(parameter_machines: usize, copies: u32) -> Self {
+        let mut world = World::new();
+        for machine in COMPUTE + 1..=parameter_machines {
+            world.agents.push(Agent::default());
+            world.join(machine);
+        }
+        let (world, client) = training_in(world, copies);
+        Self { world, client, steps: 0 }
+    }
+
+    /// Runs a step, during which the `late` machines answer only every 150 ms.
+    fn step(&mut self, step_ms: u64, late: &[usize]) {
+        let world = &mut self.world;
+        self.steps += 1;
+        let call = world.submit(&mut self.client, &self.steps.to_string());
+        for passed_ms in (0..step_ms).step_by(150) {
+            late.iter().for_each(|&machine| world.agents[machine].stalled = Some(Vec::new()));
+            world.pass(millis(150.min(step_ms - passed_ms)));
+            late.iter().for_each(|&machine| world.wake(machine));
+        }
+        world.take_launches().iter().for_each(|launch| world.stage(launch));
+        world.launches = None;
+        assert!(world.wait(&self.client, call).is_ok());
+        world.take_launches();
+    }
+
+    fn run_calmly(&mut self, steps: u32, step_ms: u64) {
+        (0..steps).for_each(|_| self.step(step_ms, &[]));
+    }
+
+    /// Runs steps beside a late first machine, and says after each change whether it is a home.
+    fn run_late(&mut self, steps: u32, ms_at_home: u64, ms_away: u64) -> Vec<bool> {
+        let mut is_home = vec![self.is_home(PARAMETER)];
+        for _ in 0..steps {
+            self.step(if self.is_home(PARAMETER) { ms_at_home } else { ms_away }, &[PARAMETER]);
+            is_home.push(self.is_home(PARAMETER));
+        }
+        is_home.dedup();
+        is_home
+    }
+
+    fn is_home(&self, machine: usize) -> bool {
+        self.places().iter().any(|holders| holders[0] == machine)
+    }
+
+    /// The numbers of the machines that hold each shard.
+    fn places(&self) -> Vec<Vec<usize>> {
+        let number = |name: &&str| name["machine-".len()..].parse().unwrap();
+        holders(&self.world).iter().map(|holders| holders.iter().map(number).collect()).collect()
+    }
+
+    fn machines_with_copies(&self) -> BTreeSet<usize> {
+        self.places().into_iter().flatten().collect()
+    }
+
+    fn uses_link(&self, one: usize, other: usize) -> bool {
+        let has_peer =
+            |end: usize, peer: usize| self.world.agents[end].peers.contains(&MachineId(peer as u32));
+        has_peer(one, other) && has_peer(other, one)
+    }
+
+    fn report_slow_link(&mut self, from: usize, to: usize, is_never_prompt: bool) {
+        let link = SlowLink { peer: MachineId(to as u32), lag: millis(100), is_never_prompt };
+        self.world.agents[from].slow_link = Some(link);
+    }
+
+    /// A machine and some of its peers miss one another for a moment.
+    fn stall_links(&mut self, machine: usize, peers: &[usize]) {
+        let mut report = |from: usize, missed: &[usize]| {
+            let stalled = missed.iter().map(|&peer| MachineId(peer as u32)).collect();
+            self.world.report(from, Report::Heartbeat(Health { stalled, ..self.world.health(from) }));
+        };
+        report(machine, peers);
+        peers.iter().for_each(|&peer| report(peer, &[machine]));
+        self.run_calmly(10, 500);
+    }
+}
+
+#[test]
+fn a_hand_over_that_helps_is_kept() {
+    let mut job = Job::new(2, 2);
+    job.run_calmly(64, 150);
+    assert_eq!(job.run_late(300, 450, 300), [true, false]);
+}
+
+#[test]
+fn a_hand_over_that_slows_the_steps_is_undone_and_repeated_only_if_they_slow_further() {
+    let mut job = Job::new(2, 2);
+    job.run_calmly(64, 150);
+    assert_eq!(job.run_late(300, 300, 450), [true, false, true]);
+    assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-0"], "its penalty is not over");
+    assert_eq!(job.run_late(200, 600, 450), [true, false]);
+}
+
+#[test]
+fn a_busy_machine_does_not_hand_over_for_slow_spells_that_cost_less_than_a_mistake() {
+    let mut job = Job::new(2, 2);
+    job.run_calmly(15 + 16 * 8, 100);
+    for _ in 0..8 {
+        // Each is one window of steps.
+        assert_eq!(job.run_late(16, 150, 150), [true]);
+        assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-0"]);
+        job.run_calmly(16, 100);
+    }
+}
+
+#[test]
+fn a_machine_that_slows_just_as_a_plan_begins_hands_over() {
+    let mut job = Job::new(2, 2);
+    // It answers a few pings promptly, and no pace is measured.
+    job.run_calmly(3, 150);
+    assert_eq!(job.run_late(200, 450, 300), [true, false]);
+}
+
+#[test]
+fn a_machine_that_is_late_for_having_taken_over_shards_does_not_hand_them_on() {
+    let mut job = Job::new(3, 2);
+    job.run_calmly(64, 150);
+    assert_eq!(job.places(), [[0, 3], [1, 0]]);
+    for _ in 0..3 {
+        job.world.disconnect(1);
+        job.world.join(1);
+        job.run_calmly(16, 150);
+    }
+    assert_eq!(job.places(), [[0, 3], [0, 1]]);
+    (0..200).for_each(|_| job.step(300, &[0]));
+    assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-0", "machine-1"]);
+    assert_eq!(job.places(), [[0, 3], [0, 1]]);
+    // If they slow down from there, it is the machine's own doing.
+    (0..32).for_each(|_| job.step(450, &[0]));
+    assert_eq!(job.places(), [[3, 0], [0, 1]]);
+}
+
+#[test]
+fn plans_go_round_a_link_that_both_ends_find_slow_once_the_steps_have_slowed() {
+    let mut job = Job::new(2, 2);
+    job.run_calmly(128, 150);
+    job.report_slow_link(0, 1, false);
+    job.run_calmly(64, 300);
+    assert!(job.uses_link(0, 1), "the other end may only be busy");
+    job.run_calmly(128, 150);
+    job.report_slow_link(1, 0, false);
+    job.run_calmly(128, 150);
+    assert!(job.uses_link(0, 1), "the link may only be full");
+    job.run_calmly(32, 300);
+    job.run_calmly(128, 200);
+    assert!(!job.uses_link(0, 1));
+    job.world.agents.iter_mut().for_each(|agent| agent.slow_link = None);
+    job.run_calmly(32, 200);
+    assert!(job.uses_link(0, 1));
+}
+
+#[test]
+fn a_way_round_a_link_that_was_always_slow_is_tried_and_given_up_if_it_is_slower() {
+    for is_never_prompt in [false, true] {
+        let mut job = Job::new(2, 2);
+        job.report_slow_link(0, 1, is_never_prompt);
+        job.report_slow_link(1, 0, is_never_prompt);
+        let mut is_used = Vec::new();
+        for _ in 0..300 {
+            is_used.push(job.uses_link(0, 1));
+            job.step(if job.uses_link(0, 1) { 200 } else { 300 }, &[]);
+        }
+        is_used.dedup();
+        assert_eq!(is_used, if is_never_prompt { vec![true, false, true] } else { vec![true] });
+    }
+}
+
+#[test]
+fn shards_leave_a_machine_whose_links_all_keep_failing() {
+    for copies in [1, 2] {
+        let mut job = Job::new(3, copies);
+        assert!(job.machines_with_copies().contains(&PARAMETER));
+        (0..6).for_each(|_| job.stall_links(PARAMETER, &[1, 2, 3]));
+        job.world.pass(seconds(5));
+        assert!(!job.machines_with_copies().contains(&PARAMETER), "{:?}", job.places());
+        assert!(job.places().iter().all(|it| it.len() == copies as usize && !it.contains(&COMPUTE)));
+    }
+}
+
+#[test]
+fn shards_leave_one_end_of_a_failing_link_only_if_there_is_no_way_round_it() {
+    for has_relay in [true, false] {
+        let mut job = Job::new(2, 1);
+        if !has_relay {
+            job.world.disconnect(COMPUTE);
+        }
+        (0..7).for_each(|_| job.stall_links(0, &[1]));
+        assert!(!job.uses_link(0, 1), "with a relay: {has_relay}, {:?}", job.places());
+        assert_eq!(job.machines_with_copies().len(), if has_relay { 2 } else { 1 });
+    }
+}
+
+#[test]
+fn no_copy_is_given_up_or_put_on_a_compute_task_for_failing_links() {
+    let mut job = Job::new(2, 2);
+    take_hits();
+    (0..7).for_each(|_| job.stall_links(PARAMETER, &[1, COMPUTE]));
+    assert_eq!(take_hits().count(Probe::MachineWasEvacuated), 1);
+    assert_eq!(job.places(), [[1, 0]; 2]);
+}
