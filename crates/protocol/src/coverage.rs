@@ -39,6 +39,8 @@ pub enum Probe {
     SaveOutlivedCaller,
     /// A task went on with a save that had lost its leader or its store.
     SaveResumed,
+    /// Saves that had waited long were all given the latest of their cuts.
+    SavesCaughtUp,
     /// A shard followed a rollback by putting back the rows that had changed.
     ShardRewound,
     /// Several threads laid down a stretch of a shard.

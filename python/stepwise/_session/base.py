@@ -123,6 +123,8 @@ class Session(ABC):
         before it began. A large one goes in stages, with other saves between them, and its checkpoint is of
         the workspace at the last stage. There is a `progress` bar by default on a terminal.
 
+        After a fault, or a long wait for other saves, the checkpoint may hold later steps too.
+
         If the store is away, this raises `SaveUnfinished`, and the save may still finish when it is back.
         """
         saved = self.start_save(full=True) if full else self.start_save()

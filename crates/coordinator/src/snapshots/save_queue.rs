@@ -9,6 +9,7 @@ use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::saving::{Cut, Saving};
 use stepwise_protocol::client::SessionId;
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Ticket, VariableId, Version};
 
 use super::Snapshots;
@@ -17,6 +18,9 @@ use super::store_watch::StoreWatch;
 use crate::io::{StoreCallId, StoreOutput};
 use crate::outbox::Caller;
 use crate::wait::Patience;
+
+/// Once a save has waited this long for those ahead of it, one checkpoint serves it and all those behind it.
+const LONG_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub enum Purpose {
@@ -139,6 +143,21 @@ impl Saves {
                 && save.caller.is_some_and(|(session, caller)| !is_connected(session, caller))
         };
         while self.queue.pop_front_if(is_orphan).is_some() {}
+    }
+
+    /// Gives the waiting saves the latest of their cuts, if the first has waited long and has not begun. The others then find
+    /// nothing left to write. Otherwise saves that are asked for faster than they are written would fail on a store that is well.
+    pub(super) fn catch_up(&mut self, now: Duration) {
+        let is_late =
+            |save: &Save| matches!(save.stage, Stage::Waiting) && save.patience.waited(now) >= LONG_WAIT;
+        if !self.queue.front().is_some_and(is_late) {
+            return;
+        }
+        let count = self.queue.iter().take_while(|save| !matches!(save.purpose, Purpose::Reshard(_))).count();
+        if Probe::SavesCaughtUp.hit_if(count > 1) {
+            let latest = self.queue[count - 1].cut.clone();
+            self.queue.range_mut(..count - 1).for_each(|save| save.cut = latest.clone());
+        }
     }
 
     pub fn awaits_store(&self, call: StoreCallId) -> bool {

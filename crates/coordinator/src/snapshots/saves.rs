@@ -153,6 +153,7 @@ impl Snapshots {
     ) -> Option<WrittenReshard> {
         loop {
             self.saves.skip_orphans(&is_connected);
+            self.saves.catch_up(cx.now);
             let outcome = match self.write_and_check(cx, shards, durability, present)? {
                 Ok(written) => match self.conclude(cx, durability, &written) {
                     Conclusion::Saved(checkpoint) => Ok(Reply::Saved(checkpoint)),

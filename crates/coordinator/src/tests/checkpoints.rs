@@ -41,6 +41,28 @@ fn paths(world: &World, within: &str) -> Vec<String> {
 }
 
 #[test]
+fn one_checkpoint_serves_all_the_saves_that_have_waited_long() {
+    for (wait, expected) in [(9, [1, 2, 3, 4]), (11, [1, 4, 4, 4])] {
+        let mut world = World::new();
+        let mut client = world.client("run");
+        world.saves = Some(Vec::new());
+        let calls = ["a", "b", "c", "d"].map(|key| {
+            world.run(&mut client, key).unwrap();
+            world.send(&mut client, Request::Save)
+        });
+        world.pass(seconds(wait));
+        world.release_saves();
+        let steps = calls.map(|call| match world.wait(&client, call) {
+            Ok(Reply::Saved(checkpoint)) => checkpoint.step.0,
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(steps, expected);
+        let written = world.chores.iter().filter(|order| matches!(order.chore, Chore::Save(_))).count();
+        assert_eq!(written, if wait < 10 { 8 } else { 4 });
+    }
+}
+
+#[test]
 fn old_parts_go_once_all_their_rows_have_been_rewritten() {
     let mut world = World::new();
     world.settings.checkpoints_kept = 1;

@@ -192,7 +192,12 @@ impl Imports {
             Err(ChoreError::Damaged(why)) => Some(Error::Checkpoint(blame(job, why).to_string())),
             other => {
                 job.resting.push_back((now + STORE_RETRY, index));
-                job.trouble = other.err().map(|error| error.to_string());
+                job.trouble = other.err().map(|error| match (error, &job.ranges[index].order.from) {
+                    (ChoreError::Store(why), ImportFrom::File { .. }) => {
+                        format!("its file or the checkpoint store failed: {why}")
+                    }
+                    (error, _) => error.to_string(),
+                });
                 None
             }
         };
