@@ -40,21 +40,15 @@ impl<'a> Editor<'a> {
         Arc::make_mut(self.machines.get_mut(&machine).expect("a machine is linked before it is given work"))
     }
 
-    /// Takes a standby's work for some shards out of its program, and gives the shards whose writes have gone with it.
+    /// Takes a standby's work for some shards out of its program.
     ///
     /// What the task was sent for that work still arrives, and is ignored. Its senders therefore stay as they are.
-    pub fn drop_standby_work(
-        &mut self,
-        task: TaskId,
-        is_dropped: impl Fn(ShardRef) -> bool,
-    ) -> Vec<ShardRef> {
-        if program_of(self.machines, task).is_none() {
-            return Vec::new();
+    pub fn drop_standby_work(&mut self, task: TaskId, shards: &BTreeSet<ShardRef>) {
+        if program_of(self.machines, task).is_some() {
+            let program = self.program(Place::Task(task));
+            let mut goes = standby_work(program.slots, |shard| shards.contains(&shard));
+            program.instructions.retain(|instruction| !goes(instruction));
         }
-        let removed = remove_standby_work(self.program(Place::Task(task)), is_dropped);
-        let written =
-            |it: Instruction| if let Action::Write(shard, _) = it.action { Some(shard) } else { None };
-        removed.into_iter().filter_map(written).collect()
     }
 
     /// Has a standby repeat a shard's write, if the step has one.
@@ -126,19 +120,19 @@ pub(super) fn program_of(machines: &BTreeMap<MachineId, Arc<MachinePlan>>, task:
     machines.get(&task.machine)?.tasks.get(&task.index)
 }
 
-/// Takes out the instructions of some shards of which a task is a standby, and all that depend on those.
-pub(super) fn remove_standby_work(
-    program: &mut Program,
-    is_dropped: impl Fn(ShardRef) -> bool,
-) -> Vec<Instruction> {
-    let mut is_gone = vec![false; program.slots as usize];
-    let goes = |it: &mut Instruction| {
-        let goes = it.action.shard().is_some_and(&is_dropped) || it.needs().any(|slot| is_gone[slot.index()]);
-        assert!(!goes || !matches!(it.action, Action::Send { .. }), "nothing waits for a standby's results");
-        it.outputs.iter().for_each(|slot| is_gone[slot.index()] = goes);
-        goes
-    };
-    program.instructions.extract_if(.., goes).collect()
+/// A test for each of a program's instructions in turn: whether it is for one of some shards of which the task is a standby, or depends
+/// on one that is.
+pub(super) fn standby_work(
+    slots: u32,
+    is_for: impl Fn(ShardRef) -> bool,
+) -> impl FnMut(&Instruction) -> bool {
+    let mut is_result = vec![false; slots as usize];
+    move |it| {
+        let found = it.action.shard().is_some_and(&is_for) || it.needs().any(|slot| is_result[slot.index()]);
+        assert!(!found || !matches!(it.action, Action::Send { .. }), "nothing waits for a standby's results");
+        it.outputs.iter().for_each(|slot| is_result[slot.index()] = found);
+        found
+    }
 }
 
 fn new_slots(program: &mut Program, count: usize) -> Vec<Slot> {

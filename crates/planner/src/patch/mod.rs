@@ -14,14 +14,19 @@ mod pins;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stepwise_graph::{Step, VariableRef};
-use stepwise_program::{Homes, MachineId, ShardRef, Standbys, Takeover, TaskId};
+use stepwise_graph::{Op, Step, UpdateKind, VariableRef};
+use stepwise_program::{Action, Homes, MachineId, ShardRef, Standbys, Takeover, TaskId};
 
-use self::editor::Editor;
+use self::editor::{Editor, program_of, standby_work};
 use self::heirs::Heir;
 use self::moves::Move;
 use self::pins::Pins;
+use crate::place::shard_bytes;
 use crate::{Cluster, Costs, Plan};
+
+/// A standby that a patch adds is sent each update, and does no arithmetic of its own. So a step that works on the whole of a larger
+/// shard than this waits for a repair instead.
+const MOST_REPEATED_BYTES: u64 = 16 << 20;
 
 type ShardsByTask = BTreeMap<TaskId, BTreeSet<ShardRef>>;
 
@@ -57,24 +62,28 @@ pub struct Patch {
     pub is_provisional: bool,
 }
 
-/// Makes a plan suit a change. Gives `None`, and leaves the plan as it was, if some lost machine has no like one left or some
-/// operation has no task left that its constraint allows.
+/// Makes a plan suit a change. Gives `None`, and leaves the plan as it was, if some lost machine has no like one left, if some
+/// operation has no task left that its constraint allows, or if a standby would have to be sent too much.
 pub fn patch(plan: &mut Plan, change: &Change) -> Option<Patch> {
     let pins = Pins::new(change.step);
     let heirs = heirs::choose(plan, change, &pins)?;
     let moves = moves::choose(plan, change, &pins, &heirs)?;
     let is_disturbed = |task: TaskId| heirs.contains_key(&task.machine) || moves.contains_key(&task);
-    let (dropped, mut missing) = review_standbys(plan, change, is_disturbed);
+    let (dropped, missing) = review_standbys(plan, change, is_disturbed);
+    let whole = used_whole(change.step);
+    let is_too_large = |shard: &ShardRef| {
+        let variable = change.step.graph.variable(shard.variable);
+        whole.contains(&shard.variable)
+            && shard_bytes(&[variable], shard.index as usize) > MOST_REPEATED_BYTES
+    };
+    if missing.values().flatten().any(is_too_large) {
+        return None;
+    }
     let is_provisional =
         !(moves.is_empty() && dropped.is_empty() && missing.is_empty()) || heirs.values().any(Heir::is_busy);
 
     let mut editor = Editor::new(&mut plan.machines);
-    for (task, shards) in dropped {
-        // A standby's arithmetic for one shard may have led to its write of another.
-        let unwritten = editor.drop_standby_work(task, |shard| shards.contains(&shard));
-        let is_standby = |shard: &ShardRef| holders_of(change.standbys, *shard).contains(&task);
-        missing.entry(task).or_default().extend(unwritten.into_iter().filter(is_standby));
-    }
+    dropped.iter().for_each(|(&task, shards)| editor.drop_standby_work(task, shards));
     Move::apply_all(moves, &mut editor);
     let mut rewritten = editor.finish();
 
@@ -129,5 +138,33 @@ fn review_standbys(
             missing.entry(task).or_default().insert(shard);
         }
     }
+    // A standby's arithmetic for one shard may lead to its write of another.
+    for (&task, shards) in &dropped {
+        let Some(program) = program_of(&plan.machines, task) else { continue };
+        let mut goes = standby_work(program.slots, |shard| shards.contains(&shard));
+        for instruction in program.instructions.iter().filter(|it| goes(it)) {
+            if let Action::Write(shard, _) = instruction.action
+                && holders_of(change.standbys, shard).contains(&task)
+            {
+                missing.entry(task).or_default().insert(shard);
+            }
+        }
+    }
     (dropped, missing)
+}
+
+/// The variables that a step writes, with updates that may be as large as their shards.
+fn used_whole(step: &Step) -> BTreeSet<VariableRef> {
+    let (mut written, mut whole) = (BTreeSet::new(), BTreeSet::new());
+    for node in step.graph.nodes() {
+        match node.op {
+            Op::Update(variable, UpdateKind::ScatterAdd | UpdateKind::ScatterAssign) => {
+                _ = written.insert(variable)
+            }
+            Op::Update(variable, _) => _ = (written.insert(variable), whole.insert(variable)),
+            Op::Read(variable) => _ = whole.insert(variable),
+            _ => {}
+        }
+    }
+    &written & &whole
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use stepwise_program::{Action, Instruction, Place, ShardRef, Slot, TaskId};
 
-use super::editor::{Editor, program_of, remove_standby_work};
+use super::editor::{Editor, program_of, standby_work};
 use super::heirs::Heirs;
 use super::pins::Pins;
 use super::{Change, holders_of};
@@ -33,9 +33,11 @@ pub(super) fn choose(
     }
     let mut moves = BTreeMap::new();
     for task in tasks {
-        let Some(mut program) = program_of(&plan.machines, task).cloned() else { continue };
-        remove_standby_work(&mut program, |shard| *holders_of(change.old_homes, shard) != task);
-        let instructions = program.instructions.split_off(program.receives() as usize);
+        let Some(program) = program_of(&plan.machines, task) else { continue };
+        let mut is_standbys =
+            standby_work(program.slots, |shard| *holders_of(change.old_homes, shard) != task);
+        let rest = &program.instructions[program.receives() as usize..];
+        let instructions: Vec<_> = rest.iter().filter(|it| !is_standbys(it)).cloned().collect();
         let targets = chooser.targets(task, &instructions, program.slots)?;
         let heir = chooser.heir(task);
         if targets.iter().any(|&target| target != heir) {

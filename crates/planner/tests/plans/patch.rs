@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stepwise_graph::Step;
+use stepwise_graph::{Step, UpdateKind};
 use stepwise_planner::{Change, Cluster, Costs, Patch, Plan};
 use stepwise_program::{Action, ExchangeForm, Homes, MachineId, Place, Placer, Standbys, TaskId};
 
@@ -219,6 +219,19 @@ fn a_machine_that_has_handed_its_shards_over_is_left_with_a_standbys_writes() {
             .all(|(_, it)| matches!(it.action, Action::Receive | Action::Send { .. } | Action::Write(..)))
     );
     planned.run(0, &mut Rng(1));
+}
+
+#[test]
+fn a_large_shard_that_is_updated_whole_can_lose_a_standby_by_a_patch_but_not_gain_one() {
+    let mut sketch = Sketch::default();
+    sketch.is_copied = true;
+    let table = sketch.variable("table", &[4 << 20, 8], 4);
+    let before = sketch.read(table);
+    let decayed = sketch.scale(before, 0.5);
+    sketch.update(table, UpdateKind::Assign, &[decayed]);
+    let mut planned = Planned::new(sketch.step(&[]), cluster(4, 1, 1), Placer::Cost, &Costs::default());
+    assert_eq!(planned.patch(&[], |holders| holders.reverse()), None);
+    assert!(planned.lose(&[1]).is_some());
 }
 
 /// Eight towers that are pinned to some of 24 compute tasks, on machines of four. The first of those machines is number 1.
