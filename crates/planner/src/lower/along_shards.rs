@@ -149,7 +149,7 @@ impl Lowering<'_> {
 
     /// Keeps what passes from shard to shard out of other messages. Anything that shared one with it would reach each shard only
     /// in its turn, and so would make the shards do all their work one after another.
-    fn send_alone(&mut self, wire: WireId) {
+    pub(super) fn send_alone(&mut self, wire: WireId) {
         self.net.wires[wire.index()].bundled = false;
     }
 

@@ -100,7 +100,15 @@ impl Lowering<'_> {
         }
         let (action, size) =
             (Action::Compute(Concat { axis }.into()), Size::of(self.net.bytes(slices.iter().copied())));
-        self.emit_pass(action, home, slices, &[size], 0)[0]
+        let edges: Wires =
+            slices.iter().copied().filter(|&slice| self.net.wire(slice).place != home).collect();
+        let (has_own, whole) =
+            (edges.len() < slices.len(), self.emit_pass(action, home, slices, &[size], 0)[0]);
+        if has_own {
+            // A neighbour's edge could otherwise wait to travel with something that the neighbour makes last.
+            edges.into_iter().for_each(|edge| self.send_alone(edge));
+        }
+        whole
     }
 
     /// The part of the positions `wanted` that a span holds, cut out where its wire is.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stepwise_graph::ops::{BinaryOp, BroadcastTo, Matmul, ReduceOp, UnaryOp};
+use stepwise_graph::ops::{BinaryOp, BroadcastTo, Matmul, Pad, ReduceOp, Slice, UnaryOp};
 use stepwise_graph::{Constraint, GraphError, Op, Step, TaskKind, UpdateKind, Value};
 use stepwise_planner::{Cluster, Costs, Plan, Request, place_shards};
 use stepwise_program::{Action, MachineId, Place, Placer, TaskId};
@@ -418,4 +418,24 @@ fn report_planning_times() {
             );
         }
     }
+}
+
+#[test]
+fn the_shards_of_a_stencil_do_not_wait_for_the_bulk_of_each_others_work() {
+    let mut s = Sketch::default();
+    let variable = s.variable("grid", &[2048, 1024], 4);
+    let grid = s.read(variable);
+    let padded = s.op(Pad { widths: vec![(1, 1); 2] }, &[grid]);
+    let [middle, above, below, left, right] = [[1, 1], [0, 1], [2, 1], [1, 0], [1, 2]].map(|starts| {
+        [2048, 1024].into_iter().enumerate().fold(padded, |x, (axis, length)| {
+            s.op(Slice { axis, start: Some(starts[axis]), stop: Some(starts[axis] + length), step: 1 }, &[x])
+        })
+    });
+    let around = [below, left, right].into_iter().fold(above, |sum, x| s.op(BinaryOp::Add, &[sum, x]));
+    let (around, kept) = (s.scale(around, 0.2), s.scale(middle, 0.2));
+    let next = s.op(BinaryOp::Add, &[kept, around]);
+    s.update(variable, UpdateKind::Assign, &[next]);
+    let total = s.reduce(ReduceOp::Sum, next, &[0, 1], false);
+    let forecast = plan(&s.step(&[total]), &cluster(4, 0, 2)).0.forecast;
+    assert!(forecast.utilization.iter().any(|&(_, share)| share > 0.75), "{forecast:?}");
 }
