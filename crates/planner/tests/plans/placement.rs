@@ -439,3 +439,15 @@ fn the_shards_of_a_stencil_do_not_wait_for_the_bulk_of_each_others_work() {
     let forecast = plan(&s.step(&[total]), &cluster(4, 0, 2)).0.forecast;
     assert!(forecast.utilization.iter().any(|&(_, share)| share > 0.75), "{forecast:?}");
 }
+
+#[test]
+fn work_that_is_due_together_does_not_go_to_tasks_that_share_one_core() {
+    let costs = Costs { machine_cores: Some(1), ..Costs::default() };
+    let step = lattice(|_| Constraint::default());
+    let seconds = |per_machine: usize| {
+        let cluster = cluster(6 * per_machine, 0, per_machine);
+        plan_with(&step, &cluster, Placer::Cost, &costs).unwrap().0.forecast.seconds
+    };
+    let [alone, crowded] = [1, 4].map(seconds);
+    assert!(crowded < 1.1 * alone, "{crowded} against {alone}");
+}

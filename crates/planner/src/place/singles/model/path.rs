@@ -1,7 +1,7 @@
 //! Runs an outline as the tasks would: each takes the most urgent segment that is ready, and sees it through.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 use super::outline::Outline;
 use crate::place::singles::problem::{Problem, Spot};
@@ -33,11 +33,21 @@ struct Task {
     ready: BinaryHeap<Reverse<usize>>,
 }
 
+/// The cores of one machine.
+#[derive(Clone)]
+struct Cores {
+    free: u32,
+    /// The tasks that have a segment ready and no core.
+    waiting: VecDeque<usize>,
+}
+
 pub(super) struct Simulation<'a> {
     problem: &'a Problem<'a>,
     outline: &'a Outline,
     pub progress: Vec<Progress>,
     tasks: Vec<Task>,
+    /// For each machine. A run leaves them all free.
+    cores: Vec<Cores>,
     /// The tasks that the last run used.
     used: Vec<usize>,
     /// A time as the bits of an `f32`, and then a segment that is ready or, with `FREED`, a task that is.
@@ -46,7 +56,9 @@ pub(super) struct Simulation<'a> {
 
 impl<'a> Simulation<'a> {
     pub fn new(problem: &'a Problem<'a>, outline: &'a Outline) -> Self {
+        let cores = Cores { free: problem.costs.machine_cores.unwrap_or(u32::MAX), waiting: VecDeque::new() };
         Self {
+            cores: vec![cores; problem.machines],
             problem,
             outline,
             progress: Vec::new(),
@@ -65,8 +77,8 @@ impl<'a> Simulation<'a> {
                 self.start_next(subject, now, spots);
             } else if let Spot::Task(task) = spots[self.outline.segments[subject].block] {
                 self.tasks[task].ready.push(Reverse(subject));
-                if !self.tasks[task].is_busy {
-                    self.start_next(task, now, spots);
+                if !std::mem::replace(&mut self.tasks[task].is_busy, true) {
+                    self.seek_core(task, now, spots);
                 }
             } else {
                 self.finish(subject, now + self.outline.segments[subject].seconds, spots);
@@ -100,14 +112,33 @@ impl<'a> Simulation<'a> {
         self.events.push(Reverse(u64::from((time as f32).to_bits()) << 32 | subject));
     }
 
+    fn seek_core(&mut self, task: usize, now: f64, spots: &[Spot]) {
+        let cores = &mut self.cores[self.problem.machine_of[task]];
+        if cores.free == 0 {
+            return cores.waiting.push_back(task);
+        }
+        cores.free -= 1;
+        self.start(task, None, now, spots);
+    }
+
+    /// A task keeps its core while it has work, and then hands it to the one that has waited longest.
     fn start_next(&mut self, task: usize, now: f64, spots: &[Spot]) {
+        let (process, cores) = (&mut self.tasks[task], &mut self.cores[self.problem.machine_of[task]]);
+        process.is_busy = !process.ready.is_empty();
+        let last_segment = process.last_segment;
+        match process.is_busy.then_some(task).or_else(|| cores.waiting.pop_front()) {
+            Some(next) => self.start(next, last_segment, now, spots),
+            None => cores.free += 1,
+        }
+    }
+
+    /// Runs a task's most urgent segment, on the core that `before` has just left if it had to wait for one.
+    fn start(&mut self, task: usize, before: Option<usize>, now: f64, spots: &[Spot]) {
         let process = &mut self.tasks[task];
-        let next = process.ready.pop();
-        let had_to_wait = std::mem::replace(&mut process.is_busy, next.is_some());
-        let Some(Reverse(segment)) = next else { return };
+        let Reverse(segment) = process.ready.pop().expect("a busy task has a segment");
         let progress = &mut self.progress[segment];
-        if had_to_wait && progress.ready < now {
-            progress.cause = process.last_segment;
+        if before.is_some() && progress.ready < now {
+            progress.cause = before;
         }
         let end =
             now + (self.outline.segments[segment].seconds + progress.intake) * self.problem.slowness[task];

@@ -27,6 +27,7 @@ pub(super) struct Seating<'a> {
     task_pulls: Pulls,
     // For each machine:
     members: Vec<Range<usize>>,
+    machine_loads: Vec<Load>,
     machine_pulls: Pulls,
 }
 
@@ -67,6 +68,7 @@ impl<'a> Seating<'a> {
             bytes: vec![0; tasks],
             task_pulls: Pulls::new(tasks),
             members: ranges(problem.machine_of.chunk_by(|a, b| a == b).map(<[usize]>::len)),
+            machine_loads: vec![Load::default(); problem.machines],
             machine_pulls: Pulls::new(problem.machines),
         };
         for (index, vertex) in graph.vertices.iter().enumerate() {
@@ -90,6 +92,8 @@ impl<'a> Seating<'a> {
             if old != UNSEATED {
                 self.loads[old] = self.loads[old] - vertex.load.times(self.problem.slowness[old] as f32);
                 self.bytes[old] -= vertex.bytes;
+                let machine_load = &mut self.machine_loads[self.problem.machine_of[old]];
+                *machine_load = *machine_load - vertex.load;
                 self.machine_pulls.add(self.problem.machine_of[old], u32::MAX - 1, 0.0);
             }
             let at_stake = self.feel_pulls(graph, index);
@@ -108,6 +112,8 @@ impl<'a> Seating<'a> {
         self.tasks[index] = task;
         self.loads[task] = self.loads[task] + vertex.load.times(self.problem.slowness[task] as f32);
         self.bytes[task] += vertex.bytes;
+        let machine_load = &mut self.machine_loads[self.problem.machine_of[task]];
+        *machine_load = *machine_load + vertex.load;
     }
 
     /// Gives the most that the vertex's nets could cost.
@@ -134,12 +140,17 @@ impl<'a> Seating<'a> {
             let luck = if noise > 0.0 { noise * rng.below(1024) as f32 / 1024.0 } else { 0.0 };
             let (members, base) = (&self.members[machine], luck - self.machine_pulls.seconds[machine]);
             let allowed = &vertex.tasks[vertex.tasks.partition_point(|&task| task < members.start)..];
+            // However work is divided among a machine's tasks, it is at least as crowded as if it were spread over its cores.
+            let on_cores = self.problem.costs.machine_cores.map_or(0.0, |cores| {
+                self.machine_loads[machine].crowding(&vertex.load) / (cores as f32).powi(2)
+            });
             for &task in allowed.iter().take_while(|&&task| task < members.end) {
                 let slowness = self.problem.slowness[task] as f32;
                 let cost = base - self.task_pulls.seconds[task] + vertex.urgent_seconds * slowness;
                 if cost < best.0 && self.bytes[task] + vertex.bytes <= self.problem.free_bytes[task] {
-                    let cost =
-                        cost + self.crowding_weight * self.loads[task].crowding(&vertex.load.times(slowness));
+                    let cost = cost
+                        + self.crowding_weight
+                            * self.loads[task].crowding(&vertex.load.times(slowness)).max(on_cores);
                     best = if cost < best.0 { (cost, Some(task)) } else { best };
                 }
             }
