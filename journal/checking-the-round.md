@@ -54,8 +54,8 @@ The merged code was soaked again in batches of 20,000 fresh seeds from 90,000,00
 Several came from features that were added
 late, so a change of a few lines in the leader deserves the whole soak and not a few thousand seeds.
 
-The last 500,000 seeds, from 91,260,000, all ran on `84f1e06`, with 31.9 million steps, 5.1 million faults and 752,520 rollbacks. **One failed, and it is not
-mended or understood:** in `uploads` 91719883, a task still holds a step or a chore at the end. The judges of answers, saves and time passed on the other seeds.
+The last 500,000 seeds, from 91,260,000, all ran on `84f1e06`, with 31.9 million steps, 5.1 million faults and 752,520 rollbacks. **One failed:**
+in `uploads` 91719883, a task still held a chore at the end. [A later entry](rare-failures.md) explains and mends that. The judges of answers, saves and time passed on the other seeds.
 
 Two tests on real processes each failed on a machine with a load of 60 to 100, and **neither failure is explained.** They are
 `test_a_paused_task_and_a_paused_machine_are_named_everywhere`, which then passed 52 times of 52, and `test_a_call_fails_in_time_if_s3_freezes_during_a_restore`,
@@ -111,8 +111,7 @@ the rest within 900. The fence's model caught each of its ten removals again, an
 A second review, again by someone who had written none of it, covered the later changes and the judges' move onto one harness. One fault had been weakened more than its
 failure called for. The store that is put back spared every first value, though only one that no shard has loaded is beyond mending. It now spares only those, and the promises
 name that case. The review also found that the simulator never reordered messages as lanes do, and never wrote in slices. With both forced on, and slices of one row,
-24,000 seeds passed. The reordering has stayed as the family `lanes`, which fails 2 seeds of 600 if chores are taken out of their lane. Slices are still left to the
-shard's own tests and to real processes.
+24,000 seeds passed. The reordering has stayed as the family `lanes`, which fails 2 seeds of 600 if chores are taken out of their lane. Slices [came later](rare-failures.md#slices-in-the-simulator).
 
 One seed of the last soak (`zones` 90057375) rolled back needlessly. The masters had restarted, and a workspace's only witness had vouched for their log, but it died before the
 store had been checked and its word was forgotten. Its word now stands. In case that witness dies before it has spoken, a copy that a new leader would

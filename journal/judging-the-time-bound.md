@@ -41,4 +41,4 @@ broken: the judge knew of a session's own backlog, but not that a workspace writ
 
 An earlier save of the workspace that succeeds now restarts a later save's clock, on the same conditions as before. That is a little more lenient than the old
 judge, and a second reader accepted it as such. It excuses no step and no other kind of call. Letting one save answer all that wait behind it would shorten
-such queues, and was not tried.
+such queues, and [was done later](rare-failures.md).

@@ -33,7 +33,7 @@ The last is also the least code. It replaces the rules for saves, scrubs and man
 
 - A workspace of under a mebibyte has no long work to do with the store, so nothing renews its waits. The price is that such a
   workspace's save fails as unconfirmed if the store needs 25 s for it, or for the saves ahead of it. Saves whose clients have hung
-  up are now skipped, or those who ask again would make such a queue longer for ever.
+  up are now skipped, or those who ask again would make such a queue longer for ever. [A later entry](rare-failures.md) counts shards towards the mebibyte, and shortens long queues.
 - In a larger workspace, each report of rows moved is progress. One large request reports nothing until it ends, but its driver fails it after
   15 s without a sign of life. So while nothing fails, the work counts as having moved 15 s ago, which leaves the client 10 s.
 - The answer is now for one session. Before, a save that had outlived its caller made the whole workspace troubled for as long as the store was away,
