@@ -92,6 +92,9 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 - [The simulator](simulation.md), and [how it judges the time bound](judging-the-time-bound.md)
 - [A store that goes back](a-store-that-goes-back.md): backups, and a cluster that was fenced out
+- [The lineage of a fence](lineage-of-a-fence.md): tokens that are given out twice, and what a drop covers
+- [Where witnesses belong](choosing-witnesses.md)
+- [Reading the known gaps as a sceptic](known-gaps.md)
 - [Waiting for the store](waiting-for-the-store.md): what renews a call that needs it
 - [Saying maybe, and whose keys were lost](saying-maybe.md)
 - [Checking the round](checking-the-round.md), and [the soak's rare failures, hung files and tiny variables](rare-failures.md)

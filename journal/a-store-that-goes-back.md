@@ -1,5 +1,7 @@
 # A store that goes back
 
+> [A later entry](lineage-of-a-fence.md) overtakes what this one says of dropping a workspace again, and of masters that restart before they have noticed another cluster.
+
 [The fence](one-fence.md) makes the store the truth when the log is old. Three known gaps were the other way round, or between two truths.
 
 ## A store that is put back from a backup

@@ -115,7 +115,7 @@ name that case. The review also found that the simulator never reordered message
 
 One seed of the last soak (`zones` 90057375) rolled back needlessly. The masters had restarted, and a workspace's only witness had vouched for their log, but it died before the
 store had been checked and its word was forgotten. Its word now stands. In case that witness dies before it has spoken, a copy that a new leader would
-take back also keeps its machine as a witness.
+take back also keeps its machine as a witness. [One rule](choosing-witnesses.md) has since replaced these cases.
 
 Two more seeds of that soak failed. In `uploads` 90421445 a write of every row found its variable gone with the masters' log, and compiling it created the variable from the
 uploaded values. The write then failed with `StepsLost`, and yet its values were there. A write now never creates its variable. In `zones` 90249195 a new leader gave up a

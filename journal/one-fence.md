@@ -1,5 +1,7 @@
 # One fence in the store
 
+> [A later entry](lineage-of-a-fence.md) adds the rules for a store that is put back from a backup, and a second read for each manifest.
+
 ## The problem
 
 A manifest can reach the store long after its writer has gone, and the masters can return on old or empty disks that know nothing of

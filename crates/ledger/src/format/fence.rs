@@ -7,7 +7,7 @@ use super::{Flaw, decode, encode};
 use crate::lineage::{Holder, Lineage, Tenure};
 use crate::manifest::{Serial, Token};
 
-/// Says who claimed a token. Release 0.2 wrote no lineage, and reads no fence.
+/// Says who claimed a token. The first builds of this version wrote no lineage, and read no fence.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredFence {
