@@ -69,6 +69,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A thousand machines](a-thousand-machines.md)
 - [Suspecting early, and making that cheap](suspecting-early.md)
 - [Repairing a plan without a search](repairing-plans.md), and [patching and inheriting one](patching-plans.md)
+- [Patching for new holders, and what still grows in planning](patching-holders.md)
 - [Relaying heartbeats](relaying-heartbeats.md)
 - [4,800 tasks on 150 machines, with owners](owners-at-scale.md)
 - [One policy for stragglers](one-straggler-policy.md)

@@ -1,5 +1,7 @@
 # Patching and inheriting plans
 
+*Since then, machines that hold shards and steps that name tasks are [patched too](patching-holders.md), and `report_growth` has replaced `report_repair_times`.*
+
 **Problem.** After any fault a large plan was [repaired](repairing-plans.md): lowered, cut and installed again in full. At 4,800 tasks that is 268,000 operations and
 26,000 frames. It took 0.7 s on a real leader that had planned before, and 1.3 s on a new one, before the programs were even sent. The time followed the
 cluster and not the loss. A profile was flat: no pass had a fifth of the time.

@@ -4,6 +4,7 @@
 //! on one thread, whose processor time a busy machine hardly changes.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stepwise_planner::{Change, Request, patch, repair};
@@ -35,6 +36,8 @@ fn timed<T>(name: &str, work: impl FnOnce() -> T) -> T {
 
 fn time_patch(name: &str, planned: &Planned, lost: &[MachineId], change: impl FnMut(&mut Vec<TaskId>)) {
     let ((homes, standbys), mut plan) = (planned.holders(change), planned.plan.clone());
+    // The leader's plan shares its parts with nothing, once they have been sent.
+    plan.machines.values_mut().for_each(|part| _ = Arc::make_mut(part));
     let mut left = planned.cluster.clone();
     left.tasks.retain(|task| !lost.contains(&task.id.machine));
     let change = Change {
