@@ -15,6 +15,8 @@ import stepwise as sw
 
 # Long enough to stand out on a busy machine, and shorter than any silence that counts as a failure.
 PAUSE_SECONDS = 1.5
+# Steps go on without a compute task that is silent for longer.
+BRIEF_SECONDS = 0.45
 
 
 @pytest.fixture
@@ -23,7 +25,9 @@ def cluster():
         yield cluster
 
 
-def blamed(session: sw.RemoteSession, kind: str, name: str, number: int) -> sw.SlowStep:
+def blamed(
+    session: sw.RemoteSession, kind: str, name: str, number: int, pause: float = PAUSE_SECONDS
+) -> sw.SlowStep:
     """Waits until this is the first cause of that step, but for a busy disk under the log."""
 
     def matching() -> list[sw.SlowStep]:
@@ -32,7 +36,7 @@ def blamed(session: sw.RemoteSession, kind: str, name: str, number: int) -> sw.S
             for step in session.slow_steps(100)
             if step.step == number
             for cause in [it for it in step.causes if it.kind != "log"][:1]
-            if (cause.kind, cause.name) == (kind, name) and cause.seconds >= PAUSE_SECONDS / 2
+            if (cause.kind, cause.name) == (kind, name) and cause.seconds >= pause / 2
         ]
 
     try:
@@ -41,13 +45,12 @@ def blamed(session: sw.RemoteSession, kind: str, name: str, number: int) -> sw.S
         pytest.fail("\n".join([f"{kind} {name} was not blamed:", *map(str, session.slow_steps(5))]))
 
 
-def held_up(step: sw.CompiledStep, pid: int, then: int = signal.SIGCONT) -> int:
+def held_up(step: sw.CompiledStep, pid: int, then: int = signal.SIGCONT, pause: float = PAUSE_SECONDS) -> int:
     """The number of a step that waited for this process throughout a pause, with no other step before it."""
     step.run()
     signals.send(pid, signal.SIGSTOP)
     held = step.submit()
-    eventually(lambda: step.session.status()["workspaces"][0]["pending"], interval=0.001)
-    time.sleep(PAUSE_SECONDS)
+    time.sleep(pause)
     signals.send(pid, then)
     return held.result().step
 
@@ -70,10 +73,17 @@ def test_a_paused_task_and_a_paused_machine_are_named_everywhere(cluster):
         assert step.step not in [it.step for it in asking.slow_steps(100, seconds=1)]
 
 
-def test_a_task_that_died_is_named(cluster):
+@pytest.mark.parametrize("fate", ["died", "was given up"])
+def test_a_task_that_froze_is_named(cluster, fate):
     with cluster.session("night") as session:
-        victim = cluster.nodes("compute")[0]
-        blamed(session, "fault", victim.name, held_up(compile_training(session), victim.pid, signal.SIGKILL))
+        victim, train = cluster.nodes("compute")[0], compile_training(session)
+        if fate == "died":
+            number = held_up(train, victim.pid, signal.SIGKILL, BRIEF_SECONDS)
+        else:
+            train.run()
+            signals.send(victim.pid, signal.SIGSTOP)
+            number = train.run().step
+        blamed(session, "fault", victim.name, number, BRIEF_SECONDS)
 
 
 @pytest.mark.filterwarnings("ignore:a rollback also undid")

@@ -47,6 +47,7 @@ impl Node {
         self.mesh.flush();
         self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
         events.iter().for_each(|event| self.mesh.ready(event));
+        self.mesh.read_on();
         self.heard.extend(self.mesh.events());
     }
 }

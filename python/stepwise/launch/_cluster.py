@@ -50,7 +50,8 @@ class LaunchedCluster:
         self._agents: dict[str, Node] = {}
         self._addresses: list[str] = []
         self._ending: list[Slot] = []
-        self._missed_since: dict[str, float] = {}
+        self._absent_seconds: dict[str, float] = {}
+        self._answered_at: float | None = None
         self._sessions: weakref.WeakSet[RemoteSession] = weakref.WeakSet()
         self._owner, self._cleanup = os.getpid(), contextlib.ExitStack()
         self._cleanup.callback(manager.close)
@@ -202,23 +203,31 @@ class LaunchedCluster:
         for node in filter(Node.has_ended, self._nodes()):
             self._replace(node, "has ended")
         # A manager takes minutes to notice a dead host, and never notices a frozen process.
-        machines, now = self._machines(), time.monotonic()
-        missed = [
-            name
-            for name, node in self._agents.items()
-            if machines is not None and node.started is not None and not machines.get(name, {}).get("up")
-        ]
-        self._missed_since = {name: self._missed_since.get(name, now) for name in missed}
-        for name, since in self._missed_since.items():
-            # Its memory may hold the only copy of committed steps, so it gets as long as the masters give it.
-            has_shards = any(task["shard_bytes"] for task in (machines or {}).get(name, {}).get("tasks", ()))
-            if now - since > max(ABSENCE_SECONDS, self._plan.shard_grace if has_shards else 0):
-                self._replace(self._agents[name], "does not answer")
+        if (machines := self._machines()) is None:
+            self._answered_at = None
+        else:
+            self._replace_absent_agents(machines)
         for node in self._nodes():
             node.advance()
         for slot in [slot for slot in self._ending if slot.has_ended()]:
             self._ending.remove(slot)
             slot.wait()
+
+    def _replace_absent_agents(self, machines: dict[str, Any]) -> None:
+        """Like the masters, it leaves the time with no leader out of an absence, and does not begin again."""
+        now = time.monotonic()
+        passed, self._answered_at = now - (self._answered_at or now), now
+        self._absent_seconds = {
+            name: self._absent_seconds.get(name, -passed) + passed
+            for name, node in self._agents.items()
+            if node.started is not None and not machines.get(name, {}).get("up")
+        }
+        for name, seconds in list(self._absent_seconds.items()):
+            # Its memory may hold the only copy of committed steps, so it gets as long as the masters give it.
+            has_shards = any(task["shard_bytes"] for task in machines.get(name, {}).get("tasks", ()))
+            if seconds > max(ABSENCE_SECONDS, self._plan.shard_grace if has_shards else 0):
+                self._replace(self._agents[name], "does not answer")
+                del self._absent_seconds[name]
 
     def _replace(self, node: Node, why: str) -> None:
         assert node.slot is not None, "only a node that has a slot can be replaced"

@@ -45,6 +45,7 @@ impl Workspace {
             cx.members.suspects().map(|(suspect, heard)| (suspect, cx.now - heard)).collect();
         for (suspect, silence) in suspects {
             if Probe::SuspectWasLeft.hit_if(self.is_held_up_by(cx, suspect, silence)) {
+                cx.delays.note_fault(Fault::Suspected(suspect), cx.now);
                 self.note_fault(cx, Fault::Suspected(suspect), false);
             }
         }
