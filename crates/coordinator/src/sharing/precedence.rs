@@ -15,7 +15,7 @@ use crate::TICK;
 /// How many outranked steps run at once, in the whole cluster.
 const OUTRANKED_STEPS: usize = 4;
 /// Outranked steps are launched this far apart on average, in the whole cluster. So what they cost does not grow with the number of users.
-const SPACING: Duration = Duration::from_millis(5);
+const SPACING: Duration = Duration::from_millis(10);
 /// A workspace that has waited this long goes however many outranked steps are running, and a step that has run this long no longer counts.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// A step as wide as the one that outranks it rests for this many times as long as it ran.
@@ -186,6 +186,6 @@ mod tests {
                 }
             }
         }
-        assert!(steps.iter().all(|steps| (660..=680).contains(steps)), "{steps:?}");
+        assert!(steps.iter().all(|steps| (330..=340).contains(steps)), "{steps:?}");
     }
 }
