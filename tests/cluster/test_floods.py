@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import re
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +13,7 @@ import pytest
 from waiting import eventually
 
 import stepwise as sw
+from harness import folders
 from stepwise._session.connection import Call
 
 MIB = 1 << 20
@@ -161,3 +163,23 @@ def test_pinned_versions_do_not_fill_a_tasks_disk(session):
     for snapshot in snapshots:
         session._connection.native.unpin(snapshot)
     eventually(write)
+
+
+def test_a_row_may_be_only_so_large(session):
+    wide = sw.Graph().variable("wide", (1, 65 * MIB), "bool")
+    with pytest.raises(sw.LimitExceeded) as refusal:
+        session.compile(wide[0, 0])
+    assert refusal.value.limit == "row_bytes" and not session.variables()
+
+
+def test_dropped_workspaces_leave_few_files_in_the_store(tmp_path):
+    store = tmp_path / "store"
+    with sw.local(1, 1, store=store) as cluster:
+
+        def make_and_drop(number: int) -> None:
+            with cluster.session(f"litter-{number}") as session:
+                session.drop_workspace()
+
+        with ThreadPoolExecutor(8) as threads:
+            list(threads.map(make_and_drop, range(140)))
+        eventually(lambda: sum(file.suffix == ".dropped" for file in folders.files(store)) <= 128)

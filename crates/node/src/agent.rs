@@ -221,6 +221,7 @@ impl AgentProcess {
             }
             LeaderEvent::Command(Command::GrantUpload(grant)) => self.uploads.grant(grant),
             LeaderEvent::Command(Command::RevokeUpload(id)) => self.uploads.revoke(id),
+            LeaderEvent::Command(Command::ShareStore(share)) => self.uploads.share_store(share),
             LeaderEvent::Command(command) => self.obey(command),
         }
         Ok(ControlFlow::Continue(()))

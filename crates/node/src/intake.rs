@@ -20,9 +20,9 @@ pub(super) trait Request {
     fn path(&self) -> &str;
     /// The memory that beginning it takes.
     fn bytes(&self) -> u64;
-    /// Every part is under `workspaces/`, in its workspace's folder.
+    /// Its workspace's folder.
     fn folder(&self) -> &str {
-        self.path().split('/').nth(1).unwrap_or_default()
+        super::store_shares::folder_of(self.path())
     }
 }
 

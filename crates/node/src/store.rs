@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 
 use super::fd_waker::FdWaker;
 use super::intake::{Intake, Request};
-use super::store_shares::StoreShares;
+use super::store_shares::{SHARE_POLL, StoreShares};
 
 type Niceness = i32;
 /// Steps come before saves. But they are waiting for loads, which must not starve on a busy machine.
@@ -33,9 +33,6 @@ const LEAST_READING_BYTES: u64 = 32 << 20;
 const FILE_READ_TIMEOUT: Duration = Duration::from_secs(20);
 /// A file's header is kept for this long after a warm start last read from it.
 const HEADER_KEPT: Duration = Duration::from_secs(5);
-
-/// How often a request that waits for its workspace's share of the store is looked at again.
-const SHARE_POLL: Duration = Duration::from_millis(10);
 
 pub(super) enum Outcome {
     Written(PartId, Result<Part, ChoreError>),

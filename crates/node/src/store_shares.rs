@@ -5,9 +5,16 @@ use std::time::{Duration, Instant};
 
 use stepwise_protocol::control::StoreShare;
 
-/// However small its share of the store is, a workspace rests for no longer than this between two parts. The leader would take a
-/// much longer silence for a failure.
-const LONGEST_REST: Duration = Duration::from_secs(3);
+/// However small its share of the store is, a workspace rests for no longer than this between two parts. The leader, or a client
+/// that is uploading, would take a much longer silence for a failure.
+const LONGEST_REST: Duration = Duration::from_secs(2);
+/// How often a part that waits for its workspace's share of the store is looked at again.
+pub(super) const SHARE_POLL: Duration = Duration::from_millis(10);
+
+/// Every part is under `workspaces/`, in its workspace's folder.
+pub(super) fn folder_of(path: &str) -> &str {
+    path.split('/').nth(1).unwrap_or_default()
+}
 
 /// By folder. A workspace that is not here has no part on its way, and may begin any number.
 #[derive(Default)]

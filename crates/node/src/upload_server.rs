@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 
 use stepwise_checkpoint::Store;
 use stepwise_protocol::Piece;
+use stepwise_protocol::control::StoreShare;
 use stepwise_protocol::upload::{UploadAnswer, UploadBudget, UploadGrant, UploadId, UploadMessage};
 use stepwise_transport::{Connection, Listener, Security};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
+use super::store_shares::{SHARE_POLL, StoreShares, folder_of};
 use super::{WorkerError, new_incarnation};
 
 /// Users share no limit here, so none can keep another out. Without TLS everyone is one user.
@@ -51,12 +53,14 @@ pub(super) struct UploadServer {
     port: u16,
     grants: watch::Sender<Grants>,
     tidied_at: Instant,
+    store_shares: Arc<Mutex<StoreShares>>,
 }
 
 struct Upload {
     store: Result<Store, String>,
     folder: String,
     budget: Mutex<UploadBudget>,
+    store_shares: Arc<Mutex<StoreShares>>,
 }
 
 impl UploadServer {
@@ -79,7 +83,7 @@ impl UploadServer {
             }
         };
         std::thread::Builder::new().name("uploads".into()).spawn(move || runtime.block_on(accept))?;
-        Ok(Self { port, grants, tidied_at: Instant::now() })
+        Ok(Self { port, grants, tidied_at: Instant::now(), store_shares: Arc::default() })
     }
 
     pub(super) fn port(&self) -> u16 {
@@ -94,7 +98,8 @@ impl UploadServer {
             let upload = known.filter(|it| it.folder == folder && it.store.is_ok()).unwrap_or_else(|| {
                 let store =
                     Store::open(&store).map(|it| it.expecting(identity)).map_err(|error| error.to_string());
-                Arc::new(Upload { store, folder, budget: UploadBudget::for_upload_of(bytes).into() })
+                let budget = UploadBudget::for_upload_of(bytes).into();
+                Arc::new(Upload { store, folder, budget, store_shares: self.store_shares.clone() })
             });
             grants.insert(id, Lease { upload, until: now + lease });
             if now - self.tidied_at >= TIDY_INTERVAL {
@@ -102,6 +107,10 @@ impl UploadServer {
                 grants.retain(|_, lease| now < lease.until + REMEMBERED);
             }
         });
+    }
+
+    pub(super) fn share_store(&mut self, share: StoreShare) {
+        lock(&self.store_shares).set(share, Instant::now());
     }
 
     pub(super) fn revoke(&mut self, id: UploadId) {
@@ -144,14 +153,22 @@ impl Upload {
         // A try that the client has given up may still land, so each has a name of its own.
         let unique = new_incarnation().map_err(|error| error.to_string())?.0;
         let name = format!("{}{unique:016x}.safetensors", self.folder);
-        let cost = self.budget().spend(&piece)?;
-        store.write_part(&name, &piece).await.map_err(|error| {
-            self.budget().refund(cost);
+        let (cost, folder) = (lock(&self.budget).spend(&piece)?, folder_of(&name));
+        // One thread serves all uploads, so no other piece begins between this look and the note below.
+        while !lock(&self.store_shares).admits(folder, Instant::now()) {
+            tokio::time::sleep(SHARE_POLL).await;
+        }
+        lock(&self.store_shares).note_begun(folder.into());
+        let began = Instant::now();
+        let outcome = store.write_part(&name, &piece).await;
+        lock(&self.store_shares).note_ended(folder, began, Instant::now());
+        outcome.map_err(|error| {
+            lock(&self.budget).refund(cost);
             error.to_string()
         })
     }
+}
 
-    fn budget(&self) -> MutexGuard<'_, UploadBudget> {
-        self.budget.lock().unwrap_or_else(PoisonError::into_inner)
-    }
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -67,6 +67,8 @@ pub enum Command {
     GrantUpload(UploadGrant),
     /// Take no more.
     RevokeUpload(UploadId),
+    /// Put a workspace's uploads in the store no faster than this.
+    ShareStore(StoreShare),
     /// Kills this life of a task, which the leader has given up on, and starts another.
     Restart(u16, Incarnation),
     /// Asks for a [`Report::Timeline`] from the agent and from each of its tasks.
@@ -533,7 +535,7 @@ pub enum Chore {
     ShareStore(StoreShare),
 }
 
-/// How much of the store one task may use for a workspace, while other users want it too.
+/// How much of the store one task or agent may use for a workspace, while other users want it too.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoreShare {
     /// The workspace's folder in the store.

@@ -253,6 +253,10 @@ impl Plans {
         seconds.any(|seconds| MOST_LAGS_A_STEP * lag.as_secs_f64() >= seconds)
     }
 
+    pub fn uploading_agents(&self) -> BTreeSet<MachineId> {
+        self.first_values.uploading_agents()
+    }
+
     pub fn importing_tasks(&self) -> BTreeSet<TaskId> {
         self.first_values.importing_tasks()
     }

@@ -55,7 +55,7 @@ pub(crate) struct Usage {
     pub store_bytes: u64,
     /// The chores that are using the store, counting a task's loads or imports as one.
     pub store_chores: u64,
-    /// The tasks that they are on.
+    /// The tasks that they are on, and the agents that take its uploads.
     pub store_tasks: u64,
     pub priority: Priority,
 }
@@ -110,7 +110,7 @@ impl Tenants {
 
     pub fn replace_usage(&mut self, usage: BTreeMap<(u32, WorkspaceId), Usage>) {
         self.store_users.clear();
-        for (&(tenant, _), usage) in usage.iter().filter(|(_, usage)| usage.store_chores > 0) {
+        for (&(tenant, _), usage) in usage.iter().filter(|(_, usage)| usage.store_tasks > 0) {
             let idle = StoreUser { priority: usage.priority, chores: 0, tasks: 0 };
             let user = self.store_users.entry(tenant).or_insert(idle);
             user.priority = usage.priority.max(user.priority);

@@ -21,6 +21,7 @@ mod rivals;
 mod sharing;
 mod slow_steps;
 mod starvation;
+mod store_shares;
 mod store_waits;
 mod tombstones;
 mod upkeep;

@@ -7,7 +7,7 @@ use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_program::TaskId;
 use stepwise_protocol::VariableId;
-use stepwise_protocol::control::{Chore, StoreShare};
+use stepwise_protocol::control::{Chore, Command, StoreShare};
 
 use super::Workspace;
 use crate::context::Context;
@@ -51,7 +51,7 @@ impl Workspace {
             kept_fetch_bytes: cx.state(self.id).fetches.weight() as u64,
             store_bytes: self.store_bytes.bytes,
             store_chores: at_store.len() as u64,
-            store_tasks: BTreeSet::from_iter(at_store).len() as u64,
+            store_tasks: (BTreeSet::from_iter(at_store).len() + self.plans.uploading_agents().len()) as u64,
             priority: cx.priority(self.id),
         }
     }
@@ -59,10 +59,15 @@ impl Workspace {
     /// The task of each chore that is using the store, counting a task's loads or imports as one.
     fn tasks_at_store(&self, cx: &Context) -> Vec<TaskId> {
         let loading = self.shards.tasks_at_store(cx).into_iter().chain(self.plans.importing_tasks());
-        self.snapshots.tasks_at_store().chain(loading).collect()
+        // A step may be writing an upload, and any task that holds a shard then reads its own rows of it.
+        let state = cx.state(self.id);
+        let may_be_writing = !state.uploads.is_empty() && self.steps.pending_steps() > 0;
+        let entries = state.metadata.catalog.values().take_while(|_| may_be_writing);
+        let holders: BTreeSet<_> = entries.flat_map(|entry| entry.holdings()).map(|(_, task)| task).collect();
+        self.snapshots.tasks_at_store().chain(loading).chain(holders).collect()
     }
 
-    /// Tells the tasks that are using the store how much of it they may have, for as long as another user wants it too.
+    /// Tells the tasks and agents that are using the store how much of it they may have, for as long as another user wants it too.
     pub(super) fn share_store(&mut self, cx: &mut Context) {
         if cx.now >= self.store_share_due_at
             && let Some(parts) = cx.store_parts_a_task(self.id)
@@ -71,6 +76,9 @@ impl Workspace {
             let share = StoreShare { folder: cx.metadata(self.id).folder.clone(), parts };
             for task in BTreeSet::from_iter(self.tasks_at_store(cx)) {
                 cx.send_workspace_chore(self.id, task, Chore::ShareStore(share.clone()));
+            }
+            for machine in self.plans.uploading_agents() {
+                cx.command(machine, Command::ShareStore(share.clone()));
             }
         }
     }

@@ -260,6 +260,7 @@ impl Agent {
             | Command::Remember(_)
             | Command::GrantUpload(_)
             | Command::RevokeUpload(_)
+            | Command::ShareStore(_)
             | Command::Relax(_)
             | Command::Shutdown => {}
         }

@@ -317,7 +317,7 @@ impl Account for Disk {
         ensure!(
             bytes.saturating_add(to_leave) <= space.free_bytes,
             "your writes and your unsaved or pinned old versions need {bytes} more bytes of this task's disk. It has {} free, and \
-             the limit 'task_disk' keeps {to_leave} for other users",
+             {to_leave} must stay free for others",
             space.free_bytes
         );
         Ok(())

@@ -16,7 +16,7 @@ use std::time::Duration;
 use stepwise_graph::{Cuts, ImportSource, Initializer, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::manifest::Serial;
-use stepwise_program::{Homes, TaskId};
+use stepwise_program::{Homes, MachineId, TaskId};
 use stepwise_protocol::client::{Error, SessionId};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
 use stepwise_protocol::upload::UploadId;
@@ -208,6 +208,10 @@ impl FirstValues {
 
     pub fn inline_paths(&self) -> impl Iterator<Item = &String> {
         self.inline.paths()
+    }
+
+    pub fn uploading_agents(&self) -> BTreeSet<MachineId> {
+        self.uploads.agents()
     }
 
     pub fn importing_tasks(&self) -> BTreeSet<TaskId> {

@@ -142,6 +142,11 @@ impl Uploads {
         Ok(())
     }
 
+    /// The agents that may be taking pieces.
+    pub fn agents(&self) -> BTreeSet<MachineId> {
+        self.granted.values().flatten().copied().collect()
+    }
+
     /// What the pieces cost that the leader itself is writing.
     pub fn bytes_under_way(&self) -> u64 {
         self.relayed.values().map(|&(.., cost)| cost).sum()
