@@ -77,4 +77,4 @@ slice. A slice is at least one row, and we did not measure rows of the largest s
 
 - **Every save waits for a listing of all manifests,** and each dropped workspace leaves one for good. One user made and dropped 5,900 workspaces in 35 s, and the
   victim's slowest save took 1.4 s in place of 0.08 s. How much of that was the listing was not measured, but nothing bounds it.
-  [A later change](a-store-that-goes-back.md#many-drops) overtakes this point.
+  [A later change](an-owner-for-everything.md#tombstones) overtakes this point, and the same entry limits the size of a row.

@@ -46,6 +46,8 @@ What remains is a store that goes back while the log and every agent are lost. N
 
 ## Many drops
 
+[A later entry](an-owner-for-everything.md#tombstones) overtakes the listing by stem, and tombstones no longer stay for good.
+
 [An attack](a-second-attack.md) made and dropped 5,900 workspaces, and another user's slowest save went from 0.08 s to 1.4 s. There were two causes.
 
 - A workspace that was dropped while a listing was on its way looked as if the store had brought it back. It was dropped again, and the save waited a second for

@@ -1,5 +1,7 @@
 # Keeping bulk data out of the neighbours' way
 
+[A later entry](an-owner-for-everything.md) overtakes the sections on the store, on kernels and on the hostile crowd.
+
 ## The problem
 
 [The attack](attack-on-a-shared-cluster.md) left two pauses, and [the limits](limits-for-users.md) left scatters, transfers, old versions and the store.
