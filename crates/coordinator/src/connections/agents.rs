@@ -124,7 +124,7 @@ impl Coordinator {
         self.cx.out.at_once(Effect::Close(connection));
         tracing::warn!(machine = self.cx.ledger.machines[id.index()].name, "lost a machine");
         self.set_presence(id, Presence::Away);
-        self.cx.health.note_lost(id, self.cx.now);
+        self.cx.note_lost(id);
         self.cx.leave_relays(id);
         self.cx.members.kept_plans.forget(id);
         self.cx.join_wave();

@@ -132,11 +132,6 @@ impl Health {
         self.links.note_cut(now);
     }
 
-    pub fn note_lost(&mut self, machine: MachineId, now: Duration) {
-        self.pings.forget(machine);
-        self.outages.note_machine(machine, now);
-    }
-
     /// What is known against each straggler whose lag a hand-over might end. No queue can explain the lag of those in `stalled`.
     fn late_machines(&self, stalled: &BTreeSet<MachineId>) -> impl Iterator<Item = Evidence> {
         self.stragglers().filter(|it| it.symptom != Symptom::Flapping).map(
@@ -195,6 +190,15 @@ impl Context {
         self.suspect_silent_machines(&is_held_up_by);
         self.suspect_silent_tasks(&is_held_up_by);
         self.review_stragglers();
+    }
+
+    /// Notes that a machine's connection has ended.
+    pub(super) fn note_lost(&mut self, machine: MachineId) {
+        self.health.pings.forget(machine);
+        // Otherwise it may only have tired of waiting for a busy leader's welcome.
+        if self.members.machines[machine.index()].has_reported {
+            self.health.outages.note_machine(machine, self.now);
+        }
     }
 
     /// Says whether the machine had been suspected.

@@ -204,12 +204,20 @@ impl Shards {
                 *lasting.min_by_key(|&&task| !cx.is_for_shards(task))?
             }
         };
-        // The old home is the first to go, after those on machines that shards are leaving and those in the new home's zone.
+        // The old home is the first to go, after those that are being drained and those in the new home's zone.
         let mut others: Vec<_> = holders.iter().copied().filter(|&task| task != home).collect();
         let chosen = self.moves.standbys.get(&shard).copied();
         others.sort_by_key(|&task| {
             let shares_zone = cx.zone(task.machine) == cx.zone(home.machine);
-            (is_leaving(cx, task.machine), shares_zone, Some(task) != chosen, task == holders[0])
+            // Any other reason for a new copy outranks an evacuation, or that copy would be made and dropped for ever.
+            let is_evacuated = cx.health.is_evacuated(task.machine);
+            (
+                cx.is_draining(task.machine),
+                shares_zone,
+                Some(task) != chosen,
+                is_evacuated,
+                task == holders[0],
+            )
         });
         let mut kept = vec![home];
         if (needs.is_pinned_before)(self.streams.sealed_at) {

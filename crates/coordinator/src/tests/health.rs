@@ -171,6 +171,18 @@ fn a_machine_that_keeps_failing_is_avoided_and_loses_its_shards_homes_for_a_whil
 }
 
 #[test]
+fn a_machine_that_gives_up_waiting_for_its_welcome_has_not_failed() {
+    let (mut world, mut client) = training(2);
+    for _ in 0..4 {
+        world.disconnect(COMPUTE);
+        world.pass(seconds(2));
+        world.join(COMPUTE);
+    }
+    world.pass(seconds(1));
+    assert!(avoided(&mut world, &mut client).is_empty());
+}
+
+#[test]
 fn a_machine_that_answers_late_keeps_its_shards_homes_unless_steps_have_slowed() {
     let (mut world, mut client) = training(2);
     let mut keys = 0..;
