@@ -52,6 +52,9 @@ pub(crate) enum Dispatch {
     /// As [`Dispatch::JustInTime`], but made as early as it can be. All that a machine has for the shards of another then
     /// leaves in one frame, after the gradients that are on the chain.
     Trailing,
+    /// As [`Dispatch::Early`], but only with others of its kind. Tasks that route their own rows pass those on before they
+    /// make their dense gradients, which takes about as long as the agent needs for so many tensors.
+    Apart,
 }
 
 /// One instruction in its place.

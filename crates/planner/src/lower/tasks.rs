@@ -17,7 +17,7 @@ use super::Lowering;
 use super::exchange::{Builder, DISTINCT_SHARE, Exchange, Lane, MOST_PEERS, count};
 use crate::Costs;
 use crate::fan::local_subtrees;
-use crate::net::{WireId, Wires, stripes_of};
+use crate::net::{Dispatch, WireId, Wires, stripes_of};
 
 /// Tasks take the work only if they should do it this many times as quickly as the agent, since they use more processor time.
 const LEAST_SPEEDUP: f64 = 2.0;
@@ -48,6 +48,10 @@ impl Builder<'_, '_> {
     pub fn route_on_tasks(mut self, sources: &[Lane], tasks: &[TaskId]) -> Exchange {
         let (holders, shards): (Vec<TaskId>, Vec<Vec<u32>>) = self.holders().into_iter().unzip();
         let mut arrived = vec![Vec::new(); holders.len()];
+        // Between machines, that would cost more frames.
+        if tasks.iter().chain(&holders).all(|task| task.machine == tasks[0].machine) {
+            self.dispatch = Dispatch::Apart;
+        }
         let machines: Vec<MachineId> = tasks.iter().map(|task| task.machine).collect();
         let on_tasks = local_subtrees(tasks);
         for subtree in local_subtrees(&machines) {

@@ -40,7 +40,8 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
         if wire.bundled || is_mirrored {
             // Only the commit waits for a standby, so all that one machine has for it goes together.
             let round = work.mirror_hop.map_or((false, round), |hop| (true, hop));
-            index = *open.entry((from, to, chained, round)).or_insert(index);
+            let is_apart = wire.dispatch == Dispatch::Apart && !is_mirrored;
+            index = *open.entry((from, to, chained, round, is_apart)).or_insert(index);
         }
         if index == messages.len() {
             let (sent, received) = (Wires::new(), Wires::new());
@@ -84,7 +85,7 @@ fn delay_arrivals(net: &Net, earliest: &[u32]) -> Vec<u32> {
     let mut rounds = earliest.to_vec();
     for (work, round) in net.work.iter().zip(&mut rounds).rev() {
         let can_wait = |wire| match net.wire(wire).dispatch {
-            Dispatch::Early => false,
+            Dispatch::Early | Dispatch::Apart => false,
             Dispatch::JustInTime => true,
             Dispatch::Trailing => work.action.is_none(),
         };

@@ -6,7 +6,7 @@ use stepwise_program::{Action, EdgeId, Instruction, Place, Program, Slot};
 
 use super::Message;
 use super::late_reads::put_off_reads;
-use crate::net::{Net, WireId};
+use crate::net::{Dispatch, Net, WireId};
 use crate::threads::Threads;
 
 /// What one place has to do, by positions among the messages and in the net.
@@ -75,7 +75,12 @@ impl Writer {
         self.instructions.sort_by_cached_key(|(rank, _)| *rank);
         let instructions = self.instructions.drain(..).map(|(_, instruction)| instruction).collect();
         let mut program = Program { instructions, slots: std::mem::take(&mut self.filled) };
-        put_off_reads(&mut program);
+        // A task that routes its own rows has so many that they leave the nearest caches anyway, and it is idle while its agent
+        // hands out those of the step.
+        let mut received = duties.receives.iter().flat_map(|&position| &messages[position].received);
+        if !received.any(|&wire| net.wire(wire).dispatch == Dispatch::Apart) {
+            put_off_reads(&mut program);
+        }
         program
     }
 

@@ -305,3 +305,20 @@ fn in_a_nested_exchange_only_rows_and_gradients_need_frames() {
     assert_eq!(leads(9, 45), [None, Some(5)], "rows and marks");
     assert_eq!(leads(45, 46), [None, None, Some(4)], "gradients, values and near ids");
 }
+
+#[test]
+fn on_one_machine_a_tower_passes_its_rows_on_without_waiting_for_its_dense_gradients() {
+    let mut cluster = cluster(8, 32, 40);
+    for (task, index) in cluster.tasks.iter_mut().zip(0..) {
+        (task.id.machine, task.id.index) = (MachineId(0), index);
+    }
+    let (plan, _) =
+        plan(&Ranker { towers: 32, rows: 999_999, shards: 8, is_fed: true, ..Ranker::FULL }.step(), &cluster);
+    for program in towers(&plan, &cluster) {
+        let is_combine = |it: &&Instruction| matches!(it.action, Action::Combine { .. });
+        let sums = &program.instructions.iter().find(is_combine).expect("it routes its own rows").outputs;
+        let is_send_of_sums =
+            |it: &Instruction| matches!(it.action, Action::Send { .. }) && it.inputs[..] == sums[..];
+        assert!(program.instructions.iter().any(is_send_of_sums), "{:?}", messages(program));
+    }
+}

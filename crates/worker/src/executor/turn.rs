@@ -23,6 +23,8 @@ use super::{BatchId, BatchRequest, Event, Executor, RunId, Shards, large_rows};
 const MOST_STEPS_TOGETHER: usize = 8;
 /// What was sent goes out before an instruction with this many bytes of input starts.
 const LONG_INSTRUCTION_BYTES: usize = 32 << 10;
+/// So it does before a shard's rows are read by this many bytes of ids, since each of those is a miss in the cache.
+const LONG_READ_ID_BYTES: usize = 16 << 10;
 /// The clock is read after such an instruction, and otherwise after this many.
 const UNTIMED_INSTRUCTIONS: usize = 16;
 /// The nanoseconds after which a turn ends with the instruction in hand.
@@ -124,6 +126,11 @@ impl Executor {
     }
 }
 
+#[inline(always)]
+fn long_input_bytes(action: &Action) -> usize {
+    if matches!(action, Action::ReadRows(_)) { LONG_READ_ID_BYTES } else { LONG_INSTRUCTION_BYTES }
+}
+
 impl Turn<'_> {
     #[inline(always)]
     fn play(&mut self, began: i64, events_before: usize) -> Result<Stop, Failure> {
@@ -140,7 +147,7 @@ impl Turn<'_> {
             }
             let has_news =
                 self.events.len() > events_before && !matches!(instruction.action, Action::Send { .. });
-            if has_news && self.run.input_bytes(instruction) >= LONG_INSTRUCTION_BYTES {
+            if has_news && self.run.input_bytes(instruction) >= long_input_bytes(&instruction.action) {
                 self.run.make_ready(index);
                 return Ok(Stop::GaveWay);
             }
