@@ -30,6 +30,15 @@ The share is a lease of a second, so no leader has to take one back, and nothing
 
 A task also ran one large save at a time, for all users together. A slowed save at the head would then have held up the one that it was slowed for. It is now one for each user.
 
+An S3 server was held to 30 MB/s by a proxy, on a busy machine. One user was saving 1.6 GB from eight tasks when a user of high priority saved 48 MiB, twice.
+
+| That save took | Alone | Beside the large one |
+|---|---|---|
+| Before | 2.8 s, 2.5 s | 19.5 s, 21.6 s |
+| After | 3.0 s, 2.6 s | 3.7 s, 3.7 s |
+
+Shares among equals, and those of loads and uploads, have only unit tests of the parts that they have in common with this.
+
 ## Memory and disk
 
 Charging a save's buffers to the task's limit would have failed the steps of a job whose shards fill its tasks, whenever it saved. So buffers have an allowance beside the limit, as parts being read
@@ -46,6 +55,7 @@ Slicing within a row would have put a second offset into the undo log, snapshots
 Stopping a kernel from outside would cover them all, and we found no sound way. A signal that leaves the thread skips its destructors and may hold the allocator's lock, and a process for each kernel
 would have to map the shards. So kernels still look for themselves, through one set of iterators, and one test holds every operation to it: it takes the random calls of the other tests, makes one axis long,
 and requires that a cancelled call does not finish. It found thin matrix products, which reading had missed. It cannot see a second pass that never looks, so a measurement beside it cancels calls part of the way through.
+With an axis of 32 million, on a busy machine, the longest that any ran on was 63 ms, in calls of up to 14 s. What the checks cost small tensors was not timed on a quiet machine.
 The exchange's actions use the same iterators, and are not under that test.
 
 Reading those actions showed that their hash tables had fixed hashes. A million ids chosen to collide count as 8 ms of work, and would have kept a task's own thread for many minutes. Ids are now mixed with a secret of the
