@@ -1,5 +1,7 @@
 # One policy for stragglers
 
+*[A later entry](remedies-on-trial.md) overtakes what this says of slow links, and of links with no way round.*
+
 **Problem.** Five layers judged slowness: late probes between agents, an excuse for agents that were busy, a cap on bans, sightings in traces, and a
 truce for steps that bans had not helped. Each had been added for one false alarm. Together they took 3 s to leave a slow compute machine, never
 relieved a slow parameter machine, gave no reason for an idle one, and took it back by a timer whether or not it had recovered.

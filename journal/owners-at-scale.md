@@ -33,7 +33,7 @@ The last is probably what made one start take 41 s. The evidence for its cure is
 runs got as far as a step. The one without it had 10 false alarms, and the two with it had none. One of those two ended within the minute allowed, with a first step of 9.7 s.
 
 **The other three found 4, 5 and 14 compute tasks down** just after the cluster had been ready, with either build. No machine had been suspected or given up, so their agents must have called them frozen or absent. We did
-not keep the logs, and do not know why.
+not keep the logs, and did not know why. [A later entry](starting-from-a-fresh-file.md) has the likely cause.
 
 ## The run
 

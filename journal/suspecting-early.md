@@ -61,7 +61,7 @@ Traces named a machine slow four times in those 110 s with no fault on it, for l
 
 A machine that is loading shards may be silent for 8 s, and the thread that holds an agent's connection speaks for a busy loop for 4 s. That is by reasoning:
 the run that gave up such machines, 4,800 tasks on 150, could not be repeated. With 4,800 tasks starting on one box, some were still reported down just after they had
-come up, before any load, in one start of three (and two of three at `eaaa410`). We have not found out why.
+come up, before any load, in one start of three (and two of three at `eaaa410`). [A later entry](starting-from-a-fresh-file.md) has the likely cause.
 
 ## A late finding about zones
 

@@ -66,6 +66,8 @@ compute machine send to both copies would move bytes onto the chain, and leave w
 
 ## A full link is not a straggler
 
+*[Trials](remedies-on-trial.md) have since replaced the rules of this section.*
+
 In four of the nine runs above that kept standbys on parameter machines, the rate halved, and the busiest machine's bytes rose by a fifth or more. The leader's pings wait behind a machine's own data, so the parameter machine
 whose link filled first stood out as late. Its shards handed over, which gave its neighbour twice the traffic. The neighbour was then late too, and handed over in its turn.
 

@@ -52,6 +52,7 @@ but its p99 was worse in all four: 91 to 136 ms against 81 to 104. That was the 
   already have. mimalloc's own huge pages did about as well, but cost 3.5 MB a process.
 - **Code.** The agent asks the system to cache the executable in huge pages, which all workers then share. Aligning the
   executable without asking did nothing, and for a while we took that to mean that huge pages did nothing (`a7d0b27`).
+  Now [only one process on a host asks](starting-from-a-fresh-file.md).
 - **The price** is 0.7 GiB at full size: 9.8 against 9.1 with no save. All three are only requests, and change nothing
   where the system declines.
 - **Address randomization** costs a tower 9 to 12%. Our guess is that towers with the same addresses share what the

@@ -348,13 +348,14 @@ fn is_leaving(cx: &Context, machine: MachineId) -> bool {
 
 /// Whether a new copy on a task is worth making. One that only replaces a copy on an evacuated machine must be as safe as that.
 fn is_worth_making(cx: &Context, entry: &Entry, shard: u32, task: TaskId) -> bool {
-    let (evacuated, staying): (Vec<_>, Vec<_>) =
-        entry.holders(shard).partition(|it| cx.health.is_evacuated(it.machine));
-    let is_apart =
-        !cx.has_zones() || staying.iter().all(|other| cx.zone(other.machine) != cx.zone(task.machine));
-    evacuated.is_empty()
-        || evacuated.len() + staying.len() < entry.copies as usize
-        || cx.is_for_shards(task) && is_apart
+    let holders = || entry.holders(shard).map(|holder| holder.machine);
+    let is_apart_from = |machine: MachineId| cx.zone(machine) != cx.zone(task.machine);
+    let is_needed_anyway = holders().filter(|&machine| !cx.is_draining(machine)).count()
+        < entry.copies as usize
+        || cx.are_in_one_zone(entry, shard) && holders().all(is_apart_from);
+    let is_as_safe = cx.is_for_shards(task)
+        && (!cx.has_zones() || holders().all(|machine| is_leaving(cx, machine) || is_apart_from(machine)));
+    is_needed_anyway || is_as_safe || !holders().any(|machine| cx.health.is_evacuated(machine))
 }
 
 /// On how many machines that shards are not leaving a shard has a copy.

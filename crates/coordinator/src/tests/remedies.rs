@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use stepwise_program::MachineId;
+use stepwise_protocol::client::Request;
 use stepwise_protocol::control::{Health, Report, SlowLink};
 use stepwise_protocol::coverage::{Probe, take_hits};
 
@@ -217,4 +218,8 @@ fn no_copy_is_given_up_or_put_on_a_compute_task_for_failing_links() {
     (0..7).for_each(|_| job.stall_links(PARAMETER, &[1, COMPUTE]));
     assert_eq!(take_hits().count(Probe::MachineWasEvacuated), 1);
     assert_eq!(job.places(), [[1, 0]; 2]);
+
+    job.world.call(&mut job.client, Request::Drain("machine-1".into(), true)).unwrap();
+    job.world.pass(seconds(5));
+    assert_eq!(job.machines_with_copies(), [PARAMETER, COMPUTE].into(), "a drain must end all the same");
 }
