@@ -28,16 +28,22 @@ def cluster():
 def blamed(
     session: sw.RemoteSession, kind: str, name: str, number: int, pause: float = PAUSE_SECONDS
 ) -> sw.SlowStep:
-    """Waits until this is the first cause of that step, but for a busy disk under the log."""
+    """Waits until this is the first cause of that step.
+
+    Only a busy disk under the log may come before it, and only if the step took long enough for both.
+    """
+
+    def is_blamed(step: sw.SlowStep) -> bool:
+        unexplained = step.seconds
+        for cause in step.causes:
+            if cause.kind != "log":
+                is_long = min(cause.seconds, unexplained) >= pause / 2
+                return is_long and (cause.kind, cause.name) == (kind, name)
+            unexplained -= cause.seconds
+        return False
 
     def matching() -> list[sw.SlowStep]:
-        return [
-            step
-            for step in session.slow_steps(100)
-            if step.step == number
-            for cause in [it for it in step.causes if it.kind != "log"][:1]
-            if (cause.kind, cause.name) == (kind, name) and cause.seconds >= pause / 2
-        ]
+        return [step for step in session.slow_steps(100) if step.step == number and is_blamed(step)]
 
     try:
         return eventually(matching)[0]

@@ -322,7 +322,7 @@ impl AgentProcess {
     }
 
     /// Replaces tasks. What was meant for an old one must not reach the new. The leader hears only once all have
-    /// started, since it would take one that is missing for has_changedn.
+    /// started, since it would take one that is missing for frozen.
     fn restart(&mut self, tasks: &[u16]) {
         tasks.iter().for_each(|&task| self.children.kill(task));
         self.speak();

@@ -99,7 +99,7 @@ def segment_max(data: Like, segment_ids: Like, num_segments: int | Tensor | None
     """Row `i` is the elementwise maximum of the rows of `data` whose id is `i`. See `segment_sum`.
 
     An empty segment gives the type's least value, which for floats is minus infinity, and a NaN gives NaN.
-    Elements that tie share the gradient equally. A whole sharded variable is first put together in one place.
+    Elements that tie share the gradient equally.
     """
     return _by_segment("segment_max", data, segment_ids, num_segments)
 
