@@ -20,6 +20,8 @@ const USUAL_OVERHEAD: f64 = 0.03;
 const LONGEST_WAKE_SECONDS: f64 = 5e-3;
 /// More comes only from bursts that take every core, and the rest of a step is free of those.
 const MOST_JITTER_SECONDS: f64 = 150e-6;
+/// Where all machines share one host, long waits are mostly for a core, and a forecast works those out for itself.
+const MOST_JITTER_ON_ONE_HOST_SECONDS: f64 = 75e-6;
 /// Work that takes less than this many times as long as is usual has no lag, since processors differ.
 const SLOW_WORK_FACTOR: f64 = 2.0;
 
@@ -102,8 +104,9 @@ impl Model {
         let mean = wakes.iter().map(|wake| wake.min(LONGEST_WAKE_SECONDS)).sum::<f64>() / wakes.len() as f64;
         costs.message_latency_seconds = (quick - costs.message_seconds).clamp(2e-6, 1e-3);
         let unexplained = mean - quick - steady::core_wait(&Priced::new(self, cluster, costs));
-        costs.wake_jitter_seconds =
-            (costs.wake_jitter_seconds + unexplained.clamp(0.0, MOST_JITTER_SECONDS)) / 2.0;
+        let most =
+            if costs.shared_cores.is_some() { MOST_JITTER_ON_ONE_HOST_SECONDS } else { MOST_JITTER_SECONDS };
+        costs.wake_jitter_seconds = (costs.wake_jitter_seconds + unexplained.clamp(0.0, most)) / 2.0;
     }
 
     /// Whatever processor time the instructions do not explain went on messages, frames and their bytes, or else on
