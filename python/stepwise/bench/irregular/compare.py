@@ -38,11 +38,18 @@ def main() -> None:
             cluster = sw.local(*options.local_size, options.masters, tls=True, **unequal_tasks(options))
             stack.enter_context(cluster)
             options = dataclasses.replace(options, connect=cluster.address, credentials=cluster.credentials)
+        # Otherwise whichever placer came first would pay for the cluster's first connections and first save.
+        run(dataclasses.replace(options, seed=0, placer="greedy", verify=False))
         print(
             "seed family          placer      step_ms predicted modelled at_first tasks first_step_s verified"
         )
         for seed, family, placer in rounds:
-            found = run(dataclasses.replace(options, seed=seed, family=family, placer=placer))
+            try:
+                found = run(dataclasses.replace(options, seed=seed, family=family, placer=placer))
+            except (sw.PlacementError, sw.StepFailed) as error:
+                # A hand placement takes no account of memory.
+                print(f"{seed:4} {family:15} {placer:11} failed: {error}", flush=True)
+                continue
             print(
                 f"{seed:4} {family:15} {placer:11} {found['step_ms']:7.2f} {found['predicted_step_ms']:9.2f}",
                 f"{found['modelled_step_ms']:8.2f} {found['step_ms_predicted_at_first']:8.2f}",
