@@ -7,6 +7,7 @@ use std::arch::x86_64::{__m256, __m256d, __m512, __m512d};
 use super::lanes::{Lanes, Portable};
 use super::sums::{self, Term};
 use super::tiles::{self, Matrix};
+use crate::cancel::{self, Counter, STRETCH};
 use crate::kernels::{Isa, Number, Pairwise, accumulate};
 use crate::{Result, Tensor, prefetch};
 
@@ -14,6 +15,8 @@ use crate::{Result, Tensor, prefetch};
 const TRANSPOSE_COST: usize = 12;
 /// A flipped product is made about this much at a time, and transposed while it is in the first-level cache.
 const FLIPPED_ELEMENTS: usize = 1024;
+/// A tile sweeps all the rows that it is given without looking for a cancel, so a taller product goes in parts.
+const MOST_ROWS_AT_ONCE: usize = 1 << 16;
 
 /// The tiles for one type, compiled for an instruction set that this processor has.
 pub(super) struct Tiles<T> {
@@ -80,6 +83,9 @@ impl<T: Number> Tiles<T> {
             output[0] = super::dot::dot(a, b);
             return Ok(());
         }
+        if depth.saturating_mul(output.len()) > STRETCH {
+            cancel::check();
+        }
         let product = |output: &mut [T], terms: std::ops::Range<usize>| {
             self.multiply(output, a.transposed().some_rows(terms.clone()).transposed(), b.some_rows(terms))
         };
@@ -103,7 +109,9 @@ impl<T: Number> Tiles<T> {
         let right = dense.as_ref().map_or(right, Matrix::of);
         let band = (FLIPPED_ELEMENTS / rows).max(1).next_multiple_of(self.width).min(columns);
         let mut flipped = Tensor::scratch(T::DTYPE, &[band, rows])?;
+        let mut covered = Counter::default();
         for start in (0..columns).step_by(band) {
+            covered.add(band * rows * a.shape()[1]);
             let height = band.min(columns - start);
             let (flipped, some) =
                 (&mut flipped.values_mut()[..height * rows], left.some_rows(start..start + height));
@@ -144,8 +152,18 @@ impl<T: Number> Tiles<T> {
 
     fn directly(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
         let dense = self.densified(b)?;
-        // SAFETY: `Isa::current` names only sets that the processor has.
-        unsafe { (self.product)(output, a, dense.as_ref().map_or(b, Matrix::of)) };
+        let (b, [rows, _]) = (dense.as_ref().map_or(b, Matrix::of), a.shape());
+        if rows <= MOST_ROWS_AT_ONCE {
+            // SAFETY: `Isa::current` names only sets that the processor has.
+            unsafe { (self.product)(output, a, b) };
+            return Ok(());
+        }
+        for (output, top) in
+            output.chunks_mut(MOST_ROWS_AT_ONCE * b.shape()[1]).zip((0..).step_by(MOST_ROWS_AT_ONCE))
+        {
+            cancel::check();
+            self.directly(output, a.some_rows(top..rows.min(top + MOST_ROWS_AT_ONCE)), b)?;
+        }
         Ok(())
     }
 
