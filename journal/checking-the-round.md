@@ -60,6 +60,7 @@ in `uploads` 91719883, a task still held a chore at the end. [A later entry](rar
 Two tests on real processes each failed on a machine with a load of 60 to 100, and **neither failure is explained.** They are
 `test_a_paused_task_and_a_paused_machine_are_named_everywhere`, which then passed 52 times of 52, and `test_a_call_fails_in_time_if_s3_freezes_during_a_restore`,
 which passed in two full runs and five more. For the first, we suspect that a step which waits for a plan to be installed on a paused machine is blamed on the leader's queue.
+[A later entry](tests-that-failed-by-chance.md) overtakes this paragraph.
 
 ## Real processes
 

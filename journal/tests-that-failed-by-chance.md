@@ -1,0 +1,50 @@
+# Tests that failed by chance
+
+`./check` passed on our machine and failed in CI, on one test of 2,425. Two other tests had each failed once on a busy machine, and
+[nobody knew why](checking-the-round.md). A check that fails by chance teaches people to run it again, so we looked for every such test.
+
+## How we looked
+
+- **We ran the whole suite again and again** on 32 cores with a load of 100 to 1,300, and kept the nodes' logs of each test that failed.
+- **We made the disk stall.** A preloaded library held every `fsync` of every process for 1.5 s in each 7, and then for 4 s in each 17. The real disk had stalled for
+  9 s while we watched, and that was a better source of failures than any load on the cores.
+- **We ran single tests in loops,** and the Rust tests that have sockets, threads or random cases 8 to 60 times each.
+- **We read every test that starts a process,** and measured the margin of each assertion that depends on timing.
+
+## Faults of the engine
+
+| Seen as | Cause | Change |
+|---|---|---|
+| A machine that was paused for 1.5 s was blamed for only 0.45 s, in 2 runs of 40 | The pause began just after a commit, whose answer then waited 1.05 s for that machine as a witness. A step's time ended when its commit was durable, so no step was charged | A step is timed until its answer can be sent, and the wait is charged to the machines that stalled |
+| Suspected, and then shown by a scripted test | A step that waited for a paused agent to install its plan was blamed on the leader's queue | The same rule charges that wait to the machine |
+| A frozen task was not named once steps went on without it | A suspicion was told to the workspace, and not to the record of faults | It is recorded |
+| A launcher never replaced a frozen agent while the disk kept stalling | One status call that took over 2 s began the agent's absence afresh, and an absence must last 20 s | It counts as the masters do: time with no answer is left out |
+
+The second row was our guess at why `test_a_paused_task_and_a_paused_machine_are_named_everywhere` had failed. It was a real fault, but none of the five failures
+that we caught in 40 runs came from it. Two were the first row, and three were the stalled disk, below.
+
+## Faults of the tests
+
+| Test | Cause | Change |
+|---|---|---|
+| The one that failed in CI, and some 25 places like it | `Path.rglob`, `stat` and `copytree` raise if the engine deletes a folder while they look | `harness.folders` leaves out what has vanished |
+| `both_ends_notice_a_receiver_that_stops_reading` **hung for ever in 7 runs of 60** | A mesh reads a socket only so often in a turn, and its owner must then call `read_on`. The test's loop did not | It does, as the agent does |
+| The tests of slow steps | With a commit waiting 5 s for the masters' disks, no step needed the paused process, or the disk was rightly the first cause | The test submits the step itself, and that very step must be blamed |
+| `test_a_call_fails_in_time_if_s3_freezes_during_a_restore` | Most likely SIGSTOP, as below | `tests/signals.py` waits until a process has stopped, in every test |
+| `test_a_restore_shows_its_progress` | The load took 170 ms, and the test could look only after the restore's `fsync` | It restores until it has seen a countdown, and checks each one |
+| Ports that were found free, released and then used | Another process could take them | `reserved_port` holds the port, without listening on it |
+| Property tests, and the proxy that fails S3 requests | They drew new cases in each run | `./check` fixes the seed. `cargo test` alone still draws new cases |
+
+**SIGSTOP is not immediate.** The kernel marks one thread, which stops the others when it next runs. The S3 server was still running after 285 of 4,764 stops, for up to
+22 ms, and a killed shard is loaded again in 31 to 67 ms. So a slightly longer delay lets the restore finish, and the call then has no reason to fail. We found no other
+way for that shard to be loaded, but **we did not reproduce this failure,** in 60 tries.
+
+## What is left
+
+A disk that stalls for longer than the engine's patience, which is 12 s, fails whichever tests are running, and rightly so. We saw that once, with a load of 1,100.
+Running the tests in memory would hide it, but then nothing would test direct I/O or spills on a real disk, so we did not.
+
+## The length of the run
+
+Each file of tests runs in one process, and the file of chaos runs took 451 s of the suite's 470. It is now four files, and the slow files start in order of their length.
+All the tests together take 3,400 s, so ten processes cannot do better than 340 s. On the busy machine they took 407 and 412 s, and the 470 s was with eight processes.
