@@ -29,4 +29,12 @@ were over. [The table](../docs/kernels.md) lists both, with the reasons.
 
 After that, 6 of 394 cases were over 2 on the quiet EPYC, and 14 in a run before gathers of single elements were tightened.
 
+**The last six** were then taken up, and one was mended.
+
+- The integer `signum` did not vectorize, and a clamp does: int32 went from 2.6 to 0.9.
+- A `sort` of bare values, with 32 or 16 lines in the network at once, is `4ac99dc`. On a busy Xeon it took 410 µs for 32-bit types and 570 to 770 for 64-bit ones, where
+  NumPy takes 165 and 350 to 450, and `argsort` alone 470 to 770. The network alone takes as long as all of NumPy's sort. That was too little for another operation, and `daf0f2d` removes it.
+- We guessed that `dot`'s leaves, which lie whole pages apart, compete for one set of the cache. With each started a line further on, float32 was still 2.4 times NumPy's there.
+- We guessed that the transposed product's bands of 8 rows wasted its tiles of 6. With bands of 24 (`d30924f`) it was 2.3 times NumPy's, against 2.2.
+
 **Not done.** Only the ratios from before and after on a busy box show each change's own gain; none was timed alone.

@@ -46,3 +46,4 @@ on the same quiet machine, made 3,497, 3,873 and 3,865. That is 1.6 to 1.8 times
 
 **What limits it now.** A step is about 130 ms of instructions, of which products are 58, and writing and reading the shards' rows are 30. Towers and shards take
 turns, so about half the cores are idle at any moment. Owners, or reading early the rows that the last step did not write, would overlap them. Neither was tried here.
+[A later attempt](one-box-again.md) has newer figures.

@@ -63,6 +63,7 @@ NumPy's k-means sums with a product, as `product` does, so it does more arithmet
 3. **The experts' weights land apart from their products.** The sizes after `flatnonzero` are unknown when the variables are placed, and `explain()` estimated 19 ms for
    a task whose work was later measured at about 6. Half of the 16 matrices went to one parameter task. That cost 2.6 to 4.5 times the bytes and 10 to 43% more processor
    time. It was 6 to 23% slower than by hand in five rounds of six, and 5% faster in the other. The hand placement keeps weights on compute tasks, which the planner never does unasked.
+   Since then, masks of one length are guessed to share it equally, and a lone mask to keep half. That was not timed.
 4. **Passes over memory cost k-means more than its product does.** Of 50 ms a step, the product took 12, `argmin` 13, a multiplication and a subtraction 15, and `concat` 4.5,
    although the job concatenates nothing.
 
