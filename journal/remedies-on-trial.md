@@ -39,6 +39,9 @@ With two copies on two machines none of these is acceptable, and steps go on wai
 The simulator's machines had never reported a stall, so none of the rules for stalls had been simulated. They do now, and the family `links` strikes them. Its first 3,000 seeds found two bugs, both where a drain met an evacuation. A copy for the
 drain was made on the evacuated machine and dropped again, for ever. And one that could only go to a compute task was refused. Every other reason for a copy now outranks an evacuation.
 
+Its slow link also made steps long enough to show an older bug, in one seed of 4,000. The drop of a variable ends the epoch, so a client that kept making and dropping one kept another's step from ending for 40 s. A drop now
+waits for a step that is [protected](sheltering-long-steps.md), as an aborted slot does, but for at most 10 s. A longer step can still be starved by drops that never stop.
+
 ## Frozen tasks
 
 A shorter timeout would have restarted tasks and failed saves for a stall of a second. Having the agent withhold its answers to pings would have needed no new message, but would have left a whole machine for one task, and

@@ -5,9 +5,11 @@
 //! that has been restarted again and again is running ahead of the aborted slot.
 //!
 //! That step may never end. Its *protection* therefore lasts only twice as long as its longest attempt, and aborted slots are
-//! then cleared at once for as long as they were kept waiting. No fault ever waits for it.
+//! then cleared at once for as long as they were kept waiting. No fault ever waits for it. The drop of a variable does, for a while.
 
 use std::time::Duration;
+
+use stepwise_protocol::client::Request;
 
 use super::Steps;
 use super::order::Slot;
@@ -19,6 +21,8 @@ use crate::wait::Patience;
 const RESTARTS_TO_PROTECT: u32 = 2;
 /// A step fails once this many faults have each undone a long attempt at it, since it may well outlast every lull between them.
 const MOST_LATE_FAULTS: u32 = 10;
+/// The longest that the drop of a variable, which also ends the epoch, waits for a protected step.
+const LONGEST_WAIT_OF_A_DROP: Duration = Duration::from_secs(10);
 /// How long other sessions wait for it to be launched first, since an aborted slot ahead of it cannot wait for it.
 const HEAD_START: Duration = Duration::from_secs(1);
 
@@ -85,11 +89,22 @@ impl Steps {
     /// Whether the epoch should end now, because it has aborted slots that need not wait for a protected step.
     pub fn must_clear_aborted_slots(&self, cx: &Context) -> bool {
         let AbortedSlots { since: Some(_), rested_at } = self.aborted_slots else { return false };
-        let is_protected = |Slot { pending, attempt }: &Slot| {
-            let attempt = pending.step().zip(attempt.as_ref());
-            attempt.is_some_and(|(step, attempt)| cx.now - attempt.launched < step.restart_costs.protection())
-        };
         let ahead = || self.order.slots.iter().take_while(|slot| !slot.pending.is_aborted_slot());
-        cx.now < rested_at || !ahead().any(is_protected)
+        cx.now < rested_at || !ahead().any(|slot| is_protected(slot, cx.now, Duration::MAX))
     }
+
+    /// Whether the first drop of a variable in the order should wait, because a protected step is running ahead of it.
+    pub fn must_delay_drop(&self, now: Duration) -> bool {
+        let is_drop =
+            |slot: &Slot| matches!(&slot.pending.kind, RequestKind::Barrier(Request::DropVariable(_)));
+        let mut ahead = self.order.slots.iter().take_while(|slot| !is_drop(slot));
+        ahead.any(|slot| is_protected(slot, now, LONGEST_WAIT_OF_A_DROP))
+    }
+}
+
+/// Whether a slot has a step that is within its protection, and has run for less than `longest`.
+fn is_protected(Slot { pending, attempt }: &Slot, now: Duration, longest: Duration) -> bool {
+    let attempt = pending.step().zip(attempt.as_ref());
+    attempt
+        .is_some_and(|(step, attempt)| now - attempt.launched < step.restart_costs.protection().min(longest))
 }

@@ -139,3 +139,29 @@ fn an_unreachable_shard_fails_steps_in_time_while_a_failure_waits() {
     siege.world.disconnect(PARAMETER);
     assert!(matches!(siege.world.wait(&siege.pest, siege.pending[0]), Err(Error::Unavailable(_))));
 }
+
+#[test]
+fn variables_that_keep_being_dropped_do_not_starve_a_long_step() {
+    let mut world = World::new();
+    let mut evaluator = client_of(&mut world, "w", None, reading_v());
+    let names: Vec<_> = (0..8).map(|number| format!("scratch-{number}")).collect();
+    let mut pests: Vec<_> =
+        names.iter().map(|name| client_of(&mut world, "w", None, adding_to(name))).collect();
+    world.take_launches();
+    let evaluation = world.submit(&mut evaluator, "evaluation");
+    let (mut attempt, mut drops) = ((world.take_launches().remove(0), world.now), Vec::new());
+    // It needs three seconds, and there is a drop every second.
+    while world.now - attempt.1 < seconds(3) {
+        let name = names.get(drops.len()).expect("it is starving");
+        let pest = &mut pests[drops.len()];
+        drops.push(world.send(pest, Request::DropVariable(name.clone())));
+        for _ in 0..seconds(1).as_millis() / crate::TICK.as_millis() {
+            world.pass(crate::TICK);
+            world.take_launches().pop().into_iter().for_each(|launch| attempt = (launch, world.now));
+        }
+    }
+    world.stage(&attempt.0);
+    assert!(world.wait(&evaluator, evaluation).is_ok());
+    assert!(drops.len() > 3, "it was never started again");
+    pests.iter().zip(drops).for_each(|(pest, call)| assert!(world.wait(pest, call).is_ok()));
+}

@@ -33,6 +33,7 @@ impl Workspace {
             _ if !cx.may_work(self.id) => false,
             Request::DropVariable(name) => {
                 !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| self.snapshots.is_saving(id))
+                    && !self.steps.must_delay_drop(cx.now)
             }
             Request::Save | Request::SaveFull | Request::Reshard(_) => {
                 !self.steps.is_barrier_waiting(|request| matches!(request, Request::DropVariable(_)))
