@@ -199,6 +199,24 @@ fn shards_leave_a_machine_whose_links_all_keep_failing() {
 }
 
 #[test]
+fn a_drained_copy_goes_to_an_evacuated_machine_if_there_is_no_other() {
+    let mut job = Job::new(3, 2);
+    (0..6).for_each(|_| job.stall_links(PARAMETER, &[1, 2, 3]));
+    job.world.pass(seconds(5));
+    assert_eq!(job.machines_with_copies(), [1, 3].into());
+    for machine in [COMPUTE, 3] {
+        job.world.call(&mut job.client, Request::Drain(format!("machine-{machine}"), true)).unwrap();
+    }
+    job.world.pass(seconds(3));
+    assert!(
+        job.places().iter().all(|it| it.len() == 2) && job.machines_with_copies() == [PARAMETER, 1].into()
+    );
+    job.world.chores.clear();
+    job.world.pass(seconds(3));
+    assert_eq!(job.world.chores, [], "copies are still being made");
+}
+
+#[test]
 fn shards_leave_one_end_of_a_failing_link_only_if_there_is_no_way_round_it() {
     for has_relay in [true, false] {
         let mut job = Job::new(2, 1);
