@@ -9,6 +9,7 @@ use parquet::data_type::DataType;
 use parquet::schema::types::ColumnDescriptor;
 use stepwise_graph::ops::{Cell, Column, Padding};
 use stepwise_tensor::DType;
+use stepwise_tensor::account::Reservation;
 use twox_hash::XxHash3_64;
 
 /// Rows decoded at once, which bounds what is held twice.
@@ -22,6 +23,7 @@ pub(crate) struct Values {
     bytes: Vec<u8>,
     /// For a bag, where each row's bytes end.
     ends: Vec<usize>,
+    memory: Reservation,
 }
 
 /// One value as the file has it.
@@ -165,6 +167,7 @@ impl Values {
         let (mut definitions, mut repetitions, mut decoded) = (Vec::new(), Vec::new(), Vec::new());
         let mut row = rows.start;
         while row < rows.end {
+            stepwise_tensor::cancel::check();
             definitions.clear();
             repetitions.clear();
             decoded.clear();
@@ -242,7 +245,14 @@ impl Values {
             Cell::Padded(padding) => self.pad_row(padding, column.dtype.size(), start)?,
             _ => {}
         }
-        Ok(())
+        self.reserve(self.bytes.len())
+    }
+
+    /// Charges the reader for this many bytes of values.
+    #[inline]
+    fn reserve(&mut self, bytes: usize) -> Result<(), String> {
+        let outcome = self.memory.grow_to(bytes + size_of_val(&self.ends[..]));
+        outcome.map_err(|error| format!("makes the window too large, since {error}; use a smaller one"))
     }
 
     /// Cuts or pads the row that begins at `start`, whose values have `size` bytes each.
@@ -251,6 +261,7 @@ impl Values {
         if start + want > MOST_COLUMN_BYTES {
             return Err("takes the window past 1 GiB; use a smaller one".into());
         }
+        self.reserve(start + want)?;
         if have > want && padding.keeps_last {
             self.bytes.copy_within(start + have - want.., start);
         }

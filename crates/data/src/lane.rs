@@ -1,13 +1,20 @@
 //! One reader's windows: those of the batch that it was last asked for, and the next.
+//!
+//! Windows and batches are charged to the account of the thread that asks, which stands for one user.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
 use stepwise_graph::ops::{Dataset, Outputs};
+use stepwise_tensor::account::{self, Account, charging};
+use stepwise_tensor::cancel::CancelToken;
 
 use crate::order::{Order, WindowId};
 use crate::window::{Window, gather};
 use crate::{DataError, Result, Roots};
+
+/// The most windows that a task loads at once for one user. Each takes two threads meanwhile.
+const MOST_LOADS: usize = 32;
 
 /// Called, from another thread, whenever a window has been loaded or has failed to be.
 pub type Waker = Arc<dyn Fn() + Send + Sync>;
@@ -21,12 +28,17 @@ impl Loading {
     pub fn wait(&self) {
         self.0.wait();
     }
+
+    fn is_running(&self) -> bool {
+        self.0.get().is_none()
+    }
 }
 
 /// One lane of one dataset.
 struct Lane {
     /// Weak, so that a lane ends with the last graph or plan that reads it.
     dataset: Weak<Dataset>,
+    account: Option<Arc<dyn Account>>,
     order: Order,
     windows: BTreeMap<WindowId, Held>,
 }
@@ -34,6 +46,8 @@ struct Lane {
 /// A window of a lane, and the askers that its failure would concern.
 struct Held {
     loading: Loading,
+    /// Stops the load once the window is let go.
+    token: CancelToken,
     /// There is none if it was fetched ahead.
     loaded_for: Option<u64>,
     /// The last that had to wait for it.
@@ -49,11 +63,19 @@ impl Held {
     }
 }
 
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.token.cancel();
+    }
+}
+
 /// Every lane that one process reads.
 #[derive(Default)]
 pub struct Lanes {
     /// By the address of the dataset, which a `Weak` keeps from being used again.
     lanes: BTreeMap<(usize, u32), Lane>,
+    /// The loads that may still be running, by the address of their account.
+    loads: BTreeMap<Option<usize>, Vec<Loading>>,
 }
 
 impl Lanes {
@@ -71,16 +93,22 @@ impl Lanes {
     ) -> std::result::Result<Result<Outputs>, Loading> {
         let lane = self.lanes.entry((Arc::as_ptr(dataset).addr(), lane)).or_insert_with(|| Lane {
             dataset: Arc::downgrade(dataset),
+            account: account::current(),
             order: Order::new(dataset, lane),
             windows: BTreeMap::new(),
         });
+        let loads = self.loads.entry(lane.account.as_ref().map(|it| Arc::as_ptr(it).addr())).or_default();
+        loads.retain(Loading::is_running);
         let batch = lane.order.batch(position);
-        lane.hold(&Vec::from_iter(batch.iter().map(|(id, _)| *id)), asker, |order, id| {
-            load(roots, dataset, order, id, waker)
+        lane.hold(&Vec::from_iter(batch.iter().map(|(id, _)| *id)), asker, |order, id, token| {
+            let loading =
+                (loads.len() < MOST_LOADS).then(|| load(roots, dataset, order, id, token, waker))?;
+            loads.push(loading.clone());
+            Some(loading)
         });
         let mut parts = Vec::new();
         for (id, places) in batch {
-            let held = &lane.windows[&id];
+            let Some(held) = lane.windows.get(&id) else { return Err(loads[0].clone()) };
             match held.loading.0.get() {
                 Some(Ok(window)) => parts.push((window, places)),
                 Some(Err(error)) if held.fails(asker, error) => return Ok(Err(error.clone())),
@@ -91,15 +119,29 @@ impl Lanes {
         Ok(gather(&dataset.columns, &parts).map_err(DataError::Batch))
     }
 
-    /// Frees the lanes that nothing can ask for any more.
+    /// Frees the lanes that nothing can ask for any more, and the windows of a user who must give memory back.
     pub fn tidy(&mut self) {
-        self.lanes.retain(|_, lane| lane.dataset.strong_count() > 0);
+        self.lanes.retain(|_, lane| {
+            if lane.account.as_ref().is_some_and(|account| account.admit(0).is_err()) {
+                lane.windows.retain(|_, held| !matches!(held.loading.0.get(), Some(Ok(_))));
+            }
+            lane.dataset.strong_count() > 0
+        });
+        self.loads.retain(|_, loads| {
+            loads.retain(Loading::is_running);
+            !loads.is_empty()
+        });
     }
 }
 
 impl Lane {
-    /// Lets go of all but these windows and the one after, and starts loading any that it lacks.
-    fn hold(&mut self, needed: &[WindowId], asker: u64, load: impl Fn(&Order, WindowId) -> Loading) {
+    /// Lets go of all but these windows and the one after, and starts loading any that it lacks, as far as `load` agrees to.
+    fn hold(
+        &mut self,
+        needed: &[WindowId],
+        asker: u64,
+        mut load: impl FnMut(&Order, WindowId, CancelToken) -> Option<Loading>,
+    ) {
         let Some(next) = needed.last().map(|&last| self.order.after(last)) else { return };
         self.windows.retain(|id, held| match held.loading.0.get() {
             _ if !needed.contains(id) => *id == next,
@@ -108,21 +150,38 @@ impl Lane {
         });
         for &id in needed.iter().chain([&next]) {
             let asker = (id != next).then_some(asker);
-            let begin = || Held { loading: load(&self.order, id), loaded_for: asker, awaited_by: None };
-            self.windows.entry(id).or_insert_with(begin).awaited_by = asker;
+            if let Some(held) = self.windows.get_mut(&id) {
+                held.awaited_by = asker;
+                continue;
+            }
+            let token = CancelToken::default();
+            if let Some(loading) = load(&self.order, id, token.clone()) {
+                self.windows.insert(id, Held { loading, token, loaded_for: asker, awaited_by: asker });
+            }
         }
     }
 }
 
 /// A thread for each window, so that a slow file holds up nothing but the steps that need it.
-fn load(roots: &Arc<Roots>, dataset: &Arc<Dataset>, order: &Order, id: WindowId, waker: &Waker) -> Loading {
+fn load(
+    roots: &Arc<Roots>,
+    dataset: &Arc<Dataset>,
+    order: &Order,
+    id: WindowId,
+    token: CancelToken,
+    waker: &Waker,
+) -> Loading {
     let loading = Loading::default();
     let work = {
         let (roots, dataset, order) = (roots.clone(), dataset.clone(), order.clone());
-        let (loading, waker) = (loading.clone(), waker.clone());
+        let (loading, waker, account) = (loading.clone(), waker.clone(), account::current());
         move || {
             let folder = dataset.folder.clone();
-            let outcome = roots.watch(&folder, move |roots| Window::load(roots, &dataset, &order, id));
+            let outcome = roots.watch(&folder, move |roots| {
+                let _charging = account.map(charging);
+                let outcome = token.run(|| Window::load(roots, &dataset, &order, id));
+                outcome.unwrap_or_else(|| Err(DataError::file(&dataset.folder, "its window was let go")))
+            });
             loading.0.get_or_init(|| outcome);
             waker();
         }

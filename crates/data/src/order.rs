@@ -7,6 +7,9 @@
 use std::ops::Range;
 
 use stepwise_graph::ops::Dataset;
+use stepwise_tensor::Result;
+use stepwise_tensor::account::Reservation;
+use stepwise_tensor::cancel::Cancellable;
 use stepwise_tensor::kernels::random::hash;
 
 /// The `index`th window that a lane goes through in an epoch.
@@ -76,8 +79,10 @@ impl Order {
     }
 
     /// A window's rows, as ranges of rows in files. A last, short window stays last.
-    pub fn rows(&self, dataset: &Dataset, window: WindowId) -> Vec<(usize, Range<u64>)> {
+    pub fn rows(&self, dataset: &Dataset, window: WindowId) -> Result<Vec<(usize, Range<u64>)>> {
         let whole = ((self.stretch.end - self.stretch.start) / self.window_rows) as usize;
+        // The counts of rows are a client's word, and no file has been opened to check them yet.
+        let _memory = Reservation::of((whole + dataset.files.len()).saturating_mul(size_of::<u32>()))?;
         let windows = self.shuffled(whole, Shuffle::Windows, &[window.epoch, self.lane]);
         let index = windows.get(window.index as usize).map_or(window.index, |&index| index.into());
         let start = self.stretch.start + index * self.window_rows;
@@ -90,7 +95,7 @@ impl Order {
             }
             first = next;
         }
-        ranges
+        Ok(ranges)
     }
 
     /// The order of a window's `count` rows.
@@ -103,7 +108,7 @@ impl Order {
         if let Some(seed) = self.seed {
             let stream =
                 keys.iter().fold(hash(hash(seed) ^ shuffle as u64), |stream, key| hash(stream ^ key));
-            for last in 1..count {
+            for last in (1..count).cancellable() {
                 let draw = u128::from(hash(stream.wrapping_add(last as u64))) * (last as u128 + 1);
                 order.swap(last, (draw >> 64) as usize);
             }
@@ -134,7 +139,7 @@ mod tests {
             for (lane, batch) in (0..lanes).flat_map(|lane| (0..batches).map(move |batch| (lane, batch))) {
                 let (order, before) = (Order::new(&dataset, lane), seen.len());
                 for (window, places) in order.batch(epoch * batches + batch) {
-                    let ranges = order.rows(&dataset, window).into_iter();
+                    let ranges = order.rows(&dataset, window).unwrap().into_iter();
                     let rows: Vec<_> = ranges.flat_map(|(file, rows)| rows.map(move |row| (file, row))).collect();
                     seen.extend(order.within(window, rows.len())[places].iter().map(|&at| rows[at as usize]));
                 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use stepwise_graph::ops::{Cell, Column, Dataset, Outputs, Padding};
 use stepwise_tensor::Tensor;
+use stepwise_tensor::account::Reservation;
 
 use crate::column::Values;
 use crate::file::ParquetFile;
@@ -14,14 +15,20 @@ pub(crate) struct Window {
     columns: Vec<Values>,
     /// The row at each place of the shuffled order.
     rows: Vec<u32>,
+    /// For all but the columns' values, which have their own.
+    _memory: Reservation,
 }
 
 impl Window {
-    /// Blocks while it reads and decodes.
+    /// Blocks while it reads and decodes. Its memory is charged to the thread's account.
     pub fn load(roots: &Roots, dataset: &Dataset, order: &Order, id: WindowId) -> Result<Self> {
-        let (mut columns, mut count) = (Vec::from_iter(dataset.columns.iter().map(|_| Values::default())), 0);
-        for (file, rows) in order.rows(dataset, id) {
-            count += (rows.end - rows.start) as usize;
+        let ranges = order.rows(dataset, id)?;
+        let count: usize = ranges.iter().map(|(_, rows)| (rows.end - rows.start) as usize).sum();
+        let memory = Reservation::of(
+            count * size_of::<u32>() + size_of_val(&ranges[..]) + dataset.columns.len() * size_of::<Values>(),
+        )?;
+        let mut columns = Vec::from_iter(dataset.columns.iter().map(|_| Values::default()));
+        for (file, rows) in ranges {
             ParquetFile::read(
                 roots,
                 (&dataset.folder, &dataset.files[file]),
@@ -30,7 +37,7 @@ impl Window {
                 &mut columns,
             )?;
         }
-        Ok(Self { columns, rows: order.within(id, count) })
+        Ok(Self { columns, rows: order.within(id, count), _memory: memory })
     }
 }
 

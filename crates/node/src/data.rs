@@ -1,17 +1,24 @@
 //! A task's reading of data: the batches that its steps wait for, and the lanes that they come from.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use stepwise_data::{Lanes, Roots, Waker};
 use stepwise_worker::{BatchRequest, Task};
 
 use super::fd_waker::FdWaker;
 
+/// Once one user's batches have taken this much of a task's thread, the rest of them wait for its next turn.
+const BATCH_TURN: Duration = Duration::from_millis(5);
+
 pub(super) struct DataReader {
     roots: Arc<Roots>,
     lanes: Lanes,
     /// In the order asked. The steps in flight bound it.
     waiting: Vec<BatchRequest>,
+    /// Whether any has been asked for since they were last served.
+    has_news: bool,
     waker: Waker,
 }
 
@@ -19,16 +26,23 @@ impl DataReader {
     /// It wakes `fd_waker` whenever a window has been loaded.
     pub(super) fn new(roots: Roots, fd_waker: FdWaker) -> Self {
         let waker = Arc::new(move || fd_waker.wake());
-        Self { roots: Arc::new(roots), lanes: Lanes::default(), waiting: Vec::new(), waker }
+        Self { roots: Arc::new(roots), lanes: Lanes::default(), waiting: Vec::new(), has_news: false, waker }
     }
 
     pub(super) fn roots(&self) -> Arc<Roots> {
         self.roots.clone()
     }
 
-    pub(super) fn ask(&mut self, request: BatchRequest, task: &mut Task) {
+    pub(super) fn ask(&mut self, request: BatchRequest) {
         self.waiting.push(request);
-        self.serve(task);
+        self.has_news = true;
+    }
+
+    /// Answers what it can, if anything new has been asked for.
+    pub(super) fn serve_news(&mut self, task: &mut Task) {
+        if self.has_news {
+            self.serve(task);
+        }
     }
 
     /// Whether any step waits for a window.
@@ -44,27 +58,38 @@ impl DataReader {
 
     /// A lane's batches are served in order, since a later one would put out the window that an earlier awaits.
     fn serve(&mut self, task: &mut Task) {
-        let mut held_up = Vec::new();
+        self.has_news = false;
+        let (mut held_up, mut spent) = (BTreeSet::new(), BTreeMap::<u32, Duration>::new());
         self.waiting.retain(|BatchRequest { id, read, inputs }| {
+            let Some((tenant, charging)) = task.charging_reader_of(*id) else { return false };
+            let spent = spent.entry(tenant).or_default();
+            if *spent >= BATCH_TURN {
+                return true;
+            }
             let outcome = match read.arguments(inputs) {
-                _ if !task.awaits(*id) => return false,
                 Err(error) => Err(error.into()),
                 Ok(arguments @ (_, lane)) => {
                     let lane = (Arc::as_ptr(&read.dataset), lane);
                     if held_up.contains(&lane) {
                         return true;
                     }
-                    let Ok(outcome) =
-                        self.lanes.batch(&read.dataset, arguments, id.launch(), &self.roots, &self.waker)
-                    else {
-                        held_up.push(lane);
+                    let began = Instant::now();
+                    let outcome =
+                        self.lanes.batch(&read.dataset, arguments, id.launch(), &self.roots, &self.waker);
+                    *spent += began.elapsed();
+                    let Ok(outcome) = outcome else {
+                        held_up.insert(lane);
                         return true;
                     };
                     outcome
                 }
             };
+            drop(charging);
             task.batch_read(*id, outcome);
             false
         });
+        if spent.values().any(|&spent| spent >= BATCH_TURN) {
+            (self.waker)();
+        }
     }
 }

@@ -261,13 +261,14 @@ impl TaskProcess {
             && !outputs.is_empty()
         {
             outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
+            self.data.serve_news(&mut self.task);
         }
         self.channel.flush(&mut self.output)
     }
 
     fn carry_out(&mut self, output: TaskOutput) -> io::Result<()> {
         match output {
-            TaskOutput::ReadBatch(request) => self.data.ask(request, &mut self.task),
+            TaskOutput::ReadBatch(request) => self.data.ask(request),
             TaskOutput::Agent(message) => {
                 if matches!(message, FromTask::Staged(_)) {
                     let now = Instant::now();

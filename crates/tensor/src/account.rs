@@ -72,6 +72,50 @@ impl Drop for Charging {
     }
 }
 
+/// The account that this thread's new tensors are charged to, for other threads that work for it.
+pub fn current() -> Option<Arc<dyn Account>> {
+    CURRENT.with_borrow(Clone::clone)
+}
+
+/// Memory outside any tensor, which is charged to the account of the thread that first asks for some, until this is dropped.
+#[derive(Default)]
+pub struct Reservation {
+    account: Option<Arc<dyn Account>>,
+    bytes: usize,
+}
+
+impl Reservation {
+    /// Reserves so many bytes, if the thread's account admits them.
+    pub fn of(bytes: usize) -> Result<Self> {
+        let mut reservation = Self::default();
+        reservation.grow_to(bytes).map(|()| reservation)
+    }
+
+    /// Makes it cover `bytes` in all. It takes an eighth more, so that one which grows little by little seldom has to ask.
+    #[inline]
+    pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
+        if bytes <= self.bytes {
+            return Ok(());
+        }
+        let more = bytes.saturating_add(bytes / 8) - self.bytes;
+        if self.bytes == 0 {
+            self.account = current();
+        }
+        if let Some(account) = &self.account {
+            account.admit(more)?;
+            account.charge(more);
+        }
+        self.bytes += more;
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.account.iter().for_each(|account| account.refund(self.bytes));
+    }
+}
+
 /// What one buffer owes, and to which account.
 #[derive(Default)]
 pub(crate) struct Charge(Mutex<Option<(Arc<dyn Account>, usize)>>);
@@ -84,7 +128,7 @@ impl Charge {
         if bytes == 0 {
             return Ok(Self::default());
         }
-        Self::to(CURRENT.with_borrow(Clone::clone), bytes)
+        Self::to(current(), bytes)
     }
 
     /// The same, for a buffer on disk.

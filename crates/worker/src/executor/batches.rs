@@ -7,6 +7,7 @@ use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
 use stepwise_tensor::account::Charging;
 
+use super::memory::Holder;
 use super::{Event, Executor, RunId};
 
 /// One instruction of one step, which waits for its batch.
@@ -38,6 +39,12 @@ impl Executor {
     /// Whether the step that asked for a batch is still running.
     pub fn awaits(&self, id: BatchId) -> bool {
         self.runs.contains_key(&id.run_id)
+    }
+
+    /// The user of the step that asked for a batch, if it is still running. The thread's new tensors are charged to that user's steps.
+    pub fn charging_steps_of(&self, id: BatchId) -> Option<(u32, Option<Charging>)> {
+        let (_, run) = self.runs.get(&id.run_id)?;
+        Some((run.tenant.id, run.holder.as_ref().map(Holder::charging_steps)))
     }
 
     /// Charges the thread's new tensors to the writes of the step that asked for a batch.

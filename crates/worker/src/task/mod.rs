@@ -20,6 +20,7 @@ use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ShardAssignment,
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{Epoch, Part, Piece, ShardId, StoreId, VariableId, WorkspaceId};
+use stepwise_tensor::account::Charging;
 
 use self::chores::Chores;
 pub use self::chores::PartId;
@@ -250,9 +251,9 @@ impl Task {
         }
     }
 
-    /// Whether a [`TaskOutput::ReadBatch`] is still wanted.
-    pub fn awaits(&self, id: BatchId) -> bool {
-        self.executor.awaits(id)
+    /// Whose a [`TaskOutput::ReadBatch`] is, if it is still wanted. What the thread reads meanwhile is charged to that user.
+    pub fn charging_reader_of(&self, id: BatchId) -> Option<(u32, Option<Charging>)> {
+        self.executor.charging_steps_of(id)
     }
 
     /// The reader has finished with a [`TaskOutput::ReadBatch`].
