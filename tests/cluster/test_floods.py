@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from waiting import eventually
 
@@ -20,9 +22,9 @@ MIB = 1 << 20
 
 
 @pytest.fixture
-def cluster() -> Iterator[sw.LocalCluster]:
+def cluster(tmp_path: Path) -> Iterator[sw.LocalCluster]:
     memory = {"parameter_memory": "128MiB", "compute_memory": "128MiB"}
-    with sw.local(2, 2, machines=4, tls=True, **memory) as cluster:
+    with sw.local(2, 2, machines=4, tls=True, read_roots=tmp_path, **memory) as cluster:
         yield cluster
 
 
@@ -163,6 +165,82 @@ def test_pinned_versions_do_not_fill_a_tasks_disk(session):
     for snapshot in snapshots:
         session._connection.native.unpin(snapshot)
     eventually(write)
+
+
+def forged_dataset(g: sw.Graph, rows_of_files: list[int], batch_size: int) -> sw.data.Dataset:
+    files = [{"name": "a", "rows": rows, "footer": 0, "stamp": None} for rows in rows_of_files]
+    order = sw.data._Order(batch_size, drop_remainder=False, window=1, seed=1)
+    return sw.data.Dataset(g, "forged", "/nowhere", files, {"x": sw.data.column("int64")}, order, None)
+
+
+def test_rows_that_a_dataset_only_claims_do_not_fill_a_task(session):
+    batch = forged_dataset(sw.Graph(), [200_000_000], 1).batch()
+    with pytest.raises(sw.StepFailed, match="task_memory"):
+        session.compile(batch["x"]).run()
+
+
+def test_windows_count_against_a_tasks_memory_until_their_step_is_let_go(session, tmp_path):
+    pq.write_table(pa.table({"history": [[1]] * 1000}), tmp_path / "clicks.parquet")
+
+    def compile_reader(name: str) -> sw.CompiledStep:
+        """Its two windows take 80 MB."""
+        g = sw.Graph()
+        with g.place(task="compute-0"):
+            data = sw.data.parquet(g, name, tmp_path, {"history": sw.data.padded(5000, "int64")}, 1)
+            return session.compile(data.batch()["history"].sum())
+
+    def run(step: sw.CompiledStep) -> bool:
+        try:
+            return step.run().value == 1
+        except sw.StepFailed as error:
+            assert "task_memory" in str(error)
+            return False
+
+    # Each that runs goes on holding a window of 40 MB, and only three of those fit.
+    steps = [compile_reader(f"reader-{number}") for number in range(5)]
+    outcomes = [run(step) for step in steps]
+    assert outcomes[0] and not all(outcomes)
+    last = steps.pop()
+    steps.clear()
+    eventually(lambda: run(last))
+
+
+def test_more_replicas_can_read_than_load_at_once(session, tmp_path):
+    pq.write_table(pa.table({"x": np.arange(600)}), tmp_path / "numbers.parquet")
+    data = sw.data.parquet(sw.Graph(), "numbers", tmp_path, {"x": "int64"}, 300, window=1)
+    step = session.compile(sw.replicate(lambda: data.batch()["x"], 300)())
+    assert sorted([*step.run().value, *step.run().value]) == list(range(600))
+
+
+def test_long_lists_inside_an_operation_count_for_each_replica(cluster, session):
+    cluster.allow(user="mallory", limits={"operations": 10_000})
+    g = sw.Graph()
+    data = forged_dataset(g, [1] * 8000, 100)
+
+    def wide_branch(x: sw.Tensor) -> sw.Tensor:
+        return sw.cond(x[0] > 0, lambda: sw.concat([x] * 4000)[:1], lambda: x[:1])
+
+    readers = sw.replicate(lambda: data.batch()["x"], 100)()
+    for replicas in [readers, sw.replicate(wide_branch, 100)(g.input("x", (None,)))]:
+        with pytest.raises(sw.PlacementError, match="too many copies"):
+            session.compile(replicas)
+
+
+def test_what_memory_does_not_bound_has_a_bound_of_its_own(session):
+    g = sw.Graph()
+    with pytest.raises(sw.GraphError, match="a message has at most"):
+        session.compile(sw.check(g.input("x", (), "bool"), "m" * MIB))
+    with pytest.raises(sw.GraphError, match="rows if they are empty"):
+        session.compile(g.variable("empty", (1 << 20, 0)))
+
+
+def test_a_variables_list_of_tasks_is_not_copied_for_each_shard(cluster, session):
+    g = sw.Graph()
+    with g.place(task=["parameter-0"] * 50_000):
+        variable = g.variable("v", (500,), init=sw.init.from_file("/nowhere", "v"), shards=500)
+    with pytest.raises(sw.GraphError, match="first value cannot be read"):
+        session.compile(variable[0])
+    assert peak_bytes(cluster.leader().pid) < 500 * MIB
 
 
 def test_a_row_may_be_only_so_large(session):

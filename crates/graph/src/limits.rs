@@ -6,12 +6,14 @@ pub const MAX_REPLICAS: u32 = 1 << 16;
 pub const MAX_SHARDS: u32 = 1 << 16;
 /// The most rows of a variable whose rows have no elements. Memory does not bound those, and yet each is loaded, saved
 /// and marked like any other.
-pub const MAX_EMPTY_ROWS: usize = 1 << 24;
+pub const MAX_EMPTY_ROWS: usize = 1 << 14;
 /// The most nodes in a step.
 pub const MAX_NODES: usize = 1 << 21;
 /// The most operations and edges in a step, counting each once for every replica or shard that it touches.
 pub const MAX_EXPANDED_SIZE: u64 = 1 << 26;
 /// The deepest that branches and loops may be nested.
 pub const MAX_NESTING: usize = 16;
+/// The longest message of a check, which every one of its replicas carries.
+pub const MAX_MESSAGE_BYTES: usize = 4096;
 /// The longest name of a variable or an input.
 pub const MAX_NAME_BYTES: usize = 512;

@@ -149,7 +149,7 @@ impl<'a> Pruner<'a> {
              step's other tensors",
             node.op.name(self.graph)
         );
-        emit(Check { message }.into(), &[equal, equal]).map(drop)
+        emit(Check { message: message.into() }.into(), &[equal, equal]).map(drop)
     }
 
     /// Which nodes have to be copied.

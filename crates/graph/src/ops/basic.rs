@@ -1,5 +1,7 @@
 //! Constants, lengths, and operations that pass values along.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::cancel::stretches;
 use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure, kernels};
@@ -8,6 +10,7 @@ use super::Outputs;
 use super::backward::{Backward, Gradient};
 use super::operation::{Inputs, Operation, Sizes, exactly, one, typed};
 use super::rules::{broadcast, dim_at};
+use crate::limits::MAX_MESSAGE_BYTES;
 use crate::{Dim, TensorType};
 
 /// What [`super::Pure::Constant`] does.
@@ -133,11 +136,18 @@ impl Operation for StopGradient {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Check {
     /// What the failure says.
-    pub message: String,
+    pub message: Arc<str>,
+}
+
+/// Refuses a failure's message that is too long.
+pub(super) fn check_message(message: &str) -> Result<()> {
+    ensure!(message.len() <= MAX_MESSAGE_BYTES, "a message has at most {MAX_MESSAGE_BYTES} bytes");
+    Ok(())
 }
 
 impl Operation for Check {
     fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
+        check_message(&self.message)?;
         let [condition, value] = inputs.exactly()?;
         kernels::check_condition(condition.dtype)?;
         Ok(vec![value.clone()])
@@ -147,7 +157,7 @@ impl Operation for Check {
         let [condition, value] = exactly(inputs)?;
         kernels::check_condition(condition.dtype())?;
         if stretches(condition.len()).any(|span| condition.bytes()[span].contains(&0)) {
-            return Err(TensorError::Invalid(self.message.clone()));
+            return Err(TensorError::Invalid(self.message.to_string()));
         }
         one(value.clone())
     }

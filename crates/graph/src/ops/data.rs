@@ -12,6 +12,9 @@ use super::Outputs;
 use super::operation::{Inputs, Operation, leading};
 use crate::{Dim, TensorType};
 
+/// Each so many of a dataset's files and columns count as an operation, wherever a limit counts those in branches and loops.
+const FILES_AN_OPERATION: usize = 16;
+
 /// `(position, lane)` to each column's values, and after a bag's values its int64 lengths.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReadBatch {
@@ -113,6 +116,18 @@ impl Dataset {
     /// Whether every lane gives `batch_rows` every time.
     pub fn is_even(&self) -> bool {
         self.drop_remainder || self.rows().is_multiple_of(self.whole_batch())
+    }
+
+    /// The memory that this description takes. Each replica's instruction has a copy.
+    pub(super) fn bytes(&self) -> u64 {
+        let names = self.files.iter().map(|file| &file.name).chain(self.columns.iter().map(|it| &it.name));
+        let text: usize = names.chain([&self.folder]).map(String::len).sum();
+        (size_of_val(&self.files[..]) + size_of_val(&self.columns[..]) + text) as u64
+    }
+
+    /// How many operations would take as long to decode.
+    pub(super) fn operations(&self) -> u64 {
+        ((self.files.len() + self.columns.len()) / FILES_AN_OPERATION) as u64
     }
 
     fn whole_batch(&self) -> u64 {

@@ -1,11 +1,14 @@
 //! The check that keeps NaNs and infinities out of variables.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::kernels::prepared::Kernel;
 use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure, kernels};
 
 use super::Outputs;
 use super::backward::{Backward, Gradient};
+use super::basic::check_message;
 use super::operation::{Inputs, Operation, Sizes, leading, one};
 use crate::TensorType;
 
@@ -16,7 +19,7 @@ use crate::TensorType;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CheckFinite {
     /// What the failure says.
-    pub message: String,
+    pub message: Arc<str>,
 }
 
 impl CheckFinite {
@@ -41,6 +44,7 @@ fn check_enabled(inputs: impl Iterator<Item = (DType, usize)>) -> Result<()> {
 
 impl Operation for CheckFinite {
     fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
+        check_message(&self.message)?;
         let ([x], enabled) = inputs.leading()?;
         check_enabled(enabled.types.iter().map(|ty| (ty.dtype, ty.dims.len())))?;
         Ok(vec![x.clone()])
@@ -51,7 +55,7 @@ impl Operation for CheckFinite {
         check_enabled(enabled.iter().map(|flag| (flag.dtype(), flag.shape().len())))?;
         let is_enabled = enabled.iter().all(|flag| flag.bytes() != [0]);
         if is_enabled && !kernels::all_finite(x.dtype(), x.bytes()) {
-            return Err(TensorError::Invalid(self.message.clone()));
+            return Err(TensorError::Invalid(self.message.to_string()));
         }
         one(x.clone())
     }

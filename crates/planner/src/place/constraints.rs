@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_graph::{Constraint, GraphError, NodeId, Op, TaskKind, VariableRef};
 use stepwise_program::Homes;
 
@@ -26,9 +26,10 @@ impl Allowed {
     /// What a constraint allows, apart from its `near`.
     pub fn by(constraint: &Constraint, cluster: &Cluster) -> Result<Self, String> {
         let Constraint { tasks: names, kind, .. } = constraint;
+        let named: FxHashSet<_> = names.iter().collect();
         let allows = |&task: &usize| {
             let spec = &cluster.tasks[task].spec;
-            (names.is_empty() || names.contains(&spec.name)) && kind.is_none_or(|kind| kind == spec.kind)
+            (names.is_empty() || named.contains(&spec.name)) && kind.is_none_or(|kind| kind == spec.kind)
         };
         let tasks: Rc<[usize]> = (0..cluster.tasks.len()).filter(allows).collect();
         if !tasks.is_empty() {

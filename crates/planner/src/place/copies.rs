@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{Constraint, GraphError, TaskKind, Variable};
@@ -61,8 +62,10 @@ pub fn standby_beside<'a>(
     shard: u32,
     others: impl IntoIterator<Item = (&'a Homes, &'a Standbys)>,
 ) -> Option<TaskId> {
-    let mut alike = others.into_iter().filter(|(theirs, _)| *theirs == homes);
-    alike.find_map(|(_, standbys)| standbys[shard as usize].first().copied())
+    // Comparing homes takes as long as there are shards, so it comes last.
+    others.into_iter().find_map(|(theirs, standbys)| {
+        standbys.get(shard as usize)?.first().copied().filter(|_| theirs == homes)
+    })
 }
 
 /// The standbys of all of a step's variables, having placed those of the ones that were not `known`.
@@ -116,6 +119,8 @@ struct Chooser<'a> {
     classes: BTreeMap<Class<'a>, BTreeSet<TaskId>>,
     /// The position of the task with each name.
     named: FxHashMap<&'a str, usize>,
+    /// The positions of the tasks that each variable names. Its list may be long, so it is not gone through for each shard.
+    preferred: FxHashMap<*const Variable, Rc<BTreeSet<usize>>>,
 }
 
 /// All that a choice depends on, but for a task's name and its machine's id.
@@ -134,7 +139,8 @@ impl<'a> Chooser<'a> {
     fn new(cluster: &'a Cluster) -> Self {
         let named = cluster.tasks.iter().map(|task| &task.spec.name[..]).zip(0..).collect();
         let (room, taken) = (Room::new(cluster, None), vec![0; cluster.tasks.len()]);
-        let mut chooser = Self { room, taken, classes: BTreeMap::new(), named };
+        let mut chooser =
+            Self { room, taken, classes: BTreeMap::new(), named, preferred: FxHashMap::default() };
         (0..cluster.tasks.len()).for_each(|at| chooser.enter_class(at));
         chooser
     }
@@ -159,8 +165,9 @@ impl<'a> Chooser<'a> {
     fn choose(&mut self, missing_copy: &MissingCopy, bytes: u64) -> Option<TaskId> {
         let (cluster, home) = (self.room.cluster, missing_copy.holders[0].machine);
         let Constraint { tasks: names, kind, .. } = &missing_copy.variable.constraint;
-        let named: BTreeSet<usize> =
-            names.iter().filter_map(|name| self.named.get(&name[..]).copied()).collect();
+        let find = || Rc::new(names.iter().filter_map(|name| self.named.get(&name[..]).copied()).collect());
+        let named =
+            self.preferred.entry(std::ptr::from_ref(missing_copy.variable)).or_insert_with(find).clone();
         let is_apart = |id: &TaskId| missing_copy.holders.iter().all(|holder| holder.machine != id.machine);
         let next = TaskId { machine: MachineId(home.0 + 1), index: 0 };
         let nearest = |tasks: &BTreeSet<TaskId>| tasks.range(next..).chain(tasks).copied().find(is_apart);

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_graph::{Import, ImportSource, Initializer, Variable};
@@ -70,7 +71,8 @@ struct Job {
 /// One shard's rows of one variable.
 #[derive(Debug)]
 struct RangeCopy {
-    variable: Variable,
+    /// Shared, since a declaration may be large and have many ranges.
+    variable: Arc<Variable>,
     order: ImportOrder,
     task: TaskId,
     /// A task that was given up may still be writing, so each attempt has names of its own.
@@ -292,7 +294,7 @@ impl Job {
             saved.map(|(_, it)| &it.declaration.variable).filter(|it| it.shape == variable.shape);
         let init = same_shape.map_or(rest, |source| &source.init);
         let source_rows = saved.map_or(usize::MAX, |(_, saved)| saved.rows().end);
-        let (sharding, first) = (variable.sharding(), self.ranges.len());
+        let (sharding, first, shared) = (variable.sharding(), self.ranges.len(), Arc::new(variable.clone()));
         for (shard, &task) in (0..).zip(homes) {
             let rows = sharding.range(shard).start..sharding.range(shard).end.min(source_rows);
             let from = match (source, saved) {
@@ -307,7 +309,7 @@ impl Job {
             let prefix = format!("{folder}{}-", self.ranges.len());
             let (dtype, shape) = (variable.dtype, variable.shape.clone());
             let order = ImportOrder { prefix, dtype, shape, rows, init: init.clone(), from };
-            let variable = variable.clone();
+            let variable = shared.clone();
             let range = RangeCopy { variable, order, task, attempt: 0, has_begun: false, parts: None };
             self.bytes = self.bytes.saturating_add(range.bytes());
             self.ranges.push(range);

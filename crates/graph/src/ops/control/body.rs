@@ -13,6 +13,9 @@ use crate::{Context, Graph, GraphError, NodeId, Op, Origin, Pure, Step, TensorTy
 /// The planner's guess for a length that varies inside a body.
 const GUESSED_LENGTH: usize = 64;
 
+/// An operation in a branch or a loop counts once more for each so many of its inputs, which take as long to decode and check.
+const EDGES_AN_OPERATION: usize = 8;
+
 /// Pure operations from parameters to results. It is checked when it is made or decoded, so every one is valid.
 #[derive(Clone, Debug)]
 pub struct Body(pub(super) Arc<Checked>);
@@ -84,11 +87,14 @@ impl Body {
             reads[first_slots[value.node.index()] + usize::from(value.output)] += 1;
         }
         let (loops, cost_ns) = (source.lines.iter().any(|line| line.op.loops()), estimate_ns(&graph));
-        let operations = source.lines.iter().map(|line| 1 + line.op.inner_operations()).sum();
+        let weight =
+            |line: &Line| 1 + (line.inputs.len() / EDGES_AN_OPERATION) as u64 + line.op.inner_operations();
+        let ends = (source.parameters.len() + source.results.len()) / EDGES_AN_OPERATION;
+        let operations = ends as u64 + source.lines.iter().map(weight).sum::<u64>();
         Ok(Self(Arc::new(Checked { source, first_slots, reads, depth, operations, loops, cost_ns })))
     }
 
-    /// How many operations it has, with those of the bodies inside it.
+    /// How many operations it has, with those of the bodies inside it. One with very many inputs counts as several.
     pub fn operations(&self) -> u64 {
         self.0.operations
     }

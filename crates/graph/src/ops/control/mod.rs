@@ -14,7 +14,7 @@ pub(crate) use self::body::{Line, Source};
 pub use self::execution::{Execution, Progress};
 use super::operation::{Inputs, Operation, Sizes};
 use super::rules::{dim_at, unify};
-use super::{Outputs, Pure};
+use super::{Check, CheckFinite, Outputs, Pure};
 use crate::{Dim, TensorType};
 
 /// How often the planner takes a `while_loop` to go round.
@@ -147,15 +147,22 @@ impl Operation for Scan {
 }
 
 impl Pure {
-    /// How many operations its bodies have, at any depth.
+    /// How many operations its bodies have, at any depth, or its list of files counts as.
     pub fn inner_operations(&self) -> u64 {
-        self.bodies().map(Body::operations).sum()
+        match self {
+            Self::ReadBatch(read) => read.dataset.operations(),
+            _ => self.bodies().map(Body::operations).sum(),
+        }
     }
 
-    /// The size of its value if it is a constant, or of the constants in its bodies.
+    /// The size of its value if it is a constant, of its message or its list of files, or of those in its bodies.
     pub fn constant_bytes(&self) -> u64 {
         match self {
             Self::Constant(value) => value.bytes().len() as u64,
+            Self::Check(Check { message }) | Self::CheckFinite(CheckFinite { message }) => {
+                message.len() as u64
+            }
+            Self::ReadBatch(read) => read.dataset.bytes(),
             _ => {
                 self.bodies().flat_map(|body| &body.0.source.lines).map(|line| line.op.constant_bytes()).sum()
             }
