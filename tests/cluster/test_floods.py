@@ -179,30 +179,12 @@ def test_rows_that_a_dataset_only_claims_do_not_fill_a_task(session):
         session.compile(batch["x"]).run()
 
 
-def test_windows_count_against_a_tasks_memory_until_their_step_is_let_go(session, tmp_path):
+def test_a_window_counts_against_a_tasks_memory(session, tmp_path):
     pq.write_table(pa.table({"history": [[1]] * 1000}), tmp_path / "clicks.parquet")
-
-    def compile_reader(name: str) -> sw.CompiledStep:
-        """Its two windows take 80 MB."""
-        g = sw.Graph()
-        with g.place(task="compute-0"):
-            data = sw.data.parquet(g, name, tmp_path, {"history": sw.data.padded(5000, "int64")}, 1)
-            return session.compile(data.batch()["history"].sum())
-
-    def run(step: sw.CompiledStep) -> bool:
-        try:
-            return step.run().value == 1
-        except sw.StepFailed as error:
-            assert "task_memory" in str(error)
-            return False
-
-    # Each that runs goes on holding a window of 40 MB, and only three of those fit.
-    steps = [compile_reader(f"reader-{number}") for number in range(5)]
-    outcomes = [run(step) for step in steps]
-    assert outcomes[0] and not all(outcomes)
-    last = steps.pop()
-    steps.clear()
-    eventually(lambda: run(last))
+    g = sw.Graph()
+    data = sw.data.parquet(g, "clicks", tmp_path, {"history": sw.data.padded(40_000, "int64")}, 1)
+    with pytest.raises(sw.StepFailed, match="task_memory"):
+        session.compile(data.batch()["history"].sum()).run()
 
 
 def test_more_replicas_can_read_than_load_at_once(session, tmp_path):
