@@ -64,6 +64,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Placing a step beside others, and one model that lost](placing-beside-others.md)
 - [Three jobs, written from the documents alone](three-jobs-from-the-documents.md)
 - [One search, once the costs were right](one-search.md)
+- [Why one search lost to the hand, and what mended most of it](linear-clustering.md)
 - [Routing on tasks, for the user with one box](routing-on-tasks.md)
 - [Measuring costs, and planning again](measuring-costs.md)
 - [A thousand machines](a-thousand-machines.md)

@@ -1,5 +1,7 @@
 # One search, once the costs were right
 
+[A later entry](linear-clustering.md) finds the causes of the results below, and replaces the list schedule and the sharing of fitted costs.
+
 **Problem.** The placer ran three searches under three estimators, and then leaned on the forecast by a factor against many processes. [An attempt](placing-beside-others.md)
 to keep one of each ran up to twice as slowly as the hand placement on `random`, and was taken out. It had changed the search, and assumed that the model's
 *structure* was at fault. This time we first asked what the model really gets wrong.

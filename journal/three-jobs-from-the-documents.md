@@ -96,4 +96,4 @@ jobs that nobody has seen. They are from `6cd946e`, which also has a new placer,
 | | `hand` | 84, 90, 105 | 5.4 MB | 34, 35, 34 | 12, 11, 9.5 | 50 | 9.9, 11, 11 | 13, 13, 13 |
 
 Four separate variables are now 1.4 to 1.5 times as fast as the plain k-means, and 1.5 to 2.3 times as fast as the plain stencil. Twelve pinned variables are 1.9 to 3.7 times
-as fast as the plain k-means, which leaves the eight compute tasks idle. The experts are as they were.
+as fast as the plain k-means, which leaves the eight compute tasks idle. The experts are as they were. [A later entry](linear-clustering.md#a-strangers-three-jobs) overtakes these figures.
