@@ -62,3 +62,13 @@ The simulator still never spills pinned rows, and never has tasks route or sum f
 
 The leader planned a step again if its first value's parts had been forgotten meanwhile. No test could reach that, because a workspace plans one step at a time and only a finished
 plan creates a variable. It is now an assertion. A scripted test has two steps write their own values, and shows that the loser's are swept and that it writes them again when it later needs them.
+
+## A harsher mix
+
+About 180,000 more seeds ran on a copy of the simulator that struck up to eight times as often, and gave lanes and slices to three seeds in ten of every family. That is half as many faults again for each seed. Only `links`
+failed, in three ways.
+
+- A drained copy's replacement could go only to an evacuated machine, and was then dropped as the surplus one, for ever. A scripted test now has that case.
+- A drain never ended if the other copy was on an evacuated machine and only a compute task had room. The ordinary soak found these two as well, and both are mended.
+- One step, with slices on a slow task, was launched at once behind 22 steps of other sessions that took 1.4 s each, and committed after 30.2 s. There was no fault meanwhile, so no promise was broken, but the
+  judge excuses only a session's own backlog. The judge and the families have been left as they are. The family `slices` could meet the same case, though 14,000 further seeds of it did not.
