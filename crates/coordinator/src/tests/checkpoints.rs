@@ -252,6 +252,26 @@ fn a_rewound_log_is_shown_up_by_the_store_or_a_machine_or_a_session() {
 }
 
 #[test]
+fn the_status_counts_down_from_the_moment_that_a_restore_is_confirmed() {
+    let (mut world, mut client) = half_saved();
+    save(&mut world, &mut client);
+    let Ok(Reply::Checkpoints(kept)) = world.call(&mut client, Request::Checkpoints) else { panic!() };
+    world.loads = Some(Vec::new());
+    world.call(&mut client, Request::Restore(kept[0].id.clone())).unwrap();
+    let mut share_left = |world: &mut World| {
+        let Ok(Reply::Status(status)) = world.call(&mut client, Request::Status) else { panic!() };
+        status.workspaces[0].loading_bytes as f64 / status.workspaces[0].bytes as f64
+    };
+    assert_eq!(share_left(&mut world), 1.0);
+    for (machine, order) in world.loads.clone().unwrap() {
+        world.report(machine, Report::Loading(order.id, 750));
+    }
+    assert_eq!(share_left(&mut world), 0.25);
+    world.release_loads();
+    assert_eq!(share_left(&mut world), 0.0);
+}
+
+#[test]
 fn a_damaged_part_is_named_and_no_older_checkpoint_stands_in() {
     let (mut world, mut client) = half_saved();
     save(&mut world, &mut client);
