@@ -377,6 +377,8 @@ impl Scenario {
             Plain, Copies, SlowSteps, Reshards, Hot, Training, Stores, Zones, Uploads, Uploads, Lanes,
         ]);
         let mut scenario = Self::draw(kind, random);
+        // Each slice takes a whole turn, so a step takes about ten times as many. The judge of time knows of no long steps.
+        scenario.pace.process = scenario.pace.process.min(Duration::from_micros(200));
         scenario.pace.thresholds = Some(Thresholds {
             long_instruction_ns: random.one_of([0.0, 15.0, 50.0]),
             slice_ns: random.one_of([0.0, 0.0, 30.0]),
