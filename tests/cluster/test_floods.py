@@ -225,6 +225,14 @@ def test_a_variables_list_of_tasks_is_not_copied_for_each_shard(cluster, session
     assert peak_bytes(cluster.leader().pid) < 500 * MIB
 
 
+def test_many_updates_of_a_whole_shard_count_against_a_tasks_memory(session):
+    g = sw.Graph()
+    variable, one = g.variable("v", (MIB,), "int32"), g.input("one", (), "int32")
+    with pytest.raises(sw.StepFailed, match="task_memory"):
+        session.compile(updates=[variable.add(one) for _ in range(1000)]).run({"one": 1})
+    assert not session.read(variable).any()
+
+
 def test_a_row_may_be_only_so_large(session):
     wide = sw.Graph().variable("wide", (1, 65 * MIB), "bool")
     with pytest.raises(sw.LimitExceeded) as refusal:

@@ -3,12 +3,15 @@
 //! Unlike [`Pure::cost`], this is asked before each call and knows no output shapes. It only has to be right to within
 //! a small factor, and never blind to an output that is far larger than the inputs.
 
+use stepwise_tensor::kernels::{BinaryOp, UnaryOp};
 use stepwise_tensor::{DType, Tensor};
 
-use super::{Pure, SegmentMax, SegmentSum};
+use super::{Binary, Pure, SegmentMax, SegmentSum, Unary};
 
 /// The rough nanoseconds for each element that an operation reads or writes.
 const ELEMENT_NS: f64 = 0.5;
+/// The same for the functions that take over 50 ns on extreme arguments, such as the sine of 1e300 or a remainder by 1e-300.
+const SLOW_ELEMENT_NS: f64 = 10.0;
 /// The rough nanoseconds for each element that an operation sorts.
 const SORTED_ELEMENT_NS: f64 = 50.0;
 /// The rough nanoseconds for each multiply-add in a product of floats.
@@ -27,6 +30,12 @@ impl Pure {
             (Self::Argsort(_) | Self::Unique(_) | Self::TopK(_), _) => return read() * SORTED_ELEMENT_NS,
             (Self::Matmul(op), [a, b]) => {
                 return read() * ELEMENT_NS + product_ns(a, op.transpose_a, b, op.transpose_b);
+            }
+            (Self::Unary(Unary { op: UnaryOp::Sin | UnaryOp::Cos | UnaryOp::Tan }), _) => {
+                return read() * SLOW_ELEMENT_NS;
+            }
+            (Self::Binary(Binary { op }), [a, _]) if is_slow(*op, a.dtype()) => {
+                return broadcast_elements(inputs.iter().map(Tensor::shape)) * SLOW_ELEMENT_NS;
             }
             (Self::Binary(_) | Self::Select(_), _) => broadcast_elements(inputs.iter().map(Tensor::shape)),
             (Self::Gather(op), [x, ids]) => ids.len() as f64 * beside_axis(x, op.axis).max(1.0),
@@ -58,6 +67,10 @@ impl Pure {
         };
         elements * ELEMENT_NS
     }
+}
+
+fn is_slow(op: BinaryOp, dtype: DType) -> bool {
+    op == BinaryOp::Pow || dtype.is_float() && matches!(op, BinaryOp::Floordiv | BinaryOp::Mod)
 }
 
 fn elements<'a>(lengths: impl Iterator<Item = &'a usize>) -> f64 {

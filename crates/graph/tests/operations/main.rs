@@ -232,3 +232,13 @@ fn gradients_match_finite_differences_when_lengths_vary() {
     });
     assert_eq!(tested.len(), DIFFERENTIABLE_NAMES, "{tested:?}");
 }
+
+#[test]
+fn a_function_that_is_slow_on_extreme_arguments_has_more_effort() {
+    use stepwise_graph::ops::{BinaryOp, UnaryOp};
+
+    let x = Tensor::zeros(DType::F64, &[1000]).unwrap();
+    let effort = |op: Pure, inputs| op.effort(&vec![x.clone(); inputs]);
+    assert!(effort(UnaryOp::Tan.into(), 1) >= 10.0 * effort(UnaryOp::Neg.into(), 1));
+    assert!(effort(BinaryOp::Mod.into(), 2) >= 10.0 * effort(BinaryOp::Add.into(), 2));
+}

@@ -54,7 +54,10 @@ pub(super) fn instead_of(
                 rows += given.get(position).filter(|_| is_scatter(kind)).map_or(0, Tensor::len);
                 position += 1 + usize::from(is_scatter(kind));
             }
-            (is_spilled || rows as f64 * row_ns > longest)
+            // Each update of the whole shard makes a copy of it, and the memory limit is only looked at between slices.
+            let copies = updates.iter().filter(|&&kind| !is_scatter(kind)).count();
+            let copied_bytes = if is_swap { 0 } else { copies * shard.value().bytes().len() };
+            (is_spilled || rows as f64 * row_ns + copied_bytes as f64 * BYTE_NS > longest)
                 .then(|| Work::Scatter(SlicedWrite::new(updates, std::mem::take(inputs))))
         }
         _ => None,
