@@ -10,10 +10,10 @@ use std::collections::BTreeSet;
 use cases::{Case, Sampler, Values};
 use eager::Eager;
 use proptest::test_runner::{RngAlgorithm, TestRng};
-use stepwise_graph::ops::{Builder, Call, Known, Prepared};
+use stepwise_graph::ops::{BinaryOp, Builder, Call, Known, Prepared, UnaryOp};
 use stepwise_graph::{Pure, TensorType};
 use stepwise_tensor::kernels::{self, Isa};
-use stepwise_tensor::{Form, Tensor, TensorError};
+use stepwise_tensor::{DType, Form, Tensor, TensorError};
 
 const SMALL: &[usize] = &[0, 1, 1, 2, 2, 3, 3, 4];
 /// Around the widths of vectors and tiles.
@@ -235,8 +235,6 @@ fn gradients_match_finite_differences_when_lengths_vary() {
 
 #[test]
 fn a_function_that_is_slow_on_extreme_arguments_has_more_effort() {
-    use stepwise_graph::ops::{BinaryOp, UnaryOp};
-
     let x = Tensor::zeros(DType::F64, &[1000]).unwrap();
     let effort = |op: Pure, inputs| op.effort(&vec![x.clone(); inputs]);
     assert!(effort(UnaryOp::Tan.into(), 1) >= 10.0 * effort(UnaryOp::Neg.into(), 1));

@@ -211,9 +211,9 @@ pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
         (Action::SumOf { term, .. }, _) => {
             inputs.chunks(2).map(|factors| Pure::from(term.clone()).effort(factors)).sum()
         }
-        // The map has a few words for each row that is written.
+        // The map has a few words for each row that is written, and those take time even if the rows are empty.
         (Action::Stitch, [map, rows, ..]) => {
-            (map.bytes().len() / 16) as f64 * rows.row_bytes() as f64 * BYTE_NS
+            (map.bytes().len() / 16) as f64 * (16 + rows.row_bytes()) as f64 * BYTE_NS
         }
         (Action::Part(sharded, _), _) => sharded.op.effort(inputs),
         (Action::Merge(_), _) => bytes() * BYTE_NS,
