@@ -87,6 +87,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [An owner, a limit and a share for everything](limits-for-users.md)
 - [An attack on a shared cluster](attack-on-a-shared-cluster.md)
 - [A second attack on a shared cluster](a-second-attack.md)
+- [A third attack on a shared cluster](a-third-attack.md)
 - [Keeping bulk data out of the neighbours' way](bulk-data-and-neighbours.md)
 - [An owner for the last shared resources](an-owner-for-everything.md)
 - [Loading PyTorch models through torch.export](pytorch-front-end.md)
