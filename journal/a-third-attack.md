@@ -56,5 +56,5 @@ fail a neighbour's long step.
   paused for 0.04 s. Flushing them to zero would change results. Sending every product of over 0.1 ms to another thread might slow ordinary jobs, and was not measured.
 - **A task can pass its limit by half.** It held 1.4 GB with a shard of 850 million booleans, whose marks are not counted, and 1.5 to 1.6 GB under writes that were
   stopped only when its memory was next measured.
-- **One batch is put together in one piece,** on the task's thread. Only the task's memory bounds it. We did not measure a large one.
+- **One batch is put together in one piece,** on the task's thread. Only the task's memory bounds it. One of 240 MB paused the victim for 0.23 s.
 - **The Parquet decoder's own buffers are not counted.** That matters only if a user can write under a read root, which we did not try.
