@@ -37,7 +37,7 @@ They account for most of the agents' rise, and for about half of the tasks'. We 
   suppose that smaller ones are found in the cache more often. The gain is close to the noise, and the processor times on the busy Xeon did not show it. It costs 0.13% more
   bytes, and was not timed between real machines.
 - **The system's allocator** has now been ahead in all six rounds of two sittings, here by 2 to 10%, with 0.4 GiB less. It would also serve the planner's threads and hold the old rows of long saves, and
-  every figure for those was taken with mimalloc. It is the next thing to try, together with a long soak.
+  every figure for those was taken with mimalloc. A third sitting, [below](#a-quiet-host), did not bear the gain out.
 - **rustls's unbuffered interface** was read again. It saves a copy on the way in and adds one on the way out.
 
 ## `solo`
@@ -87,3 +87,16 @@ the rivals' shorter ones, where the trials above mostly had 1 to 8.
 
 Both are worse than in the sitting before, so neither gain above shows here. We put that down to the host, but could not repeat it on a quiet one. Run at once on the Xeon, the builds from just before and
 after our last changes took the same processor time a step, within 2%.
+
+## A quiet host
+
+We then repeated the main job at `d90fdb3`, on a host that kept our cores waiting for only 2 to 14 s a round. The two allocators took turns to go first.
+
+| Steps a minute | `larkspur`, 20 s with a checkpoint | Its memory | `solo`, 7 s | `null`, 3 s |
+|---|---|---|---|---|
+| `eaaa410` | 3,329, 3,651, 3,925 | 10.6 GiB | | |
+| mimalloc, as released | 3,014, 3,088, 3,100 | 10.1 GiB | 5,693, 6,798, 5,914 | 13,842, 14,389, 14,944 |
+| The system's allocator | 2,993, 3,276, 3,106 | 10.8 GiB | 6,404, 6,890, 6,178 | 14,389, 15,022, 14,607 |
+
+So the busy host did explain the low rates above, but not the gap, which is 9, 15 and 21%. We had expected the system's allocator to win again. On the main job it was level in two
+rounds of three, and this time it took 0.6 GiB more. It was ahead on `solo` in each round, by less than the rounds differ. That is too little for which to give up every memory figure that we have, so mimalloc stays.
