@@ -187,6 +187,30 @@ def test_a_window_counts_against_a_tasks_memory(session, tmp_path):
         session.compile(data.batch()["history"].sum()).run()
 
 
+def test_windows_give_their_memory_back_when_their_step_is_let_go(session, tmp_path):
+    pq.write_table(pa.table({"history": [[1]] * 1000}), tmp_path / "clicks.parquet")
+
+    def compile_reader(name: str) -> sw.CompiledStep:
+        """It goes on holding a window of 40 MB or two, and only three of those fit."""
+        g = sw.Graph()
+        with g.place(task="compute-0"):
+            data = sw.data.parquet(g, name, tmp_path, {"history": sw.data.padded(5000, "int64")}, 1)
+            return session.compile(data.batch()["history"].sum())
+
+    def runs(step: sw.CompiledStep) -> bool:
+        try:
+            return step.run().value == 1
+        except sw.StepFailed as error:
+            assert "task_memory" in str(error)
+            return False
+
+    steps = [compile_reader(f"reader-{number}") for number in range(5)]
+    assert sum(map(runs, steps)) > 0
+    steps.clear()
+    last = compile_reader("last")
+    eventually(lambda: runs(last))
+
+
 def test_more_replicas_can_read_than_load_at_once(session, tmp_path):
     pq.write_table(pa.table({"x": np.arange(600)}), tmp_path / "numbers.parquet")
     data = sw.data.parquet(sw.Graph(), "numbers", tmp_path, {"x": "int64"}, 300, window=1)
