@@ -377,8 +377,6 @@ impl Scenario {
             Plain, Copies, SlowSteps, Reshards, Hot, Training, Stores, Zones, Uploads, Uploads, Lanes,
         ]);
         let mut scenario = Self::draw(kind, random);
-        // Each slice takes a whole turn, so a step takes about ten times as many. The judge of time knows of no long steps.
-        scenario.pace.process = scenario.pace.process.min(Duration::from_micros(200));
         scenario.pace.thresholds = Some(Thresholds {
             long_instruction_ns: random.one_of([0.0, 15.0, 50.0]),
             slice_ns: random.one_of([0.0, 0.0, 30.0]),
@@ -583,6 +581,11 @@ impl MachineSpec {
 }
 
 impl Pace {
+    /// Whether its steps take seconds, because each slice takes a whole turn of the slowest kind of process.
+    pub fn has_long_steps(&self) -> bool {
+        self.thresholds.is_some() && self.process >= Duration::from_millis(1)
+    }
+
     fn draw(random: &mut Random) -> Self {
         let mut micros = |choices: [u64; 3]| Duration::from_micros(random.one_of(choices));
         Self {

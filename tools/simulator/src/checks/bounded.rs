@@ -4,8 +4,12 @@
 //! call's clock starts when it is made, and starts again when an earlier call of its session succeeds at a moment when all
 //! that the call needs is within reach. A fault that put none of that out of reach neither stops nor starts the clock.
 //! A save also queues behind other sessions' saves of its workspace, so their success starts its clock again too.
+//!
+//! Where slow processes work on tiny shards in slices, a single step takes seconds. In those runs alone, no clock counts the time
+//! that is spent on such [`SlicedWork`].
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{Verdict, require};
@@ -24,27 +28,54 @@ enum Need<'a> {
     Variable(&'a str),
 }
 
-pub fn check(history: &[Call], now: Duration) -> Verdict {
+/// The times at which some task was in the middle of a step, in a run that [has long steps](crate::scenario::Pace::has_long_steps).
+/// They are in order, and apart.
+#[derive(Default)]
+pub struct SlicedWork(Vec<Range<Duration>>);
+
+impl SlicedWork {
+    /// Adds a stretch that begins no sooner than the others.
+    pub fn add(&mut self, times: Range<Duration>) {
+        match self.0.last_mut().filter(|last| last.end >= times.start) {
+            Some(last) => last.end = last.end.max(times.end),
+            None => self.0.push(times),
+        }
+    }
+
+    fn within(&self, times: Range<Duration>) -> Duration {
+        self.0.iter().map(|work| work.end.min(times.end).saturating_sub(work.start.max(times.start))).sum()
+    }
+}
+
+pub fn check(history: &[Call], work: &SlicedWork, now: Duration) -> Verdict {
     for call in history {
         let ended = call.ended.unwrap_or(now);
-        require!(is_in_time(call, ended), "bounded", "{call} waited {:.1?}", ended - call.began);
+        require!(is_in_time(call, work, ended), "bounded", "{call} waited {:.1?}", ended - call.began);
     }
     Ok(())
 }
 
-fn is_in_time(call: &Call, now: Duration) -> bool {
-    now - call.began <= BOUND || call.backlog_moved.is_some_and(|moved| now - moved <= BOUND_AFTER_BACKLOG)
+fn is_in_time(call: &Call, work: &SlicedWork, now: Duration) -> bool {
+    let is_within = |bound, since| now - since <= bound || now - since <= bound + work.within(since..now);
+    is_within(BOUND, call.began)
+        || call.backlog_moved.is_some_and(|moved| is_within(BOUND_AFTER_BACKLOG, moved))
 }
 
 /// Takes note that the call at this position in the history has just ended.
 pub fn note_end(world: &World, workspace: &Workspace, position: usize) {
     let history = &mut world.history.borrow_mut()[position..];
-    restart_clocks(history, |ask| needs(workspace, ask), out_of_reach(world, workspace));
+    restart_clocks(
+        history,
+        &world.env.sliced_work,
+        |ask| needs(workspace, ask),
+        out_of_reach(world, workspace),
+    );
 }
 
 /// Restarts the clocks of the calls that were queued behind the first of `history`, if that has succeeded.
 fn restart_clocks<'a>(
     history: &mut [Call],
+    work: &SlicedWork,
     needs: impl Fn(&Ask) -> BTreeSet<Need<'a>>,
     mut out_of_reach: BTreeSet<Need<'a>>,
 ) {
@@ -68,7 +99,7 @@ fn restart_clocks<'a>(
         // A clock that has already run out stays so.
         if was_behind
             && needs.is_disjoint(&out_of_reach)
-            && ended.ended.is_some_and(|now| is_in_time(call, now))
+            && ended.ended.is_some_and(|now| is_in_time(call, work, now))
         {
             call.backlog_moved = ended.ended;
         }
@@ -155,8 +186,13 @@ mod tests {
             let first = call("space", self.session, Ask::Open, ended, Some(self.outcome.clone()));
             let mut history = [first, call("space", 0, Ask::Pin, None, None)];
             let needs = |ask: &Ask| if matches!(ask, Ask::Open) { [X].into() } else { [X, Y].into() };
-            restart_clocks(&mut history, needs, self.out_of_reach.iter().copied().collect());
-            check(&history, Duration::from_secs(second)).is_ok()
+            restart_clocks(
+                &mut history,
+                &SlicedWork::default(),
+                needs,
+                self.out_of_reach.iter().copied().collect(),
+            );
+            check(&history, &SlicedWork::default(), Duration::from_secs(second)).is_ok()
         }
 
         fn ends_by(&self, second: u64) -> bool {
@@ -172,11 +208,21 @@ mod tests {
     }
 
     #[test]
+    fn sliced_work_excuses_a_call_only_for_as_long_as_it_took() {
+        let (seconds, mut work) = (Duration::from_secs, SlicedWork::default());
+        for (start, end) in [(1, 5), (3, 6), (20, 22), (50, 90)] {
+            work.add(seconds(start)..seconds(end));
+        }
+        let passes = |now| check(&[call("space", 0, Ask::Open, None, None)], &work, seconds(now)).is_ok();
+        assert!(passes(37) && !passes(38) && !passes(90));
+    }
+
+    #[test]
     fn another_sessions_save_restarts_only_the_clock_of_a_save_in_its_workspace() {
         let is_restarted = |workspace: &str, ask| {
             let saved = call("space", 0, Ask::Save, Some(Duration::from_secs(20)), Some(Ok(Reply::Done)));
             let mut history = [saved, call(workspace, 1, ask, None, None)];
-            restart_clocks(&mut history, |_| [Need::Store].into(), BTreeSet::new());
+            restart_clocks(&mut history, &SlicedWork::default(), |_| [Need::Store].into(), BTreeSet::new());
             history[1].backlog_moved.is_some()
         };
         assert!(is_restarted("space", Ask::Save));

@@ -15,6 +15,7 @@ use super::log::Log;
 use super::network::{Network, Socket};
 use super::signal::Signal;
 use super::store::Store;
+use crate::checks::bounded::SlicedWork;
 use crate::random::Random;
 use crate::scenario::Pace;
 
@@ -97,6 +98,7 @@ pub struct Env {
     pub is_calm: bool,
     /// Whether a lethal feed kills the compute task that it reaches.
     pub is_poisoned: bool,
+    pub sliced_work: SlicedWork,
     now: Duration,
     /// Each event's time in nanoseconds, its number, which breaks ties, and its slot.
     queue: BinaryHeap<Reverse<(u64, u64, usize)>>,
@@ -120,6 +122,7 @@ impl Env {
             store: Store::default(),
             is_calm: false,
             is_poisoned: false,
+            sliced_work: SlicedWork::default(),
             now: Duration::ZERO,
             queue: BinaryHeap::new(),
             slots: Vec::new(),

@@ -203,6 +203,9 @@ impl TaskProcess {
     fn wake(&mut self, env: &mut Env) {
         if !std::mem::replace(&mut self.has_turn_coming, true) {
             let delay = env.delay(self.turn_time) + self.lag;
+            if env.pace.has_long_steps() && (self.task.is_ready() || self.threads.are_busy()) {
+                env.sliced_work.add(env.now()..env.now() + delay);
+            }
             env.post(self.machine, delay, self.signal(TaskSignal::Turn));
         }
     }
