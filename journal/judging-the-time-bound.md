@@ -42,3 +42,33 @@ broken: the judge knew of a session's own backlog, but not that a workspace writ
 An earlier save of the workspace that succeeds now restarts a later save's clock, on the same conditions as before. That is a little more lenient than the old
 judge, and a second reader accepted it as such. It excuses no step and no other kind of call. Letting one save answer all that wait behind it would shorten
 such queues, and [was done later](rare-failures.md).
+
+## Steps that compute for long
+
+In `slices` 820005293 a step committed after 38.8 s, and the save behind it ended after 41.5 s. Slices of one row on a slow task made steps take 7 to 10 s. The only machine
+froze six times during the step's wait, for 12.5 s in all and never for more than 4.7 s, and two of those freezes made every step begin again. For the rest of the time the tasks were computing.
+No shard was out of reach for anything like 30 s, so the promise was kept. The judge had assumed that steps are short.
+
+| Option | Why it was chosen or not |
+|---|---|
+| Make the family's processes quicker | Tried in d2afa04 and taken back. It hid the case instead of judging it |
+| Excuse any time in which a task is busy | Tried in d9ec595. It excuses a task that spins, steps that begin again for ever, and a hang while any other step runs |
+| Excuse one attempt at each step | Tried. It failed the save above, because the work that the freezes undid was honest too |
+| Excuse one attempt at each step, and one more for each fault (chosen) | The system cannot earn time by restarting steps itself |
+
+The simulated world keeps a timesheet, and only in the third of `slices` that has the slowest processes, so everything else is judged exactly as before. A task's turns count once it sends a value or an outcome, and go to the step that
+this belongs to. They stop the clocks of that step, and of the steps, snapshots and saves that its workspace was asked for later, if all that those need is within reach at that moment. Overlapping turns count once. Work for
+later steps or other workspaces is no excuse, though it does slow a step down, so the judge still asks for somewhat more than is promised.
+
+We broke the system in five ways, and had both judges rule on the same seeds of `slices`.
+
+| Broken how | Seeds | Both fail | Only the old | Only the new |
+|---|---|---|---|---|
+| A task drops one step's sliced instruction | 200 | 93 | 1 | 0 |
+| A task spins on it for ever | 24 | 11 | 0 | 0 |
+| The leader restarts any step that has run for 300 ms | 200 | 23 | 0 | 0 |
+| The client and the leader do not give up | 200 | 7 | 0 | 0 |
+| The client waits 6 s longer | 600 | 16 | 1 | 0 |
+
+The two calls that only the old judge fails took 30.1 and 31.0 s, which is within 30 s once their computing is left out. The new judge cannot tell a kernel that is needlessly slow
+from one that has much to do, and it looks at what is within reach when work bears fruit, not at every turn.

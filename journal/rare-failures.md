@@ -73,7 +73,5 @@ failed in three ways.
 - One step, with slices on a slow task, was launched at once behind 22 steps of other sessions that took 1.4 s each, and committed after 30.2 s. There was no fault meanwhile, so no promise was broken, but the
   judge excuses only a session's own backlog.
 
-`slices` 820005293 then met the last case in the ordinary mix. A slow step needed 10 s of turns, was begun three times because its machine froze for 6 and 8 s, and ended after 37 s. Promise 5 does not bound work, so the judge was
-wrong. We first made the family's slowest processes ten times quicker (d2afa04), but then no judge saw slices on a slow process any more. So they are back, and the judge
-measures the work instead: in the third of that family that has those processes, no clock counts the time for which some task is in the middle of a step.
-The rest are judged as before. Excusing only the calls that succeeded was not enough, since others queue behind long steps too.
+`slices` 820005293 then met the last case in the ordinary mix. Our first answer (d2afa04) was to make that family's slowest processes ten times quicker. That was wrong: it changed a test's timing to
+make it pass, and left slices on slow processes untested. The pace is as it was, and [the judge now knows of long steps](judging-the-time-bound.md#steps-that-compute-for-long).

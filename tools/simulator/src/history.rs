@@ -1,5 +1,6 @@
 //! What clients asked and what they were told. The checks of the promises see nothing else.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -7,9 +8,11 @@ use stepwise_client::session::Outcome;
 use stepwise_graph::Step;
 use stepwise_protocol::client::{Checkpoint, Error, Move, Reply};
 use stepwise_protocol::upload::UploadId;
-use stepwise_protocol::{Generation, Piece, StepNumber};
+use stepwise_protocol::{Generation, Piece, StepKey, StepNumber};
+use stepwise_tensor::Tensor;
 
 use crate::programs::Work;
+use crate::world::{Launched, Turns};
 
 /// One call of one session.
 #[derive(Debug)]
@@ -23,6 +26,8 @@ pub struct Call {
     pub began: Duration,
     /// The last time that a call ahead of it succeeded while all that it needs was within reach.
     pub backlog_moved: Option<Duration>,
+    /// When tasks computed it or a step ahead of it, in each attempt.
+    pub computed: BTreeMap<Launched, BTreeMap<StepKey, Turns>>,
     /// When it was answered, or when its client crashed.
     pub ended: Option<Duration>,
     pub outcome: Option<Outcome>,
@@ -107,6 +112,11 @@ impl Call {
 
     pub fn work(&self) -> Option<&Rc<Work>> {
         if let Ask::Submit(work) = &self.ask { Some(work) } else { None }
+    }
+
+    /// What it feeds, if it is a step.
+    pub fn feeds(&self) -> Option<&[Tensor]> {
+        self.work().map(|work| if work.stand_in.is_some() { &[][..] } else { &work.feeds })
     }
 
     pub fn cancels(&self, key: &str) -> bool {

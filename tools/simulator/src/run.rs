@@ -120,7 +120,7 @@ fn play(
         finish_clients(world)
     });
     // A call that hangs says more than that its client never finished.
-    checks::bounded::check(&world.history.borrow(), &world.env.sliced_work, world.env.now())?;
+    checks::bounded::check(&world.history.borrow(), world.env.now())?;
     finished?;
     let (branches, has_resumed) = (world.env.log.branches(), world.env.log.bootstrap() > 0);
     for workspace in &scenario.workspaces {

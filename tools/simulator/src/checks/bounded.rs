@@ -1,21 +1,23 @@
 //! Promise 5: a call that needs something unreachable ends within 30 seconds, and no call hangs.
 //!
-//! The promise does not bound honest work, and the only honest work that takes long here is a session's own backlog. So a
+//! The promise does not bound honest work, and in most scenarios only a session's own backlog takes long. So a
 //! call's clock starts when it is made, and starts again when an earlier call of its session succeeds at a moment when all
 //! that the call needs is within reach. A fault that put none of that out of reach neither stops nor starts the clock.
 //! A save also queues behind other sessions' saves of its workspace, so their success starts its clock again too.
 //!
-//! Where slow processes work on tiny shards in slices, a single step takes seconds. In those runs alone, no clock counts the time
-//! that is spent on such [`SlicedWork`].
+//! Where slow processes work in slices, a single step can take long. There the clock also stands still while tasks are seen to compute
+//! the call's own step, or one that was submitted to its workspace earlier, with all that the call needs within reach.
+//! Only one attempt at a step counts, and one more for each fault, so a system that starts steps again and again is not excused.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::time::Duration;
+
+use stepwise_protocol::StepKey;
 
 use super::{Verdict, require};
 use crate::history::{Ask, Call};
 use crate::programs::Workspace;
-use crate::world::{Trouble, World};
+use crate::world::{Launched, Trouble, Turns, World};
 
 const BOUND: Duration = Duration::from_secs(30);
 /// The bound after the clock has started again. It is less than is promised, and all that a client should need.
@@ -28,54 +30,72 @@ enum Need<'a> {
     Variable(&'a str),
 }
 
-/// The times at which some task was in the middle of a step, in a run that [has long steps](crate::scenario::Pace::has_long_steps).
-/// They are in order, and apart.
-#[derive(Default)]
-pub struct SlicedWork(Vec<Range<Duration>>);
-
-impl SlicedWork {
-    /// Adds a stretch that begins no sooner than the others.
-    pub fn add(&mut self, times: Range<Duration>) {
-        match self.0.last_mut().filter(|last| last.end >= times.start) {
-            Some(last) => last.end = last.end.max(times.end),
-            None => self.0.push(times),
-        }
-    }
-
-    fn within(&self, times: Range<Duration>) -> Duration {
-        self.0.iter().map(|work| work.end.min(times.end).saturating_sub(work.start.max(times.start))).sum()
-    }
-}
-
-pub fn check(history: &[Call], work: &SlicedWork, now: Duration) -> Verdict {
+pub fn check(history: &[Call], now: Duration) -> Verdict {
     for call in history {
         let ended = call.ended.unwrap_or(now);
-        require!(is_in_time(call, work, ended), "bounded", "{call} waited {:.1?}", ended - call.began);
+        require!(is_in_time(call, ended), "bounded", "{call} waited {:.1?}", ended - call.began);
     }
     Ok(())
 }
 
-fn is_in_time(call: &Call, work: &SlicedWork, now: Duration) -> bool {
-    let is_within = |bound, since| now - since <= bound || now - since <= bound + work.within(since..now);
+fn is_in_time(call: &Call, now: Duration) -> bool {
+    let is_within = |bound, since| now <= since + bound || now <= deadline(call, since, bound);
     is_within(BOUND, call.began)
         || call.backlog_moved.is_some_and(|moved| is_within(BOUND_AFTER_BACKLOG, moved))
+}
+
+/// When a clock runs out, if it stands still while tasks compute the steps that the call waits for. Between two faults, only a
+/// step's longest attempt counts. Turns that overlap count once, and none counts once the clock has run out.
+fn deadline(call: &Call, since: Duration, bound: Duration) -> Duration {
+    let length = |turns: &&Turns| turns.iter().map(|turn| turn.end - turn.start).sum::<Duration>();
+    let longest = call.computed.values().filter_map(|attempts| attempts.values().max_by_key(length));
+    let mut turns: Vec<_> = longest.flatten().collect();
+    turns.sort_by_key(|turn| turn.start);
+    let (mut deadline, mut counted_until) = (since + bound, since);
+    for turn in turns {
+        if turn.start <= deadline {
+            deadline += turn.end.saturating_sub(turn.start.max(counted_until));
+            counted_until = counted_until.max(turn.end);
+        }
+    }
+    deadline
+}
+
+/// Takes note that a task has spent these turns on an attempt at a step.
+pub fn note_work(world: &World, step: Launched, attempt: StepKey, turns: &Turns) {
+    let history = &mut world.history.borrow_mut();
+    let workspace = world.workspace_of(&history[step.call].run);
+    let out_of_reach = out_of_reach(world, workspace);
+    stop_clocks(history, (step, attempt), turns, |ask| needs(workspace, ask).is_disjoint(&out_of_reach));
+}
+
+/// Stops the clocks of a step and of the calls that are ordered behind it, for the length of some turns.
+fn stop_clocks(
+    history: &mut [Call],
+    (step, attempt): (Launched, StepKey),
+    turns: &Turns,
+    is_within_reach: impl Fn(&Ask) -> bool,
+) {
+    let workspace = history[step.call].workspace.clone();
+    for call in
+        history[step.call..].iter_mut().filter(|call| call.ended.is_none() && call.workspace == workspace)
+    {
+        let is_ordered = matches!(call.ask, Ask::Submit(_) | Ask::Pin | Ask::Save | Ask::SaveFull);
+        if is_ordered && is_within_reach(&call.ask) {
+            call.computed.entry(step).or_default().entry(attempt).or_default().extend(turns.iter().cloned());
+        }
+    }
 }
 
 /// Takes note that the call at this position in the history has just ended.
 pub fn note_end(world: &World, workspace: &Workspace, position: usize) {
     let history = &mut world.history.borrow_mut()[position..];
-    restart_clocks(
-        history,
-        &world.env.sliced_work,
-        |ask| needs(workspace, ask),
-        out_of_reach(world, workspace),
-    );
+    restart_clocks(history, |ask| needs(workspace, ask), out_of_reach(world, workspace));
 }
 
 /// Restarts the clocks of the calls that were queued behind the first of `history`, if that has succeeded.
 fn restart_clocks<'a>(
     history: &mut [Call],
-    work: &SlicedWork,
     needs: impl Fn(&Ask) -> BTreeSet<Need<'a>>,
     mut out_of_reach: BTreeSet<Need<'a>>,
 ) {
@@ -99,7 +119,7 @@ fn restart_clocks<'a>(
         // A clock that has already run out stays so.
         if was_behind
             && needs.is_disjoint(&out_of_reach)
-            && ended.ended.is_some_and(|now| is_in_time(call, work, now))
+            && ended.ended.is_some_and(|now| is_in_time(call, now))
         {
             call.backlog_moved = ended.ended;
         }
@@ -135,8 +155,8 @@ fn out_of_reach<'a>(world: &'a World, workspace: &Workspace) -> BTreeSet<Need<'a
 
 #[cfg(test)]
 mod tests {
-    use stepwise_protocol::StepNumber;
     use stepwise_protocol::client::{Error, Reply};
+    use stepwise_protocol::{Epoch, StepNumber, Ticket, WorkspaceId};
 
     use super::*;
 
@@ -158,6 +178,7 @@ mod tests {
             ask,
             began: Duration::ZERO,
             backlog_moved: None,
+            computed: Default::default(),
             ended,
             outcome,
         }
@@ -186,13 +207,8 @@ mod tests {
             let first = call("space", self.session, Ask::Open, ended, Some(self.outcome.clone()));
             let mut history = [first, call("space", 0, Ask::Pin, None, None)];
             let needs = |ask: &Ask| if matches!(ask, Ask::Open) { [X].into() } else { [X, Y].into() };
-            restart_clocks(
-                &mut history,
-                &SlicedWork::default(),
-                needs,
-                self.out_of_reach.iter().copied().collect(),
-            );
-            check(&history, &SlicedWork::default(), Duration::from_secs(second)).is_ok()
+            restart_clocks(&mut history, needs, self.out_of_reach.iter().copied().collect());
+            check(&history, Duration::from_secs(second)).is_ok()
         }
 
         fn ends_by(&self, second: u64) -> bool {
@@ -208,29 +224,61 @@ mod tests {
     }
 
     #[test]
-    fn sliced_work_excuses_a_call_only_for_as_long_as_it_took() {
-        let (seconds, mut work) = (Duration::from_secs, SlicedWork::default());
-        for (start, end) in [(1, 5), (3, 6), (20, 22), (50, 90)] {
-            work.add(seconds(start)..seconds(end));
-        }
-        let passes = |now| check(&[call("space", 0, Ask::Open, None, None)], &work, seconds(now)).is_ok();
-        assert!(passes(37) && !passes(38) && !passes(90));
-    }
-
-    #[test]
     fn another_sessions_save_restarts_only_the_clock_of_a_save_in_its_workspace() {
         let is_restarted = |workspace: &str, ask| {
             let saved = call("space", 0, Ask::Save, Some(Duration::from_secs(20)), Some(Ok(Reply::Done)));
             let mut history = [saved, call(workspace, 1, ask, None, None)];
-            restart_clocks(&mut history, &SlicedWork::default(), |_| [Need::Store].into(), BTreeSet::new());
+            restart_clocks(&mut history, |_| [Need::Store].into(), BTreeSet::new());
             history[1].backlog_moved.is_some()
         };
         assert!(is_restarted("space", Ask::Save));
         assert!(!is_restarted("space", Ask::Pin) && !is_restarted("other", Ask::Save));
     }
 
+    /// The last second at which the third of four calls is in time. The first of them is in another workspace. Each piece of work
+    /// is a call's position, the faults before it, and the seconds at which a task began and ended a new attempt.
+    fn last_second(ask: Ask, work: &[(usize, usize, u64, u64)], is_within_reach: bool) -> u64 {
+        let calls = [("other", Ask::Pin), ("space", Ask::Pin), ("space", ask), ("space", Ask::Pin)];
+        let mut history = calls.map(|(workspace, ask)| call(workspace, 0, ask, None, None));
+        for &(call, faults, from, to) in work {
+            let attempt = StepKey { workspace: WorkspaceId(0), epoch: Epoch(from), ticket: Ticket(1) };
+            let turns = (from..to)
+                .map(|second| Duration::from_secs(second)..Duration::from_secs(second + 1))
+                .collect();
+            stop_clocks(&mut history, (Launched { call, faults }, attempt), &turns, |_| is_within_reach);
+        }
+        (0..).take_while(|&second| is_in_time(&history[2], Duration::from_secs(second))).last().unwrap()
+    }
+
     #[test]
-    fn nothing_else_does() {
+    fn the_clock_stands_still_while_tasks_compute_a_call_or_the_steps_ahead_of_it() {
+        assert_eq!(last_second(Ask::Pin, &[], true), 30);
+        assert_eq!(last_second(Ask::Pin, &[(1, 0, 0, 10), (2, 0, 20, 25)], true), 45);
+        assert_eq!(
+            last_second(Ask::Pin, &[(1, 0, 0, 10), (2, 0, 5, 12)], true),
+            42,
+            "no second counts twice"
+        );
+        assert_eq!(
+            last_second(Ask::Pin, &[(2, 0, 0, 10), (2, 1, 20, 30)], true),
+            50,
+            "a fault undid the first"
+        );
+    }
+
+    #[test]
+    fn no_other_work_stops_it() {
+        let restarts: Vec<_> = (0..20).map(|count| (2, 0, count * 5, count * 5 + 5)).collect();
+        assert_eq!(last_second(Ask::Pin, &restarts, true), 35, "one attempt counts");
+        assert_eq!(last_second(Ask::Pin, &[(0, 0, 0, 10)], true), 30, "it was another workspace's");
+        assert_eq!(last_second(Ask::Pin, &[(3, 0, 0, 10)], true), 30, "it was for a later step");
+        assert_eq!(last_second(Ask::Pin, &[(1, 0, 0, 10)], false), 30, "it needs an unreachable shard");
+        assert_eq!(last_second(Ask::Pin, &[(2, 0, 31, 40)], true), 30, "its time was already up");
+        assert_eq!(last_second(Ask::Status, &[(1, 0, 0, 10)], true), 30, "it waits for no step");
+    }
+
+    #[test]
+    fn nothing_else_restarts_a_clock() {
         assert!(!Case { at: 31, ..Case::new() }.may_wait_until(31), "its time was already up");
         assert!(Case { out_of_reach: vec![Y], ..Case::new() }.ends_by(30), "it needs an unreachable shard");
         assert!(Case { session: 1, ..Case::new() }.ends_by(30), "another session's commit is no excuse");

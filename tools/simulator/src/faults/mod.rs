@@ -336,6 +336,7 @@ impl Nemesis {
         let Some(injection) = (fault.strike)(world, &mut self.random) else { return };
         world.env.trace(format_args!("FAULT {}: {}", fault.name, injection.target));
         self.struck.push(fault);
+        world.env.timesheet.iter_mut().for_each(|timesheet| timesheet.faults += 1);
         let until = world.env.now() + self.random.span(self.longest_fault_ms / 128, self.longest_fault_ms);
         if must_be_survived {
             self.harmed_until = until + AFTERMATH;

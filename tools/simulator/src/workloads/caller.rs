@@ -195,6 +195,7 @@ impl Caller {
             ask,
             began: inbox.now,
             backlog_moved: None,
+            computed: BTreeMap::new(),
             ended: None,
             outcome: None,
         });

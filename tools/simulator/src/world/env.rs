@@ -15,7 +15,7 @@ use super::log::Log;
 use super::network::{Network, Socket};
 use super::signal::Signal;
 use super::store::Store;
-use crate::checks::bounded::SlicedWork;
+use super::timesheet::Timesheet;
 use crate::random::Random;
 use crate::scenario::Pace;
 
@@ -95,10 +95,10 @@ pub struct Env {
     pub network: Network,
     pub log: Log,
     pub store: Store,
+    pub timesheet: Option<Timesheet>,
     pub is_calm: bool,
     /// Whether a lethal feed kills the compute task that it reaches.
     pub is_poisoned: bool,
-    pub sliced_work: SlicedWork,
     now: Duration,
     /// Each event's time in nanoseconds, its number, which breaks ties, and its slot.
     queue: BinaryHeap<Reverse<(u64, u64, usize)>>,
@@ -120,9 +120,9 @@ impl Env {
             network: Network::default(),
             log: Log::new(masters),
             store: Store::default(),
+            timesheet: pace.has_long_steps().then(Timesheet::default),
             is_calm: false,
             is_poisoned: false,
-            sliced_work: SlicedWork::default(),
             now: Duration::ZERO,
             queue: BinaryHeap::new(),
             slots: Vec::new(),

@@ -8,12 +8,14 @@ mod master;
 mod network;
 mod signal;
 mod store;
+mod timesheet;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use stepwise_coordinator::Settings;
+use stepwise_protocol::control::Command;
 
 use self::client::Client;
 use self::env::Event;
@@ -21,11 +23,13 @@ pub use self::env::{Cue, Env, Node, Recording};
 pub use self::machine::Machine;
 use self::master::Master;
 use self::network::Socket;
-use self::signal::Signal;
+use self::signal::{Message, Signal};
 pub use self::store::Trouble;
+pub use self::timesheet::{Launched, Turns};
 use crate::Violation;
 use crate::checks::bounded;
 use crate::history::Call;
+use crate::programs::Workspace;
 use crate::random::Random;
 use crate::scenario::{Copies, MachineSpec, STEADFAST_MACHINES, Scenario};
 use crate::workloads::Script;
@@ -223,6 +227,26 @@ impl World {
         Ok(false)
     }
 
+    /// Tells the judge of time what work tasks have just been seen to do.
+    fn hand_in_timesheet(&mut self) {
+        while let Some(timesheet) = &mut self.env.timesheet
+            && let Some((attempt, turns)) = timesheet.fruitful.pop()
+        {
+            if let Some(&step) = timesheet.attempts.get(&attempt) {
+                bounded::note_work(self, step, attempt, &turns);
+            }
+        }
+    }
+
+    /// The workspace that a run uses.
+    pub fn workspace_of(&self, run: &str) -> &Workspace {
+        let workspace = self.members.iter().find_map(|member| match &member.role {
+            Role::Client(script) if script.run == run => Some(&script.workspace),
+            _ => None,
+        });
+        workspace.expect("every run has a client")
+    }
+
     fn signal(&mut self, node: Node, signal: Signal) {
         let (member, env) = (&mut self.members[node.0], &mut self.env);
         if env.is_frozen(node) {
@@ -232,9 +256,23 @@ impl World {
             return;
         }
         env.witness(node, &signal);
+        if let Some(timesheet) = &mut env.timesheet
+            && let Signal::Received(_, Message::Command(Command::Launch(launch, feeds))) = &signal
+        {
+            let is_launched = |call: &Call| {
+                call.feeds() == Some(feeds)
+                    && env.log.ledger().workspace_named(&call.workspace) == Some(launch.key.workspace)
+            };
+            if let Some(call) = self.history.borrow().iter().rposition(is_launched) {
+                timesheet.attempts.insert(launch.key, Launched { call, faults: timesheet.faults });
+            }
+        }
         match &mut member.process {
             Some(Process::Master(master)) => master.handle(signal, env),
-            Some(Process::Machine(machine)) => machine.handle(signal, env),
+            Some(Process::Machine(machine)) => {
+                machine.handle(signal, env);
+                self.hand_in_timesheet();
+            }
             Some(Process::Client(client)) => {
                 for position in client.handle(signal, env) {
                     let Role::Client(script) = &self.members[node.0].role else {

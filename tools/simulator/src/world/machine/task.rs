@@ -1,5 +1,6 @@
 //! A task's process, and its pipes to its agent.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_coordinator::{StoreCall, StoreOutput};
@@ -16,6 +17,7 @@ use crate::programs::LETHAL;
 use crate::world::Env;
 use crate::world::env::ProcessId;
 use crate::world::signal::{Signal, TaskSignal};
+use crate::world::timesheet::Turns;
 
 #[derive(PartialEq, Eq)]
 enum State {
@@ -40,6 +42,10 @@ pub struct TaskProcess {
     from_store: Vec<TaskSignal>,
     said: Vec<FromTask>,
     has_turn_coming: bool,
+    /// The time that the coming turn stands for. It does not grow if the process is frozen meanwhile.
+    turn: Range<Duration>,
+    /// The turns that it has spent on steps since it last had something to show for one.
+    fruitless: Turns,
     watchdog: Watchdog,
 }
 
@@ -68,6 +74,8 @@ impl TaskProcess {
             from_store: Vec::new(),
             said: Vec::new(),
             has_turn_coming: false,
+            turn: Range::default(),
+            fruitless: Turns::new(),
             watchdog,
         }
     }
@@ -143,6 +151,12 @@ impl TaskProcess {
             }
         }
         self.inbox.drain(..std::mem::take(&mut self.flushed)).for_each(|message| self.task.handle(message));
+        if env.timesheet.is_some() && (self.task.is_ready() || self.threads.are_busy()) {
+            match self.fruitless.last_mut() {
+                Some(last) if last.end == self.turn.start => last.end = self.turn.end,
+                _ => self.fruitless.push(self.turn.clone()),
+            }
+        }
         self.threads.advance(env);
         if self.task.is_ready() {
             self.task.advance();
@@ -156,6 +170,9 @@ impl TaskProcess {
         }
         self.task.shards().values().for_each(|shard| shard.assert_invariants());
         self.task.outputs().into_iter().for_each(|output| self.perform(output, env));
+        if !self.task.has_steps() {
+            self.fruitless.clear();
+        }
         if self.task.is_ready()
             || self.task.has_chores()
             || self.task.has_slow_reads()
@@ -171,6 +188,7 @@ impl TaskProcess {
         match output {
             TaskOutput::Agent(message) => {
                 env.trace_at(self.machine.node, format_args!("task {index} says {message:?}"));
+                self.note_fruit(&message, env);
                 if self.said.is_empty() {
                     let delay = env.delay(env.pace.process);
                     env.post(self.machine, delay, signal(TaskSignal::Spoke));
@@ -200,12 +218,21 @@ impl TaskProcess {
         }
     }
 
+    fn note_fruit(&mut self, message: &FromTask, env: &mut Env) {
+        let attempt = match message {
+            FromTask::Transfer(transfer) => transfer.key,
+            FromTask::Staged(key) | FromTask::Failed(key, _) => *key,
+            _ => return,
+        };
+        if let Some(timesheet) = env.timesheet.as_mut().filter(|_| !self.fruitless.is_empty()) {
+            timesheet.fruitful.push((attempt, std::mem::take(&mut self.fruitless)));
+        }
+    }
+
     fn wake(&mut self, env: &mut Env) {
         if !std::mem::replace(&mut self.has_turn_coming, true) {
             let delay = env.delay(self.turn_time) + self.lag;
-            if env.pace.has_long_steps() && (self.task.is_ready() || self.threads.are_busy()) {
-                env.sliced_work.add(env.now()..env.now() + delay);
-            }
+            self.turn = env.now()..env.now() + delay;
             env.post(self.machine, delay, self.signal(TaskSignal::Turn));
         }
     }
