@@ -116,8 +116,10 @@ impl Connection {
         } else {
             handshake_limiter.take_turn().await;
         }
+        let attempt = handshake_limiter.begin(address.ip(), first == [AGENT]).await.ok_or(Error::Closed)?;
         let mut stream = tokio_rustls::TlsAcceptor::from(tls.server.clone()).accept(socket).await?;
         let peer = Peer::from_certificates(stream.get_ref().1.peer_certificates())?;
+        attempt.succeed();
         let time_left = Some(tls.time_left_for(stream.get_ref().1.peer_certificates()));
         let first = stream.read_u8().await?;
         if web::starts_request(first) {
