@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::ops::{BinaryOp, BroadcastTo, Matmul, Pad, ReduceOp, Slice, UnaryOp};
 use stepwise_graph::{Constraint, GraphError, Op, Step, TaskKind, UpdateKind, Value};
-use stepwise_planner::{Cluster, Costs, Plan, Request, place_shards};
+use stepwise_planner::{
+    Cluster, Costs, MissingCopy, Plan, Request, place_copies, place_shards, standby_beside,
+};
 use stepwise_program::{Action, MachineId, Place, Placer, TaskId};
 use stepwise_tensor::{DType, Tensor};
 
@@ -202,6 +204,30 @@ fn lost_shards_are_spread_over_survivors_and_followed_by_their_state() {
     assert_eq!(after, [0, 1, 0, 1, 4, 5].map(|shard| before[shard]));
     let beside = [0, 1, 5, 5, 4, 5].map(|shard| before[shard]);
     assert_eq!(place_shards(table, &kept, Some(&beside), &cluster).unwrap(), beside);
+}
+
+/// It takes a moment. If the list were gone through for each shard, it would take most of an hour.
+#[test]
+fn a_long_list_of_tasks_is_not_gone_through_for_each_shard_that_wants_a_copy() {
+    let (shards, cluster) = (100_000, cluster(4, 0, 1));
+    let mut variable = SMALL.step().graph.variables()[0].clone();
+    (variable.shape, variable.shards) = (vec![shards as usize], shards);
+    variable.constraint = on(&vec!["parameter-2"; 2_000_000]);
+    let (home, variable) = (named(&cluster, "parameter-0"), &variable);
+    let missing = (0..shards).map(|shard| MissingCopy { variable, shard, holders: vec![home], beside: None });
+    let (chosen, wanted) = (place_copies(&Vec::from_iter(missing), &cluster), named(&cluster, "parameter-2"));
+    assert!(chosen.len() == shards as usize && chosen.iter().all(|&task| task == Some(wanted)));
+}
+
+/// It takes a moment. If the homes were compared for each shard, it would take most of an hour.
+#[test]
+fn homes_are_compared_only_with_those_of_a_variable_that_has_a_copy() {
+    let (shards, cluster) = (3_000_000, cluster(2, 0, 1));
+    let homes = vec![cluster.tasks[0].id; shards];
+    let (theirs, mut standbys) = (homes.clone(), vec![Vec::new(); shards]);
+    standbys[7].push(cluster.tasks[1].id);
+    let found = (0..shards as u32).filter_map(|shard| standby_beside(&homes, shard, [(&theirs, &standbys)]));
+    assert_eq!(Vec::from_iter(found), [cluster.tasks[1].id]);
 }
 
 #[test]
