@@ -275,3 +275,13 @@ def test_dropped_workspaces_leave_few_files_in_the_store(tmp_path):
         with ThreadPoolExecutor(8) as threads:
             list(threads.map(make_and_drop, range(140)))
         eventually(lambda: sum(file.suffix == ".dropped" for file in folders.files(store)) <= 128)
+
+
+@pytest.mark.parametrize("in_branch", [False, True])
+def test_a_product_that_passes_its_deadline_has_the_same_value(session, in_branch):
+    g = sw.Graph()
+    a, b = g.input("a", (400, 400), "float64"), g.input("b", (400, 400), "float64")
+    product = sw.cond(a[0, 0] > 0, lambda: a @ b, lambda: a) if in_branch else a @ b
+    subnormal = 2.0**-1060
+    result = session.compile(product).run({"a": np.full((400, 400), subnormal), "b": np.ones((400, 400))})
+    assert (result.value == 400 * subnormal).all()

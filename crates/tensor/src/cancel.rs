@@ -38,9 +38,16 @@ pub struct CancelToken(Arc<Flags>);
 struct Flags {
     is_cancelled: AtomicBool,
     gives_way: AtomicBool,
+    /// The first check from then on cancels the work.
+    deadline: Option<Instant>,
 }
 
 impl CancelToken {
+    /// A token that cancels its work at the first [`check`] after this long.
+    pub fn expiring_in(time: Duration) -> Self {
+        Self(Arc::new(Flags { deadline: Some(Instant::now() + time), ..Flags::default() }))
+    }
+
     /// The token that this thread's work runs under, for other threads that help with it.
     pub fn current() -> Option<Self> {
         CURRENT.with_borrow(Clone::clone)
@@ -79,6 +86,9 @@ impl CancelToken {
 pub fn check() {
     CURRENT.with_borrow(|token| {
         let Some(token) = token else { return };
+        if token.0.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+            token.cancel();
+        }
         if token.0.gives_way.load(Ordering::Relaxed) && !token.is_cancelled() {
             rest_if_cores_are_wanted();
         }

@@ -3,6 +3,9 @@
 //! Unlike [`Pure::cost`], this is asked before each call and knows no output shapes. It only has to be right to within
 //! a small factor, and never blind to an output that is far larger than the inputs.
 
+use std::time::Duration;
+
+use stepwise_tensor::cancel::CancelToken;
 use stepwise_tensor::kernels::{BinaryOp, UnaryOp};
 use stepwise_tensor::{DType, Tensor};
 
@@ -18,6 +21,21 @@ const SORTED_ELEMENT_NS: f64 = 50.0;
 const FLOAT_MULTIPLY_ADD_NS: f64 = 0.03;
 /// The rough nanoseconds for each multiply-add in a product of integers.
 const INTEGER_MULTIPLY_ADD_NS: f64 = 0.5;
+/// The nanoseconds of effort above which a product has a deadline. One of subnormal numbers takes 200 times its effort.
+const LEAST_EFFORT_WITH_DEADLINE: f64 = 0.5e6;
+/// How long a product may keep a thread that others share, however short it was expected to be.
+const PRODUCT_DEADLINE: Duration = Duration::from_millis(100);
+
+/// Whether a product of this effort needs a deadline, in a thread that takes no kernel of more than `longest` nanoseconds.
+#[inline]
+pub fn needs_deadline(effort: f64, longest: f64) -> bool {
+    effort > LEAST_EFFORT_WITH_DEADLINE && longest.is_finite()
+}
+
+/// Runs a kernel, unless it passes the deadline. The inputs stay as they are, so that another thread can then start afresh.
+pub fn run_by_deadline<T>(inputs: &[Tensor], kernel: impl FnOnce(&mut [Tensor]) -> T) -> Option<T> {
+    CancelToken::expiring_in(PRODUCT_DEADLINE).run(|| kernel(&mut inputs.to_vec()))
+}
 
 impl Pure {
     /// Rough nanoseconds for these inputs, which need not be valid. Branches and loops count only their arguments.
@@ -119,4 +137,23 @@ fn product_ns(a: &Tensor, transpose_a: bool, b: &Tensor, transpose_b: bool) -> f
         * rows
         * columns
         * (ELEMENT_NS + depth * multiply_add_ns)
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_tensor::cancel;
+
+    use super::*;
+
+    #[test]
+    fn a_kernel_that_passes_its_deadline_is_given_up_and_leaves_its_inputs() {
+        let inputs = [Tensor::from_slice(&[1], &[7_i64]).unwrap()];
+        let outcome = run_by_deadline(&inputs, |inputs| {
+            assert!(!inputs[0].is_exclusive(), "it may not overwrite them");
+            std::thread::sleep(PRODUCT_DEADLINE);
+            cancel::check();
+        });
+        assert_eq!((outcome, inputs[0].values::<i64>()), (None, &[7][..]));
+        assert_eq!(run_by_deadline(&inputs, |inputs| inputs.len()), Some(1));
+    }
 }

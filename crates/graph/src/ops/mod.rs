@@ -28,6 +28,7 @@ mod rules;
 mod sharded;
 mod unary;
 
+pub use self::effort::{needs_deadline, run_by_deadline};
 use serde::{Deserialize, Serialize};
 pub use stepwise_tensor::kernels::{BinaryOp, ReduceOp, UnaryOp};
 use stepwise_tensor::{DType, MAX_RANK, Result, Tensor, ensure};

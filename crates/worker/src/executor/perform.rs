@@ -200,6 +200,16 @@ pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs>
     }
 }
 
+/// Whether an action multiplies matrices. Only those can take seconds longer than their effort says.
+pub(super) fn is_product(action: &Action) -> bool {
+    match action {
+        Action::Compute(pure) => matches!(pure, Pure::Matmul(_)),
+        Action::Part(sharded, _) => matches!(sharded.op, Pure::Matmul(_)),
+        Action::SumOf { .. } => true,
+        _ => false,
+    }
+}
+
 /// Rough nanoseconds for an action that [`compute`] runs, and zero for any other.
 #[inline]
 pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {

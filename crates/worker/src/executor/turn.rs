@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use stepwise_graph::Pure;
-use stepwise_graph::ops::{Execution, Progress};
+use stepwise_graph::ops::{Execution, Progress, needs_deadline, run_by_deadline};
 use stepwise_program::Action;
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
@@ -11,7 +11,7 @@ use stepwise_tensor::Tensor;
 use super::fusion::Observation;
 use super::loops::{Unfinished, Work};
 use super::memory::Holder;
-use super::perform::{ShardVersion, contain_panic, effort};
+use super::perform::{ShardVersion, compute, contain_panic, effort, is_product};
 use super::recorder::{Ran, Recorder};
 use super::registers::Registers;
 use super::run::Run;
@@ -223,6 +223,13 @@ impl Turn<'_> {
                 }
             }
             _ if effort > self.longest => return defer(Work::Kernel(std::mem::take(inputs))),
+            _ if needs_deadline(effort, self.longest) && is_product(action) => {
+                let attempt = || run_by_deadline(inputs, |inputs| compute(action, inputs)).transpose();
+                match contain_panic(instruction, attempt)? {
+                    Some(outputs) => outputs,
+                    None => return defer(Work::Kernel(std::mem::take(inputs))),
+                }
+            }
             _ => contain_panic(instruction, || {
                 run.perform(table, action, inputs, self.shards, self.registers, self.events)
             })?,

@@ -5,6 +5,7 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure, mismatch};
 
 use super::{Body, Cond, Line, Scan, While};
 use crate::ops::Outputs;
+use crate::ops::{needs_deadline, run_by_deadline};
 use crate::{Pure, TensorType, Value};
 
 /// The work in one slice, in rough nanoseconds. It is counted and not timed, so runs can be replayed.
@@ -26,11 +27,15 @@ pub enum Progress {
     Done(Outputs),
     /// There is more to do.
     Paused,
-    /// The next kernel is longer than the caller allowed, and has not begun.
+    /// The next kernel is longer than the caller allowed, or has passed its deadline. It has yet to be run.
     LongKernel,
 }
 
 impl Budget {
+    fn sets_deadline(&self, op: &Pure, effort: f64) -> bool {
+        matches!(op, Pure::Matmul(_)) && needs_deadline(effort, self.longest_kernel)
+    }
+
     fn spend(&mut self, nanoseconds: usize) {
         self.left = self.left.saturating_sub(nanoseconds);
     }
@@ -80,11 +85,18 @@ impl Execution {
                     plain => {
                         let effort = plain.effort(inputs);
                         budget.spend(effort as usize);
-                        if effort > budget.longest_kernel {
+                        let outputs = if effort > budget.longest_kernel {
+                            None
+                        } else if budget.sets_deadline(plain, effort) {
+                            run_by_deadline(inputs, |inputs| plain.eval(inputs))
+                        } else {
+                            Some(plain.eval(inputs))
+                        };
+                        let Some(outputs) = outputs else {
                             (budget.left, budget.has_met_long_kernel) = (0, true);
                             return Ok(None);
-                        }
-                        return plain.eval(inputs).map(|outputs| Some(outputs.into_vec()));
+                        };
+                        return outputs.map(|outputs| Some(outputs.into_vec()));
                     }
                 };
                 self.work(budget)
@@ -152,7 +164,10 @@ impl Frame {
         }
         let mut inputs: SmallVec<[Tensor; 3]> = line.inputs.iter().map(|&input| self.take(input)).collect();
         let effort = line.op.effort(&inputs);
-        if line.op.bodies().next().is_some() || effort > budget.longest_kernel {
+        if line.op.bodies().next().is_some()
+            || effort > budget.longest_kernel
+            || budget.sets_deadline(&line.op, effort)
+        {
             self.inner = Some(Box::new(Execution::new(line.op.clone(), inputs.into_vec())));
             return Ok(None);
         }

@@ -97,7 +97,9 @@ unsafe fn sweep<V: Lanes, const ROWS: usize, const VECTORS: usize>(
             }
             return;
         }
+        let mut covered = crate::cancel::Counter::default();
         for row in (0..rows).step_by(ROWS) {
+            covered.add(terms.len() * terms[0].b.shape()[0] * ROWS * VECTORS);
             tile::<V, ROWS, VECTORS>(strip, row.min(rows - ROWS), terms);
         }
     }

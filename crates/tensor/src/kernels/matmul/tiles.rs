@@ -188,8 +188,9 @@ pub(super) unsafe fn product<V: Lanes>(
 /// As for [`tile`], for all the panel's rows.
 #[inline(always)]
 unsafe fn sweep<V: Lanes, const ROWS: usize, const VECTORS: usize>(panel: Panel<V::Element>) {
-    let mut row = 0;
+    let (mut row, mut covered) = (0, crate::cancel::Counter::default());
     while row < panel.rows {
+        covered.add(panel.depth * ROWS * VECTORS);
         // SAFETY: each tile is no taller than the rows that are left.
         row += unsafe {
             match panel.rows - row {
