@@ -28,8 +28,8 @@ reading of data had been left out of the list of what users share.
 | Take 30 million tangents of 1e308, or remainders by 3e-323, beside an equal priority | 2.6 to 4.2 s | Those functions have twenty times the effort, and so leave the task's thread sooner | 0.28 s |
 | Ask for a second copy of 30,000 shards | 1.0 s | Lists of homes are compared last | 0.30 s |
 
-`tests/cluster/test_floods.py` repeats most of them at a smaller size. The fixes in the first, fifth and last rows change only how long things take, so no test
-pins their times.
+`tests/cluster/test_floods.py` repeats most of them at a smaller size. The fixes in the first, fifth and last rows change only how long things take. Two tests in
+`planner/tests/plans/placement.rs` pin the first and the last with no clock, at sizes that we estimate would have taken most of an hour. No test pins the fifth.
 
 ## What held
 
@@ -50,11 +50,36 @@ fail a neighbour's long step.
 - **Loads have no queue.** A step that finds 32 running waits for one of those, and asks again. A queue would have needed its own cancelling and its own bound.
 - **Empty rows are bounded, and not counted.** Counting each as a byte would have changed the sizes in every quota, status and plan, for a case that nobody needs.
 
+## What was closed afterwards
+
+Each figure is again from one run on a busy box.
+
+**A product of subnormal numbers** took 3.5 s where its effort said 16 ms, and held up a neighbour of the same priority for that long. A product of over 0.5 ms of
+effort now has a deadline of 100 ms on the task's thread. It gives up at its next look for a cancel, and starts again in the background with the same inputs.
+
+| The product | The neighbour's pause before | After |
+|---|---|---|
+| 800 × 800 by 800 × 800 | 3.5 s | 0.10 s |
+| The same, inside a branch | 3.2 s | 0.08 s |
+| 60,000 × 96 by 96 × 64 | 2.5 s | 0.15 s |
+
+The last is one panel of tiles, inside which nothing looked for a cancel, so panels now do. That is an addition and a comparison for each tile, whose cost we did not
+measure. Smaller products read no clock, and neither does the simulator, whose threshold for a long instruction is either below 0.5 ms or infinite.
+
+We chose against three other ways. Flushing subnormal numbers to zero would change results. Remembering a user as slow would still allow the first pause, and would
+punish an honest job for a stalled machine. And a deadline for every kernel would have to keep each one's inputs, which stops them from being overwritten in place.
+
+**Handshakes that fail** took 63% of a core from the leader, from one process with no credentials. An address that keeps failing them is now paced, and the same flood
+takes 14%, or 22% with 1,600 connections at once. An honest client at the flood's own address opened a session in 0.4 s, where it took 0.03 s. The first design had a
+queue with no bound. Under a steady flood, the listener would have dropped each caller as the oldest before its turn came. So a caller that would wait over half a second
+is hung up on at once, and each new call has a chance.
+
 ## What is left
 
-- **A product of subnormal numbers** took 3.5 s where its effort said 16 ms, and held up a neighbour of the same priority for that long. A neighbour of higher priority
-  paused for 0.04 s. Flushing them to zero would change results. Sending every product of over 0.1 ms to another thread might slow ordinary jobs, and was not measured.
-- **A task can pass its limit by half.** It held 1.4 GB with a shard of 850 million booleans, whose marks are not counted, and 1.5 to 1.6 GB under writes that were
-  stopped only when its memory was next measured.
+- **A task can pass its limit by half.** It held 1.4 GB with a shard of 850 million booleans, whose marks are not counted, and 1.5 to 1.6 GB under many writes.
+  We blamed the 20 ms between two measurements of memory, which was a wrong guess. Measuring whenever writes had grown by a 64th of the limit left the peak of many long
+  scatters at 1.6 GB, so we did not keep that. Memory that has been freed and not yet given back is the next suspect. Failing steps would not free marks, so those
+  would have to count when a shard is placed.
 - **One batch is put together in one piece,** on the task's thread. Only the task's memory bounds it. One of 240 MB paused the victim for 0.23 s.
+- **Handshakes that succeed are not paced,** nor are those on the port where agents exchange tensors.
 - **The Parquet decoder's own buffers are not counted.** That matters only if a user can write under a read root, which we did not try.
