@@ -44,12 +44,10 @@ fn is_in_time(call: &Call, now: Duration) -> bool {
         || call.backlog_moved.is_some_and(|moved| is_within(BOUND_AFTER_BACKLOG, moved))
 }
 
-/// When a clock runs out, if it stands still while tasks compute the steps that the call waits for. Between two faults, only a
-/// step's longest attempt counts. Turns that overlap count once, and none counts once the clock has run out.
+/// When a clock runs out, if it stands still while tasks compute the steps that the call waits for. Turns that overlap count
+/// once, and none counts once the clock has run out.
 fn deadline(call: &Call, since: Duration, bound: Duration) -> Duration {
-    let length = |turns: &&Turns| turns.iter().map(|turn| turn.end - turn.start).sum::<Duration>();
-    let longest = call.computed.values().filter_map(|attempts| attempts.values().max_by_key(length));
-    let mut turns: Vec<_> = longest.flatten().collect();
+    let mut turns: Turns = call.computed.values().flat_map(|attempts| new_work(attempts.values())).collect();
     turns.sort_by_key(|turn| turn.start);
     let (mut deadline, mut counted_until) = (since + bound, since);
     for turn in turns {
@@ -59,6 +57,24 @@ fn deadline(call: &Call, since: Duration, bound: Duration) -> Duration {
         }
     }
     deadline
+}
+
+/// The times at which one of a step's attempts had been computed for longer than any before it.
+fn new_work<'a>(attempts: impl Iterator<Item = &'a Turns>) -> Turns {
+    let (mut work, mut longest) = (Turns::new(), Duration::ZERO);
+    for mut turns in attempts.cloned() {
+        turns.sort_by_key(|turn| turn.start);
+        let (mut length, mut counted_until) = (Duration::ZERO, Duration::ZERO);
+        for turn in turns {
+            length += turn.end.saturating_sub(turn.start.max(counted_until));
+            counted_until = counted_until.max(turn.end);
+            if length > longest {
+                work.push(turn.end - (length - longest)..turn.end);
+                longest = length;
+            }
+        }
+    }
+    work
 }
 
 /// Takes note that a task has spent these turns on an attempt at a step.
@@ -270,6 +286,7 @@ mod tests {
     fn no_other_work_stops_it() {
         let restarts: Vec<_> = (0..20).map(|count| (2, 0, count * 5, count * 5 + 5)).collect();
         assert_eq!(last_second(Ask::Pin, &restarts, true), 35, "one attempt counts");
+        assert_eq!(last_second(Ask::Pin, &[(2, 0, 0, 5), (2, 0, 10, 18)], true), 38, "it is the longest");
         assert_eq!(last_second(Ask::Pin, &[(0, 0, 0, 10)], true), 30, "it was another workspace's");
         assert_eq!(last_second(Ask::Pin, &[(3, 0, 0, 10)], true), 30, "it was for a later step");
         assert_eq!(last_second(Ask::Pin, &[(1, 0, 0, 10)], false), 30, "it needs an unreachable shard");
