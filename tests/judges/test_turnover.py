@@ -1,0 +1,57 @@
+"""Each rule of the turnover judge sees through a doctored record."""
+
+import pytest
+
+from independent.turnover.checker import check
+
+
+def sound_record() -> list[dict]:
+    """A workspace is saved and dropped, and its namesake loses an unsaved step."""
+    answer = {"op": "step", "shards_agree": True, "most": 1}
+    calls = [
+        {"op": "open"},
+        {**answer, "mark": 0, "step": 1, "seen": "0x0"},
+        {"op": "save", "step": 1},
+        {"op": "open"},
+        {**answer, "mark": 1, "step": 2, "seen": "0x1"},
+        {"op": "drop"},
+        {"op": "open"},
+        {**answer, "mark": 2, "step": 1, "seen": "0x0"},
+        {**answer, "mark": 3, "step": 2, "seen": "0x4"},
+        {"op": "step", "mark": 4, "outcome": "StepsLost"},
+        {"op": "open"},
+        {**answer, "mark": 5, "step": 3, "seen": "0x0"},
+    ]
+    common = {"subject": "ranker/marks", "outcome": "ok"}
+    return [{**common, "id": at, "start": at, "end": at + 0.5, **call} for at, call in enumerate(calls)]
+
+
+def test_a_sound_record_passes():
+    assert check(sound_record())[0] == {}
+
+
+@pytest.mark.parametrize(
+    ("rule", "at", "change"),
+    [
+        ("atomic", 4, {"shards_agree": False}),
+        ("once", 4, {"most": 2}),
+        ("saved", 4, {"seen": "0x0"}),
+        ("order", 2, {"step": 0}),
+        ("told", 8, {"seen": "0x0"}),
+        ("dropped", 11, {"seen": "0x1"}),
+        ("not_applied", 11, {"seen": "0x10"}),
+        ("bounded", 5, {"end": 36}),
+        ("errors", 9, {"outcome": "Denied"}),
+    ],
+)
+def test_a_doctored_record_breaks_its_rule(rule, at, change):
+    calls = sound_record()
+    calls[at] |= change
+    assert list(check(calls)[0]) == [rule]
+
+
+@pytest.mark.parametrize(("backed_up_at", "broken"), [(1.9, []), (2.6, ["saved"])])
+def test_a_backup_excuses_only_the_saves_that_followed_it(backed_up_at, broken):
+    calls = sound_record()
+    calls[4]["seen"] = "0x0"
+    assert list(check([*calls, {"op": "erase", "start": backed_up_at, "until": 2.9}])[0]) == broken

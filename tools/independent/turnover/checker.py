@@ -1,0 +1,120 @@
+"""Holds a record to the promises. A set of marks is a number, with one bit for each."""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+BOUND_SECONDS = 30
+MAYBE = {"OutcomeUnknown", "SaveUnfinished", None}
+ALLOWED = {"ok", "Unavailable", "StepsLost", "InvalidRequest", "CheckpointError", *MAYBE}
+
+
+def check(calls: list[dict]) -> tuple[dict[str, list[str]], dict[str, object]]:
+    erased = [(call["start"], call["until"]) for call in calls if call["op"] == "erase"]
+    subjects, violations = defaultdict(list), defaultdict(list)
+    for call in calls:
+        if "subject" in call:
+            subjects[call["subject"]].append(call)
+        elif call["op"] == "panics" and call["found"]:
+            violations["no_panic"] += call["found"]
+    for own in subjects.values():
+        for rule, call, detail in (*each_call(own), *in_sessions(own), *lasting(own, erased)):
+            violations[rule].append(f"{detail}: {call}")
+    asked = [call for own in subjects.values() for call in own]
+    done = Counter(call["op"] for call in asked if call.get("outcome") == "ok")
+    summary = {
+        **{f"{op}s": done[op] for op in ("step", "save", "drop")},
+        "faults": sum(call["op"] == "fault" for call in calls),
+        "longest_wait_s": round(max(call["end"] - call["start"] for call in asked if "end" in call), 1),
+        "errors": Counter(f"{it['op']} {it.get('outcome')}" for it in asked if it.get("outcome") != "ok"),
+    }
+    return violations, summary
+
+
+Found = Iterator[tuple[str, dict, str]]
+
+
+def each_call(calls: list[dict]) -> Found:
+    possible = 0
+    for call in calls:
+        outcome = call.get("outcome")
+        if outcome is None or call["end"] - call["start"] > BOUND_SECONDS:
+            yield "bounded", call, "no answer came in time"
+        if outcome not in ALLOWED:
+            yield "errors", call, "nothing calls for this error"
+        if "seen" in call:
+            if not call["shards_agree"]:
+                yield "atomic", call, "the shards differ"
+            if call["most"] > 1:
+                yield "once", call, "a step was applied twice"
+            if stray := seen(call) & ~possible:
+                yield "not_applied", call, f"steps {listed(stray)} were refused, and yet stand"
+        if outcome == "ok" or outcome in MAYBE:
+            possible |= bit(call)
+    if not any("seen" in call for call in calls[-1:]) and possible:
+        yield "carries_on", calls[-1], "the workspace could not be used in the end"
+
+
+def in_sessions(calls: list[dict]) -> Found:
+    """A session ends at its first error, so until then nothing may be lost."""
+    last = None
+    for call in calls:
+        if call["op"] == "open":
+            last = None
+        elif call.get("outcome") == "ok" and last:
+            if "seen" in call and (missing := after(last) & ~seen(call)):
+                yield "told", call, f"steps {listed(missing)} were lost in silence"
+            if "step" in call and call["step"] < last["step"] + (call["op"] == "step"):
+                yield "order", call, f"it follows step {last['step']}"
+        if "seen" in call:
+            last = call
+
+
+def lasting(calls: list[dict], erased: list[tuple[float, float]]) -> Found:
+    """Confirmed saves and drops hold, unless a backup from before them is put back and the log is lost."""
+    saves: list[tuple[dict, int]] = []
+    drops: list[tuple[dict, int]] = []
+    state = sent = 0
+
+    def stands(confirmed: dict, call: dict) -> bool:
+        return not any(
+            start < confirmed["end"] and confirmed["start"] < end < call["end"] for start, end in erased
+        )
+
+    for call in calls:
+        outcome = call.get("outcome")
+        if "seen" in call:
+            state = after(call)
+            for save, marks in saves:
+                if marks & ~state and stands(save, call):
+                    yield "saved", call, f"steps {listed(marks & ~state)} were saved by call {save['id']}"
+                    saves = []
+                    break
+            for drop, marks in drops:
+                if marks & state and stands(drop, call):
+                    yield "dropped", call, f"steps {listed(marks & state)} were dropped by call {drop['id']}"
+                    drops = []
+                    break
+        sent |= bit(call)
+        if call["op"] == "save" and outcome == "ok":
+            saves.append((call, state))
+        if call["op"] == "drop" and (outcome == "ok" or outcome in MAYBE):
+            saves = []
+            drops += [(call, sent)] if outcome == "ok" else []
+
+
+def bit(call: dict) -> int:
+    return 0 if call.get("mark") is None else 1 << call["mark"]
+
+
+def seen(step: dict) -> int:
+    return int(step["seen"], 16)
+
+
+def after(step: dict) -> int:
+    return seen(step) | bit(step)
+
+
+def listed(marks: int) -> list[int]:
+    return [mark for mark in range(marks.bit_length()) if marks >> mark & 1][-8:]
