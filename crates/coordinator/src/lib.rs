@@ -234,7 +234,9 @@ impl Coordinator {
                 let recovered = self.cx.ledger.workspaces.range(first_new..).map(|(&id, _)| id);
                 self.workspaces.extend(recovered.map(|id| (id, Workspace::new(&self.cx, id))));
                 if self.durability.take_lost_saves() {
-                    self.workspaces.values_mut().for_each(|workspace| workspace.note_lost_saves(&self.cx));
+                    self.workspaces
+                        .values_mut()
+                        .for_each(|workspace| workspace.note_lost_saves(&mut self.cx));
                 }
                 if is_audit || self.cx.fence.is_checked() && !was_checked {
                     self.dirty.extend(self.workspaces.keys());

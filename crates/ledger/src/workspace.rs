@@ -44,6 +44,8 @@ pub struct WorkspaceState {
     filled_late: BTreeMap<StepNumber, Serial>,
     /// The newest manifest that has been written since the masters last started from their disks, or from the store.
     pub published: Option<Serial>,
+    /// The same, but it outlasts a start from the disks. A store that lacks it has been put back from a backup.
+    pub last_published: Option<Serial>,
     /// The generation that it has.
     pub published_generation: Generation,
     /// No step may take a number above this, since recovery from the store would use it again.
@@ -270,6 +272,7 @@ impl WorkspaceState {
             sessions: Sessions::default(),
             epoch: Epoch(1),
             published: None,
+            last_published: None,
             published_generation: Generation(0),
             reserved: StepNumber(0),
             activity: Activity::Resting,
@@ -453,7 +456,7 @@ impl WorkspaceState {
                     self.published < Some(*serial) && *serial <= metadata.serial,
                     "manifests are in order"
                 );
-                self.published_generation = *generation;
+                (self.last_published, self.published_generation) = (Some(*serial), *generation);
                 (self.published, self.reserved, self.published_change_count) =
                     (Some(*serial), *reserved, *change_count);
                 self.dismissed.retain(|_, after| *after >= *serial);

@@ -122,7 +122,7 @@ pub(super) fn on_answer(cx: &mut Context, call: StoreCallId, answer: &StoreResul
 pub(super) fn expected_manifests(ledger: &Ledger) -> BTreeMap<String, Serial> {
     let workspaces = ledger.workspaces.values();
     let published =
-        workspaces.filter_map(|it| Some((stem_of_folder(&it.metadata.folder).into(), it.published?)));
+        workspaces.filter_map(|it| Some((stem_of_folder(&it.metadata.folder).into(), it.last_published?)));
     published.chain(ledger.allowances_stored.map(|serial| (ALLOWANCES.into(), serial))).collect()
 }
 

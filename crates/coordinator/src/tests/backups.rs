@@ -266,6 +266,37 @@ fn an_idle_workspace_is_saved_again_unasked() {
 }
 
 #[test]
+fn and_so_is_one_whose_store_was_put_back_while_the_masters_were_stopped() {
+    for restarts in 1..3 {
+        let (mut world, mut client) = busy();
+        let backup = world.store.clone();
+        world.call(&mut client, Request::Save).unwrap();
+        world.store = backup;
+        for left in (0..restarts).rev() {
+            world.store_is_down = left > 0;
+            world.resume(world.ledger.clone());
+        }
+        world.pass(seconds(6));
+        assert_recovers(&mut world, &["a", "b"]);
+    }
+}
+
+#[test]
+fn a_workspace_still_opens_if_the_log_is_lost_before_it_has_been_saved_again() {
+    let (mut world, mut client) = busy();
+    let backup = world.store.clone();
+    world.call(&mut client, Request::Save).unwrap();
+    world.store = backup;
+    world.agents.iter_mut().for_each(|agent| agent.connection = None);
+    world.elect();
+    world.pass(seconds(2));
+    lose_log_and_agents(&mut world);
+    world.pass(seconds(6));
+    assert_eq!(world.ledger.damaged.values().next(), None);
+    assert_eq!(world.ledger.workspaces.len(), 1);
+}
+
+#[test]
 fn and_so_is_one_whose_backup_is_older_than_the_masters_log() {
     for lost_logs in 1..3 {
         let (mut world, _) = resting();
