@@ -121,3 +121,46 @@ take back also keeps its machine as a witness. [One rule](choosing-witnesses.md)
 Two more seeds of that soak failed. In `uploads` 90421445 a write of every row found its variable gone with the masters' log, and compiling it created the variable from the
 uploaded values. The write then failed with `StepsLost`, and yet its values were there. A write now never creates its variable. In `zones` 90249195 a new leader gave up a
 copy whose machine was still looking for it, just as the other copy's zone died, and rolled back. The rollback now waits for such a machine until 6 s into the term.
+
+## The last independent check
+
+A checker who had written none of the engine listed the promises from the design and the documents, and compared them with the five judges. No judge on real processes covered
+namesakes, range tombstones, a second cluster on one store, or saves that share a checkpoint. And the mixed judge always saves after it has put a store back, so nothing checked that the
+leader mends a store unasked. `independent.turnover` now does. Each of its steps leaves a mark of its own and fetches all earlier marks, so every answer says exactly which steps stand.
+It can fail: a test doctors a record for nine of its rules, and a real record shows 210 lost saves and 31 undone drops if the judge is not told of the backups that erased them.
+
+**It found one fault, which made saved workspaces unusable.** The masters were stopped, the store was put back from a backup, and the masters were started with their log. That is how an operator would do it.
+The leader never noticed, because a start from the disks clears the serial number of each workspace's last manifest, and the audit compared the store with that. The leader then wrote manifests that named files which
+had gone, and deleted the backup's own. When the log was lost 12 s later, 26 workspaces could not be opened at all. Only a scrub or a client's save would have mended them in time. The scripted tests had tried this order for drops and
+revocations, but not for saves.
+
+- The ledger now keeps that serial number across a start, for the audit.
+- A new leader writes a manifest before it can save, so even a loss that was noticed left a spell in which a manifest lacked its history. The history is now written again first. The first version of that started over at each
+  audit, and so would never have finished a long history on a slow store.
+
+Each has a scripted test that fails without it. What remains is that the newest checkpoint lacks parts until the new save ends, which [the known gaps](../docs/promises.md#known-gaps) now say. Holding the manifest back would
+close that, but no session opens without one, and a large save takes hours.
+
+All the runs were on one busy machine, for two minutes each. The steps and faults are those of the run on `d90fdb3`, or on `ecb24a9` for the last three rows.
+
+| Recorder, and its options | Steps | Faults | Longest wait | Violations |
+|---|---|---|---|---|
+| Chaos, `--copies 2 --placer nested --hostile` | 36,363 | 32 | 20.4 s | 0 |
+| Chaos, `--copies 2`, with slow, lossy and cut links and frozen tasks | 106,731 | 51 | 4.4 s | 0 |
+| Independent | 30,196 | Not counted | 7.6 s | 0 |
+| Lossless | 27,913 | 24 | 7.5 s | 0 |
+| Stored | 5,104 | 19 | 25.1 s | 0 |
+| Mixed, `--shape bulky --links` | 6,840 | 15 | 7.6 s | 0 |
+| Mixed, `--hostile` | 8,021 | 21 | 16.6 s | 0 |
+| Mixed, `--shape tight --copies 2 --links` | 28,609 | 16 | 13.8 s | 0 |
+| Mixed, `--shape wide --copies 2 --links`, with at least 22 patches for new holders | 11,692 | 18 | 2.1 s | 0 |
+| Turnover, with backups and 2,425 drops | 12,689 | 7 | 2.4 s | 0 |
+| Turnover, with second clusters, a hung store and lost witnesses | 4,351 | 15 | 25.2 s | 0 |
+| The main job on 480 tasks with two copies, whose parameter machine and leader were killed | 323 | 2 | 0.7 s | 0 |
+| The same, frozen | 635 | 2 | 0.9 s | 0 |
+| Four readers whose Parquet files hang while nodes are killed, by a script that was not kept | 34,250 | 4 | 20.7 s | 0 |
+| Turnover, with a backup that is undone and a second cluster on a backup | 7,110 | 9 | 25.1 s | **9**, as above |
+
+After the fix, the run that had failed passed with the same seed, and so did 6,900 seeds of the simulator's `backups` and 4,800 of other families.
+
+No recorder covers a loss of power on this build, a store that is away for 15 minutes, expired certificates, a second cluster on S3, or any figure of speed in the guides. The tests alone cover most of the limits for users.

@@ -7,6 +7,6 @@
 - `threads` keeps clients at work while a block runs.
 - `report` prints a verdict.
 
-The judges are `chaos` and the four in `independent`. Each has its own clients, its own schedule of faults and
+The judges are `chaos` and the five in `independent`. Each has its own clients, its own schedule of faults and
 its own checker, so that a mistake in one is not a mistake in all.
 """
