@@ -46,7 +46,7 @@ such queues, and [was done later](rare-failures.md).
 ## Steps that compute for long
 
 In `slices` 820005293 a step committed after 38.8 s, and the save behind it ended after 41.5 s. Slices of one row on a slow task made steps take 7 to 10 s. The only machine
-froze six times during the step's wait, for 12.5 s in all and never for more than 4.7 s, and two of those freezes made every step begin again. For the rest of the time the tasks were computing.
+froze seven times during the step's wait, for 12.5 s in all and never for more than 4.7 s, and two of those freezes made every step begin again. For the rest of the time the tasks were computing.
 No shard was out of reach for anything like 30 s, so the promise was kept. The judge had assumed that steps are short.
 
 | Option | Why it was chosen or not |
@@ -72,3 +72,6 @@ We broke the system in five ways, and had both judges rule on the same seeds of 
 
 The two calls that only the old judge fails took 30.1 and 31.0 s, which is within 30 s once their computing is left out. The new judge cannot tell a kernel that is needlessly slow
 from one that has much to do, and it looks at what is within reach when work bears fruit, not at every turn.
+
+The judge of d9ec595 found late calls in only 7 of the 11 runs that spin, and in 17 of the 23 that restart. Our own first version chose a step's longest attempt at the end, so a late attempt could take back
+an earlier one's excuse. One of its tests showed that. A later attempt now earns only the time by which it outlasts the others. With that, 30,000 seeds of `slices` pass.
