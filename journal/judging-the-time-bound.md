@@ -75,3 +75,6 @@ from one that has much to do, and it looks at what is within reach when work bea
 
 The judge of d9ec595 found late calls in only 7 of the 11 runs that spin, and in 17 of the 23 that restart. Our own first version chose a step's longest attempt at the end, so a late attempt could take back
 an earlier one's excuse. One of its tests showed that. A later attempt now earns only the time by which it outlasts the others. With that, 30,000 seeds of `slices` pass.
+
+One of the next 25,000 (830011785) failed another limit that assumed short steps: clients must finish within 120 s of the last fault's healing. Five sessions had a backlog on one slow task, and 56 steps committed steadily in
+that time. That clock now stands still by the same timesheet, but only for the steps that had been submitted before it started. Their number is fixed, so a client that goes round in circles earns nothing.

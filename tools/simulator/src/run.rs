@@ -157,9 +157,9 @@ fn save_and_restart(scenario: &Scenario, world: &mut World, nemesis: &Nemesis) -
 }
 
 fn finish_clients(world: &mut World) -> Result<(), Violation> {
-    let deadline = world.env.now() + RECOVERY;
+    let began = world.env.now();
     while let Some(run) = world.unfinished_client() {
-        if world.env.now() >= deadline {
+        if checks::bounded::has_run_out(&world.history.borrow(), began, RECOVERY, world.env.now()) {
             let history = world.history.borrow();
             let last = history.iter().rfind(|call| call.run == run && call.error().is_some());
             let last = last.map_or("nothing".into(), ToString::to_string);

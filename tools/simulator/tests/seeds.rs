@@ -265,7 +265,7 @@ fn the_promises_hold_when_messages_overtake_other_lanes() {
 
 #[test]
 fn the_promises_hold_when_work_is_done_in_slices() {
-    let summary = kept_promises(Slices.cases((0..100).chain([820_005_293, 820_007_842])));
+    let summary = kept_promises(Slices.cases((0..100).chain([820_005_293, 820_007_842, 830_011_785])));
     for probe in [
         Probe::WriteStagedInSlices,
         Probe::WriteUndoneInSlices,

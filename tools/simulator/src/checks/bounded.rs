@@ -44,6 +44,13 @@ fn is_in_time(call: &Call, now: Duration) -> bool {
         || call.backlog_moved.is_some_and(|moved| is_within(BOUND_AFTER_BACKLOG, moved))
 }
 
+/// Whether more than `bound` has passed since a moment, beyond the computing that some call made by then had to wait for.
+/// Later calls earn no time, so a client that goes round in circles is not excused.
+pub fn has_run_out(history: &[Call], since: Duration, bound: Duration, now: Duration) -> bool {
+    let mut earlier = history.iter().filter(|call| call.began <= since);
+    now >= since + bound && earlier.all(|call| now >= deadline(call, since, bound))
+}
+
 /// When a clock runs out, if it stands still while tasks compute the steps that the call waits for. Turns that overlap count
 /// once, and none counts once the clock has run out.
 fn deadline(call: &Call, since: Duration, bound: Duration) -> Duration {
@@ -280,6 +287,19 @@ mod tests {
             50,
             "a fault undid the first"
         );
+    }
+
+    #[test]
+    fn recovery_is_given_time_only_for_the_steps_that_were_already_submitted() {
+        let seconds = Duration::from_secs;
+        let mut history =
+            [0, 15].map(|at| Call { began: seconds(at), ..call("space", 0, Ask::Pin, None, None) });
+        for (call, turn) in [seconds(5)..seconds(20), seconds(20)..seconds(90)].into_iter().enumerate() {
+            let attempt = StepKey { workspace: WorkspaceId(0), epoch: Epoch(0), ticket: Ticket(call as u64) };
+            stop_clocks(&mut history, (Launched { call, faults: 0 }, attempt), &vec![turn], |_| true);
+        }
+        let has_run_out = |now| has_run_out(&history, seconds(10), seconds(120), seconds(now));
+        assert!(!has_run_out(139) && has_run_out(140));
     }
 
     #[test]
