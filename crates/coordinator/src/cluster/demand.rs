@@ -13,7 +13,7 @@ const MEMORY: Duration = Duration::from_secs(10);
 /// task, up to this much, so that they do not all choose the first.
 const TIE_BREAK: f64 = 0.004;
 /// A plan is out of date if demand that it did not see would make its steps longer by this share.
-const MOST_UNSEEN_DELAY: f64 = 0.25;
+const MOST_UNSEEN_DELAY: f64 = 0.4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Demand {

@@ -35,7 +35,7 @@ const REFUSAL_STANDS: Duration = Duration::from_secs(1);
 const INHERITED_FOR: Duration = Duration::from_secs(15);
 
 /// A plan whose tasks others took meanwhile is made again at most this many times running.
-const MOST_LOST_RACES: u32 = 10;
+const MOST_LOST_RACES: u32 = 5;
 
 /// Each of a step's variables that exists.
 pub(super) type Bindings = Vec<Option<Binding>>;

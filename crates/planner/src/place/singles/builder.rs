@@ -37,8 +37,7 @@ impl<'a> Problem<'a> {
                 .cluster
                 .tasks
                 .iter()
-                // Work beside other plans' is delayed by theirs, and delays theirs by as much.
-                .map(|task| (2.0 * flow.costs.stretch(task.id) - 1.0) / task.spec.speed)
+                .map(|task| flow.costs.stretch(task.id) / task.spec.speed)
                 .collect(),
             free_bytes: room.free_bytes.clone(),
             busy: room.busy.clone(),
