@@ -147,7 +147,7 @@ impl<'a> Drafter<'a> {
         let net = partition::mirror_writes(net, &placed.standbys, links, costs);
         let fit = || {
             let order = predict::by_urgency(&net, costs);
-            memory::steps_that_fit(flow, cluster, &placed.placement, &net, &order).map(|most| (order, most))
+            memory::order_that_fits(flow, cluster, &placed.placement, &net, order)
         };
         let (fit, messages) = self.threads.join(fit, || partition::bundle(&net));
         let (order, most_in_flight) = fit?;

@@ -7,7 +7,7 @@ use stepwise_program::{Action, Place, TaskId};
 use crate::Cluster;
 use crate::explain::size;
 use crate::flow::Flow;
-use crate::net::{Net, WireId};
+use crate::net::{Net, WireId, Work};
 use crate::place::{Placement, shard_bytes};
 
 #[derive(Default)]
@@ -21,10 +21,69 @@ struct Usage {
     peak_with_replaced_bytes: u64,
 }
 
+/// The order in which tasks prefer to run, and how many steps at once they then have room for.
+///
+/// The most urgent work goes first, unless that leaves no room for a second step. A task runs whatever is ready, so it may hold
+/// more than its order implies, and such a plan could not make up for that with fewer steps in flight. It gets an order that holds
+/// less instead. What that saves is its margin, so it must still fit in the first order.
+pub(crate) fn order_that_fits(
+    flow: &Flow,
+    cluster: &Cluster,
+    placement: &Placement,
+    net: &Net,
+    by_urgency: Vec<u32>,
+) -> Result<(Vec<u32>, u32), GraphError> {
+    let fit = |order: &[u32]| steps_that_fit(flow, cluster, placement, net, order);
+    let most = fit(&by_urgency)?;
+    let freeing = (most == 1).then(|| freeing_first(net, &by_urgency)).filter(|order| fit(order).is_ok());
+    Ok((freeing.unwrap_or(by_urgency), most))
+}
+
+/// `order`, except that work which frees as much as it makes follows at once on the last thing that it needs. The terms of a long
+/// sum are then added as they come, where by urgency they would all be made first.
+fn freeing_first(net: &Net, order: &[u32]) -> Vec<u32> {
+    let mut waiters = vec![Vec::new(); net.wires.len()];
+    for (work, &position) in net.in_order(order).zip(order) {
+        work.needs().for_each(|wire| waiters[wire.index()].push(position));
+    }
+    let mut waits = Vec::from_iter(net.work.iter().map(|work| work.needs().count()));
+    let (mut reads, mut is_taken) = (count_reads(net), vec![false; net.work.len()]);
+    let frees = |work: &Work, reads: &[u32]| {
+        let last_read = work.inputs.iter().copied().filter(|wire| reads[wire.index()] == 1);
+        net.bytes(last_read) >= net.bytes(work.outputs())
+    };
+    let (mut taken, mut next) = (Vec::with_capacity(order.len()), Vec::new());
+    for &first in order {
+        next.push(first);
+        while let Some(position) = next.pop() {
+            if std::mem::replace(&mut is_taken[position as usize], true) {
+                continue;
+            }
+            taken.push(position);
+            let work = &net.work[position as usize];
+            work.inputs.iter().for_each(|wire| reads[wire.index()] -= 1);
+            for &waiter in work.outputs().flat_map(|wire| waiters[wire.index()].iter().rev()) {
+                waits[waiter as usize] -= 1;
+                if waits[waiter as usize] == 0 && frees(&net.work[waiter as usize], &reads) {
+                    next.push(waiter);
+                }
+            }
+        }
+    }
+    taken
+}
+
+/// How many times each wire is read.
+fn count_reads(net: &Net) -> Vec<u32> {
+    let mut reads = vec![0; net.wires.len()];
+    net.work.iter().flat_map(|work| &work.inputs).for_each(|wire| reads[wire.index()] += 1);
+    reads
+}
+
 /// How many steps at once every task has room for, beside its shards. It is an error if some task lacks room for
 /// one. A tensor counts from when it is made or received to its last use, in the order in which the task prefers
 /// to run.
-pub(crate) fn steps_that_fit(
+fn steps_that_fit(
     flow: &Flow,
     cluster: &Cluster,
     placement: &Placement,
@@ -49,8 +108,7 @@ pub(crate) fn steps_that_fit(
 }
 
 fn peaks(flow: &Flow, net: &Net, order: &[u32]) -> Vec<(TaskId, Usage)> {
-    let mut reads = vec![0u32; net.wires.len()];
-    net.work.iter().flat_map(|work| &work.inputs).for_each(|wire| reads[wire.index()] += 1);
+    let mut reads = count_reads(net);
     let copied = copied_shards(flow, net);
     let mut held = vec![0u64; net.wires.len()];
     let mut usages: FxHashMap<Place, Usage> = FxHashMap::default();

@@ -278,6 +278,27 @@ fn a_tasks_memory_bounds_all_its_tensors_together_and_so_the_steps_in_flight() {
 }
 
 #[test]
+fn where_memory_is_tight_the_terms_of_a_sum_are_added_as_they_come() {
+    let mut s = Sketch::default();
+    s.context.constraint = on(&["compute-0"]);
+    let terms = Vec::from_iter((0..16).map(|term| {
+        let x = s.input(&format!("x{term}"), DType::F32, &[Some(64), Some(1024)]);
+        s.op(Matmul { transpose_a: true, transpose_b: false }, &[x, x])
+    }));
+    let total = terms.into_iter().reduce(|total, term| s.op(BinaryOp::Add, &[total, term])).unwrap();
+    let total = s.reduce(ReduceOp::Sum, total, &[0, 1], false);
+    let products_before_any_sum = |memory_bytes: u64| {
+        let mut cluster = cluster(1, 1, 1);
+        cluster.tasks[1].spec.memory_bytes = memory_bytes;
+        let (plan, _) = plan(&s.step(&[total]), &cluster);
+        let names = instructions(&plan).map(|(_, it)| it.action.name());
+        names.take_while(|&name| name != "add").filter(|&name| name == "matmul").count()
+    };
+    assert!(products_before_any_sum(1 << 30) > 8);
+    assert_eq!(products_before_any_sum(60 << 20), 2);
+}
+
+#[test]
 fn a_shard_takes_room_again_in_each_step_that_sends_it_whole() {
     let sum_on = |task: &str, memory_bytes: u64| {
         let mut s = Sketch::default();
