@@ -74,6 +74,18 @@ The jobs now spread about as evenly as by hand and are no faster, so **the sprea
 sittings. One plan that we read made its random inputs on its parameter task and sent 565 kB a step, against 74 kB when pinned. That shortens its own step, and loads agents
 that all jobs share. Agents are not counted in other plans' demand, which is the next thing to try.
 
+We then took back the charge for delaying others and the longer races (`fc42332`), and timed that code alternately with `114e55a`, which has none of this entry's changes. Each figure is
+one `stepwise bench jobs --seconds 4` on a quiet machine.
+
+| | Share of the pinned rate | Steps a second with no hints, in the first turn | In the two later turns |
+|---|---|---|---|
+| `114e55a` | 97%, 95%, 91% | 4,286, 4,106, 3,935 | 3,367 to 4,279, median 3,991 |
+| `d116474`'s changes, with both taken back | 84%, 90%, 76% | 4,325, 3,727, 4,012 | 3,433 to 4,017, median 3,651 |
+
+**So there is a regression, and those two changes were not all of it.** Most of the loss comes after the first turn, once the leader has fitted costs to pass on. That points to the mean
+of fits (`da39eb6`) or the unshared wake-ups (`08a9251`), but we have tested neither. In one run on a busy machine, 17 to 22 of the 60 jobs had most of their products on the eight parameter
+tasks, 12 to 18 had them on two tasks, and 51 made their random inputs on a parameter task. A pinned job does none of that.
+
 ## A stranger's three jobs
 
 - **The stencil** was slow because the last shard's edge row shared a message with its part of the fetched sum, so its neighbour waited for all its work. Edges now go alone.
@@ -82,7 +94,32 @@ that all jobs share. Agents are not counted in other plans' demand, which is the
   their weights stay on parameter tasks.
 - **K-means** took 22 to 23 ms against 9 by hand, and was not changed. Its four shards use four cores where the hand uses twelve, and its sums by segments go from shard to shard
   to keep their bits. Its form with four variables took 18 to 23 ms and sent 6 to 26 MB a step, where it once sent 0.2. The variants take turns on the same four tasks, so it was
-  probably moved away from demand that had already ended.
+  probably moved away from demand that had already ended. Taking back the two changes above mended that: two runs sent 75 kB a step, beside two runs with them that sent 1.6 to 19 MB.
+
+## A plan that passes the memory check and then fails: not mended
+
+The hand's `encoder-decoder` passes the planner's check on seeds 61, 82 and 84, and then raises `StepFailed` with a single step in flight. This is older than the changes above, since the same
+command also fails for memory at `114e55a`. The check adds up the tensors that are alive if each task runs in its order of urgency. We found three reasons why a task holds more, or may:
+
+- By urgency, most terms of a weight's gradient are made before any is added, and how many are alive at once depends on timing. On seed 61 the check counted 26.9 MB, and the step asked for 31.5.
+- An old version of every weight, 4 to 6 MB here, often counts against the task while a step runs. The check leaves it out of a refusal. We did not find out what holds it.
+- The sums of gradients are not pinned with their weights, and a cautious search puts them on another task. The check frees a term when it is sent, and its sender probably pays until it has been added.
+
+A plan with room for only one step now runs first whatever frees as much as it makes (`d116474`). On seed 61 that takes the counted peak to 13.9 MB. These are the task memories, in MiB and in
+steps of 2, at which a plan for five seats on one machine was accepted and then failed:
+
+| Seed | Before | After |
+|---|---|---|
+| 61 | 30 to 34 | None |
+| 82 | 34 to 46 | 34 to 40 |
+| 84 | 38 to 46 | 38 to 40 |
+| 1 | 36 to 44 | 36 to 40 |
+
+The benchmark's three seeds then ran, and equalled the serial run, on a busy machine. **On a quiet one all three still failed.** We also tried accepting every plan that fits in the new order. Seed 82 then
+ran in 32 MiB, but failed in 22 to 28, where it had been refused. That only moves the trouble, and it would keep the planner from falling back on a more cautious placement.
+
+No count that assumes an order can be a bound, because a task runs whatever is ready. The next thing to try is for the leader to plan again when a single step runs out of memory, counting that
+task as smaller by what was missing. The step would then end in a placement that runs, or in a `PlacementError`.
 
 ## Predictions
 
