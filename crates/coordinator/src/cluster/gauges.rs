@@ -25,9 +25,10 @@ const LINK_FRAME_SECONDS: f64 = 80e-6;
 
 #[derive(Debug, Default)]
 pub(crate) struct Gauges {
-    /// What the reviews of all plans have shown of the costs of transfers. Wake-ups are not shared, since a plan that
-    /// crowds the cores makes its own slow.
-    pub overheads: Overheads,
+    /// What the reviews of all plans have shown of the costs of transfers.
+    overheads: Overheads,
+    /// The costs of transfers and wake-ups for a step that has not been reviewed itself.
+    fitted: Costs,
     /// The steps committed in this term, in all workspaces.
     pub steps: u64,
     /// The seconds of the latest round trips between agents.
@@ -39,6 +40,13 @@ pub(crate) struct Gauges {
 }
 
 impl Gauges {
+    /// Takes in what one plan's review has found.
+    pub fn note_fit(&mut self, overheads: Overheads, costs: &Costs) {
+        let Costs { message_latency_seconds, wake_jitter_seconds, .. } = *costs;
+        self.overheads.add(overheads);
+        self.fitted = Costs { message_latency_seconds, wake_jitter_seconds, ..self.overheads.costs() };
+    }
+
     pub fn hear(&mut self, trips: &[RoundTrip]) {
         for trip in trips {
             let seconds = trip.nanos as f64 / 1e9;
@@ -74,7 +82,7 @@ impl Context {
     pub fn costs(&self, fitted: Option<&Costs>) -> Costs {
         let gauges = &self.gauges;
         let lags = self.health.stragglers().map(|it| (it.machine, it.lag.as_secs_f64())).collect();
-        let mut costs = Costs { lags, ..fitted.cloned().unwrap_or_else(|| gauges.overheads.costs()) };
+        let mut costs = Costs { lags, ..fitted.unwrap_or(&gauges.fitted).clone() };
         let mut hosts: BTreeMap<u64, (u32, u32)> = BTreeMap::new();
         for machine in self.members.machines.iter().filter(|machine| machine.connection.is_some()) {
             hosts.entry(machine.host.id).or_insert((machine.host.cores, 0)).1 += 1;

@@ -286,7 +286,7 @@ impl Plans {
             socket_bytes_per_second,
             ..
         } = costs;
-        cx.gauges.overheads.add(overheads);
+        cx.gauges.note_fit(overheads, &costs);
         *fitted = Some(Costs {
             message_seconds,
             message_latency_seconds,
