@@ -63,6 +63,7 @@ pub struct Saving {
     damaged: BTreeMap<String, DamagedPart>,
     /// For each kept checkpoint that needs a damaged part, the path of one.
     damaged_checkpoints: BTreeMap<Serial, String>,
+    is_repair_owed: bool,
     restore_point: Ticket,
     /// The version that the last rollback gave every variable, and the older versions that had the same values.
     restored: (Version, BTreeMap<VariableId, Version>),
@@ -85,6 +86,8 @@ pub enum SavingEdit {
     Damaged(Vec<DamagedPart>),
     /// The parts at these paths, which were damaged, have been read back whole.
     Intact(Vec<String>),
+    /// Whether a save is owed because the store has been put back from a backup, and may lack any part.
+    RepairOwed(bool),
 }
 
 impl Saving {
@@ -96,6 +99,11 @@ impl Saving {
     /// If a full save is unfinished, the serial number at which it began.
     pub fn full_since(&self) -> Option<Serial> {
         self.full_since
+    }
+
+    /// Whether the store has been put back from a backup, and the save that repairs it has yet to be queued.
+    pub fn is_repair_owed(&self) -> bool {
+        self.is_repair_owed
     }
 
     /// By path.
@@ -132,6 +140,7 @@ impl Saving {
             SavingEdit::Begun(serial, cut) => self.under_way = Some((*serial, cut.clone())),
             SavingEdit::Abandoned => self.under_way = None,
             SavingEdit::Full(since) => self.full_since = *since,
+            SavingEdit::RepairOwed(is_owed) => self.is_repair_owed = *is_owed,
             SavingEdit::Damaged(parts) => {
                 self.damaged.extend(parts.iter().map(|part| (part.path.clone(), part.clone())));
                 self.find_needed_damage(metadata);

@@ -25,6 +25,8 @@ pub(super) struct Garbage {
     /// These paths stay, and so does all that is under these serial numbers.
     needed: FxHashSet<String>,
     being_written: BTreeSet<Serial>,
+    /// The manifest that the new one replaces. Only a store that has been put back from a backup has the new one without it.
+    replaced: Option<Serial>,
 }
 
 /// Lists a folder and deletes its garbage.
@@ -39,6 +41,10 @@ impl Garbage {
     pub fn manifests_before(newest: &ManifestName) -> Self {
         let folder = manifest::manifests_of(&newest.stem);
         Self { folder, before: Some(newest.serial), ..Self::default() }
+    }
+
+    pub fn replacing(self, replaced: Option<Serial>) -> Self {
+        Self { replaced, ..self }
     }
 
     /// No other workspace ever has a dropped one's folder.
@@ -69,6 +75,7 @@ impl Garbage {
             before: Some(metadata.serial),
             needed,
             being_written,
+            replaced: None,
         }
     }
 
@@ -80,12 +87,17 @@ impl Garbage {
     pub fn history(metadata: &Metadata) -> Self {
         let needed = manifest::history_paths(metadata).into_iter().collect();
         let folder = manifest::history_of(&metadata.folder);
-        Self { folder, before: Some(metadata.serial), needed, being_written: BTreeSet::new() }
+        Self { folder, before: Some(metadata.serial), needed, ..Self::default() }
     }
 
     /// How many files it spares by name.
     pub fn spared(&self) -> u32 {
         self.needed.len().try_into().unwrap_or(u32::MAX)
+    }
+
+    fn shows_a_gap(&self, paths: &[String]) -> bool {
+        let has = |serial| paths.iter().any(|path| Serial::under(&self.folder, path) == serial);
+        self.replaced.is_some() && has(self.before) && !has(self.replaced)
     }
 
     fn includes(&self, path: &str) -> bool {
@@ -108,6 +120,9 @@ impl Sweep {
     pub fn on_answer(&mut self, cx: &mut Context, answer: &StoreResult) -> Progress {
         match answer {
             Ok(StoreOutput::Listed(paths)) => {
+                if self.garbage.shows_a_gap(paths) {
+                    cx.audit.note_hidden_gap(cx.now);
+                }
                 let paths: Vec<_> =
                     paths.iter().filter(|path| self.garbage.includes(path)).cloned().collect();
                 if paths.is_empty() {

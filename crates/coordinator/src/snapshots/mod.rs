@@ -42,7 +42,7 @@ pub struct Snapshots {
     scrubber: Scrubber,
     /// When the workspace was last saved, if that was in this term.
     saved_at: Option<Duration>,
-    /// When to save unasked. It is zero if that is due whether or not any part is known to be damaged.
+    /// When to save unasked, if the last checkpoint is known to be damaged.
     repair_at: Option<Duration>,
 }
 

@@ -89,35 +89,42 @@ impl Snapshots {
     }
 
     /// Notes that the store may lack parts that the checkpoints need.
-    pub fn note_lost_saves(&mut self) {
-        self.repair_at = Some(Duration::ZERO);
+    /// That goes in the log, since the next manifest leaves a later leader nothing else to tell it by.
+    pub fn note_lost_saves(&self, cx: &mut Context) {
+        if !cx.state(self.id).saving.is_repair_owed() {
+            cx.edit(self.id, Edit::Saving(SavingEdit::RepairOwed(true)));
+        }
     }
 
     /// Saves unasked if the last checkpoint may not be restorable, while the shards can still replace what it lacks. Damage
     /// is left for a while, since the next save that a client asks for mends it too.
     pub fn repair_checkpoint(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         shards: &Shards,
-        present: impl FnOnce() -> Vec<Ticket>,
+        present: impl FnOnce(&Context) -> Vec<Ticket>,
     ) {
         let state = cx.state(self.id);
         let Some(base) = state.metadata.base() else { return };
         if state.saving.damage_in(base).is_some() {
             self.repair_at.get_or_insert(cx.now + REPAIR_AFTER);
         } else {
-            self.repair_at.take_if(|at| *at > Duration::ZERO);
+            self.repair_at = None;
         }
         let can_save = || self.saves.queue.is_empty() && state.published.is_some() && shards.are_all_held(cx);
-        if self.repair_at.is_some_and(|at| at <= cx.now) && can_save() {
+        let is_owed = state.saving.is_repair_owed();
+        if (is_owed || self.repair_at.is_some_and(|at| at <= cx.now)) && can_save() {
             self.repair_at = None;
             self.saves.store = StoreWatch::new(cx.now);
             self.saves.queue.push_back(Save::new(
                 None,
                 Purpose::Checkpoint,
-                Cut::of(state, present()),
+                Cut::of(state, present(cx)),
                 cx.now,
             ));
+            if is_owed {
+                cx.edit(self.id, Edit::Saving(SavingEdit::RepairOwed(false)));
+            }
         }
     }
 

@@ -282,6 +282,36 @@ fn and_so_is_one_whose_store_was_put_back_while_the_masters_were_stopped() {
 }
 
 #[test]
+fn and_so_is_one_whose_leader_changes_before_the_save_can_begin() {
+    let (mut world, mut client) = busy();
+    let backup = world.store.clone();
+    world.call(&mut client, Request::Save).unwrap();
+    world.store = backup;
+    world.agents.iter_mut().for_each(|agent| agent.connection = None);
+    world.elect();
+    world.pass(seconds(2));
+    world.elect();
+    (0..3).for_each(|machine| world.join(machine));
+    world.pass(seconds(6));
+    assert_recovers(&mut world, &["a", "b"]);
+}
+
+#[test]
+fn and_so_is_one_that_writes_a_manifest_before_the_next_audit() {
+    // A manifest is due 10 s after the last, so some of these put the store back between an audit and that manifest.
+    for wait in 1..12 {
+        let (mut world, mut client) = busy();
+        let backup = world.store.clone();
+        world.call(&mut client, Request::Save).unwrap();
+        world.run(&mut client, "c").unwrap();
+        world.pass(seconds(wait));
+        world.store = backup;
+        world.pass(seconds(6));
+        assert_recovers(&mut world, &["a", "b", "c"]);
+    }
+}
+
+#[test]
 fn a_workspace_still_opens_if_the_log_is_lost_before_it_has_been_saved_again() {
     let (mut world, mut client) = busy();
     let backup = world.store.clone();

@@ -247,7 +247,7 @@ impl Workspace {
             self.durability.rewrite_history(cx, &first);
         }
         if cx.metadata(self.id).base().is_some() {
-            self.snapshots.note_lost_saves();
+            self.snapshots.note_lost_saves(cx);
         } else {
             self.durability.note_change();
         }

@@ -128,7 +128,7 @@ impl Workspace {
         self.shards.reload_failed_standbys(cx);
         self.monitor.tick(cx, self.steps.pending_steps() > 0);
         self.snapshots.expire_idle(cx);
-        self.snapshots.repair_checkpoint(cx, &self.shards, || self.steps.pins_of_present(cx));
+        self.snapshots.repair_checkpoint(cx, &self.shards, |cx| self.steps.pins_of_present(cx));
         if self.plans.tidy(cx, self.steps.longest_run(cx.now)) {
             self.durability.note_garbage();
             self.durability.note_change();
