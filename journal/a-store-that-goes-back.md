@@ -66,6 +66,7 @@ It stopped writing, but its next leader claimed a higher token and took the stor
 log is whole, and who finds a higher fence, knows that it is another cluster's. It records that for good, as does a leader that finds out by writing.
 
 Masters that restart before they have noticed cannot tell another cluster from their own lost future, and take over as any cluster that is started on a store does.
+That has since been mended by [the lineage of a fence](lineage-of-a-fence.md).
 
 ## A copy that is younger than a save
 

@@ -141,6 +141,14 @@ revocations, but not for saves.
 Each has a scripted test that fails without it. What remains is that the newest checkpoint lacks parts until the new save ends, which [the known gaps](../docs/promises.md#known-gaps) now say. Holding the manifest back would
 close that, but no session opens without one, and a large save takes hours.
 
+A review of that fix found two more ways to miss the same loss. Each left the repair to the next scrub, which can be hours away.
+
+- **A manifest hid it.** The audit looks for each workspace's newest manifest every 5 s, and a busy workspace writes a new one every 10 s. One that came first filled the gap. We could have read the last manifest before writing the next,
+  but that adds a request to every save. The sweep that follows a manifest lists the older ones anyway, so it now tells the audit if the one that it should delete is not there.
+- **An election forgot it.** That a repair was owed was known only to the leader, and its first manifest removed the evidence. It is now in the ledger.
+
+Both have scripted tests, which were made from the reviewer's reproductions.
+
 All the runs were on one busy machine, for two minutes each. The steps and faults are those of the run on `d90fdb3`, or on `ecb24a9` for the last three rows.
 
 | Recorder, and its options | Steps | Faults | Longest wait | Violations |

@@ -11,7 +11,7 @@ a step of 60 ms, so whatever else its agents did was charged to those. A frame c
 `random` onto 18 tasks.
 
 A step now keeps its own fit. Other steps get a mean of all fits, in which each cost weighs as much as its share of the time that was measured (`predict/overheads.rs`). Wake-ups
-are not passed on at all. With the first of those changes, `random` took 1.00, 0.98, 1.12 and 0.89 times the hand's time on seeds 51 to 54.
+are passed on as they were last measured. With the first of those changes, `random` took 1.00, 0.98, 1.12 and 0.89 times the hand's time on seeds 51 to 54.
 
 The model also priced the hand's busiest agent at 8 ms in a step that took 6, because an agent that is never idle handles messages in batches. That spread plans over
 16 machines. These variants were timed once each on seeds 51 to 53, on a quiet machine, in ms:
@@ -85,6 +85,15 @@ one `stepwise bench jobs --seconds 4` on a quiet machine.
 **So there is a regression, and those two changes were not all of it.** Most of the loss comes after the first turn, once the leader has fitted costs to pass on. That points to the mean
 of fits (`da39eb6`) or the unshared wake-ups (`08a9251`), but we have tested neither. In one run on a busy machine, 17 to 22 of the 60 jobs had most of their products on the eight parameter
 tasks, 12 to 18 had them on two tasks, and 51 made their random inputs on a parameter task. A pinned job does none of that.
+
+We then shared the wake-ups again, and timed that alternately with the code before, on a quiet machine. `random` has one fresh seed a round.
+
+| | Share of the pinned rate | Median steps a second in the later turns | `random`, over the hand's time |
+|---|---|---|---|
+| Wake-ups not shared | 84%, 81%, 88% | 3,893 | 1.05, 0.94, 1.13 |
+| **Shared** | 88%, 90%, 87% | 4,325 | 1.12, 0.96, 0.86 |
+
+The ranges overlap, so this is weak evidence. But keeping them apart had never shown a gain either, so they are shared. The rest of the way to `114e55a`'s 95% is unexplained.
 
 ## A stranger's three jobs
 

@@ -64,6 +64,9 @@ the sharing, but did not show it. A rehearsal had found one other cause beforeha
 and we were counting junctions. The towers that a repair moves start new junctions on machines that have one already, so the loss of a single machine of 125 tipped the plan into relays. Counting machines
 gives 503 MB and 5.4 MB, and a forecast 4% above that of the whole cluster. That has not run on real machines.
 
+**A second try at the 80 GB,** on one box of 125 GiB that posed as the 150 machines, did not finish either. The shards and tasks took about 100 GiB, and the system killed the S3 server for memory
+after 29 GB, which had taken 61 s. Training went on beside the first 15 s of it at 144 steps a minute, against 150 before, but those rates are the box's. The disk could not have held all 80 GB anyway.
+
 ## The capacity model
 
 The [old model](a-thousand-machines.md#a-capacity-model) predicted 125 ms for this run, which took 92. It had been fitted to the direct exchange. We fitted its three terms again to the ten runs of the present
