@@ -149,6 +149,16 @@ A review of that fix found two more ways to miss the same loss. Each left the re
 
 Both have scripted tests, which were made from the reviewer's reproductions.
 
+The next 100,000 seeds had two failures. In `slices` 101607893 that fix made a new leader begin the owed save while its log was still in doubt, and an assertion stopped it. The repair now waits
+for the doubt to end. It had also been a false alarm, since an old disk named a manifest that its forgotten future had deleted. So the sweep expects only a manifest that has been written since the masters started.
+
+In `late-writes` 101676235, which also failed before that fix, the judge was wrong. An overtaken reader committed, old disks forgot that record before any client had heard of it, and its run submitted the key again.
+Every history that a client saw had the key once. But the judge fills gaps from the longest state that the log ever had, and so counted it twice. It now leaves out a step that no client saw if its key
+comes again and no state of the log has had both. A log that commits a key twice still fails.
+
+A second review, by reading, left three narrow ways to delay the repair, which the known gaps state. The owed repair is cleared when its save is queued and not when it succeeds, because a save that can never succeed would otherwise
+be tried for ever. The sweep's finding is only in memory until the next audit. And a store that is put back between a save's listing and its manifest can lose that save's parts unnoticed.
+
 All the runs were on one busy machine, for two minutes each. The steps and faults are those of the run on `d90fdb3`, or on `ecb24a9` for the last three rows.
 
 | Recorder, and its options | Steps | Faults | Longest wait | Violations |

@@ -264,6 +264,11 @@ fn the_promises_hold_when_messages_overtake_other_lanes() {
 }
 
 #[test]
+fn a_reader_whose_commit_old_disks_forgot_may_run_again() {
+    kept_promises(LateWrites.cases([101_676_235]));
+}
+
+#[test]
 fn the_promises_hold_when_work_is_done_in_slices() {
     let summary = kept_promises(Slices.cases((0..100).chain([820_005_293, 820_007_842, 830_011_785])));
     for probe in [

@@ -204,10 +204,11 @@ impl Publisher {
 
     fn write_manifest(&mut self, cx: &mut Context, unrecorded: impl FnOnce() -> Unrecorded) -> Writing {
         cx.edit(self.id, Edit::Serial);
-        let WorkspaceState { metadata, change_count, uploads, last_published, .. } = cx.state(self.id);
+        let WorkspaceState { metadata, change_count, uploads, published, .. } = cx.state(self.id);
         let (serial, reserved) = (metadata.serial, StepNumber(metadata.committed.0 + RESERVED_STEPS));
         let name = ManifestName { stem: manifest::stem_of_name(&metadata.name), serial, is_tombstone: false };
-        let mut garbage = vec![Garbage::manifests_before(&name).replacing(*last_published)];
+        // After a start from the disks there is none, since a record that they forgot may have had the last one deleted.
+        let mut garbage = vec![Garbage::manifests_before(&name).replacing(*published)];
         self.is_sweep_owed = self.has_garbage && cx.now < self.sweep_at;
         if !self.is_sweep_owed && std::mem::take(&mut self.has_garbage) {
             let Unrecorded { save, inline, imports } = unrecorded();

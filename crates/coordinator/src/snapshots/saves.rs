@@ -111,7 +111,12 @@ impl Snapshots {
         } else {
             self.repair_at = None;
         }
-        let can_save = || self.saves.queue.is_empty() && state.published.is_some() && shards.are_all_held(cx);
+        let can_save = || {
+            self.saves.queue.is_empty()
+                && state.published.is_some()
+                && !state.is_doubted
+                && shards.are_all_held(cx)
+        };
         let is_owed = state.saving.is_repair_owed();
         if (is_owed || self.repair_at.is_some_and(|at| at <= cx.now)) && can_save() {
             self.repair_at = None;

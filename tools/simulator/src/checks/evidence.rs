@@ -103,11 +103,19 @@ impl<'a> Evidence<'a> {
             let unseen = self.logged_before(step).filter(|_| may_have_gap).unwrap_or_default();
             unseen.iter().map(|(step, key)| (*step, key.as_str())).chain([(step, node.key)])
         };
-        self.tree.ancestries[era]
-            .iter()
-            .flat_map(with_unseen)
-            .map(|(step, key)| (step, self.work(key)))
-            .collect()
+        let steps: Vec<_> = self.tree.ancestries[era].iter().flat_map(with_unseen).collect();
+        let standing =
+            steps.iter().enumerate().filter(|&(at, &it)| !self.was_forgotten(it, &steps[at + 1..]));
+        standing.map(|(_, &(step, key))| (step, self.work(key))).collect()
+    }
+
+    /// Whether old disks forgot the commit of a step that no client saw, so that its key was free for one of the `later`
+    /// steps. That can be so only if no state of the log has had both.
+    fn was_forgotten(&self, (step, key): (StepNumber, &str), later: &[(StepNumber, &str)]) -> bool {
+        let has =
+            |branch: &[(StepNumber, String)], number| branch.iter().any(|it| it.0 == number && it.1 == key);
+        let is_apart = |again| !self.branches.iter().any(|branch| has(branch, step) && has(branch, again));
+        !self.tree.nodes.contains_key(&step) && later.iter().any(|&(again, it)| it == key && is_apart(again))
     }
 
     fn work(&self, key: &str) -> &'a Work {
