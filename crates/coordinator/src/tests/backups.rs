@@ -297,6 +297,29 @@ fn and_so_is_one_whose_leader_changes_before_the_save_can_begin() {
 }
 
 #[test]
+fn and_so_is_one_whose_leader_changes_while_its_log_is_in_doubt() {
+    let (mut world, mut client) = busy();
+    let backup = world.store.clone();
+    world.call(&mut client, Request::Save).unwrap();
+    world.run(&mut client, "c").unwrap();
+    world.store = backup;
+    world.agents.iter_mut().for_each(|agent| agent.connection = None);
+    world.resume(world.ledger.clone());
+    world.pass(seconds(6));
+    let state = world.ledger.workspaces.values().next().unwrap();
+    assert!(state.saving.is_repair_owed() && state.published.is_some() && state.is_doubted);
+
+    // The new leader has every shard before it can compare its log with the store.
+    world.store_is_down = true;
+    world.elect();
+    (0..3).for_each(|machine| world.join(machine));
+    world.pass(seconds(1));
+    world.store_is_down = false;
+    world.pass(seconds(6));
+    assert_recovers(&mut world, &["a", "b", "c"]);
+}
+
+#[test]
 fn and_so_is_one_that_writes_a_manifest_before_the_next_audit() {
     // A manifest is due 10 s after the last, so some of these put the store back between an audit and that manifest.
     for wait in 1..12 {
