@@ -153,8 +153,8 @@ The next 100,000 seeds had two failures. In `slices` 101607893 that fix made a n
 for the doubt to end. It had also been a false alarm, since an old disk named a manifest that its forgotten future had deleted. So the sweep expects only a manifest that has been written since the masters started.
 
 In `late-writes` 101676235, which also failed before that fix, the judge was wrong. An overtaken reader committed, old disks forgot that record before any client had heard of it, and its run submitted the key again.
-Every history that a client saw had the key once. But the judge fills gaps from the longest state that the log ever had, and so counted it twice. It now leaves out a step that no client saw if its key
-comes again and no state of the log has had both. A log that commits a key twice still fails.
+Every history that a client saw had the key once. But the judge fills gaps from the longest state that the log ever had, and so counted it twice. It now leaves out a reader that no client saw if its key
+is that of its run's next step, and no state of the log has had both. A log that commits a key twice still fails. The first version allowed any later step, and a reviewer showed that it then missed a step that was out of order.
 
 A second review, by reading, left three narrow ways to delay the repair, which the known gaps state. The owed repair is cleared when its save is queued and not when it succeeds, because a save that can never succeed would otherwise
 be tried for ever. The sweep's finding is only in memory until the next audit. And a store that is put back between a save's listing and its manifest can lose that save's parts unnoticed.

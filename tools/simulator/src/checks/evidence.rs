@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stepwise_graph::Op;
 use stepwise_graph::serial::Interpreter;
 use stepwise_ledger::Branch;
 use stepwise_protocol::StepNumber;
@@ -109,13 +110,20 @@ impl<'a> Evidence<'a> {
         standing.map(|(_, &(step, key))| (step, self.work(key))).collect()
     }
 
-    /// Whether old disks forgot the commit of a step that no client saw, so that its key was free for one of the `later`
-    /// steps. That can be so only if no state of the log has had both.
+    /// Whether old disks forgot the commit of a reader that no client saw, so that its key was free for its run's next
+    /// step among the `later` ones. That step is then judged in its place. No state of the log may have had both.
     fn was_forgotten(&self, (step, key): (StepNumber, &str), later: &[(StepNumber, &str)]) -> bool {
+        let nodes = || self.workspace.programs[self.work(key).program].0.step.graph.nodes().iter();
+        let is_reader = || !nodes().any(|node| matches!(node.op, Op::Update(..)));
+        if !self.has_resumed || self.tree.nodes.contains_key(&step) || !is_reader() {
+            return false;
+        }
+        let run_of = |key: &str| &self.attempts[key][0].run;
         let has =
             |branch: &[(StepNumber, String)], number| branch.iter().any(|it| it.0 == number && it.1 == key);
         let is_apart = |again| !self.branches.iter().any(|branch| has(branch, step) && has(branch, again));
-        !self.tree.nodes.contains_key(&step) && later.iter().any(|&(again, it)| it == key && is_apart(again))
+        let next = later.iter().find(|(_, other)| run_of(other) == run_of(key));
+        next.is_some_and(|&(again, other)| other == key && is_apart(again))
     }
 
     fn work(&self, key: &str) -> &'a Work {
