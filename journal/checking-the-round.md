@@ -159,6 +159,9 @@ is that of its run's next step, and no state of the log has had both. A log that
 A second review, by reading, left three narrow ways to delay the repair, which the known gaps state. The owed repair is cleared when its save is queued and not when it succeeds, because a save that can never succeed would otherwise
 be tried for ever. The sweep's finding is only in memory until the next audit. And a store that is put back between a save's listing and its manifest can lose that save's parts unnoticed.
 
+**One seed still fails: `./run simulate --family slow-steps --trace 102014813`.** A save that was queued behind its session's own steps got its error after 31.6 s, and the bound is 30. Machines froze again and again, with one lull of about a second. A ping that fell
+in that lull was answered as if all were well, which set the client's clock of 25 s forward. No answer was wrong and nothing was lost. It is not mended, and the judge has not been changed. The first thing to try is to renew the clock only after a longer calm.
+
 All the runs were on one busy machine, for two minutes each. The steps and faults are those of the run on `d90fdb3`, or on `ecb24a9` for the last three rows.
 
 | Recorder, and its options | Steps | Faults | Longest wait | Violations |

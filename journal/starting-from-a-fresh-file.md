@@ -28,3 +28,4 @@ waiting for a lock was called frozen, at about the time that the cluster became 
   runs, three of those made a healthy machine count as flapping for five minutes.
 
 **Not shown.** We had no quiet box for the whole rehearsal. On the busy one its masters got too little of a core to keep a term, and it never took a step.
+One later run had all 32 cores. It was ready in 4.1 s with no task down, took its first step in 2.3 s, and lost no step to its faults, whose longest pause was 2.9 s.
