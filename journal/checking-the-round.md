@@ -159,8 +159,14 @@ is that of its run's next step, and no state of the log has had both. A log that
 A second review, by reading, left three narrow ways to delay the repair, which the known gaps state. The owed repair is cleared when its save is queued and not when it succeeds, because a save that can never succeed would otherwise
 be tried for ever. The sweep's finding is only in memory until the next audit. And a store that is put back between a save's listing and its manifest can lose that save's parts unnoticed.
 
-**One seed still fails: `./run simulate --family slow-steps --trace 102014813`.** A save that was queued behind its session's own steps got its error after 31.6 s, and the bound is 30. Machines froze again and again, with one lull of about a second. A ping that fell
-in that lull was answered as if all were well, which set the client's clock of 25 s forward. No answer was wrong and nothing was lost. It is not mended, and the judge has not been changed. The first thing to try is to renew the clock only after a longer calm.
+**Four of the last 580,000 seeds still fail.** None is mended, and no judge has been changed for them. `./run simulate --family FAMILY --trace SEED` shows each.
+
+| Family and seed | What happened | What is known |
+|---|---|---|
+| `slow-steps` 102014813 | A save that was queued behind its session's own steps got its error after 31.6 s, and the bound is 30 | Machines froze again and again, with one short lull. A ping that fell in it was answered as if all were well, which set the client's clock of 25 s forward. Try renewing the clock only after a longer calm |
+| `slow-steps` 102257909 | A step got `Unavailable` after 30.5 s | Not examined |
+| `flaky-stores` 102170312 | A run had not finished 120 s after the faults ended, and one of its saves was still unconfirmed after 25 s | Steps and other saves were committing meanwhile, and each write to the store took a second or more. Not examined further |
+| `stores` 102212662 | An acknowledged checkpoint could not be loaded, because parts had gone a second after the last listing | The engine asked for no deletion of the part that we followed. Its first write had hung, and the second had succeeded. The simulator acts out a write to a private copy of the store by removing the part from the shared one, so the first write, landing late, probably removed the second's part. That would be the simulator's fault, but it is not proved |
 
 All the runs were on one busy machine, for two minutes each. The steps and faults are those of the run on `d90fdb3`, or on `ecb24a9` for the last three rows.
 
