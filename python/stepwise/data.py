@@ -176,7 +176,7 @@ def parquet(
         raise graph_error(operation, "columns must be a dict from each column's name to its dtype")
     location = os.fspath(location)
     try:
-        folder, listing = _core.survey(
+        folder, listing, _ = _core.survey(
             location if location.startswith("s3://") else os.path.abspath(location)
         )
     except OSError as error:

@@ -112,6 +112,12 @@ class Loss:
     """What happened."""
     keys_to_redo: list[str] = field(default_factory=list, repr=False, compare=False)
     """Those of `keys` that are this run's, and had not committed again when it was told."""
+    brought_back: int = field(default=0, repr=False, compare=False)
+    """How many of `steps`, from the first, a later restore had brought back when it was told."""
+    workspace: str | None = field(default=None, compare=False)
+    """The name of the workspace that rolled back."""
+    folder: str | None = field(default=None, repr=False, compare=False)
+    """Tells that workspace from any other that has had its name."""
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> Loss:
@@ -124,19 +130,20 @@ class StepsLost(Error):
     """The workspace rolled back, and this call was not applied. Call `session.acknowledge(error)` to go on.
 
     `keys` are this run's keys to run again, in order. They leave out other runs' keys, and any that has
-    committed again. `steps` are the numbers of all the steps undone, whoever ran them, and `restored_step` is
-    the last step that stands. `losses` has each rollback by itself, since there may have been several.
+    committed again. `steps` are the numbers of all the steps undone, whoever ran them, but for any that a
+    later restore has brought back. `restored_step` is the last step that stood after the last rollback.
+    `losses` has each rollback by itself, since there may have been several.
     """
 
     def __init__(self, message: str, losses: Sequence[Loss] = ()) -> None:
         super().__init__(message)
         self.losses = list(losses)
-        self.steps = sorted(step for loss in losses for step in loss.steps)
+        self.steps = sorted({step for loss in losses for step in loss.steps[loss.brought_back :]})
         # A later rollback may go further back, so the order is that of the steps and not of the losses.
         undone = sorted(pair for loss in losses for pair in zip(loss.steps, loss.keys, strict=True))
         to_redo = {key for loss in losses for key in loss.keys_to_redo}
         self.keys = list(dict.fromkeys(key for _, key in undone if key in to_redo))
-        self.restored_step = min((loss.restored_step for loss in losses), default=0)
+        self.restored_step = losses[-1].restored_step if losses else 0
         self.generation = max((loss.generation for loss in losses), default=0)
         self.exact = all(loss.exact for loss in losses)
 

@@ -7,5 +7,5 @@ mod driver;
 pub mod session;
 mod upload;
 
-pub use driver::{Client, Config, Pending, random};
+pub use driver::{Client, Config, Pending, random, sockets};
 pub use upload::UploadLink;

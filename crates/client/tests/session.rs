@@ -32,8 +32,13 @@ struct World {
 
 impl World {
     fn new() -> Self {
-        let identity =
-            Identity { workspace: "w".into(), owner: None, run: "r".into(), session: SessionId(1) };
+        let identity = Identity {
+            workspace: "w".into(),
+            owner: None,
+            run: "r".into(),
+            is_named: true,
+            session: SessionId(1),
+        };
         let mut session = Session::new(vec!["b".into()], Some(identity), Limits::default());
         let empty = Step { graph: Graph::default(), feeds: vec![], fetches: vec![], plotted: vec![] };
         let (compile, step) = session.compile(Duration::ZERO, empty, Placer::Cost);
@@ -300,6 +305,8 @@ fn no_step_overtakes_a_failure_that_the_caller_has_not_seen() {
     let (first, second) = (world.submit("x"), world.submit("y"));
     world.answer(first, unavailable());
     let late = world.submit("z");
+    assert!(matches!(world.seen.last(), Some((.., Request::Submit(step))) if step.doomed));
+    world.answer(late, Err(Error::Unavailable("the streak is broken".into())));
     assert_eq!(world.outcomes[&late], unavailable());
 
     world.session.notice(first);
@@ -307,7 +314,19 @@ fn no_step_overtakes_a_failure_that_the_caller_has_not_seen() {
     world.answer(second, unavailable());
     world.session.notice(second);
     world.submit("y");
-    assert_eq!(world.transcript(), ["x in streak 0", "y in streak 0", "x in streak 1", "y in streak 1"]);
+    let sent = ["x in streak 0", "y in streak 0", "z in streak 0", "x in streak 1", "y in streak 1"];
+    assert_eq!(world.transcript(), sent);
+}
+
+#[test]
+fn a_retry_in_a_broken_streak_is_answered_from_its_key() {
+    let mut world = World::new();
+    let other = world.submit("other");
+    world.answer(other, unavailable());
+    let retry = world.submit("x");
+    assert_eq!(world.outcomes.get(&retry), None, "only the leader can say that it was not applied");
+    world.answer(retry, committed());
+    assert_eq!(world.outcomes[&retry], committed());
 }
 
 #[test]

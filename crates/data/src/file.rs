@@ -1,5 +1,6 @@
 //! One Parquet file: its footer, and some rows of its columns.
 
+use std::hash::Hasher;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -26,6 +27,12 @@ const WHOLE_CHUNK_BYTES: u64 = 1 << 20;
 const HEADER_BYTES: u64 = 8 << 10;
 /// How many of a folder's files are opened at once, to count their rows.
 const SURVEY_THREADS: usize = 16;
+/// How many of a dataset's files are sampled, to tell them from others that have the same footers.
+const SAMPLED_FILES: usize = 16;
+/// A file up to this size is sampled whole.
+const WHOLLY_SAMPLED_BYTES: u64 = 1 << 20;
+/// How much of each column's end is sampled, in a larger file's first row group.
+const SAMPLED_BYTES: u64 = 64 << 10;
 
 pub(crate) struct ParquetFile {
     place: String,
@@ -82,6 +89,25 @@ pub fn survey(location: &str) -> Result<(String, Vec<DataFile>)> {
     Ok((folder.into(), files?))
 }
 
+/// A hash of some of the data in the files that [`survey`] found. Footers alone can be equal, as when only labels differ.
+///
+/// Workspaces keep this hash, so a change to what is sampled would make their files seem new.
+pub fn sample(location: &str, folder: &str, files: &[DataFile]) -> Result<u64> {
+    let roots = Roots::default().allow(&["/".into(), location.into()])?;
+    let sample_of = |file: &DataFile| {
+        let file = ParquetFile::open(&roots, format!("{folder}/{}", file.name))?;
+        guarded(|| file.sample()).map_err(|error| DataError::file(&file.place, error))
+    };
+    std::thread::scope(|scope| {
+        let chosen = files.iter().step_by(files.len().div_ceil(SAMPLED_FILES).max(1));
+        let threads: Vec<_> = chosen.map(|file| scope.spawn(|| sample_of(file))).collect();
+        threads.into_iter().try_fold(0, |hash, thread| {
+            let sample = thread.join().expect("decoding is guarded")?;
+            Ok(XxHash3_64::oneshot_with_seed(hash, &sample.to_le_bytes()))
+        })
+    })
+}
+
 /// The decoder trusts some of what a file says, and panics when that is absurd.
 fn guarded<T>(decode: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
     catch_unwind(AssertUnwindSafe(decode)).unwrap_or_else(|_| Err(io::Error::other("it is corrupt")))
@@ -100,6 +126,19 @@ impl ParquetFile {
         let rows = counts.try_fold(0u64, |rows, count| rows.checked_add(count?));
         let rows = rows.ok_or_else(|| DataError::file(&place, "its count of rows is corrupt"))?;
         Ok(Self { place, object, metadata, footer, rows })
+    }
+
+    fn sample(&self) -> io::Result<u64> {
+        if self.object.bytes <= WHOLLY_SAMPLED_BYTES {
+            return Ok(XxHash3_64::oneshot(&self.object.read(0..self.object.bytes)?));
+        }
+        let mut hasher = XxHash3_64::new();
+        for column in self.metadata.row_groups().iter().take(1).flat_map(RowGroupMetaData::columns) {
+            let (start, bytes) = column.byte_range();
+            let end = start + bytes;
+            hasher.write(&self.object.read(end - bytes.min(SAMPLED_BYTES)..end)?);
+        }
+        Ok(hasher.finish())
     }
 
     /// Appends some rows to each column's values, provided that the file is still the one described.

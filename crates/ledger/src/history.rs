@@ -184,6 +184,14 @@ impl History {
             .flat_map(Span::steps)
     }
 
+    /// A test of whether a step leads to `head`.
+    pub fn leads_to(&self, head: StepNumber) -> impl Fn(StepNumber) -> bool + use<> {
+        let spans: Vec<_> = self.spans_leading_to(head).iter().map(Span::numbers).collect();
+        move |StepNumber(step)| {
+            spans.get(spans.partition_point(|span| span.end <= step)).is_some_and(|span| span.contains(&step))
+        }
+    }
+
     /// The steps that lead to `from` but not to `to`, in order.
     pub fn undone(&self, from: StepNumber, to: StepNumber) -> impl Iterator<Item = (StepNumber, Request)> {
         self.undone_spans(from, to).flat_map(Span::steps)

@@ -133,7 +133,7 @@ pub struct Metadata {
     pub catalog: Catalog,
     /// The id that the next variable takes.
     pub next_variable: VariableId,
-    /// An unnamed run is here only if it has been ended.
+    /// An unnamed run is here only if it has been ended, or a user has opened it by its name.
     pub runs: BTreeMap<String, Run>,
     /// Every rollback that clients must be told of, oldest first.
     pub losses: Vec<LossEntry>,
@@ -340,11 +340,15 @@ impl WorkspaceState {
     /// The losses after a generation. `is_to_redo` picks the undone requests that the caller should run again.
     pub fn losses_since(&self, acknowledged: Generation, is_to_redo: impl Fn(&Request) -> bool) -> Vec<Loss> {
         let losses = self.metadata.losses.iter().filter(|loss| loss.generation > acknowledged);
+        let stands = self.history.leads_to(self.metadata.head);
         let describe = |loss: &LossEntry| {
             let undone = self.history.undone(loss.from, loss.to).filter(|(step, _)| self.is_step(*step));
             let undone: Vec<_> = undone.collect();
             let to_redo = undone.iter().filter(|(_, request)| is_to_redo(request));
             Loss {
+                workspace: self.metadata.name.clone(),
+                folder: self.metadata.folder.clone(),
+                brought_back: undone.partition_point(|(step, _)| stands(*step)),
                 generation: loss.generation,
                 restored_step: loss.to,
                 keys_to_redo: to_redo.map(|(_, request)| request.key.to_string()).collect(),

@@ -34,6 +34,8 @@ const BACKLOG_BYTES: usize = 16 << 20;
 const MAX_BACKLOG_BYTES: usize = frame::MAX_MESSAGE_BYTES;
 /// A peer is dropped if it takes none of what is waiting for this long.
 const STALL: Duration = Duration::from_secs(30);
+/// A client is dropped if no more of a large request comes for this long, since its user's other large requests wait behind it.
+const LARGE_MESSAGE_STALL: Duration = Duration::from_secs(3);
 /// How long a connection that is being closed may take over its last words.
 const FAREWELL: Duration = Duration::from_secs(2);
 
@@ -170,25 +172,28 @@ async fn read_requests(
         held_back.wait_for(|held_back| !held_back).await.map_err(|_| Error::Closed)?;
         let bytes = receiver.next_size().await?;
         let is_large = bytes > LARGE_MESSAGE_BYTES;
-        let large = if is_large { Some(share.room_for_large_message().await) } else { None };
+        let mut large = if is_large { Some(share.room_for_large_message().await) } else { None };
         share.turn().await;
         // A message has a little more in it than the tensors that its sender thinks of.
         let most = share.message_bytes();
         let input = match Limit::MessageBytes.check(bytes as u64, most as u64) {
             Err(exceeded) if bytes > most + most / 64 + 1024 => {
+                large.take();
                 // The refusal goes first, since the rest of the message is read only at the user's pace.
                 let refusal = Input::Refused(id, receiver.peek().await?, exceeded.into());
                 inputs.send(refusal.into()).await.map_err(|_| Error::Closed)?;
                 share.paced(receiver.skip()).await?;
                 continue;
             }
-            _ if is_large => match share.paced(receiver.recv_large(most / STRUCTURE_WEIGHT)).await? {
-                Ok((call, request)) => Input::Request(id, call, request),
-                Err(call) => {
-                    let (wanted, most) = ((bytes * STRUCTURE_WEIGHT) as u64, most as u64);
-                    Input::Refused(id, call, Exceeded { limit: Limit::MessageBytes, wanted, most }.into())
+            _ if is_large => {
+                match share.paced(receiver.recv_large(most / STRUCTURE_WEIGHT, LARGE_MESSAGE_STALL)).await? {
+                    Ok((call, request)) => Input::Request(id, call, request),
+                    Err(call) => {
+                        let (wanted, most) = ((bytes * STRUCTURE_WEIGHT) as u64, most as u64);
+                        Input::Refused(id, call, Exceeded { limit: Limit::MessageBytes, wanted, most }.into())
+                    }
                 }
-            },
+            }
             _ => {
                 let (call, request) = receiver.recv().await?;
                 Input::Request(id, call, request)
@@ -303,6 +308,17 @@ mod tests {
         assert!(matches!(ends.inbox.recv().await.map(|it| it.input), Some(Input::Backlogged(_, true))));
         assert!(matches!(ends.inbox.recv().await.map(|it| it.input), Some(Input::Disconnected(_))));
         assert!(began.elapsed() >= STALL);
+    }
+
+    #[tokio::test]
+    async fn a_client_that_stops_in_the_middle_of_a_large_request_is_dropped() {
+        let (mut ends, mut frames) = (link().await, Vec::new());
+        frame::encode(&(CallId(1), Request::DropVariable("x".repeat(600 << 10))), &mut frames).unwrap();
+        frames.truncate(1000);
+        ends.requests.queue_frames(frames);
+        ends.requests.flush().await.unwrap();
+        let arrival = timeout(Duration::from_secs(60), ends.inbox.recv()).await.expect("it keeps its room");
+        assert!(matches!(arrival.map(|it| it.input), Some(Input::Disconnected(_))));
     }
 
     #[tokio::test]

@@ -38,7 +38,8 @@ id! {
 pub const STEADY: Duration = Duration::from_secs(10);
 
 /// Starts the name of a run that the user did not name, and so will not resume. Nothing is kept of it but the keys
-/// of its steps, so there is nothing to clear away, even after a client that crashed.
+/// of its steps, so there is nothing to clear away, even after a client that crashed. A user may give such a name too: see
+/// [`Open::is_named`].
 pub const UNNAMED_RUN: &str = "unnamed-";
 
 /// From a client to the leader.
@@ -75,7 +76,7 @@ pub enum Request {
     /// the new ones have loaded from that save. If they cannot, or a step writes one of the variables meanwhile,
     /// it is refused with [`Error::Checkpoint`] and nothing has changed.
     Reshard(Vec<(String, u32)>),
-    /// Accepts every loss up to this generation, for the session and its run.
+    /// Accepts every loss up to this generation, for the session and its run. One that the workspace has not had is refused.
     Acknowledge(Generation),
     /// Removes a variable, after the steps before it.
     DropVariable(String),
@@ -244,6 +245,8 @@ pub struct Open {
     pub owner: Option<String>,
     /// The run that keys and acknowledged losses belong to.
     pub run: String,
+    /// Whether the user gave the run's name. If so the run is kept, even if its name starts with [`UNNAMED_RUN`].
+    pub is_named: bool,
     /// The session.
     pub session: SessionId,
     /// Counts the session's connections. A later one silences all earlier ones.
@@ -266,6 +269,16 @@ pub struct WorkspaceIdentity {
 }
 
 impl Open {
+    /// Whether the leader records the run, and what it has acknowledged.
+    pub fn keeps_run(&self) -> bool {
+        self.is_named || !self.run.starts_with(UNNAMED_RUN)
+    }
+
+    /// Whether the run's name has the form of those that clients make up.
+    pub fn has_made_up_name(&self) -> bool {
+        self.run.strip_prefix(UNNAMED_RUN).is_some_and(|rest| rest.bytes().all(|it| it.is_ascii_hexdigit()))
+    }
+
     /// Whether `user` is coming into another user's workspace without having named its owner.
     pub fn is_by_stranger(&self, user: &Option<String>, owner: &Option<String>) -> bool {
         self.owner.is_none() && user.is_some() && owner.is_some() && user != owner
@@ -489,12 +502,18 @@ pub struct SaveProgress {
 /// One rollback.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
+    /// The name of the workspace that rolled back.
+    pub workspace: String,
+    /// Its folder in the store, which tells it from any other that has had that name.
+    pub folder: String,
     /// The generation that it began.
     pub generation: Generation,
     /// The last step that stands.
     pub restored_step: StepNumber,
     /// The steps undone, with their keys, whichever runs they belong to.
     pub steps: Vec<(StepNumber, String)>,
+    /// How many of those, from the first, a later restore has brought back, so that they stand at the time of the answer.
+    pub brought_back: usize,
     /// Those of the keys that belong to the caller's run, and that no step holds at the time of the answer.
     pub keys_to_redo: Vec<String>,
     /// False if the masters' log was lost too, so that `steps` may lack some of those after `restored_step`.

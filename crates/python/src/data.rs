@@ -23,16 +23,17 @@ pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(buckets_of, module)?)
 }
 
-/// The folder, and its files as JSON. See [`stepwise_data::survey`].
+/// The folder, its files as JSON, and a hash of some of their data. See [`stepwise_data::survey`].
 #[pyfunction]
-fn survey(py: Python<'_>, location: &str) -> PyResult<(String, String)> {
+fn survey(py: Python<'_>, location: &str) -> PyResult<(String, String, u64)> {
     let survey = || {
         let (folder, files) = stepwise_data::survey(location)?;
         if location.starts_with("s3://") {
             let mut roots = lock(&ROOTS);
             *roots = Arc::new(Roots::clone(&roots).allow(&[location.into()])?);
         }
-        Ok((folder, serde_json::to_string(&files).expect("it is plain data")))
+        let sample = stepwise_data::sample(location, &folder, &files)?;
+        Ok((folder, serde_json::to_string(&files).expect("it is plain data"), sample))
     };
     py.detach(survey).map_err(|error: stepwise_data::DataError| PyOSError::new_err(error.to_string()))
 }

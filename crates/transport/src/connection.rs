@@ -48,7 +48,21 @@ pub(crate) enum Arrival {
 
 /// Connects to a master at `host:port`.
 pub async fn connect(address: &str, service: Service, security: &Security) -> Result<Connection> {
-    let handshake = async { Connection::dial(TcpStream::connect(address).await?, service, security).await };
+    Ok(connect_with(address, service, security, |_| Ok(())).await?.0)
+}
+
+/// Like [`connect`], and also gives what `inspect` makes of the socket.
+pub async fn connect_with<T>(
+    address: &str,
+    service: Service,
+    security: &Security,
+    inspect: impl FnOnce(&TcpStream) -> std::io::Result<T>,
+) -> Result<(Connection, T)> {
+    let handshake = async {
+        let socket = TcpStream::connect(address).await?;
+        let found = inspect(&socket)?;
+        Ok((Connection::dial(socket, service, security).await?, found))
+    };
     tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)?
 }
 
@@ -330,9 +344,11 @@ impl<T: DeserializeOwned> Receiver<T> {
     /// Like [`recv`](Self::recv), but checks and decodes the message on another thread. It must not be cancelled.
     ///
     /// If over `most_structure` of its bytes are outside arrays and text, it gives only the `P` that it starts with.
+    /// If nothing more of it comes for as long as `stall`, it gives [`Error::TimedOut`].
     pub async fn recv_large<P: DeserializeOwned + Send + 'static>(
         &mut self,
         most_structure: usize,
+        stall: Duration,
     ) -> Result<std::result::Result<T, P>>
     where
         T: Send + 'static,
@@ -341,7 +357,7 @@ impl<T: DeserializeOwned> Receiver<T> {
         self.buffer.drain(..std::mem::take(&mut self.consumed));
         self.buffer.reserve_exact((bytes + READ_BYTES).saturating_sub(self.buffer.len()));
         while self.buffer.len() < bytes {
-            self.fill().await?;
+            tokio::time::timeout(stall, self.fill()).await.map_err(|_| Error::TimedOut)??;
         }
         let later = self.buffer.split_off(bytes);
         let whole = std::mem::replace(&mut self.buffer, later);

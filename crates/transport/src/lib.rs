@@ -17,7 +17,7 @@ mod security;
 mod tuning;
 pub mod web;
 
-pub use connection::{Connection, Receiver, Sender, connect};
+pub use connection::{Connection, Receiver, Sender, connect, connect_with};
 pub use error::{Error, Result};
 pub use expiry::WARNING_PERIOD;
 pub use hello::{PROTOCOL_VERSION, Service};

@@ -20,7 +20,7 @@ from stepwise._session import export, write
 from stepwise._session.built import BuiltStep
 from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
 from stepwise._session.snapshot import Snapshot
-from stepwise._session.step import Committed, CompiledStep
+from stepwise._session.step import Committed, CompiledStep, failed
 from stepwise._session.uploads import Assignment
 from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 
@@ -204,9 +204,15 @@ class Session(ABC):
 
         self._with_snapshot(export_from)
 
-    @abstractmethod
     def acknowledge(self, error: StepsLost | Loss) -> None:
-        """Accepts the losses that `error` tells of, so that the session and its run can go on."""
+        """Accepts the losses that `error` tells of, so that the session and its run can go on.
+
+        It raises `InvalidRequest` if they are another workspace's. Each `Loss` names its `workspace`.
+        """
+        for loss in [error] if isinstance(error, Loss) else error.losses:
+            if not self._owns(loss):
+                raise InvalidRequest(f"the loss is not this workspace's, but another's: {loss.workspace!r}")
+        self._acknowledge(error.generation)
 
     @abstractmethod
     def history(self) -> list[Commit]:
@@ -305,6 +311,21 @@ class Session(ABC):
     def _submit(
         self, handle: Any, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
     ) -> Future[Result]: ...
+
+    def _refuse(self, key: str, error: Error) -> Future[Result]:
+        """The future of a step that failed before it could be submitted."""
+        return failed(error)
+
+    def _owns(self, loss: Loss) -> bool:
+        """Whether a loss is of this workspace. One that a program has made itself may name none."""
+        return loss.folder is None or self._folder() in (None, loss.folder)
+
+    @abstractmethod
+    def _folder(self) -> str | None:
+        """What tells the workspace from any other, if that is known."""
+
+    @abstractmethod
+    def _acknowledge(self, generation: int) -> None: ...
 
     def _streak(self) -> int:
         """Changes when steps may go ahead again, after some have failed for the cluster's reasons."""

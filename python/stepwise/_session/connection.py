@@ -6,7 +6,7 @@ import contextlib
 import json
 import os
 import re
-import threading
+import stat
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator
@@ -14,6 +14,7 @@ from typing import Any
 
 from stepwise import _core
 from stepwise._session.cancellable import Cancellable
+from stepwise._session.settler import Settler
 from stepwise.errors import Error, InvalidRequest, OutcomeUnknown, SecurityWarning
 
 Addresses = str | Iterable[str]
@@ -34,7 +35,6 @@ class Call(Cancellable):
         key: str | None = None,
     ) -> None:
         super().__init__(key)
-        self._settled_by = connection._settler
         self._connection = connection
         self._finish = finish
         self._failed_as: int | None = None
@@ -46,16 +46,20 @@ class Call(Cancellable):
             self._failed_as = call
             self.set_exception(error)
 
+    def _invoke_callbacks(self) -> None:
+        if self._done_callbacks:
+            self._connection.settler.call_back(self, list(self._done_callbacks))
+
+    def _wait_briefly(self, seconds: float) -> None:
+        if not self._connection.settler.stand_in(self):
+            super()._wait_briefly(seconds)
+
 
 class StepCall(Call):
     """A step under way. If it fails for the cluster's reasons, so do later ones until that is looked at.
 
     No other call may stand in for it: a program that has seen a save fail does not yet know of its steps.
     """
-
-    def result(self, timeout: float | None = None) -> Any:
-        self.exception(timeout)
-        return super().result()
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
         error = super().exception(timeout)
@@ -66,20 +70,24 @@ class StepCall(Call):
 
 
 class Connection:
-    """Owns a native connection and the thread that settles its futures."""
+    """Owns a native connection and the threads that settle its futures."""
 
     def __init__(
-        self, addresses: Addresses, names: tuple[str, str, str | None] | None, credentials: Folder | None
+        self,
+        addresses: Addresses,
+        names: tuple[str, str, str | None] | None,
+        credentials: Folder | None,
+        is_named: bool = False,
     ) -> None:
         self.native = _core.Connection(
-            _masters(addresses), names, credentials or os.environ.get("STEPWISE_CREDENTIALS") or None
+            _masters(addresses),
+            names,
+            credentials or os.environ.get("STEPWISE_CREDENTIALS") or None,
+            is_named,
         )
         if self.native.expiry_warning:
             warnings.warn(self.native.expiry_warning, SecurityWarning, stacklevel=4)
-        self._settler = threading.Thread(
-            target=_settle, args=(self.native,), name="stepwise-futures", daemon=True
-        )
-        self._settler.start()
+        self.settler = Settler(self.native)
         self._close = weakref.finalize(self, self.native.close)
 
     def call(self, request: Any) -> Any:
@@ -98,8 +106,8 @@ class Connection:
     def close(self, wait: bool) -> None:
         self.native.seal()
         try:
-            if wait and threading.current_thread() is not self._settler:
-                self._settler.join()
+            if wait:
+                self.settler.join()
         finally:
             self._close()
 
@@ -121,9 +129,13 @@ def _masters(addresses: Addresses) -> list[str]:
     return masters
 
 
-def _settle(native: _core.Connection) -> None:
-    while finished := native.finished():
-        # Popping lets go of each future, which would otherwise keep its session alive during the next wait.
-        finished.reverse()
-        while finished:
-            Call._settle(*finished.pop())
+def _close_sockets_in_fork() -> None:
+    """The leader would otherwise not see the parent die. A descriptor stays taken, since its owner has it."""
+    for descriptor, inode in _core.Connection.sockets():
+        with contextlib.suppress(OSError):
+            if stat.S_ISSOCK((found := os.fstat(descriptor)).st_mode) and found.st_ino == inode:
+                with open(os.devnull) as nothing:
+                    os.dup2(nothing.fileno(), descriptor, inheritable=False)
+
+
+os.register_at_fork(after_in_child=_close_sockets_in_fork)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import concurrent.futures
 import contextlib
 import functools
 import json
@@ -21,6 +20,7 @@ from stepwise._graph.variable import Variable
 from stepwise._session import control, write
 from stepwise._session.base import EXCHANGES, Session, T, name_of
 from stepwise._session.built import BuiltStep
+from stepwise._session.cancellable import ends_within
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
@@ -29,7 +29,19 @@ from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed
 from stepwise._session.trace import Trace
 from stepwise._session.uploads import Assignment, Upload
-from stepwise.errors import Error, InvalidRequest, Loss, SecurityWarning, StepsLost
+from stepwise.errors import (
+    CheckpointError,
+    Error,
+    InvalidRequest,
+    LimitExceeded,
+    Loss,
+    OutcomeUnknown,
+    Overloaded,
+    PlacementError,
+    SecurityWarning,
+    StepsLost,
+    Unavailable,
+)
 
 CHUNKS_IN_FLIGHT = 16
 FED_BYTES = 1 << 20
@@ -70,7 +82,7 @@ class RemoteSession(Session):
         owner: str | None = None,
     ) -> None:
         super().__init__(workspace, run)
-        self._connection = Connection(addresses, (workspace, self.run, owner), credentials)
+        self._connection = Connection(addresses, (workspace, self.run, owner), credentials, run is not None)
         self._native = self._connection.native
         self._cluster: object = None
         """The local cluster that opened it, if one did, which it keeps alive."""
@@ -132,14 +144,18 @@ class RemoteSession(Session):
     def scrub(self) -> list[DamagedPart]:
         return control.scrub(self._connection)
 
-    def acknowledge(self, error: StepsLost | Loss) -> None:
-        control.acknowledge(self._connection, error.generation)
-
     def history(self) -> list[Commit]:
-        commits: list[Commit] = []
-        while page := control.history(self._connection, after=commits[-1].step if commits else 0):
-            commits.extend(page)
-        return commits
+        pages: list[list[Commit]] = []
+        while True:
+            # Each page is asked to begin with the last step so far. If that stands, so do all before it.
+            last = pages[-1][-1:] if pages else []
+            page = control.history(self._connection, after=last[0].step - 1 if last else 0)
+            if page[: len(last)] != last:
+                pages.pop()
+            elif len(page) > len(last):
+                pages.append(page[len(last) :])
+            else:
+                return [commit for page in pages for commit in page]
 
     def losses(self) -> list[Loss]:
         return control.losses(self._connection)
@@ -208,6 +224,19 @@ class RemoteSession(Session):
         call._ask_to_stop = functools.partial(self._native.cancel, number)
         return call
 
+    def _refuse(self, key: str, error: Error) -> Future[Result]:
+        if not _is_contagious(error):
+            return super()._refuse(key, error)
+        call = StepCall(self._connection, key=key)
+        call._settle(self._native.fail_step(), None, error)
+        return call
+
+    def _folder(self) -> str | None:
+        return self._native.folder()
+
+    def _acknowledge(self, generation: int) -> None:
+        control.acknowledge(self._connection, generation)
+
     def _streak(self) -> int:
         return self._native.streak()
 
@@ -219,7 +248,7 @@ class RemoteSession(Session):
 
     def _reshard(self, counts: dict[str, int], progress: bool | None) -> None:
         call = control.start_reshard(self._connection, counts)
-        while concurrent.futures.wait([call], LOADING_POLL_SECONDS).not_done:
+        while not ends_within(call, LOADING_POLL_SECONDS):
             self._await_loads(progress, until=call.done)
         call.result()
 
@@ -234,10 +263,10 @@ class RemoteSession(Session):
                 total, left = self._loading()
 
     def _await_save(self, saved: Future[Checkpoint], progress: bool | None) -> None:
-        if not concurrent.futures.wait([saved], SAVING_POLL_SECONDS).not_done:
+        if ends_within(saved, SAVING_POLL_SECONDS):
             return
         with bytes_bar("Saving", None, progress) as bar:
-            while not bar.disable and concurrent.futures.wait([saved], SAVING_POLL_SECONDS).not_done:
+            while not bar.disable and not ends_within(saved, SAVING_POLL_SECONDS):
                 if saving := self._own_status().get("saving"):
                     bar.total = saving["written_bytes"] + saving["left_bytes"]
                     bar.update(saving["written_bytes"] - bar.n)
@@ -269,6 +298,15 @@ class RemoteSession(Session):
     def _unpin(self, pinned: Future[control.Pin]) -> None:
         if pinned.exception() is None:
             self._native.unpin(pinned.result().snapshot)
+
+
+def _is_contagious(error: Error) -> bool:
+    """Whether a step failed for the cluster's reasons, and so takes the steps after it along."""
+    if isinstance(error, LimitExceeded):
+        return error.limit != "message_bytes"
+    return isinstance(
+        error, Unavailable | CheckpointError | PlacementError | Overloaded | OutcomeUnknown | StepsLost
+    )
 
 
 class _Pinned(Snapshot):

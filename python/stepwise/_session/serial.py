@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-import contextlib
 import dataclasses
+import functools
 import itertools
 import json
 import math
@@ -11,7 +11,6 @@ import threading
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
-from concurrent import futures
 from concurrent.futures import Future
 from typing import Any, NamedTuple
 
@@ -20,7 +19,7 @@ import numpy as np
 from stepwise import _core
 from stepwise._session.base import NoSuchVariable, Session, T
 from stepwise._session.built import BuiltStep
-from stepwise._session.cancellable import Background, abandon, wait_or_cancel
+from stepwise._session.cancellable import Background, abandon, ends_within, wait_or_cancel
 from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, VariableInfo
 from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed, failed
@@ -32,7 +31,6 @@ from stepwise.errors import (
     KeyConflict,
     Loss,
     ResultExpired,
-    StepsLost,
 )
 
 # These keep memory bounded, as on a cluster.
@@ -75,7 +73,7 @@ class SerialSession(Session):
 
     def __init__(self, workspace: str, run: str | None) -> None:
         super().__init__(workspace, run)
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         # Steps with loops run on threads of their own, so that they can be cancelled. These have not ended.
         self._background: list[Background] = []
         self._interpreter: _core.Interpreter | None = _core.Interpreter()
@@ -83,7 +81,7 @@ class SerialSession(Session):
         self._fetches: OrderedDict[int, list[np.ndarray]] = OrderedDict()
         self._fetch_bytes = 0
         # Step numbers are not used again after a restore.
-        self._steps = itertools.count(1)
+        self._highest_undone = 0
         self._saves = itertools.count(1)
         self._saved: dict[str, _Saved] = {}
         self._losses: list[Loss] = []
@@ -93,10 +91,9 @@ class SerialSession(Session):
 
     def start_save(self, *, full: bool = False) -> Future[Checkpoint]:
         size = sum(math.prod(info.shape) * info.dtype.itemsize for info in self.variables())
-        with self._turn() as interpreter:
-            step = next(reversed(self._keys.values())).step if self._keys else 0
-            checkpoint = Checkpoint(f"serial-{next(self._saves)}", step, size)
-            self._saved[checkpoint.id] = _Saved(checkpoint, interpreter.copy(), dict(self._keys))
+        with self._turn():
+            checkpoint = Checkpoint(f"serial-{next(self._saves)}", self._head(), size)
+            self._saved[checkpoint.id] = _Saved(checkpoint, self._open.copy(), dict(self._keys))
             self._saved = dict(list(self._saved.items())[-CHECKPOINTS_KEPT:])
             self._base = checkpoint.id
         return _resolved(checkpoint)
@@ -105,26 +102,30 @@ class SerialSession(Session):
         """Finds nothing: checkpoints here are copies in memory."""
         return []
 
-    def acknowledge(self, error: StepsLost | Loss) -> None:
-        """Does nothing: the only losses here are the session's own restores."""
-
     def history(self) -> list[Commit]:
         with self._turn():
+            self._check_open()
             return [Commit(done.step, key) for key, done in self._keys.items()]
 
     def losses(self) -> list[Loss]:
+        standing = {done.step for done in list(self._keys.values())}
         return [
-            dataclasses.replace(loss, keys_to_redo=[key for key in loss.keys if key not in self._keys])
+            dataclasses.replace(
+                loss,
+                keys_to_redo=[key for key in loss.keys if key not in self._keys],
+                brought_back=len(standing.intersection(loss.steps)),
+            )
             for loss in self._losses
         ]
 
     def checkpoints(self) -> list[Checkpoint]:
         with self._turn():
+            self._check_open()
             return [saved.checkpoint for saved in self._saved.values()]
 
     def variables(self) -> list[VariableInfo]:
-        with self._turn() as interpreter:
-            return _variables(interpreter)
+        with self._turn():
+            return _variables(self._open)
 
     def drop_workspace(self) -> None:
         self.close()
@@ -145,27 +146,49 @@ class SerialSession(Session):
         with self._lock:
             self._interpreter, self._saved = None, {}
 
-    def _catch_up(self) -> None:
-        """Waits for the steps that were submitted earlier."""
-        futures.wait(list(self._background))
+    def _catch_up(self, but_for: int = 0) -> None:
+        """Waits for the steps that were submitted earlier, but for so many of the last."""
+        # Those need the lock, so a signal's handler that has interrupted its holder cannot wait for them.
+        earlier = [] if self._is_nested() else list(self._background)
+        for future in earlier[: max(0, len(earlier) - but_for)]:
+            ends_within(future, None)
 
-    @contextlib.contextmanager
-    def _turn(self) -> Iterator[_core.Interpreter]:
+    def _is_nested(self) -> bool:
+        """Whether this thread is in the middle of another call, as it may be in a signal's handler."""
+        return self._lock._is_owned()  # type: ignore[attr-defined]
+
+    def _turn(self, changes: bool = False) -> threading.RLock:
+        """The lock to take for a call. The lock itself is used, so that Ctrl-C cannot leave it held."""
+        if changes:
+            self._check_may_change()
         self._catch_up()
-        with self._open() as interpreter:
-            yield interpreter
+        return self._lock
 
-    @contextlib.contextmanager
-    def _open(self) -> Iterator[_core.Interpreter]:
-        with self._lock:
-            if self._interpreter is None:
-                raise InvalidRequest("the session is closed")
-            yield self._interpreter
+    def _check_may_change(self) -> None:
+        if self._is_nested():
+            raise InvalidRequest(
+                "a signal's handler has interrupted another call of this serial session. It may read and "
+                "save, but must leave steps and other changes to the program"
+            )
+
+    def _check_open(self) -> None:
+        if self._interpreter is None:
+            raise InvalidRequest("the session is closed")
+
+    @property
+    def _open(self) -> _core.Interpreter:
+        self._check_open()
+        assert self._interpreter is not None
+        return self._interpreter
+
+    def _head(self) -> int:
+        """The last step that stands."""
+        return next(reversed(self._keys.values())).step if self._keys else 0
 
     def _compile(self, built: BuiltStep, placer: str) -> tuple[_Compiled, Explanation]:
         handle, count = _Compiled(built.native, built.held_arrays), len(built.native)
-        with self._turn() as interpreter:
-            unused = self._declare(interpreter, handle)
+        with self._turn():
+            unused = self._declare(self._open, handle)
         text = f"{count} operations, run one by one in this process"
         return handle, Explanation(text, count, 1, 1, 0.0, unused_initializers=unused)
 
@@ -205,12 +228,16 @@ class SerialSession(Session):
 
     def _commit(self, handle: _Compiled, key: str, feeds: _core.Feeds, stop: _core.Stop | None) -> Committed:
         fingerprint = _core.Interpreter.fingerprint(handle.step, feeds)
-        with self._open() as interpreter:
+        self._check_may_change()
+        with self._lock:
+            interpreter = self._open
             if key in self._keys:
                 return self._recall(key, fingerprint)
             self._declare(interpreter, handle)
-            fetches = interpreter.run(handle.step, feeds, stop)
-            self._keys[key] = done = _Done(next(self._steps), fingerprint)
+            done = _Done(max(self._head(), self._highest_undone) + 1, fingerprint)
+            # The updates and the key are one action, which Ctrl-C cannot divide.
+            record = functools.partial(self._keys.__setitem__, key, done)
+            fetches = interpreter.run(handle.step, feeds, stop, record)
             self._keep(done.step, fetches)
             return done.step, fetches
 
@@ -239,7 +266,9 @@ class SerialSession(Session):
                 return _resolved(finish(self._run(handle, key, feeds)))
             except Error as error:
                 return failed(error)
-        futures.wait(self._background[-BACKGROUND_STEPS : 1 - BACKGROUND_STEPS])
+        self._check_may_change()
+        if len(self._background) >= BACKGROUND_STEPS:
+            self._catch_up(but_for=BACKGROUND_STEPS - 1)
         future = Background(
             lambda stop: finish(self._commit(handle, key, feeds, stop)), list(self._background)
         )
@@ -248,18 +277,25 @@ class SerialSession(Session):
         return future
 
     def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
-        with self._turn() as interpreter:
-            return use(_Held(interpreter))
+        with self._turn():
+            return use(_Held(self._open))
+
+    def _folder(self) -> str:
+        return self._token
+
+    def _acknowledge(self, generation: int) -> None:
+        """Does nothing: the only losses here are the session's own restores."""
 
     def _reshard(self, counts: dict[str, int], progress: bool | None) -> None:
-        with self._turn() as interpreter:
-            self._interpreter = _resharded(interpreter, counts)
+        with self._turn(changes=True):
+            self._interpreter = _resharded(self._open, counts)
 
     def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:
         pass
 
     def _restore(self, checkpoint_id: str, counts: dict[str, int] | None = None) -> Loss:
-        with self._turn() as interpreter:
+        with self._turn(changes=True):
+            interpreter = self._open
             if checkpoint_id not in self._saved:
                 raise CheckpointError(f"there is no checkpoint {checkpoint_id!r}, or it is no longer kept")
             checkpoint, variables, keys = self._saved[checkpoint_id]
@@ -268,7 +304,9 @@ class SerialSession(Session):
             reason = f"checkpoint {checkpoint.id} was restored"
             steps, to_redo = list(undone.values()), [key for key in undone if key not in keys]
             loss = Loss(len(self._losses) + 1, checkpoint.step, steps, list(undone), True, reason, to_redo)
+            loss = dataclasses.replace(loss, workspace=self.workspace, folder=self._folder())
             self._losses.append(loss)
+            self._highest_undone = max(self._highest_undone, self._head())
             restored = variables.copy()
             for info in _variables(restored):
                 if info.name in now and now[info.name].shape == info.shape:
@@ -278,9 +316,9 @@ class SerialSession(Session):
             return loss
 
     def _drop(self, name: str) -> None:
-        with self._turn() as interpreter:
+        with self._turn(changes=True):
             self._removals += 1
-            if not interpreter.drop_variable(name):
+            if not self._open.drop_variable(name):
                 raise NoSuchVariable(f"the workspace has no variable {name!r}")
 
 

@@ -99,7 +99,7 @@ class CompiledStep:
         try:
             return self._submit(self._prepare(feeds), key)
         except Error as error:
-            return failed(error)
+            return self.session._refuse(key, error)
 
     __call__ = run
 

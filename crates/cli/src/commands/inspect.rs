@@ -192,6 +192,7 @@ pub(super) fn open(config: Config, workspace: &str) -> anyhow::Result<Client> {
         owner: None,
         workspace: workspace.into(),
         run: format!("{UNNAMED_RUN}{session:x}"),
+        is_named: false,
         session: SessionId(session),
     };
     Ok(Client::start(Config { identity: Some(identity), ..config })?)

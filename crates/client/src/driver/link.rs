@@ -9,6 +9,7 @@ use stepwise_transport::{
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Shared;
+use super::socket::Socket;
 use crate::session::{LinkId, Outcome};
 
 /// Small requests share a write up to this size. Large ones go singly, so the buffer stays in the cache.
@@ -20,7 +21,8 @@ type Outbox = UnboundedReceiver<(CallId, Request)>;
 /// Carries a link until it fails, and then tells the session.
 pub(super) async fn run(shared: Arc<Shared>, link: LinkId, address: String, outbox: Outbox) {
     let carry = async {
-        let connection = transport::connect(&address, Service::Client, &shared.security).await?;
+        let (connection, _socket) =
+            transport::connect_with(&address, Service::Client, &shared.security, Socket::new).await?;
         let (sender, receiver) = connection.split();
         tokio::select! {
             ended = write(&shared, link, sender, outbox) => ended,

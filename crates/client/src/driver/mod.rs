@@ -1,11 +1,13 @@
 //! Sockets, a clock and a thread for a [`Session`].
 
 mod link;
+mod socket;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak, mpsc};
 use std::time::{Duration, Instant};
 
+pub use socket::sockets;
 use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SnapshotId};
@@ -166,6 +168,11 @@ impl Client {
         })
     }
 
+    /// See [`Session::fail_step`].
+    pub fn fail_step(&self) -> CallId {
+        self.0.update(|state, _| state.session.fail_step())
+    }
+
     /// See [`Session::notice`].
     pub fn notice(&self, failed: CallId) {
         self.0.update(|state, _| state.session.notice(failed));
@@ -184,6 +191,11 @@ impl Client {
     /// See [`Session::unpin`].
     pub fn unpin(&self, snapshot: SnapshotId) {
         self.0.update(|state, _| state.session.unpin(snapshot));
+    }
+
+    /// See [`Session::folder`].
+    pub fn folder(&self) -> Option<String> {
+        self.0.lock().session.folder().map(Into::into)
     }
 
     /// Ends the session. Unanswered and later calls fail at once.

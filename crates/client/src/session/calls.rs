@@ -15,6 +15,8 @@ struct Call {
     began: Duration,
     /// How many links it has gone out on. A leader may have acted on each.
     attempts: u32,
+    /// For a step that joined a broken streak, the error that broke it.
+    streak_error: Option<Error>,
 }
 
 impl Call {
@@ -47,7 +49,13 @@ impl Call {
     fn refused(&self, refusal: Error) -> Error {
         let covers_all = self.step().is_some()
             && !matches!(refusal, Error::Denied(_) | Error::Invalid(_) | Error::Limit(_));
-        if self.attempts > 1 && !covers_all { self.in_doubt(refusal) } else { refusal }
+        match (&refusal, &self.streak_error) {
+            _ if self.attempts > 1 && !covers_all => self.in_doubt(refusal),
+            (_, None | Some(Error::OutcomeUnknown(_))) => refusal,
+            // The leader knows only that the streak is broken, and not why.
+            (Error::Unavailable(_), Some(cause)) => cause.clone(),
+            _ => refusal,
+        }
     }
 }
 
@@ -132,7 +140,7 @@ impl Calls {
 
     pub(super) fn add(&mut self, now: Duration, request: Request) -> CallId {
         self.last = self.last.next();
-        self.pending.insert(self.last, Call { request, began: now, attempts: 0 });
+        self.pending.insert(self.last, Call { request, began: now, attempts: 0, streak_error: None });
         self.last
     }
 
@@ -143,18 +151,25 @@ impl Calls {
         key: String,
         feeds: Vec<Tensor>,
     ) -> CallId {
-        let step = Submit { compiled, key, feeds, streak: self.streak.number, resent: false, doomed: false };
-        let mut refusal = self.streak.broken_by.clone().map(|(_, error)| error);
+        // A step that is doomed still goes to the leader, since its key may have committed.
+        let streak_error = self.streak.broken_by.clone().map(|(_, error)| error);
+        let (streak, doomed) = (self.streak.number, streak_error.is_some());
+        let step = Submit { compiled, key, feeds, streak, resent: false, doomed };
         self.feed_bytes += feed_bytes(&step);
+        let id = self.add(now, Request::Submit(step));
+        self.pending.entry(id).and_modify(|call| call.streak_error = streak_error);
         match self.compiled.get_mut(&compiled) {
             Some(compiled) => compiled.steps += 1,
-            None => refusal = Some(Error::Invalid("the step is not compiled in this session".into())),
-        }
-        let id = self.add(now, Request::Submit(step));
-        if let Some(cause) = refusal {
-            self.abandon(id, &cause);
+            None => self.abandon(id, &Error::Invalid("the step is not compiled in this session".into())),
         }
         id
+    }
+
+    pub(super) fn fail_step(&mut self) -> CallId {
+        self.last = self.last.next();
+        let cause = Error::Unavailable("an earlier step of the session could not be compiled".into());
+        self.streak.broken_by.get_or_insert((self.last, cause));
+        self.last
     }
 
     pub(super) fn release(&mut self, id: CompiledId) {

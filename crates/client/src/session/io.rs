@@ -33,6 +33,8 @@ pub struct Identity {
     pub owner: Option<String>,
     /// The run that its keys belong to.
     pub run: String,
+    /// Whether the user gave that name.
+    pub is_named: bool,
     /// Random.
     pub session: SessionId,
 }

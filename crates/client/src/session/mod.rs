@@ -122,6 +122,12 @@ impl Session {
         self.begin(now, |calls| calls.add_step(now, step, key, feeds))
     }
 
+    /// Counts a step as failed for the cluster's reasons although it was never submitted, as when it could not be compiled.
+    /// The caller gives the id to [`Self::notice`].
+    pub fn fail_step(&mut self) -> CallId {
+        self.calls.fail_step()
+    }
+
     /// Says that the caller has seen this step fail.
     ///
     /// Once a step fails for the cluster's reasons, so does every later one until then. Otherwise a step that
@@ -133,6 +139,11 @@ impl Session {
     /// The number of the streak that a step would join now. It could overtake the retries of any earlier one's.
     pub fn streak(&self) -> u64 {
         self.calls.streak()
+    }
+
+    /// Its workspace's folder in the store, once it has been opened.
+    pub fn folder(&self) -> Option<&str> {
+        self.workspace.as_ref().map(|workspace| workspace.folder.as_str())
     }
 
     /// Forgets a compiled step, once its submitted steps have ended.
@@ -306,12 +317,13 @@ impl Session {
             awaits_store: false,
             silent_since: now,
         });
-        if let Some(Identity { workspace, owner, run, session }) = self.identity.clone() {
+        if let Some(Identity { workspace, owner, run, is_named, session }) = self.identity.clone() {
             self.attempt += 1;
             let open = Open {
                 workspace,
                 owner,
                 run,
+                is_named,
                 session,
                 attempt: self.attempt,
                 generation: self.generation,

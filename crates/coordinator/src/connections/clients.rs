@@ -7,9 +7,7 @@ use stepwise_ledger::change::Change;
 use stepwise_ledger::manifest::{new_folder, stem_of_folder, stem_of_name};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
-use stepwise_protocol::client::{
-    Allowance, CallId, Error, Open, Reply, Request, SessionId, Subject, UNNAMED_RUN,
-};
+use stepwise_protocol::client::{Allowance, CallId, Error, Open, Reply, Request, SessionId, Subject};
 
 use crate::Coordinator;
 use crate::connections::access::Access;
@@ -217,7 +215,7 @@ impl Coordinator {
             return Err(Error::Denied(format!("the workspace '{}' is not shared with you", open.workspace)));
         }
         self.check_owner(caller.connection, id, open)?;
-        if !self.cx.metadata(id).runs.contains_key(&open.run) && !open.run.starts_with(UNNAMED_RUN) {
+        if !self.cx.metadata(id).runs.contains_key(&open.run) && open.keeps_run() {
             self.workspaces[&id].budget().check_records(&self.cx, 0)?;
         }
         if self.cx.state(id).is_doubted {
@@ -246,7 +244,7 @@ impl Coordinator {
             return Ok(None);
         }
         self.dirty.insert(id);
-        if !workspace.durability.enrol_run(&mut self.cx, &open.run) {
+        if !workspace.durability.enrol_run(&mut self.cx, open) {
             return self.await_store(waited);
         }
         if let Some(silenced) = workspace.open(&mut self.cx, caller, open, user)? {

@@ -11,7 +11,8 @@ use std::time::Duration;
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
 use stepwise_program::MachineId;
-use stepwise_protocol::client::{Reply, UNNAMED_RUN};
+use stepwise_protocol::Generation;
+use stepwise_protocol::client::{Open, Reply};
 use stepwise_protocol::{ChangeCount, StepNumber, WorkspaceId};
 
 use super::gate::{
@@ -141,12 +142,17 @@ impl WorkspaceDurability {
 
     /// Begins a named run if it is new, and says whether the store knows of it. Until then, a lost log or an old disk
     /// would take the run's next session for a new one's, and not tell it what was lost.
-    pub fn enrol_run(&mut self, cx: &mut Context, run: &str) -> bool {
-        if run.starts_with(UNNAMED_RUN) {
+    pub fn enrol_run(&mut self, cx: &mut Context, open: &Open) -> bool {
+        if !open.keeps_run() {
             return true;
         }
+        let run = open.run.as_str();
         if !cx.metadata(self.id).runs.contains_key(run) {
             cx.edit(self.id, Edit::BeginRun(run.into()));
+            if open.has_made_up_name() {
+                // An earlier session had this name, and nothing says which losses it heard of.
+                cx.edit(self.id, Edit::Acknowledge(run.into(), Generation(0)));
+            }
         }
         let state = cx.state(self.id);
         let is_stored = state.published > Some(state.metadata.runs[run].began);

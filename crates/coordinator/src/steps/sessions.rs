@@ -252,16 +252,19 @@ impl Steps {
     }
 
     /// Notes that a session has heard of the losses up to a generation. Says whether that is new for its run.
-    #[must_use]
     pub fn acknowledge(
         &mut self,
         cx: &mut Context,
         id: SessionId,
         caller: Caller,
         generation: Generation,
-    ) -> bool {
+    ) -> Result<bool, Error> {
+        // The client would give that generation to the next leader, as proof of a lost log or as leave to hide a later loss.
+        if generation > cx.metadata(self.id).last_loss() {
+            let name = &cx.metadata(self.id).name;
+            return Err(Error::Invalid(format!("the workspace '{name}' has had no such loss")));
+        }
         let session = self.sessions.get_mut(&id).expect("the session is open");
-        let generation = generation.min(cx.metadata(self.id).last_loss());
         if cx.metadata(self.id).is_stale(session.acknowledged) {
             // An earlier step whose `StepsLost` went astray must not run when it is sent again.
             cx.edit(self.id, Edit::Session(id, SessionEdit::Passed(caller.call)));
@@ -272,7 +275,7 @@ impl Steps {
         if is_new {
             cx.edit(self.id, Edit::Acknowledge(session.run.clone(), generation));
         }
-        is_new
+        Ok(is_new)
     }
 
     /// For a request that must not be repeated: the generation that it left, if it has been sent before.

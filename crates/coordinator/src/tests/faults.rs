@@ -92,6 +92,14 @@ fn a_shard_that_restarts_empty_rolls_back_at_once_and_every_run_is_told() {
 }
 
 #[test]
+fn a_loss_that_the_workspace_has_not_had_cannot_be_acknowledged() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    let outcome = world.call(&mut client, Request::Acknowledge(stepwise_protocol::Generation(1)));
+    assert!(matches!(outcome, Err(Error::Invalid(_))), "{outcome:?}");
+}
+
+#[test]
 fn a_rollback_that_loses_no_step_is_not_reported() {
     let mut world = World::new();
     let mut client = world.client("run");

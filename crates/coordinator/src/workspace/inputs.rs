@@ -85,7 +85,7 @@ impl Workspace {
             }
             Request::Acknowledge(generation) => {
                 access?;
-                if self.steps.acknowledge(cx, session, caller, generation) {
+                if self.steps.acknowledge(cx, session, caller, generation)? {
                     self.durability.note_change();
                 }
                 cx.out.reply(caller, Ok(Reply::Done));

@@ -1,5 +1,7 @@
 //! A [`Client`] for Python. Every wait releases the GIL and can be interrupted.
 
+use std::collections::VecDeque;
+use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError, mpsc};
 use std::time::Duration;
@@ -43,7 +45,32 @@ pub(super) struct Connection {
     owner: u32,
     /// Bounded by the client's limits, as long as `finished` is being called.
     sender: Mutex<Option<mpsc::Sender<Finished>>>,
-    receiver: Mutex<mpsc::Receiver<Finished>>,
+    inbox: Mutex<Inbox>,
+}
+
+/// The outcomes that Python has not taken yet, in order.
+struct Inbox {
+    arrived: VecDeque<Finished>,
+    receiver: mpsc::Receiver<Finished>,
+}
+
+impl Inbox {
+    /// Takes in what has come, and says whether any more can.
+    fn gather(&mut self) -> bool {
+        loop {
+            match self.receiver.try_recv() {
+                Ok(finished) => self.arrived.push_back(finished),
+                Err(error) => return error == mpsc::TryRecvError::Empty,
+            }
+        }
+    }
+}
+
+fn to_python(py: Python<'_>, (token, call, outcome): Finished) -> PyFinished<'_> {
+    match value(py, outcome) {
+        Ok(value) => (token, call.0, Some(value), None),
+        Err(error) => (token, call.0, None, Some(error)),
+    }
 }
 
 fn parse<T: serde::de::DeserializeOwned>(json: &str) -> PyResult<T> {
@@ -89,6 +116,16 @@ impl Connection {
         Ok(move |call, outcome| drop(sender.send((token, call, outcome))))
     }
 
+    /// For a call that is waited for here. Like any other, it keeps `finished` from ending until it has its outcome.
+    fn reply_here(&self, py: Python<'_>) -> PyResult<(impl FnOnce(CallId, Outcome) + use<>, Pending)> {
+        let (sender, (reply, pending)) = (self.sender(py)?, Pending::new());
+        let reply = move |call, outcome| {
+            reply(call, outcome);
+            drop(sender);
+        };
+        Ok((reply, pending))
+    }
+
     fn wait_for_room(&self, py: Python<'_>) -> PyResult<()> {
         // Giving up the GIL when there is no need would cost a switch of threads for every step.
         let mut has_room = self.client.wait_for_room(Duration::ZERO);
@@ -103,18 +140,22 @@ impl Connection {
 #[pymethods]
 impl Connection {
     /// `names` are the workspace, the run and the workspace's owner. Without them it can only ask for status.
+    /// `is_named` says whether the user gave the run's name.
     #[new]
+    #[pyo3(signature = (masters, names, credentials, is_named = false))]
     fn new(
         py: Python<'_>,
         masters: Vec<String>,
         names: Option<(String, String, Option<String>)>,
         credentials: Option<PathBuf>,
+        is_named: bool,
     ) -> PyResult<Self> {
         let security = Security::from_folder(credentials.as_deref())
             .map_err(|error| exception(py, Error::Denied(error.to_string())))?;
         let expiry_warning = security.expiry_warning();
         let session = SessionId(stepwise_client::random());
-        let identity = names.map(|(workspace, run, owner)| Identity { workspace, owner, run, session });
+        let identity =
+            names.map(|(workspace, run, owner)| Identity { workspace, owner, run, is_named, session });
         let client = Client::start(Config {
             masters,
             security: security.clone(),
@@ -128,14 +169,15 @@ impl Connection {
             expiry_warning,
             owner: std::process::id(),
             sender: Mutex::new(Some(sender)),
-            receiver: Mutex::new(receiver),
+            inbox: Mutex::new(Inbox { arrived: VecDeque::new(), receiver }),
         })
     }
 
     /// Makes a request that holds no tensor, given as JSON, and waits for its reply.
     fn call<'py>(&self, py: Python<'py>, request: &str) -> PyResult<Bound<'py, PyAny>> {
-        self.sender(py)?;
-        value(py, wait(py, self.client.call(parse(request)?))?)
+        let (reply, pending) = self.reply_here(py)?;
+        self.client.call_then(parse(request)?, reply);
+        value(py, wait(py, pending)?)
     }
 
     fn start_call(&self, py: Python<'_>, token: Py<PyAny>, request: &str) -> PyResult<()> {
@@ -206,7 +248,7 @@ impl Connection {
     ) -> PyResult<Bound<'py, PyAny>> {
         self.sender(py)?;
         self.wait_for_room(py)?;
-        let (reply, pending) = Pending::new();
+        let (reply, pending) = self.reply_here(py)?;
         let call = self.client.submit(CompiledId(compiled), key, feeds.0.clone(), reply);
         let outcome = wait(py, pending).inspect_err(|_| self.cancel(call.0))?;
         value(py, outcome.inspect_err(|_| self.client.notice(call)))
@@ -231,6 +273,22 @@ impl Connection {
         self.own_client().inspect(|client| client.call_then(Request::Cancel(CallId(call)), |_, _| {}));
     }
 
+    /// Counts a step that could not be submitted as failed for the cluster's reasons, and gives its id.
+    fn fail_step(&self) -> u64 {
+        self.own_client().map_or(0, |client| client.fail_step().0)
+    }
+
+    /// The workspace's folder in the store.
+    fn folder(&self) -> Option<String> {
+        self.own_client().and_then(Client::folder)
+    }
+
+    /// The descriptor and the inode of each socket that a session of this process may have open.
+    #[staticmethod]
+    fn sockets() -> Vec<(RawFd, u64)> {
+        stepwise_client::sockets()
+    }
+
     /// Says that the user has seen this step fail.
     fn notice(&self, call: u64) {
         self.own_client().inspect(|client| client.notice(CallId(call)));
@@ -241,17 +299,35 @@ impl Connection {
         self.own_client().map_or(0, Client::streak)
     }
 
-    /// Waits for some outcomes. Gives none once the connection is sealed and all have been taken.
-    fn finished<'py>(&self, py: Python<'py>) -> Vec<PyFinished<'py>> {
-        let batch: Vec<_> = py.detach(|| {
-            let receiver = self.receiver.lock().unwrap_or_else(PoisonError::into_inner);
-            receiver.recv().into_iter().chain(receiver.try_iter()).collect()
-        });
-        let convert = |(token, call, outcome): Finished| match value(py, outcome) {
-            Ok(value) => (token, call.0, Some(value), None),
-            Err(error) => (token, call.0, None, Some(error)),
+    /// Waits for the next outcome. Gives none once the connection is sealed and all have been taken.
+    fn finished<'py>(&self, py: Python<'py>) -> Option<PyFinished<'py>> {
+        let inbox = || self.inbox.lock().unwrap_or_else(PoisonError::into_inner);
+        let arrived = {
+            let mut inbox = inbox();
+            inbox.gather();
+            inbox.arrived.pop_front()
         };
-        batch.into_iter().map(convert).collect()
+        let wait = || {
+            let mut inbox = inbox();
+            inbox.arrived.pop_front().or_else(|| inbox.receiver.recv().ok())
+        };
+        arrived.or_else(|| py.detach(wait)).map(|finished| to_python(py, finished))
+    }
+
+    /// Takes one call's outcome out of turn, if it has come and `finished` is not about to give it.
+    fn take<'py>(&self, token: &Bound<'py, PyAny>) -> Option<PyFinished<'py>> {
+        let finished = {
+            let mut inbox = self.inbox.try_lock().ok()?;
+            inbox.gather();
+            let position = inbox.arrived.iter().position(|(other, ..)| token.is(other))?;
+            inbox.arrived.remove(position)?
+        };
+        Some(to_python(token.py(), finished))
+    }
+
+    /// Whether the connection is sealed and every call has its outcome, taken or not.
+    fn has_ended(&self) -> bool {
+        self.inbox.try_lock().is_ok_and(|mut inbox| !inbox.gather())
     }
 
     /// Refuses new calls, and lets those under way finish.

@@ -53,19 +53,24 @@ impl PyInterpreter {
         Ok(unused)
     }
 
+    /// `record` is called once the updates are applied. If it is built in, no signal's handler can run between the two.
+    #[pyo3(signature = (step, feeds, stop, record = None))]
     fn run<'py>(
         &mut self,
         py: Python<'py>,
         step: &PyStep,
         feeds: &Feeds,
         stop: Option<&Stop>,
+        record: Option<&Bound<'py, PyAny>>,
     ) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let never = Stop::default();
         let Stop(stop) = stop.unwrap_or(&never);
         let fetches = py.detach(|| self.0.run_until(&step.step, &feeds.0, stop));
         let cause =
             |error| if stop.load(Ordering::Relaxed) { Error::Cancelled } else { Error::StepFailed(error) };
-        arrays(py, &fetches.map_err(|error| exception(py, cause(error)))?)
+        let fetches = fetches.map_err(|error| exception(py, cause(error)))?;
+        record.map(|record| record.call0()).transpose()?;
+        arrays(py, &fetches)
     }
 
     /// The whole of a variable, or the rows with these ids.

@@ -55,7 +55,9 @@ fn check_report(evidence: &Evidence, call: &Call) -> Verdict {
     let is_rewound = evidence.faults.iter().any(Fault::rewinds_log);
     let is_same = |one: &Loss, other: &Loss| {
         // Each run has its own keys to redo, which `check_keys_to_redo` judges.
-        let other = Loss { keys_to_redo: one.keys_to_redo.clone(), ..other.clone() };
+        // Both those and the steps that are back depend on when the answer was given.
+        let (keys_to_redo, brought_back) = (one.keys_to_redo.clone(), one.brought_back);
+        let other = Loss { keys_to_redo, brought_back, ..other.clone() };
         *one == other || is_rewound && *one == Loss { reason: one.reason.clone(), ..other }
     };
     for loss in told {

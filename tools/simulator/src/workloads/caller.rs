@@ -136,7 +136,7 @@ impl Caller {
     ) -> Self {
         let id = random.bits();
         let (workspace, run) = (script.workspace.name.clone(), script.run.clone());
-        let identity = Identity { workspace, owner: None, run, session: SessionId(id) };
+        let identity = Identity { workspace, owner: None, run, is_named: false, session: SessionId(id) };
         let inbox = Inbox {
             session: Session::new(masters, Some(identity), Limits::default()),
             history,

@@ -301,6 +301,7 @@ impl World {
             workspace,
             owner: None,
             run: run.into(),
+            is_named: false,
             session,
             attempt: 0,
             generation: None,

@@ -1,0 +1,104 @@
+"""What a session is told of rollbacks and of its history is true, and is of its own workspace."""
+
+import pytest
+
+import stepwise as sw
+from stepwise._session import control
+
+
+def counter(session):
+    count = sw.Graph().variable("count", (), "int64")
+    return session.compile(count, count.add(1))
+
+
+def lose_a_step(session, operator):
+    step, checkpoint = counter(session), operator.save()
+    step.run()
+    operator.restore(checkpoint)
+    return step
+
+
+def told(step):
+    with pytest.raises(sw.StepsLost) as lost:
+        step.run()
+    return lost.value
+
+
+def test_another_workspaces_loss_cannot_hide_a_sessions_own(cluster):
+    with cluster.session("one") as one, cluster.session("other") as other:
+        with cluster.session("one") as operator:
+            foreign = told(lose_a_step(one, operator))
+        with cluster.session("other") as operator:
+            step = lose_a_step(other, operator)
+        with pytest.raises(sw.InvalidRequest, match="another's: 'one'"):
+            other.acknowledge(foreign)
+        assert [loss.workspace for loss in told(step).losses] == ["other"]
+
+
+def test_a_loss_that_has_not_happened_cannot_be_acknowledged(cluster):
+    with cluster.session("early") as session, pytest.raises(sw.InvalidRequest, match="no such loss"):
+        session.acknowledge(sw.Loss(1, 0, [], [], True, "made up"))
+
+
+@pytest.mark.parametrize("run", ["unnamed-experiment", None])
+def test_a_run_is_told_of_losses_between_its_sessions_whatever_its_name(cluster, run):
+    workspace = f"between-{run}"
+    with cluster.session(workspace, run=run) as first:
+        step, checkpoint = counter(first), first.save()
+        step.run(key="batch")
+    with cluster.session(workspace) as operator:
+        operator.restore(checkpoint)
+    with cluster.session(workspace, run=first.run) as second:
+        lost = told(counter(second))
+        assert lost.keys == ["batch"]
+        second.acknowledge(lost)
+    with cluster.session(workspace, run=first.run) as third:
+        assert counter(third).run(key="batch").value == 0
+
+
+@pytest.mark.parametrize("last", [0, 1, 2])
+def test_steps_that_a_restore_brought_back_are_not_said_to_be_undone(cluster, last):
+    with cluster.session(f"back-{last}") as session, cluster.session(f"back-{last}") as operator:
+        step, checkpoints = counter(session), []
+        for _ in range(3):
+            step.run(), step.run()
+            checkpoints.append(session.save())
+        operator.restore(checkpoints[0])
+        operator.restore(checkpoints[last])
+        lost, standing = told(step), [commit.step for commit in session.history()]
+        assert lost.restored_step == standing[-1] and standing + lost.steps == [1, 2, 3, 4, 5, 6]
+
+
+def test_the_history_is_of_one_timeline_even_if_a_rollback_comes_between_its_pages(cluster, monkeypatch):
+    with cluster.session("pages") as session, cluster.session("pages") as trainer:
+        step = counter(trainer)
+        step.run(key="saved")
+        checkpoints, ask = [trainer.save()], control.history
+        step.run(key="again")
+
+        def ask_and_roll_back(connection, after):
+            page = ask(connection, after=after)
+            if checkpoints:
+                trainer.restore(checkpoints.pop())
+                step.run(key="again")
+            return page
+
+        monkeypatch.setattr(control, "history", ask_and_roll_back)
+        assert session.history() == [(1, "saved"), (3, "again")]
+
+
+def test_no_step_overtakes_one_whose_variant_could_not_be_compiled(cluster, monkeypatch):
+    with cluster.session("variant") as session:
+        g = sw.Graph()
+        digits, digit = g.variable("digits", (), "int64"), g.input("x", (), "int64") + 0
+        step = session.compile(updates=digits.assign(digits * 10 + digit))
+
+        def unavailable(*_):
+            raise sw.Unavailable("a shard is away")
+
+        with monkeypatch.context() as outage:
+            outage.setattr(session, "_compile", unavailable)
+            futures = [step.submit({digit: 1}), step.submit({"x": 2})]
+        assert all(isinstance(future.exception(), sw.Unavailable) for future in reversed(futures))
+        step.run({digit: 1}), step.run({"x": 2})
+        assert session.read(digits) == 12
