@@ -11,6 +11,8 @@ import dataclasses
 import hashlib
 import json
 import os
+import re
+import secrets
 import warnings
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
@@ -154,7 +156,7 @@ def parquet(
     window: int = 32_768,
     compare_times: bool = True,
 ) -> Dataset:
-    """The examples in some Parquet files. Only their footers are read here; the tasks read the rest.
+    """The examples in some Parquet files. Only footers and a sample are read here; tasks read the rest.
 
     Args:
         graph: The graph whose steps will read it.
@@ -176,7 +178,7 @@ def parquet(
         raise graph_error(operation, "columns must be a dict from each column's name to its dtype")
     location = os.fspath(location)
     try:
-        folder, listing, _ = _core.survey(
+        folder, listing, sample = _core.survey(
             location if location.startswith("s3://") else os.path.abspath(location)
         )
     except OSError as error:
@@ -192,15 +194,16 @@ def parquet(
     wanted = {key: kind if isinstance(kind, Column) else column(kind) for key, kind in columns.items()}
     for same in (data for data in graph._datasets if data.name == name):
         # A notebook's cell may be run twice.
-        if (same._folder, same._files, same.columns, same._order, same.epochs) == (
+        if (same._folder, same._files, same._sample, same.columns, same._order, same.epochs) == (
             folder,
             files,
+            sample,
             wanted,
             order,
             epochs,
         ):
             return same
-    return Dataset(graph, name, folder, files, wanted, order, epochs)
+    return Dataset(graph, name, folder, files, sample, wanted, order, epochs)
 
 
 class _Order(NamedTuple):
@@ -216,7 +219,7 @@ class _Pass(NamedTuple):
     order: int
     """A hash of all that decides which examples a position stands for. The files may move, or be copied."""
     contents: int
-    """A hash of the files' names, sizes and footers."""
+    """A hash of the files' names, sizes and footers, and of a sample of their data."""
     steps: int
     """The batches in all epochs, or -1 if they never end."""
 
@@ -234,12 +237,14 @@ class Dataset:
         name: str,
         folder: str,
         files: list[dict[str, Any]],
+        sample: int,
         columns: dict[str, Column],
         order: _Order,
         epochs: int | None,
     ) -> None:
         self.name, self.columns, self.epochs = name, columns, epochs
         self._graph, self._folder, self._files, self._order = graph, folder, files, order
+        self._sample = sample
         self._batch: dict[str, Tensor | Bag] | None = None
         self._lanes: int | None = None
         self.rows: int = sum(file["rows"] for file in files)
@@ -281,19 +286,36 @@ class Dataset:
     def restart(self, session: Session) -> None:
         """Goes back to the start of the first epoch, as before a second evaluation.
 
-        `sw.fit` does this by itself when the files are new.
+        `sw.fit` does this by itself when the files are new. If the program crashes and is run again, each
+        of its loops still carries on from where that loop stopped, so no pass is made twice.
         """
         if self._batch is None:
             raise self._error("nothing reads it yet: call batch() first")
-        self._record(session, position=0)
+        self._move(session, 0, f"{session.run}/")
+        session._notes.restarts[self.name] += 1
 
-    def _begin(self, session: Session, key: str, has_moved: bool) -> None:
-        """Restarts if the position was counted in other files. A step that this takes runs under `key`."""
+    def _move(self, session: Session, position: int, prefix: str) -> None:
+        """Sets the position. The step's key says where it was, for a loop that is resumed later."""
+        found = f"{int(session.read(self.position))}-{self._last_pass(session).order % 2**64:x}"
+        self._record(session, position, f"{prefix}{self._move_label()}-{found}-{secrets.token_hex(4)}")
+
+    def _moved_from(self, key: str) -> tuple[int, bool] | None:
+        """If a key is that of a `_move`, the position that it found, and whether that was in this order."""
+        found = "/restart-" in key and re.search(rf"/{self._move_label()}-(\d+)-(\w+)-\w+$", key)
+        return (int(found[1]), int(found[2], 16) == self._pass().order % 2**64) if found else None
+
+    def _move_label(self) -> str:
+        return f"restart-{_hash(self.name) % 2**48:012x}"
+
+    def _begin(self, session: Session, prefix: str, has_moved: bool) -> None:
+        """Restarts if the position was counted in other files. A step for that has its key in `prefix`."""
         position, last, this = int(session.read(self.position)), self._last_pass(session), self._pass()
         has_ended = 0 <= last.steps <= position
-        # New files can have the old ones' footers, as when only labels differ. So files that have moved count
-        # as the same only while there is still some of them to read.
-        if last.contents != this.contents or (has_ended and has_moved):
+        # Release 0.2 took no sample.
+        is_alike = last.contents in (this.contents, _hash(self._footers()))
+        # New files can have the old ones' footers and sample. So files that have moved count as the same only
+        # while there is still some of them to read.
+        if not is_alike or (has_ended and has_moved):
             if 0 < position < last.steps:
                 warnings.warn(
                     f"dataset {self.name!r} has new files, and begins at their first batch. The files before "
@@ -301,9 +323,17 @@ class Dataset:
                     RuntimeWarning,
                     stacklevel=1,
                 )
-            self._record(session, position=0, key=key)
-        elif last.order == this.order and last != this:
-            self._record(session, position=None, key=key)
+            self._move(session, 0, prefix)
+            return
+        if has_moved and position:
+            warnings.warn(
+                f"the files of dataset {self.name!r} have moved but look the same, so they are read on from "
+                f"batch {position}. If they are new, call its restart(session) first",
+                RuntimeWarning,
+                stacklevel=1,
+            )
+        if last.order == this.order and last != this:
+            self._record(session, None, f"{prefix}begin-{secrets.token_hex(4)}")
 
     def _remaining(self, session: Session) -> int | None:
         """How many of its batches are left, or None if the position is another order's or they never end."""
@@ -312,9 +342,9 @@ class Dataset:
         return max(0, self.steps - int(session.read(self.position)))
 
     def _last_pass(self, session: Session) -> _Pass:
-        return _Pass(*session.read(f"{self.name}/order").tolist())
+        return _Pass(*session.read(self._graph.variables[f"{self.name}/order"]).tolist())
 
-    def _record(self, session: Session, position: int | None, key: str | None = None) -> None:
+    def _record(self, session: Session, position: int | None, key: str) -> None:
         """Makes this the pass that the position is counted in, and sets the position if one is given."""
         updates = [self._graph.variables[f"{self.name}/order"].assign(np.array(self._pass()))]
         updates += [] if position is None else [self.position.assign(position)]
@@ -361,12 +391,14 @@ class Dataset:
         return position
 
     def _pass(self) -> _Pass:
-        contents = [(file["name"], file["rows"], file["footer"]) for file in self._files]
         return _Pass(
-            order=_hash([contents, self._order, self._lanes or 1]),
-            contents=_hash(contents),
+            order=_hash([self._footers(), self._order, self._lanes or 1]),
+            contents=_hash([self._footers(), self._sample]),
             steps=-1 if self.steps is None else self.steps,
         )
+
+    def _footers(self) -> list[tuple[str, int, int]]:
+        return [(file["name"], file["rows"], file["footer"]) for file in self._files]
 
     def _location(self) -> str:
         """A hash of the files together with their folder and times of modification."""

@@ -109,7 +109,7 @@ class Buffered(Batches):
 
 def _nth_missing(indices: list[int], n: int) -> int:
     """Of the natural numbers that are not among `indices`, the one that has `n` before it."""
-    for index in sorted(indices):
+    for index in sorted(set(indices)):
         if index > n:
             break
         n += 1

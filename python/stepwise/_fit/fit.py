@@ -22,6 +22,7 @@ from stepwise._graph.origin import graph_error
 from stepwise._session.base import Session
 from stepwise._session.records import Result
 from stepwise._session.step import CompiledStep
+from stepwise.data import Dataset
 
 
 def fit(
@@ -47,6 +48,9 @@ def fit(
     A step that fails by its own fault raises `StepFailed`, with its index as `batch`, once the steps in
     flight behind it have ended. Those may have committed; on resuming, the failed batch then runs after them.
 
+    It cannot run again the steps from before it, such as a `session.write`. So it first saves them, unless
+    `save_every` is None, and raises `StepsLost` if a rollback undoes them all the same.
+
     A dataset whose files are not those of the last night begins again at its first batch.
 
     Args:
@@ -70,6 +74,7 @@ def fit(
         patience: Gives up, raising the last error, after this many seconds of nothing but failures.
         skip_nonfinite: Whether to leave out a batch whose loss or gradient is NaN or infinite, and count it
             in the report's `skipped`. After 100 in a row it raises, since the model is then the likely cause.
+            A step that both reads a dataset and is fed is then run one at a time.
     """
     if not isinstance(step, CompiledStep):
         raise TypeError(f"fit takes a step from session.compile(fetch, updates), not {step!r}")
@@ -84,21 +89,38 @@ def fit(
     # Other files are other work, even in a run of the same name.
     suffix = "".join(f"@{data._location()}" for data in step._datasets() if name is None)
     source, saver = by_index(step, batches), Saver(step.session, save_every, final_save)
-    with _claimed(step.session, name) as name, contextlib.closing(Display(progress, logdir)) as display:
+    dataset = batches if isinstance(batches, Dataset) and name is not None else None
+    with (
+        _claimed(step.session, name, dataset) as claim,
+        contextlib.closing(Display(progress, logdir)) as display,
+    ):
         loop = Loop(
             step,
             source,
             saver,
             display,
-            prefix=f"{step.session.run}/{name}{suffix}/",
+            prefix=f"{step.session.run}/{claim.name}{suffix}/",
             in_flight=in_flight,
             on_result=on_result,
             patience=patience,
             skips=Skips(step, skip_nonfinite),
             end=math.inf if steps is None else steps,
             deadline=math.inf if seconds is None else time.monotonic() + seconds,
+            is_nested=claim.is_nested,
         )
-        return loop.run()
+        report = loop.run()
+        claim.has_ended = source.length is not None and loop.done >= source.length
+        return report
+
+
+@dataclass
+class _Claim:
+    """One loop's hold on a name."""
+
+    name: str
+    is_nested: bool
+    has_ended: bool = False
+    """Whether the loop has come to the end of its batches."""
 
 
 @dataclass
@@ -106,15 +128,18 @@ class _Names:
     """Of one session's loops."""
 
     unnamed_finished: int = 0
-    running: set[str] = field(default_factory=set)
+    running: dict[str, int] = field(default_factory=dict)
+    """The thread of each."""
+    passes: dict[str, tuple[int, int]] = field(default_factory=dict)
+    """For a named loop, the last pass that it ended, and how often its dataset had then been restarted."""
 
 
 _names: weakref.WeakKeyDictionary[Session, _Names] = weakref.WeakKeyDictionary()
-_names_lock = threading.Lock()
+_names_lock = threading.RLock()
 
 
 @contextlib.contextmanager
-def _claimed(session: Session, given: str | None) -> Iterator[str]:
+def _claimed(session: Session, given: str | None, dataset: Dataset | None) -> Iterator[_Claim]:
     """Of two loops under one name, each would take the other's batches for its own, and skip them."""
     with _names_lock:
         names = _names.setdefault(session, _Names())
@@ -123,9 +148,16 @@ def _claimed(session: Session, given: str | None) -> Iterator[str]:
             raise ValueError(
                 f"the loop {name!r} is still running on this session: give this one another name"
             )
-        names.running.add(name)
+        is_nested = threading.get_ident() in names.running.values()
+        names.running[name] = threading.get_ident()
+    # Each pass under one name has keys of its own, or a program that is run again could not tell them apart.
+    restarts = 0 if dataset is None else session._notes.restarts[dataset.name]
+    number, restarts_then = names.passes.get(name, (1, restarts))
+    number += dataset is not None and restarts != restarts_then
     try:
-        yield name
+        yield (claim := _Claim(name if number == 1 else f"{name}#{number}", is_nested))
         names.unnamed_finished += given is None
+        if dataset is not None and claim.has_ended and not is_nested:
+            names.passes[name] = number, restarts
     finally:
-        names.running.discard(name)
+        del names.running[name]

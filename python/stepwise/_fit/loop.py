@@ -7,13 +7,11 @@ history says where the loop stands: at the start, and after every rollback.
 from __future__ import annotations
 
 import math
-import re
-import secrets
 import time
 import warnings
 from collections import deque
 from collections.abc import Callable, Iterable
-from concurrent.futures import Future, wait
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 
 from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches
@@ -21,7 +19,8 @@ from stepwise._fit.display import Display
 from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Saver
 from stepwise._fit.skips import SKIPPED, Skips
-from stepwise._session.cancellable import abandon
+from stepwise._fit.start import Start, index_in
+from stepwise._session.cancellable import abandon, ends_within
 from stepwise._session.records import Result
 from stepwise._session.step import CompiledStep, Work
 from stepwise.errors import (
@@ -37,6 +36,12 @@ from stepwise.errors import (
 )
 
 LONG_WAIT_SECONDS = 1.0
+MOST_SETBACKS = 10
+"""How often in a row the program itself may take a loop back, with the loop getting no further in between."""
+
+
+class _Acknowledged(StepsLost):
+    """The rest of the program has accepted a rollback, so the cluster will not tell the loop of it."""
 
 
 @dataclass
@@ -55,6 +60,8 @@ class Loop:
     end: float
     """No batch from this one on is to be run."""
     deadline: float
+    is_nested: bool
+    """Whether it was called from another loop's callback."""
     report: FitReport = field(default_factory=FitReport)
     done: int = 0
     """Every batch before this one has committed, and has been reported. `window` holds the next few."""
@@ -69,10 +76,23 @@ class Loop:
     is_exhausted: bool = False
     """Whether the batches have run out."""
     failing_since: float | None = None
+    start: Start | None = None
+    heard: list[Loss] = field(default_factory=list)
+    """The losses that have been acknowledged on the session, by anyone, since the loop last looked."""
+    furthest: int = 0
+    setbacks: int = 0
+    """How often the rest of the program has accepted a rollback since `done` was last beyond `furthest`."""
+    alone: int | None = None
+    """No other batch is submitted while this one is under way."""
+    fatal: str | None = None
+    """Why a rollback has ended the loop, if one has."""
 
     def run(self) -> FitReport:
-        while not self._attempt():
-            pass
+        with self.step.session._notes.listening() as self.heard:
+            while not self._attempt():
+                pass
+        if self.fatal is not None:
+            raise StepsLost(self.fatal, self.report.losses)
         if self.done < self.batches.first:
             message = f"batch {self.done} was undone, and is no longer kept for replay"
             raise StepsLost(message, self.report.losses)
@@ -84,18 +104,26 @@ class Loop:
             warnings.warn(message, RuntimeWarning, stacklevel=1)
         elif not self.done and self.is_exhausted:
             warnings.warn("fit was given no batches, so nothing was trained", RuntimeWarning, stacklevel=1)
+        if self.start and self.start.has_undone_restart and self.done == self.report.resumed_from:
+            message = f"the run has already made the pass '{self.prefix}', so it was not made again"
+            warnings.warn(message, RuntimeWarning, stacklevel=1)
         return self.report
 
     def _attempt(self) -> bool:
         """Goes as far as it can. False means that it met a failure, and is ready to try again."""
         try:
             self._recover()
-            if self.done >= self.batches.first:
+            if self.fatal is None and self.done >= self.batches.first:
                 self._train()
+                self._check_heard()
                 self.saver.finish()
+                self._check_heard()
             return True
         except StepsLost as error:
             self._drain()
+            if any(loss.folder != self.step.session._folder() for loss in error.losses) or not error.losses:
+                # It is another workspace's, which a callback has met.
+                raise
             self._rewind(error)
         except (Unavailable, Overloaded, OutcomeUnknown) as error:
             self._drain()
@@ -129,6 +157,8 @@ class Loop:
         index = self.done + len(self.window)
         if time.monotonic() >= self.deadline:
             self.end = min(self.end, self.reached)
+        if self.window and self.alone == index - 1:
+            return False
         work = self._work(index) if index < self.end else None
         if work is None:
             self.is_exhausted |= index < self.end
@@ -140,9 +170,30 @@ class Loop:
             # The user's code has seen a failure and ended the streak. The window's may be still to come.
             return False
         self.streak = streak
-        self.window.append(self.step._submit(work, self._key(index)))
+        if self.skips.may_skip_rows and (work.variant.built.feeds or index in self.skips):
+            # If its feeds made it fail, the next step would take its rows, with other feeds.
+            self.alone = index
+        self.window.append(self._submit(work, index))
+        self.step.session._notes.loops.add(self.prefix)
         self.reached = max(self.reached, index + 1)
         return True
+
+    def _submit(self, work: Work, index: int, suffix: str | None = None) -> Future[Result]:
+        key = f"{self.prefix}{index}{suffix or self.skips.suffix(index)}"
+        # A step that went after another thread's acknowledgement would commit on the state that was restored.
+        with self.step.session._notes.acknowledging:
+            self._check_heard()
+            return self.step._submit(work, key)
+
+    def _check_heard(self) -> None:
+        with self.step.session._notes.acknowledging:
+            heard, self.heard[:] = self._unknown(self.heard), []
+        if heard:
+            raise _Acknowledged("the program has acknowledged a rollback", heard)
+
+    def _unknown(self, losses: list[Loss]) -> list[Loss]:
+        known = {loss.generation for loss in self.report.losses} if losses else set()
+        return list({loss.generation: loss for loss in losses if loss.generation not in known}.values())
 
     def _work(self, index: int) -> Work | None:
         """What to submit for a batch, or None past the end."""
@@ -155,7 +206,7 @@ class Loop:
 
     def _take_oldest(self) -> None:
         try:
-            result = self._await(self.window[0])
+            result = self._settle(self.done, self.window[0])
         except StepFailed as error:
             self._skip_or_raise(error)
             return
@@ -168,6 +219,25 @@ class Loop:
                 self.on_result(self.done, result)
         self.display.advance(self.done, result)
         self.done, self.failing_since = self.done + 1, None
+        if self.done > self.furthest:
+            self.furthest, self.setbacks = self.done, 0
+
+    def _settle(self, index: int, future: Future[Result]) -> Result | None:
+        """Waits for a batch's step. If that was a skip, it marks it as one."""
+        try:
+            result = self._await(future)
+        except KeyConflict:
+            if not self.skips.reads_datasets or self.skips.suffix(index):
+                raise
+            # Another session of the run may have skipped what this one tried, or the reverse. The key is
+            # taken, so asking again changes nothing, and other work is refused again.
+            self.skips.toggle(index)
+            work = self._work(index)
+            assert work is not None, "the batch has been submitted before"
+            result = self._await(self._submit(work, index))
+        if self.skips.lacks_mark(index):
+            self._await(self._submit(self.skips.mark(), index, SKIPPED))
+        return result
 
     def _skip_or_raise(self, error: StepFailed) -> None:
         """Deals with the failure of the oldest step in the window."""
@@ -180,18 +250,19 @@ class Loop:
             self.window.clear()
             if not all(isinstance(outcome, StepFailed) for outcome in outcomes):
                 # One of them may have trained on it after all, if another session changed the weights.
-                self.unsure = True
+                # By itself, the batch will either commit or be skipped.
+                self.unsure, self.alone = True, self.done
                 self._recover()
                 return
         self.skips.add(self.done)
         self.display.say(f"Skipping batch {self.done}: {error}")
         if self.window:
-            self.window[0] = self.step._submit(self.skips.work(), self._key(self.done))
+            self.window[0] = self._submit(self.skips.work(), self.done)
 
     def _await(self, future: Future[Result]) -> Result | None:
         """None if the step committed, but its fetches have expired."""
         # A step that is long in coming may be waiting for its shards, at the start or after a rollback.
-        while self.display.has_bar and wait([future], LONG_WAIT_SECONDS).not_done:
+        while self.display.has_bar and not ends_within(future, LONG_WAIT_SECONDS):
             self.step.session._await_loads(True, until=future.done)
         try:
             return future.result()
@@ -213,17 +284,20 @@ class Loop:
         time.sleep(min(0.05 + failing_for / 2, 1.0))
 
     def _rewind(self, error: StepsLost) -> None:
-        known = {loss.generation for loss in self.report.losses}
-        news = [loss for loss in error.losses if loss.generation not in known]
+        news = self._unknown(error.losses)
         for loss in news:
             self._note(loss)
         self.unsure, self.unacknowledged = True, error
+        self.setbacks += isinstance(error, _Acknowledged)
+        if self.setbacks > MOST_SETBACKS:
+            message = f"the program has taken the loop back {self.setbacks} times from batch {self.furthest}"
+            raise StepsLost(message, self.report.losses)
         if not news:
             # A callback may be using another session, which will go on saying the same.
             self._back_off(error)
 
     def _note(self, loss: Loss) -> None:
-        lost = self._indices(loss.keys_to_redo)
+        lost = set(self._indices(loss.keys_to_redo))
         self.report.losses.append(loss)
         self.report.lost_steps += len(lost)
         self.done = min([self.done, *lost])
@@ -236,14 +310,25 @@ class Loop:
             warnings.warn(message, RuntimeWarning, stacklevel=1)
 
     def _recover(self) -> None:
-        if self.unacknowledged is not None:
-            self.step.session.acknowledge(self.unacknowledged)
-            self.unacknowledged = None
         if not self.unsure:
             return
-        if self.step._datasets() and not self._committed():
-            # This is repeated after a rollback to before the loop's first step, which may have undone it.
-            self._begin_datasets()
+        session, history = self.step.session, self.step.session.history()
+        start = self.start = self.start or Start(self.step, self.prefix, history, self.is_nested)
+        if self.unacknowledged is not None:
+            if start.is_lost(history, self.unacknowledged.losses):
+                loss = self.unacknowledged.losses[-1]
+                self.fatal = (
+                    f"a rollback to step {loss.restored_step} undid steps from before this loop, which it "
+                    f"cannot run again: {loss.reason}. Call session.acknowledge(error), and repeat them"
+                )
+                return
+            session.acknowledge(self.unacknowledged)
+            self.unacknowledged = None
+        if self.reached is None:
+            start.check_writes()
+            start.secure(history, self.saver)
+        if self.step._datasets():
+            start.position_datasets(history)
         standing = self.batches.count_done(self._committed)
         if self.reached is None:
             self._check_is_same_work(standing)
@@ -257,41 +342,29 @@ class Loop:
         self.display.restart(self.done, min(self.end, length))
         self.unsure = False
 
-    def _begin_datasets(self) -> None:
-        """Restarts the datasets that have new files. Earlier loops' keys say where their files were."""
-        session = self.step.session
-        prefixes = {key.removesuffix(SKIPPED).rpartition("/")[0] for _, key in session.history()}
-        seen = {location for prefix in prefixes for location in re.findall(r"@([0-9a-f]{12})", prefix)}
-        for dataset in self.step._datasets():
-            has_moved = bool(seen) and dataset._location() in self.prefix and dataset._location() not in seen
-            dataset._begin(session, f"{self.prefix}begin-{secrets.token_hex(4)}", has_moved)
-
     def _check_is_same_work(self, standing: int) -> None:
         """Submits the last batch from before resuming again. Other work under its key is refused."""
         if standing <= self.batches.first:
             return
-        work, key = self._work(standing - 1), self._key(standing - 1)
+        work = self._work(standing - 1)
         if work is None:
             raise KeyConflict(
                 f"{standing} batches have committed under '{self.prefix}', and these are fewer, so they are "
                 "not the same: give this loop a name of its own",
-                key,
+                f"{self.prefix}{standing - 1}",
             )
-        self._await(self.step._submit(work, key))
+        self._settle(standing - 1, self._submit(work, standing - 1))
 
     def _committed(self) -> list[int]:
         """The indices in the history, whether trained on or skipped. Takes note of the skipped ones."""
         keys = [key for _, key in self.step.session.history()]
-        self.skips.reconcile(self._indices(key for key in keys if key.endswith(SKIPPED)))
-        return self._indices(keys)
-
-    def _key(self, index: int) -> str:
-        return f"{self.prefix}{index}{SKIPPED if index in self.skips else ''}"
+        marked = self._indices(key for key in keys if key.endswith(SKIPPED))
+        plain = self._indices(key for key in keys if not key.endswith(SKIPPED))
+        self.skips.reconcile(marked, plain)
+        return marked + plain
 
     def _indices(self, keys: Iterable[str]) -> list[int]:
-        ours = (key.removeprefix(self.prefix) for key in keys if key.startswith(self.prefix))
-        tails = (tail.removesuffix(SKIPPED) for tail in ours)
-        return [int(tail) for tail in tails if tail.isdecimal()]
+        return [index for key in keys if (index := index_in(key, self.prefix)) is not None]
 
 
 def _name_batch(error: StepFailed, index: int, advice: str = "") -> None:

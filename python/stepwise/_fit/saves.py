@@ -49,6 +49,14 @@ class Saver:
             self._under_way = self._session.start_save(), committed
             self._last_index, self._last_time = submitted, time.monotonic()
 
+    def save_first(self, step: int, standing: set[int]) -> None:
+        """Waits for a checkpoint that holds this step, unless saves are to be made only at the end."""
+        if min(self._every_steps, self._every_seconds) == math.inf:
+            return
+        if not any(it.step >= step and it.step in standing for it in self._session.checkpoints()):
+            self._under_way = self._session.start_save(), 0
+            self.collect(wait=True)
+
     def collect(self, wait: bool) -> None:
         """Takes the outcome of the save under way. If it failed, but for a rollback, training goes on."""
         if self._under_way is None or not (wait or self._under_way[0].done()):

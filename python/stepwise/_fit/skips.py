@@ -1,7 +1,10 @@
 """Batches that a loop leaves out because their loss or gradient is not finite.
 
-A skip is a step of its own, which moves the datasets on and changes nothing else. It commits under the
-batch's key with a suffix. So the history has no gap, and a loop that resumes or replays knows of the skip.
+A skip is marked by a step that changes nothing, under the batch's key with a suffix. So the history has no
+gap, and a loop that resumes or replays knows of the skip.
+
+If the step reads datasets, another step comes first and moves them on. That has the batch's own key, so that
+two sessions of one run cannot both take rows for one index. In release 0.2 the marked step did this itself.
 """
 
 from __future__ import annotations
@@ -22,8 +25,11 @@ class Skips:
     def __init__(self, step: CompiledStep, allowed: bool) -> None:
         self._session, self._datasets, self._allowed = step.session, step._datasets(), allowed
         self._indices: set[int] = set()
-        self._work: Work | None = None
+        self._marked: set[int] = set()
+        self._only_marked: set[int] = set()
+        self._works: dict[bool, Work] = {}
         self.reads_datasets = bool(self._datasets)
+        self.may_skip_rows = allowed and self.reads_datasets
 
     def __contains__(self, index: int) -> bool:
         return index in self._indices
@@ -45,16 +51,35 @@ class Skips:
         assert index not in self, "a batch is skipped once"
         self._indices.add(index)
 
-    def reconcile(self, committed: Iterable[int]) -> None:
-        """Takes in the skips that the history holds."""
+    def toggle(self, index: int) -> None:
+        """Takes the other view of a batch, which another session may have skipped or trained on."""
+        self._indices ^= {index}
+
+    def reconcile(self, marked: Iterable[int], plain: Iterable[int]) -> None:
+        """Takes in the indices that the history holds with the suffix, and those that it holds without."""
+        self._marked = set(marked)
+        self._only_marked = self._marked.difference(plain)
         # A fed batch is the same after a rollback, so it is skipped again without being tried. But a rollback
         # may change which of a dataset's batches an index stands for.
-        self._indices = {*committed, *([] if self.reads_datasets else self._indices)}
+        self._indices = {*self._marked, *([] if self.reads_datasets else self._indices)}
+
+    def suffix(self, index: int) -> str:
+        """What follows the index in the key of the step that stands for a batch."""
+        return SKIPPED if index in self and (not self.reads_datasets or index in self._only_marked) else ""
+
+    def lacks_mark(self, index: int) -> bool:
+        return index in self and self.reads_datasets and index not in self._marked
 
     def work(self) -> Work:
         """The step that stands for a skipped batch."""
-        if self._work is None:
-            advances = [dataset._advance for dataset in self._datasets]
-            step = self._session.compile(None if advances else Graph().constant(True), advances)
-            self._work = step._prepare({})
-        return self._work
+        return self._compiled(self.reads_datasets)
+
+    def mark(self) -> Work:
+        return self._compiled(False)
+
+    def _compiled(self, advances: bool) -> Work:
+        if advances not in self._works:
+            updates = [dataset._advance for dataset in self._datasets if advances]
+            step = self._session.compile(None if updates else Graph().constant(True), updates)
+            self._works[advances] = step._prepare({})
+        return self._works[advances]

@@ -18,6 +18,7 @@ from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
 from stepwise._session import export, write
 from stepwise._session.built import BuiltStep
+from stepwise._session.notes import Notes
 from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
 from stepwise._session.snapshot import Snapshot
 from stepwise._session.step import Committed, CompiledStep, failed
@@ -56,6 +57,7 @@ class Session(ABC):
     def __init__(self, workspace: str, run: str | None) -> None:
         self._token = secrets.token_hex(5)
         self._made_up_keys = itertools.count()
+        self._notes = Notes()
         self.workspace = workspace
         """The name of its workspace."""
         self.run: str = _RunName(f"unnamed-{self._token}" if run is None else run)
@@ -113,7 +115,9 @@ class Session(ABC):
             info = _find(self.variables(), name)
         if not isinstance(variable, str) and (info.dtype, info.shape) != (variable.dtype, variable.shape):
             raise graph_error(f"write to '{name}'", f"the workspace has it as {info.dtype}{list(info.shape)}")
-        return self._write(info, write.assignment(info, values, _rows(info, rows, "write to")), progress)
+        result = self._write(info, write.assignment(info, values, _rows(info, rows, "write to")), progress)
+        self._notes.writes[name] = result.step
+        return result
 
     def save(self, *, full: bool = False, progress: bool | None = None) -> Checkpoint:
         """Saves the workspace as of the session's earlier steps, and returns once that is durable.
@@ -161,7 +165,10 @@ class Session(ABC):
         if not isinstance(checkpoint, Checkpoint | str):
             raise TypeError(f"restore takes one of session.checkpoints(), or its id, not {checkpoint!r}")
         counts = self._shard_counts(shards) if shards else None
-        loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id, counts)
+        # A serial session refuses no step after a restore, so a loop must hear of it before its next.
+        with self._notes.acknowledging:
+            loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id, counts)
+            self._notes.tell_listeners([loss])
         try:
             self.acknowledge(loss)
         except Error:
@@ -209,10 +216,13 @@ class Session(ABC):
 
         It raises `InvalidRequest` if they are another workspace's. Each `Loss` names its `workspace`.
         """
-        for loss in [error] if isinstance(error, Loss) else error.losses:
+        losses = [error] if isinstance(error, Loss) else error.losses
+        for loss in losses:
             if not self._owns(loss):
                 raise InvalidRequest(f"the loss is not this workspace's, but another's: {loss.workspace!r}")
+        self._notes.tell_listeners(losses)
         self._acknowledge(error.generation)
+        self._notes.acknowledged = max(self._notes.acknowledged, error.generation)
 
     @abstractmethod
     def history(self) -> list[Commit]:

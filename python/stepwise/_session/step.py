@@ -208,9 +208,11 @@ class CompiledStep:
         return self.session._submit(work.variant.handle, key, work.feeds, self._finisher(work.variant, key))
 
     def _finisher(self, variant: Variant, key: str) -> Callable[[Committed], Result]:
-        start = time.perf_counter()
+        start, notes = time.perf_counter(), self.session._notes
+        acknowledged = notes.acknowledged
 
         def finish(committed: Committed) -> Result:
+            notes.newest = max(notes.newest, (acknowledged, committed[0], key))
             fetches = dict(zip(variant.built.fetch_keys, committed[1], strict=True))
             return Result(committed[0], key, time.perf_counter() - start, fetches, self._form)
 

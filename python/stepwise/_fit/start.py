@@ -1,0 +1,96 @@
+"""What a loop builds on: the steps before it, which it cannot run again, and its datasets' positions."""
+
+from __future__ import annotations
+
+import itertools
+import re
+
+from stepwise._fit.saves import Saver
+from stepwise._fit.skips import SKIPPED
+from stepwise._session.records import Commit
+from stepwise._session.step import CompiledStep
+from stepwise.errors import InvalidRequest, Loss
+
+
+def index_in(key: str, prefix: str) -> int | None:
+    """The index of the batch that a key is for, if it is of the loop with this prefix."""
+    tail = key.removeprefix(prefix).removesuffix(SKIPPED)
+    return int(tail) if key.startswith(prefix) and tail.isdecimal() else None
+
+
+class Start:
+    """The workspace as one call of `sw.fit` found it."""
+
+    def __init__(self, step: CompiledStep, prefix: str, history: list[Commit], is_nested: bool) -> None:
+        self._step, self._session, self._prefix = step, step.session, prefix
+        self._last_batch = self._last_batch_in(history)
+        notes = self._session._notes
+        # A program that is run again repeats what it did between its loops, but not what a callback did.
+        self._is_rerun = self._last_batch > 0 and prefix not in notes.loops and not is_nested
+        before = itertools.takewhile(lambda commit: not commit.key.startswith(prefix), history)
+        self._needed = {commit.step for commit in list(before)[-1:]}
+        # The history lacks this step if a loss that the session has yet to hear of has undone it.
+        acknowledged, newest, key = notes.newest
+        is_new = prefix not in notes.loops and not key.startswith(prefix)
+        if newest and acknowledged == notes.acknowledged and is_new:
+            self._needed.add(newest)
+        self.has_undone_restart = False
+        """Whether it has put back a position that this session's program had restarted."""
+
+    def is_lost(self, history: list[Commit], losses: list[Loss]) -> bool:
+        """Whether these losses, which left this history, undid a step from before the loop."""
+        if not self._needed.issubset(commit.step for commit in history):
+            return True
+        # An earlier session of the run may have run steps that were gone before this call looked.
+        has_begun = self._last_batch_in(history) > 0
+        return not has_begun and any(map(self._undid_earlier_steps, losses))
+
+    def _undid_earlier_steps(self, loss: Loss) -> bool:
+        to_redo = set(loss.keys_to_redo)
+        earlier = itertools.takewhile(lambda key: not key.startswith(self._prefix), loss.keys)
+        return any(key in to_redo for key in earlier)
+
+    def secure(self, history: list[Commit], saver: Saver) -> None:
+        """Saves the steps before the loop, so that no failure can undo them."""
+        if self._needed:
+            saver.save_first(max(self._needed), {commit.step for commit in history})
+
+    def check_writes(self) -> None:
+        """Refuses, once, to carry on from variables that the program has set back by being run again."""
+        writes, updated = self._session._notes.writes, self._step._plain.built.native.updated_variables()
+        names = [name for name in updated if self._is_rerun and writes.pop(name, 0) > self._last_batch]
+        if names:
+            raise InvalidRequest(
+                f"session.write has replaced {', '.join(map(repr, names))} since the loop '{self._prefix}' "
+                "trained on it, so carrying on would leave that training out. Restore a checkpoint, and "
+                "write only when the run first starts. If the write is meant, call fit again"
+            )
+
+    def position_datasets(self, history: list[Commit]) -> None:
+        """Puts each dataset where the loop's next batch is. It is repeated after a rollback."""
+        last_batch = self._last_batch_in(history)
+        if not last_batch:
+            self._begin_datasets(history)
+        elif self._is_rerun and last_batch <= self._last_batch:
+            self._resume_datasets([key for step, key in history if step > last_batch])
+
+    def _begin_datasets(self, history: list[Commit]) -> None:
+        """Restarts the datasets that have new files. Earlier loops' keys say where their files were."""
+        prefixes = {key.removesuffix(SKIPPED).rpartition("/")[0] for _, key in history}
+        seen = {location for prefix in prefixes for location in re.findall(r"@([0-9a-f]{12})", prefix)}
+        for dataset in self._step._datasets():
+            has_moved = bool(seen) and dataset._location() in self._prefix and dataset._location() not in seen
+            dataset._begin(self._session, self._prefix, has_moved)
+
+    def _resume_datasets(self, later_keys: list[str]) -> None:
+        """Where the run has moved a dataset since the loop's last batch, the first move says where it was."""
+        for dataset in self._step._datasets():
+            moves = {key: found for key in later_keys if (found := dataset._moved_from(key))}
+            position, is_same_order = next(iter(moves.values()), (0, False))
+            if is_same_order and any(key.startswith(f"{self._session.run}/") for key in moves):
+                dataset._move(self._session, position, self._prefix)
+                self.has_undone_restart |= self._session._notes.restarts[dataset.name] > 0
+
+    def _last_batch_in(self, history: list[Commit]) -> int:
+        """The step of the loop's last batch, or 0."""
+        return next((step for step, key in reversed(history) if index_in(key, self._prefix) is not None), 0)

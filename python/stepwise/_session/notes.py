@@ -1,0 +1,44 @@
+"""What a session remembers of its own calls, for `sw.fit`, which shares it with the rest of the program."""
+
+from __future__ import annotations
+
+import contextlib
+import threading
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from stepwise.errors import Loss
+
+
+@dataclass
+class Notes:
+    """Of one session."""
+
+    acknowledged: int = 0
+    """The newest generation that it has acknowledged."""
+    newest: tuple[int, int, str] = (0, 0, "")
+    """What it had acknowledged when it submitted its newest step to commit, and that step and its key."""
+    writes: dict[str, int] = field(default_factory=dict)
+    """The last step in which `session.write` set each variable."""
+    restarts: Counter[str] = field(default_factory=Counter)
+    """How often the program has restarted each dataset."""
+    loops: set[str] = field(default_factory=set)
+    """The prefixes of the loops that have submitted new batches."""
+    acknowledging: threading.RLock = field(default_factory=threading.RLock)
+    """While a thread holds this, no other can tell the listeners of a loss, or acknowledge one."""
+    _listeners: dict[object, list[Loss]] = field(default_factory=dict)
+
+    @contextlib.contextmanager
+    def listening(self) -> Iterator[list[Loss]]:
+        """Gives a list to which each new loss is added, before anyone acknowledges it on this session."""
+        token = object()
+        try:
+            yield self._listeners.setdefault(token, [])
+        finally:
+            del self._listeners[token]
+
+    def tell_listeners(self, losses: list[Loss]) -> None:
+        with self.acknowledging:
+            for heard in list(self._listeners.values()):
+                heard.extend(loss for loss in losses if loss.generation > self.acknowledged)

@@ -1,0 +1,226 @@
+"""`sw.fit` ends with the result of an undisturbed run or raises, whatever else the program does."""
+
+import contextlib
+import os
+import shutil
+import signal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import signals
+
+import stepwise as sw
+
+pytestmark = pytest.mark.filterwarnings(
+    "ignore:fit skipped", "ignore:the run has already made", "ignore:a rollback also undid"
+)
+
+ROWS = 200
+
+
+class Crash(Exception):
+    pass
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    return tmp_path_factory.mktemp("allowed")
+
+
+@pytest.fixture(scope="module")
+def cluster(root):
+    with sw.local(1, 1, read_roots=root) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def folder(root, request):
+    return root / request.node.name
+
+
+@pytest.fixture(params=["serial", "cluster"])
+def session(request, cluster):
+    with sw.serial() if request.param == "serial" else cluster.session(request.node.name) as opened:
+        yield opened
+
+
+def write(folder, **columns):
+    folder.mkdir(parents=True)
+    pq.write_table(pa.table(columns), folder / "part.parquet")
+    return folder
+
+
+def once(at, action):
+    actions = {at: action}
+    return lambda index, _: actions.pop(index, lambda: None)()
+
+
+def crash():
+    raise Crash
+
+
+def counting(session, folder, name="seen", rows=ROWS):
+    """A step that counts how often it has seen each id, and its dataset."""
+    g = sw.Graph()
+    data = sw.data.parquet(g, "data", folder, {"id": "int64"}, rows // 20, seed=1)
+    return session.compile(
+        updates=g.variable(name, (rows,), "int64").scatter_add(data.batch()["id"], 1)
+    ), data
+
+
+def adding(session):
+    return session.compile(updates=sw.Graph().variable("total", (), "int64").add(1))
+
+
+@pytest.mark.parametrize("at", [10, 19])
+@pytest.mark.parametrize("how", ["acknowledges", "restores", "fits"])
+def test_it_replays_a_rollback_that_its_callback_has_accepted(cluster, folder, how, at):
+    with cluster.session(folder.name) as session, cluster.session(folder.name) as operator:
+        step, data = counting(session, write(folder, id=np.arange(ROWS)))
+        other, checkpoint = adding(session), session.save()
+
+        def roll_back():
+            session.read("seen")
+            loss = (session if how == "restores" else operator).restore(checkpoint)
+            if how == "acknowledges":
+                session.acknowledge(loss)
+            elif how == "fits":
+                sw.fit(other, 2, name="evaluation")
+
+        report = sw.fit(step, data, 4, on_result=once(at, roll_back))
+        assert (session.read("seen") == 1).all() and report.lost_steps > at and len(report.losses) == 1
+
+
+def test_a_callback_that_always_restores_ends_the_loop(session):
+    step, checkpoint = adding(session), session.save()
+    with pytest.raises(sw.StepsLost, match="taken the loop back"):
+        sw.fit(step, 10, on_result=lambda index, _: index == 5 and session.restore(checkpoint))
+
+
+@pytest.mark.parametrize("when", ["during", "before", "before a new session"])
+def test_it_raises_the_loss_of_a_step_from_before_it(cluster, folder, when):
+    with contextlib.ExitStack() as stack, cluster.session(folder.name) as operator:
+        session = stack.enter_context(cluster.session(folder.name, run="night"))
+        step, checkpoint = adding(session), session.save()
+        session.write("total", 1000)
+        roll_back = once(5, lambda: operator.restore(checkpoint))
+        if when != "during":
+            roll_back(5, None)
+        if when == "before a new session":
+            step = adding(session := stack.enter_context(cluster.session(folder.name, run="night")))
+        with pytest.raises(sw.StepsLost, match="from before this loop") as lost:
+            sw.fit(step, 30, on_result=roll_back)
+        with pytest.raises(sw.StepsLost):
+            step.run()
+        session.acknowledge(lost.value)
+        session.write("total", 1000)
+        assert sw.fit(step, 30).steps == 30 and session.read("total") == 1030
+
+
+@pytest.mark.parametrize("saves", [True, False])
+def test_the_loss_of_the_log_does_not_hide_that_of_a_write_before_it(saves):
+    with sw.local(1, 1, machines=2) as cluster, cluster.session(run="night") as session:
+
+        def wipe():
+            (master,) = cluster.nodes("master")
+            os.kill(master.pid, signal.SIGKILL)
+            signals.await_end(master.pid)
+            shutil.rmtree(master.data)
+            cluster.restart(master)
+
+        step = adding(session)
+        session.write("total", 1000)
+        with contextlib.nullcontext() if saves else pytest.raises(sw.StepsLost, match="before this loop"):
+            sw.fit(step, 30, 1, 1000 if saves else None, on_result=once(5, wipe))
+        assert not saves or session.read("total") == 1030
+
+
+@pytest.mark.parametrize("name", [None, "train"])
+def test_a_program_of_several_passes_makes_each_once_however_often_it_crashes(cluster, folder, name):
+    write(folder, id=np.arange(ROWS))
+    for crash_at in [(1, 3), (2, 5), (2, 12), None, None]:
+        with contextlib.suppress(Crash), cluster.session(folder.name, run="night") as session:
+            step, data = counting(session, folder)
+            for number in range(3):
+                if number:
+                    data.restart(session)
+                on_result = once(crash_at[1], crash) if crash_at and crash_at[0] == number else None
+                sw.fit(step, data, 1, on_result=on_result, name=name)
+            assert crash_at is None and (session.read("seen") == 3).all()
+
+
+def test_a_restart_after_a_loop_has_raised_begins_the_pass_again(session, folder):
+    step, data = counting(session, write(folder, id=np.arange(ROWS)))
+    with pytest.raises(Crash):
+        sw.fit(step, data, 1, on_result=once(4, crash))
+    data.restart(session)
+    assert sw.fit(step, data).steps == 25
+
+
+def test_it_does_not_carry_on_from_weights_that_the_program_has_written_again(cluster):
+    def program(on_result):
+        with cluster.session("written", run="night") as session:
+            step = adding(session)
+            session.write("total", 1000)
+            sw.fit(step, 30, on_result=on_result)
+
+    with pytest.raises(Crash):
+        program(once(5, crash))
+    with pytest.raises(sw.InvalidRequest, match="has replaced 'total'"):
+        program(None)
+
+
+@pytest.mark.parametrize("rows", [ROWS, 400_000])
+def test_new_files_with_the_footers_of_unfinished_ones_begin_at_their_first_batch(session, folder, rows):
+    def night(name, clicked, **options):
+        write(folder / name, id=np.arange(rows), clicked=np.arange(rows) % 2 == clicked)
+        step, data = counting(session, folder / name, name, rows)
+        sw.fit(step, data, **options)
+        return data._files[0]["footer"]
+
+    monday = night("monday", 0, steps=15)
+    with pytest.warns(RuntimeWarning, match="left at batch 15"):
+        assert night("tuesday", 1) == monday
+    assert (session.read("tuesday") == 1).all()
+
+
+def test_files_that_have_been_copied_are_read_on_with_a_warning(session, folder):
+    sw.fit(*counting(session, write(folder / "old", id=np.arange(ROWS))), steps=15)
+    with pytest.warns(RuntimeWarning, match="read on from batch 15"):
+        sw.fit(*counting(session, shutil.copytree(folder / "old", folder / "new")))
+    assert (session.read("seen") == 1).all()
+
+
+def summing(session, folder, is_fed=False):
+    """A step that adds its rows to `total` by gradient descent, each times a feed if it `is_fed`."""
+    g = sw.Graph()
+    data = sw.data.parquet(g, "data", folder, {"x": "float32"}, 10)
+    loss = -(data.batch()["x"] * g.variable("total", ()) * (g.input("weight", ()) if is_fed else 1)).sum()
+    return session.compile(loss, sw.optim.SGD(1).minimize(loss)), data
+
+
+def test_a_bad_feed_is_skipped_with_its_own_rows(session, folder):
+    step, _ = summing(session, write(folder, x=np.repeat(np.arange(20, dtype="float32"), 10)), is_fed=True)
+    asked = []
+
+    def feeds(index):
+        asked.append(index)
+        assert len(asked) < 1000, "it is going round in circles"
+        return {"weight": np.nan if index == 3 else index}
+
+    assert sw.fit(step, feeds, steps=20, skip_nonfinite=True).skipped_batches == [3]
+    assert session.read("total") == 10 * sum(index * index for index in range(20) if index != 3)
+
+
+@pytest.mark.parametrize("in_flight", [1, 2])
+def test_a_paused_program_accepts_the_skip_that_its_successor_made(cluster, folder, in_flight):
+    write(folder, x=np.where(np.arange(ROWS) == 55, np.nan, 1).astype("float32"))
+
+    def program(**options):
+        with cluster.session(folder.name, run="night") as session:
+            report = sw.fit(*summing(session, folder), in_flight, skip_nonfinite=True, **options)
+            return report.steps, report.skipped_batches, session.read("total")
+
+    assert program(on_result=once(2, lambda: program(steps=10))) == program() == (19, [5], 190)
