@@ -237,8 +237,12 @@ class SerialSession(Session):
             done = _Done(max(self._head(), self._highest_undone) + 1, fingerprint)
             # The updates and the key are one action, which Ctrl-C cannot divide.
             record = functools.partial(self._keys.__setitem__, key, done)
-            fetches = interpreter.run(handle.step, feeds, stop, record)
-            self._keep(done.step, fetches)
+            fetches: list[np.ndarray] = []
+            try:
+                interpreter.run(handle.step, feeds, stop, record, fetches)
+            finally:
+                if key in self._keys:
+                    self._keep(done.step, fetches)
             return done.step, fetches
 
     def _keep(self, step: int, fetches: list[np.ndarray]) -> None:

@@ -4,6 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 use stepwise_graph::serial::Interpreter;
 use stepwise_protocol::client::{Error, VariableInfo};
 
@@ -53,24 +54,25 @@ impl PyInterpreter {
         Ok(unused)
     }
 
-    /// `record` is called once the updates are applied. If it is built in, no signal's handler can run between the two.
-    #[pyo3(signature = (step, feeds, stop, record = None))]
+    /// Once the updates are applied, it calls `record` and adds the fetches to `fetched`. If `record` is built in, no signal's
+    /// handler can run in between.
     fn run<'py>(
         &mut self,
         py: Python<'py>,
         step: &PyStep,
         feeds: &Feeds,
         stop: Option<&Stop>,
-        record: Option<&Bound<'py, PyAny>>,
-    ) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        record: &Bound<'py, PyAny>,
+        fetched: &Bound<'py, PyList>,
+    ) -> PyResult<()> {
         let never = Stop::default();
         let Stop(stop) = stop.unwrap_or(&never);
         let fetches = py.detach(|| self.0.run_until(&step.step, &feeds.0, stop));
         let cause =
             |error| if stop.load(Ordering::Relaxed) { Error::Cancelled } else { Error::StepFailed(error) };
         let fetches = fetches.map_err(|error| exception(py, cause(error)))?;
-        record.map(|record| record.call0()).transpose()?;
-        arrays(py, &fetches)
+        record.call0()?;
+        arrays(py, &fetches)?.into_iter().try_for_each(|array| fetched.append(array))
     }
 
     /// The whole of a variable, or the rows with these ids.
