@@ -101,6 +101,8 @@ fn functions_of_one_element_are_accurate_everywhere() {
     check(UnaryOp::Atan, 3, libm::atan);
     check(UnaryOp::Exp, 1, libm::exp);
     check(UnaryOp::Log, 1, libm::log);
+    check(UnaryOp::Log2, 1, libm::log2);
+    check(UnaryOp::Log10, 1, libm::log10);
     check(UnaryOp::Log1p, 2, libm::log1p);
     check(UnaryOp::Sigmoid, 4, |x| if x < -40.0 { libm::exp(x) } else { 1.0 / (1.0 + libm::exp(-x)) });
     check(UnaryOp::Softplus, 4, |x| if x > 40.0 { x } else { libm::log1p(libm::exp(x)) });
@@ -129,6 +131,8 @@ fn they_are_in_single_precision_too_and_the_same_on_every_instruction_set() {
     };
     check(UnaryOp::Exp, 1, libm::exp);
     check(UnaryOp::Log, 1, libm::log);
+    check(UnaryOp::Log2, 1, libm::log2);
+    check(UnaryOp::Log10, 1, libm::log10);
     check(UnaryOp::Log1p, 2, libm::log1p);
     check(UnaryOp::Expm1, 3, libm::expm1);
     check(UnaryOp::Tanh, 3, libm::tanh);

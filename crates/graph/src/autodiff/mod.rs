@@ -200,9 +200,9 @@ impl Backpropagation<'_> {
         let term = match op {
             Op::Pure(pure) => {
                 let replicas = emitter.graph.replicas_of(call.grad);
-                return pure
-                    .gradient(emitter, call, position)?
-                    .map_or(Ok(()), |term| self.owe(input, term, replicas));
+                let term = pure.gradient(emitter, call, position);
+                let term = term.map_err(|error| emitter.graph.blame(call.output.node, error.message))?;
+                return term.map_or(Ok(()), |term| self.owe(input, term, replicas));
             }
             _ if self.per_replica => {
                 let message =

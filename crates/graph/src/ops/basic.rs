@@ -130,6 +130,10 @@ impl Operation for StopGradient {
     fn is_rowwise(&self, _: &[&TensorType]) -> bool {
         true
     }
+
+    fn gradient(&self, _: &Backward<'_>, _: usize) -> Gradient {
+        Ok(None)
+    }
 }
 
 /// `(condition, value)`: `value`, if every element of the condition is true. Otherwise the step fails.

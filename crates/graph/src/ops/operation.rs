@@ -4,7 +4,7 @@ use stepwise_tensor::{DType, Result, Shape, Tensor, TensorError, ensure, kernels
 
 use super::Outputs;
 use super::backward::{Backward, Gradient};
-use crate::{Dim, TensorType};
+use crate::{Dim, GraphError, Origin, TensorType};
 
 /// The fixed cost of running any operation.
 pub(super) const CALL_NS: f64 = 150.0;
@@ -39,9 +39,10 @@ pub(super) trait Operation {
         false
     }
 
-    /// The gradient for one input. Called only if that input and the output are floats.
+    /// The gradient for one input. Called only if that input and the output are floats. A zero has to be stated.
     fn gradient(&self, _back: &Backward<'_>, _input: usize) -> Gradient {
-        Ok(None)
+        let message = "it has no gradient: use stop_gradient".into();
+        Err(GraphError { operation: "grad".into(), origin: Origin::default(), message })
     }
 }
 

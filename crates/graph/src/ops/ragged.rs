@@ -7,7 +7,7 @@ use super::backward::{Backward, Gradient};
 use super::operation::{Inputs, Operation, Sizes, exactly, into_shape, leading, one, typed};
 use super::rules::{dim_at, show, splice, unify_all};
 use super::{BinaryOp, Gather, Outputs};
-use crate::{Dim, TensorType};
+use crate::{Dim, TensorType, Value};
 
 /// `(x)` to `(values, inverse)`: the distinct elements, ascending, and for each element of `x` its int64
 /// position among them.
@@ -28,6 +28,15 @@ impl Operation for Unique {
 
     fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
         sizes.sort_ns()
+    }
+
+    /// Elements that are equal share their value's gradient equally, as those that tie for a maximum do.
+    fn gradient(&self, back: &Backward<'_>, _: usize) -> Gradient {
+        let inverse = Value { output: 1, ..back.output };
+        let mut inputs = vec![back.broadcast_like(back.number(1.0)?, inverse)?, inverse];
+        let segments = back.length(back.output, 0, &mut inputs)?;
+        let counts = back.emit(SegmentSum { segments }, &inputs)?;
+        back.emit(Gather { axis: 0 }, &[back.div(back.grad, counts)?, inverse]).map(Some)
     }
 }
 

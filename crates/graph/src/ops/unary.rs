@@ -41,7 +41,7 @@ impl Operation for Unary {
         let element_ns = match self.op {
             Sqrt | Rsqrt | Reciprocal | Hash | Exp | Expm1 => 0.4,
             Log | Log1p | Sigmoid | Sin | Cos | Tan | Atan | Tanh | Erf => 0.7,
-            Softplus => 1.4,
+            Softplus | Log2 | Log10 => 1.4,
             _ => 0.0,
         };
         sizes.traffic_ns() + element_ns * sizes.output()
@@ -62,6 +62,8 @@ impl Operation for Unary {
             Neg => return of(Neg, grad).map(Some),
             Relu => return back.emit(BinaryOp::WherePositive, &[grad, y]).map(Some),
             Log => return back.div(grad, x).map(Some),
+            Log2 => return back.div(times(std::f64::consts::LOG2_E, grad)?, x).map(Some),
+            Log10 => return back.div(times(std::f64::consts::LOG10_E, grad)?, x).map(Some),
             Log1p => return back.div(grad, back.add(x, one()?)?).map(Some),
             Sqrt => return back.div(grad, times(2.0, y)?).map(Some),
             Atan => return back.div(grad, back.add(of(Square, x)?, one()?)?).map(Some),

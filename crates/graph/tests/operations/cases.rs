@@ -301,7 +301,6 @@ impl Sampler {
                 inputs.push(self.ids(&shape[..shape.len().min(1)], 3));
                 Repeat {}.into()
             }
-            _ if self.values == Values::Smooth => Identity {}.into(),
             _ => Unique {}.into(),
         }
     }

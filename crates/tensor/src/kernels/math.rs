@@ -1,9 +1,9 @@
-//! `ln` and `pow` in double precision, by way of twice that. They have no branches or tables, so loops over them vectorize.
+//! Logarithms and `pow` in double precision, by way of twice that. They have no branches or tables, so loops over them vectorize.
 //!
 //! Normal random numbers are made with `ln` and `sin_near_zero`. Checkpoints leave out rows that still have their first
 //! values, so the bits of those two may never change.
 
-use std::f64::consts::{FRAC_1_SQRT_2, LN_2, LOG2_E};
+use std::f64::consts::{FRAC_1_SQRT_2, LN_2, LOG2_E, LOG10_E};
 
 use super::functions;
 use super::number::Float;
@@ -134,6 +134,29 @@ fn ln_wide(x: f64) -> Wide {
 pub(super) fn ln(x: f64) -> f64 {
     let ln = ln_wide(x).head;
     if x < 0.0 { f64::NAN } else { ln }
+}
+
+#[inline(always)]
+pub(super) fn log2<T: Float>(x: T) -> T {
+    scaled_ln(x, Wide { head: LOG2_E, tail: 2.035_527_374_093_103_3e-17 })
+}
+
+#[inline(always)]
+pub(super) fn log10<T: Float>(x: T) -> T {
+    scaled_ln(x, Wide { head: LOG10_E, tail: 1.098_319_650_216_765e-17 })
+}
+
+/// `ln(x) × factor` in more than the type's precision, so that a whole number comes out exactly.
+#[inline(always)]
+fn scaled_ln<T: Float>(x: T, factor: Wide) -> T {
+    let x = x.widen();
+    if T::DTYPE == DType::F32 {
+        return T::narrow(functions::ln(x) * factor.head);
+    }
+    let ln = ln_wide(x);
+    let product = ln.times(factor);
+    let scaled = if ln.head.is_finite() { product.head + product.tail } else { ln.head };
+    T::narrow(if x < 0.0 { f64::NAN } else { scaled })
 }
 
 /// With the special cases of C's `pow`.

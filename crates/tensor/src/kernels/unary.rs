@@ -4,7 +4,7 @@ use super::elementwise::map;
 use super::isa::vectorized;
 use super::loops::{EachLoop, each};
 use super::real::Real;
-use super::{Number, functions, random};
+use super::{Number, functions, math, random};
 use crate::{DType, Result, Tensor, ensure};
 
 named_enum! {
@@ -41,6 +41,8 @@ named_enum! {
         Hash = "hash",
         Atan = "atan",
         Tan = "tan",
+        Log2 = "log2",
+        Log10 = "log10",
     }
 }
 
@@ -111,6 +113,8 @@ pub(super) fn loop_of_unary(op: UnaryOp, dtype: DType) -> Result<EachLoop> {
         Reciprocal => each!(floats, |x: T| 1.0 / x),
         Exp => each!(floats, |x: T| functions::exp(x)),
         Log => each!(floats, |x: T| functions::ln(x)),
+        Log2 => each!(floats, |x: T| math::log2(x)),
+        Log10 => each!(floats, |x: T| math::log10(x)),
         Log1p => each!(floats, |x: T| functions::ln_1p(x)),
         Sigmoid => each!(floats, |x: T| functions::sigmoid(x)),
         Softplus => each!(floats, |x: T| functions::softplus(x)),

@@ -19,7 +19,14 @@ pub(super) trait Lanes: Copy {
     /// The other lanes are zero.
     unsafe fn load(from: *const Self::Element, count: usize) -> Self;
     /// Makes NaNs canonical on the way.
-    unsafe fn store(self, to: *mut Self::Element, count: usize);
+    #[inline(always)]
+    unsafe fn store(self, to: *mut Self::Element, count: usize) {
+        // SAFETY: the caller vouches for the same.
+        unsafe { self.canonical().store_bits(to, count) }
+    }
+    /// Changes no bit, as an operation that only moves elements must not.
+    unsafe fn store_bits(self, to: *mut Self::Element, count: usize);
+    fn canonical(self) -> Self;
     unsafe fn plus(self, other: Self) -> Self;
     unsafe fn times_plus(self, factor: Self, addend: Self) -> Self;
     /// The lanes of both, taken in turn.
@@ -49,11 +56,16 @@ impl<T: Number> Lanes for Portable<T> {
     }
 
     #[inline(always)]
-    unsafe fn store(self, to: *mut T, count: usize) {
+    unsafe fn store_bits(self, to: *mut T, count: usize) {
         for (lane, value) in self.0.into_iter().enumerate().take(count) {
             // SAFETY: the caller vouches for `count` elements.
-            unsafe { *to.add(lane) = value.canonical() };
+            unsafe { *to.add(lane) = value };
         }
+    }
+
+    #[inline(always)]
+    fn canonical(self) -> Self {
+        Self(self.0.map(T::canonical))
     }
 
     #[inline(always)]
@@ -103,12 +115,17 @@ mod x86 {
                 }
 
                 #[inline(always)]
-                unsafe fn store(self, $pointer: *mut $element, $count: usize) {
+                fn canonical(self) -> Self {
                     let mut elements: [$element; $width] = bytemuck::cast(self);
                     for element in &mut elements {
                         *element = element.canonical();
                     }
-                    let $value: Self = bytemuck::cast(elements);
+                    bytemuck::cast(elements)
+                }
+
+                #[inline(always)]
+                unsafe fn store_bits(self, $pointer: *mut $element, $count: usize) {
+                    let $value = self;
                     // SAFETY: as for `load`.
                     unsafe { if $count == $width { $store($pointer, $value) } else { $store_part } }
                 }

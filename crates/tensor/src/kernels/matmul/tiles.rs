@@ -104,7 +104,8 @@ pub(super) unsafe fn transpose<V: Lanes>(
                 }
                 for column in 0..V::WIDTH {
                     if column < columns {
-                        square[column].store(output.as_mut_ptr().add((left + column) * stride + top), rows);
+                        square[column]
+                            .store_bits(output.as_mut_ptr().add((left + column) * stride + top), rows);
                     }
                 }
             }
