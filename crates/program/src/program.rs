@@ -188,6 +188,8 @@ pub enum Action {
     Combine {
         /// The first replica of each source, ascending. A source is one replica or one aligned subtree.
         leaves: Vec<u32>,
+        /// The shape that the values must have for each id.
+        row: Box<[usize]>,
     },
     /// `(ids, values) -> (ids, values, for each target in turn)`: divides a scatter, keeping its order and its
     /// duplicates. Fails on an id out of range.

@@ -101,7 +101,7 @@ impl Lowering<'_> {
             let source = builder.source(share[0], count);
             let lane = builder.route(&[source], home, &[vec![shard]])[0];
             let inputs = Wires::from_slice(&[builder.finish().junctions[0].map, share[1]]);
-            let action = Action::Combine { leaves: [0].into_iter().collect() };
+            let action = self.combine(variable, vec![0]);
             let sums = self.emit_pass(action, home, inputs, &sizes(&[lane], row_bytes), count)[0];
             Wires::from_slice(&[lane.ids, sums])
         };
@@ -123,12 +123,16 @@ impl Lowering<'_> {
         let (mut sums, row_bytes) = (self.exchanged(self.input(1)), self.row_bytes(variable));
         sums.resize(exchange.lanes, WireId(0));
         for Junction { place, map, sources, targets } in &exchange.junctions {
-            let action = Action::Combine { leaves: sources.iter().map(|lane| lane.first_replica).collect() };
+            let action = self.combine(variable, sources.iter().map(|lane| lane.first_replica).collect());
             let inputs = std::iter::once(*map).chain(sources.iter().map(|lane| sums[lane.index])).collect();
             let combined = self.emit_pass(action, *place, inputs, &sizes(targets, row_bytes), count(sources));
             self.fill_lanes(targets, combined, &mut sums);
         }
         sums
+    }
+
+    fn combine(&self, variable: VariableRef, leaves: Vec<u32>) -> Action {
+        Action::Combine { leaves, row: self.flow.graph.variable(variable).row_shape().into() }
     }
 
     fn fill_lanes(&mut self, lanes: &[Lane], wires: Wires, by_lane: &mut [WireId]) {

@@ -16,7 +16,7 @@ use super::{alike_rows, cut, hash_secret, mismatch, offsets, target_of};
 
 /// Who asked for each distinct id. It is kept as an int32 tensor, so that it can sit in a slot.
 struct Map<'a> {
-    /// For each source, the rank and then the lengths of its ids.
+    /// For each source, the rank and then the lengths of its ids. A length takes two words, the low one first.
     shapes: &'a [u32],
     /// For each target, how many distinct ids it has.
     counts: &'a [u32],
@@ -104,13 +104,11 @@ fn route_by(
     target_of: impl Fn(i64) -> Result<usize>,
 ) -> Result<Vec<Tensor>> {
     let total: usize = sources.iter().map(Tensor::len).sum();
-    let lengths = || sources.iter().flat_map(Tensor::shape).copied();
-    if lengths().chain([total]).any(|length| length > i32::MAX as usize) {
+    if total > i32::MAX as usize {
         return Err(mismatch(format!("{total} ids are too many for one step")));
     }
     let (distinct, mentioned) = number_ids(sources, total)?;
-    let shapes = sources.iter().flat_map(|ids| [ids.shape().len()].into_iter().chain(ids.shape().to_vec()));
-    let shapes: Vec<u32> = shapes.map(|length| length as u32).collect();
+    let shapes: Vec<u32> = sources.iter().flat_map(|ids| shape_words(ids.shape())).collect();
     sort_by_target(&shapes, &distinct, mentioned, targets, |position| target_of(distinct[position]))
 }
 
@@ -199,14 +197,21 @@ pub(crate) fn find(ids: &Tensor, lists: &[Tensor]) -> Result<Tensor> {
     };
     let picks: Vec<[u32; 2]> = ids.values().iter().cancellable().map(pick).collect::<Result<_>>()?;
     let counts: Vec<u32> = lists.iter().map(|list| list.len() as u32).collect();
-    Map { shapes: &[1, picks.len() as u32], counts: &counts, starts: &[], mentions: &picks, picks: &picks }
-        .to_tensor()
+    let shapes: Vec<u32> = shape_words(&[picks.len()]).collect();
+    Map { shapes: &shapes, counts: &counts, starts: &[], mentions: &picks, picks: &picks }.to_tensor()
+}
+
+/// Ids of which there are none may still have an axis that is too long for one word.
+fn shape_words(shape: &[usize]) -> impl Iterator<Item = u32> {
+    let lengths = shape.iter().flat_map(|&length| [length as u32, (length >> u32::BITS) as u32]);
+    std::iter::once(shape.len() as u32).chain(lengths)
 }
 
 fn source_shapes(mut shapes: &[u32]) -> Vec<Shape> {
     let next = || {
         let rank = *shapes.split_off_first()? as usize;
-        Some(shapes.split_off(..rank)?.iter().map(|&length| length as usize).collect())
+        let lengths = shapes.split_off(..2 * rank)?.as_chunks().0.iter();
+        Some(lengths.map(|&[low, high]| (high as usize) << u32::BITS | low as usize).collect())
     };
     std::iter::from_fn(next).collect()
 }
@@ -251,16 +256,24 @@ fn pick_rows(picks: &[[u32; 2]], targets: &[Tensor], out: &mut [u8]) {
 }
 
 /// From each source's values to each target's sums.
-pub(crate) fn combine(leaves: &[u32], map: &Tensor, sources: &[Tensor]) -> Result<Vec<Tensor>> {
+pub(crate) fn combine(
+    leaves: &[u32],
+    row: &[usize],
+    map: &Tensor,
+    sources: &[Tensor],
+) -> Result<Vec<Tensor>> {
     let map = Map::from_tensor(map);
     let shapes = source_shapes(map.shapes);
     if sources.is_empty() || shapes.len() != sources.len() || leaves.len() != sources.len() {
         return Err(mismatch("the values do not match the ids that were routed"));
     }
-    let (dtype, row) = (sources[0].dtype(), sources[0].shape().get(shapes[0].len()..).unwrap_or_default());
+    let dtype = sources[0].dtype();
     for (values, ids) in sources.iter().zip(&shapes) {
         if values.dtype() != dtype || values.shape().strip_prefix(ids.as_slice()) != Some(row) {
-            return Err(mismatch(format!("values of shape {:?} do not fit ids {ids:?}", values.shape())));
+            let (expected, got) = ([ids, row].concat(), values.shape());
+            return Err(mismatch(format!(
+                "ids of shape {ids:?} need values of shape {expected:?}, not {got:?}"
+            )));
         }
     }
     let mut sums = Tensor::scratch(dtype, &[&[map.starts.len() - 1], row].concat())?;

@@ -184,8 +184,8 @@ pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs>
         }
         (Action::Find, [ids, lists @ ..]) => exchange::find(ids, lists).map(one),
         (Action::Stitch, [map, rows @ ..]) => exchange::stitch(map, rows).map(Outputs::from_vec),
-        (Action::Combine { leaves }, [map, values @ ..]) => {
-            exchange::combine(leaves, map, values).map(Outputs::from_vec)
+        (Action::Combine { leaves, row }, [map, values @ ..]) => {
+            exchange::combine(leaves, row, map, values).map(Outputs::from_vec)
         }
         (Action::Deal(routing), [ids, values]) => exchange::deal(routing, ids, values).map(Outputs::from_vec),
         (Action::Collect, pairs) => exchange::collect(pairs).map(one),
