@@ -21,7 +21,7 @@ __all__ = [
 __version__: str
 
 _Value: TypeAlias = tuple[int, int]  # A node, and one of its outputs.
-_Region: TypeAlias = tuple[str, tuple[int, int] | None, Sequence[tuple[int, _Value, _Value]]]
+_Region: TypeAlias = tuple[str, tuple[int, int, Sequence[int]] | None, Sequence[tuple[int, _Value, _Value]]]
 _Scope: TypeAlias = tuple[Sequence[int], Sequence[str], str | None, int | None]  # After, tasks, kind, near.
 _Node: TypeAlias = tuple[int, int | None, list[tuple[str, tuple[int | None, ...]]]]  # Id, replicas, types.
 
@@ -55,6 +55,9 @@ class Graph:
     def needs(
         self, region: _Region, results: Sequence[_Value], origin: str
     ) -> tuple[list[int], list[tuple[int, str, _Value, str, bool]]]: ...
+    def crossings(
+        self, region: _Region, results: Sequence[_Value], origin: str
+    ) -> list[tuple[int, str, list[_Value], list[int], str]]: ...
     def uses(
         self, fed: Sequence[tuple[int, int]], roots: Sequence[int], spans: Sequence[tuple[int, int]]
     ) -> list[bool]: ...

@@ -32,14 +32,19 @@ def embedding_bag(
     """
     if mode not in ("sum", "mean"):
         raise sw.GraphError(f"embedding_bag: the mode is 'sum' or 'mean', not {mode!r}", "embedding_bag")
-    rows = table[ids] if weights is None else table[ids] * sw.asarray(weights, table.dtype)[..., None]
+    rows, within_row = table[ids], (None,) * (table.ndim - 1)
+    id_axes = rows.ndim - len(within_row)
+    if id_axes < 1 or (lengths is not None and id_axes > 1):
+        wanted = "at least one axis" if lengths is None else "just one axis if there are lengths"
+        raise sw.GraphError(f"embedding_bag: the ids need {wanted}, and have {id_axes}", "embedding_bag")
+    if weights is not None:
+        rows = rows * sw.asarray(weights, table.dtype)[(..., *within_row)]
     if lengths is None:
-        return (
-            rows.sum(-2) if mode == "sum" else rows.sum(-2) / sw.asarray(sw.size(ids, -1), rows.dtype).clip(1)
-        )
+        sums = rows.sum(id_axes - 1)
+        return sums if mode == "sum" else sums / sw.asarray(sw.size(ids, -1), rows.dtype).clip(1)
     count = sw.size(lengths, 0)
     sums = sw.segment_sum(rows, sw.repeat(sw.arange(count), lengths), count)
-    return sums if mode == "sum" else sums / sw.asarray(lengths, rows.dtype).clip(1)[:, None]
+    return sums if mode == "sum" else sums / sw.asarray(lengths, rows.dtype).clip(1)[(..., *within_row)]
 
 
 def layer_norm(x: sw.Tensor, scale: Any = None, bias: Any = None, epsilon: float = 1e-5) -> sw.Tensor:

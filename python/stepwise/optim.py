@@ -3,14 +3,20 @@
 Where a gradient is `SparseRows`, they read and write only those rows, of the variable and of its state alike.
 
 By default a step fails, and changes nothing, if its loss or a gradient is not finite.
+
+An optimizer's state is named after its variable, so two optimizers of one kind share it. They may take turns,
+but a step in which both would update it is refused: add the losses, and minimize that.
 """
 
 from __future__ import annotations
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, SupportsFloat
+
+import numpy as np
 
 import stepwise as sw
 from stepwise._graph import replicas
@@ -43,6 +49,11 @@ class Rows:
         message = f"the gradient of {variable.name!r} is not finite, or is so large that its update overflows"
         return sw.check_finite(value, message) if self._checks_finite else value
 
+    def _add_checked(self, variable: sw.Variable, change: sw.Tensor) -> sw.Update:
+        """`add`, behind a check of what a finite gradient does not vouch for."""
+        message = f"the change to {variable.name!r} is not finite: look at the learning rate and the state"
+        return self.add(variable, sw.check_finite(change, message) if self._checks_finite else change)
+
     def read(self, variable: sw.Variable) -> sw.Tensor:
         """These rows of `variable`."""
         return variable if self.ids is None else variable[self.ids]
@@ -72,6 +83,13 @@ def _checked_loss(loss: sw.Tensor, variables: Sequence[sw.Variable]) -> sw.Tenso
     assert loss.graph is not None, "a loss that has gradients is in a graph"
     with loss.graph.place(near=loss):
         return sw.check_finite(loss, f"the loss that trains {names}{more} is not finite")
+
+
+def _divisor(root: sw.Tensor, epsilon: float) -> sw.Tensor:
+    """`root + epsilon`, which is never 0: not even if the state is, and `epsilon` is 0 in its type."""
+    least = np.finfo(root.dtype).smallest_subnormal
+    # No root of a positive number is smaller than this bound, so it changes only zeroes.
+    return root + epsilon if abs(epsilon) >= float(least) else sw.maximum(root, np.sqrt(least))
 
 
 def global_norm(gradients: Iterable[Any] | Mapping[Any, Any]) -> sw.Tensor:
@@ -170,6 +188,7 @@ class Optimizer:
                 "optimizer", "it cannot update inside sw.replicate: return the loss, and minimize that"
             )
         updates: list[sw.Update | sw.Tensor | None] = []
+        call, mentions = object(), Counter[sw.Variable]()
         for gradient, variable in pairs:
             if not isinstance(variable, sw.Variable):
                 raise graph_error("apply_gradients", f"{variable!r} is not a variable")
@@ -183,7 +202,10 @@ class Optimizer:
             rows, values = Rows(ids, check_finite), sw.asarray(values, variable.dtype)
             if self.weight_decay:
                 values += self.weight_decay * rows.read(variable)
-            updates += self.update(variable, rows, values)
+            own = list(self.update(variable, rows, values))
+            mentions[variable] += 1
+            variable.graph._state_writers.note((call, mentions[variable]), own)
+            updates += own
             if check_finite and not rows._is_checked:
                 updates.append(_checked_gradient(values, variable))
         if check_finite and updates and isinstance(rate := getattr(self, "learning_rate", None), sw.Tensor):
@@ -247,7 +269,8 @@ class SGD(Optimizer):
 class Adagrad(Optimizer):
     """`total += gradient ** 2`, and then `variable -= rate * gradient / sqrt(total)`, for each element.
 
-    A total that starts at 0 needs an `epsilon`, which is added to the root.
+    A total that starts at 0 needs an `epsilon`, which is added to the root. An element whose total and
+    gradient are both 0, as in a new row after a warm start, stays as it is.
     """
 
     def __init__(
@@ -269,11 +292,11 @@ class Adagrad(Optimizer):
     def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
         state = self.state(variable, "adagrad", self.initial_accumulator)
         total = rows.checked(variable, rows.read(state) + sw.square(gradient))
-        return [rows.assign(state, total), rows.add(variable, self._change(variable, gradient, total))]
+        change = self._change(variable, gradient, total)
+        return [rows.assign(state, total), rows._add_checked(variable, change)]
 
     def _change(self, variable: sw.Variable, gradient: sw.Tensor, total: sw.Tensor) -> sw.Tensor:
-        root = sw.sqrt(total) + self.epsilon if self.epsilon else sw.sqrt(total)
-        return -self.rate(variable) * gradient / root
+        return -self.rate(variable) * gradient / _divisor(sw.sqrt(total), self.epsilon)
 
 
 class RowAdagrad(Adagrad):
@@ -284,7 +307,7 @@ class RowAdagrad(Adagrad):
         within_row = range(1, variable.ndim)
         total = rows.checked(variable, rows.read(state) + sw.square(gradient).mean(within_row))
         change = self._change(variable, gradient, sw.expand_dims(total, within_row))
-        return [rows.assign(state, total), rows.add(variable, change)]
+        return [rows.assign(state, total), rows._add_checked(variable, change)]
 
 
 class Adam(Optimizer):
@@ -314,12 +337,12 @@ class Adam(Optimizer):
         power = self.beta2 * rows.read(second) + (1 - self.beta2) * sw.square(gradient)
         power = rows.checked(variable, power)
         bias1, bias2 = ((1 - beta ** (steps + 1)).astype(variable.dtype) for beta in (self.beta1, self.beta2))
-        change = (-self.rate(variable) / bias1) * mean / (sw.sqrt(power / bias2) + self.epsilon)
+        change = (-self.rate(variable) / bias1) * mean / _divisor(sw.sqrt(power / bias2), self.epsilon)
         return [
             rows.assign(first, mean),
             rows.assign(second, power),
             steps.add(1),
-            rows.add(variable, change),
+            rows._add_checked(variable, change),
         ]
 
 
@@ -339,5 +362,5 @@ class AdamW(Adam):
         self.decoupled_decay = float(weight_decay)
 
     def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
-        decay = rows.add(variable, -self.rate(variable) * self.decoupled_decay * rows.read(variable))
-        return [decay, *super().update(variable, rows, gradient)]
+        decay = -self.rate(variable) * self.decoupled_decay * rows.read(variable)
+        return [rows._add_checked(variable, decay), *super().update(variable, rows, gradient)]

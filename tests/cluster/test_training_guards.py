@@ -176,7 +176,8 @@ def test_the_checks_of_a_table_run_on_its_shards_and_add_no_transfer(cluster):
         ]
 
     (checked, transfers), (unchecked, without) = plan(True), plan(False)
-    assert checked == unchecked + 1 and transfers == without != []
+    # One check is of the total, and one is of the change.
+    assert checked == unchecked + 2 and transfers == without != []
 
 
 def source(kind, session, folder, values):

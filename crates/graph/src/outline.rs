@@ -20,9 +20,17 @@ pub struct Region {
     /// For a branch, which must not run unless it is taken, the nodes that were traced in it. The region is then
     /// all of those that a body can hold.
     pub branch: Option<Range<NodeId>>,
+    /// The nodes in that range that are older than the branch, and so are not part of it.
+    pub older: BTreeSet<NodeId>,
     /// The lookups whose rows are fetched beforehand. For each, those rows, and the positions among them that
     /// take the place of its ids. Each of the two is a parameter or is from outside.
     pub fetched: BTreeMap<NodeId, [Value; 2]>,
+}
+
+impl Region {
+    fn was_traced_in_branch(&self, id: NodeId) -> bool {
+        self.branch.as_ref().is_some_and(|branch| branch.contains(&id)) && !self.older.contains(&id)
+    }
 }
 
 /// What it takes to compute some values inside a region.
@@ -33,6 +41,8 @@ pub struct Needs {
     /// The lookups that would read a whole variable, in order. With each, whether its ids are sure to have the
     /// same shape whenever the parameters do.
     pub lookups: Vec<(NodeId, bool)>,
+    /// The nodes of a branch that cross between replicas, and so can only be captured from outside.
+    pub crossings: BTreeSet<NodeId>,
 }
 
 /// Bodies that all take the region's parameters and then the same captured values.
@@ -75,7 +85,13 @@ impl Graph {
             .into_iter()
             .filter(|id| matches!(self.node(*id).op, Op::Lookup(_)) && !region.fetched.contains_key(id))
             .map(|id| (id, steady[id.index()]));
-        Ok(Needs { lookups: lookups.collect(), parameters: outliner.parameters })
+        let crosses = |&id: &NodeId| {
+            use Op::{Join, ReplicaSum, Split, SplitBy, SumRows};
+            matches!(self.node(id).op, Split { .. } | SplitBy | Join | ReplicaSum | SumRows { .. })
+                && region.was_traced_in_branch(id)
+        };
+        let crossings = outliner.captures.iter().map(|value| value.node).filter(crosses).collect();
+        Ok(Needs { lookups: lookups.collect(), crossings, parameters: outliner.parameters })
     }
 
     fn outliner<'a>(&'a self, region: &'a Region, results: &[Value]) -> Result<Outliner<'a>, GraphError> {
@@ -99,9 +115,7 @@ impl Graph {
                 Op::Read(_) | Op::ReplicaIndex { .. } => Role::Outside,
                 // It now depends on its positions, and no longer on what its ids did.
                 Op::Lookup(_) if region.fetched.contains_key(&id) => Role::Inside,
-                Op::Pure(_) | Op::Lookup(_) if region.branch.as_ref().is_some_and(|it| it.contains(&id)) => {
-                    Role::Inside
-                }
+                Op::Pure(_) | Op::Lookup(_) if region.was_traced_in_branch(id) => Role::Inside,
                 _ if depends && region.branch.is_none() => Role::Inside,
                 _ => Role::Outside,
             });

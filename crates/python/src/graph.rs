@@ -27,10 +27,13 @@ pub(crate) fn graph_error(error: GraphError) -> PyErr {
 type PyValue = (u32, u16);
 /// Control edges, task names, the name of a task kind, and a node to be near.
 type PyScope = (Vec<u32>, Vec<String>, Option<String>, Option<u32>);
-/// The JSON of a loop's parameters, the ends of a branch, and each fetched lookup with its rows and positions.
-type PyRegion = (String, Option<(u32, u32)>, Vec<(u32, PyValue, PyValue)>);
+/// The JSON of a loop's parameters, the ends of a branch with the older nodes between them, and each fetched lookup
+/// with its rows and positions.
+type PyRegion = (String, Option<(u32, u32, Vec<u32>)>, Vec<(u32, PyValue, PyValue)>);
 /// A lookup, the JSON of its operation, its ids, the user's line, and whether its ids keep their shape.
 type PyLookup = (u32, String, PyValue, String, bool);
+/// A crossing, the JSON of its operation, its inputs, its control edges, and the user's line.
+type PyCrossing = (u32, String, Vec<PyValue>, Vec<u32>, String);
 /// A node, its replicas, and each output's dtype and shape.
 type PyNode<'py> = (u32, Option<u32>, Vec<(&'static str, Bound<'py, PyTuple>)>);
 
@@ -59,7 +62,8 @@ fn to_region((parameters, branch, fetched): PyRegion, origin: &str) -> PyResult<
     let value = |(node, output)| Value { node: NodeId(node), output };
     Ok(Region {
         parameters: parse(&parameters, origin)?,
-        branch: branch.map(|(first, end)| NodeId(first)..NodeId(end)),
+        branch: branch.as_ref().map(|&(first, end, _)| NodeId(first)..NodeId(end)),
+        older: branch.into_iter().flat_map(|(_, _, older)| older).map(NodeId).collect(),
         fetched: fetched.into_iter().map(|(id, rows, at)| (NodeId(id), [value(rows), value(at)])).collect(),
     })
 }
@@ -206,6 +210,18 @@ impl PyGraph {
             (id.0, op, (ids.node.0, ids.output), node.origin.0.to_string(), steady)
         };
         Ok((needs.parameters.into_iter().collect(), needs.lookups.into_iter().map(describe).collect()))
+    }
+
+    /// The crossings among [`Graph::needs`].
+    fn crossings(&self, region: PyRegion, results: Vec<PyValue>, origin: &str) -> PyResult<Vec<PyCrossing>> {
+        let needs = self.graph.needs(&to_region(region, origin)?, &values(results)).map_err(graph_error)?;
+        let describe = |id: NodeId| {
+            let node = self.graph.node(id);
+            let op = serde_json::to_string(&node.op).expect("it is at most one number");
+            let inputs = node.inputs.iter().map(|input| (input.node.0, input.output)).collect();
+            (id.0, op, inputs, node.after.iter().map(|source| source.0).collect(), node.origin.0.to_string())
+        };
+        Ok(needs.crossings.into_iter().map(describe).collect())
     }
 
     /// For each span of nodes, whether any of them has to run for `roots`, given that `fed` are not computed.

@@ -2,18 +2,23 @@
 
 A body cannot reach a shard. So where it can, a lookup's ids are worked out first, by a branch or a scan that
 computes nothing else. The distinct rows are looked up outside, and the body picks from those.
+
+Nor can a body cross between replicas. A branch's crossings are made outside too, on operands that a branch of
+their own works out, and that are blank when it is not taken.
 """
 
 from __future__ import annotations
 
 import itertools
+import json
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph.nodes import PARAMETER, Nodes, Scope, Value, encode, host, native_type
+from stepwise._graph import conditions, replicas
+from stepwise._graph.nodes import PARAMETER, Nodes, Scope, Value, Watcher, encode, host, native_type, setting
 from stepwise._graph.origin import user_line
 from stepwise._graph.tensor import Shape, Tensor, emit, emit_all
 
@@ -45,21 +50,38 @@ class Scanned:
         self.parameter = Parameter((whole.dtype, whole.shape[1:] if row is None else row), beside)
 
 
-def emit_cond(pred: Tensor, results: list[list[Tensor]], starts: dict[Nodes, int]) -> list[Tensor]:
-    """`results` are those of each branch, and `starts` is where the first began."""
+def emit_cond(pred: Tensor, results: list[list[Tensor]], watcher: Watcher) -> list[Tensor]:
+    """`results` are those of each branch."""
     nodes = host([pred, *itertools.chain(*results)])
-    first = 0 if nodes.graph is None else starts.get(nodes, len(nodes.native))
-    for result in itertools.chain(*results):
-        nodes.value(result)  # A draft that comes in only now is still part of its branch.
-    region = _Region(nodes, (first, len(nodes.native)))
-    sides = [region.needs([], body)[1] for body in results]
-    for node, lookup in sorted((sides[0] | sides[1]).items()):
-        blank = sw.zeros([length or 0 for length in lookup.ids.shape], lookup.ids.dtype)
-        (ids,) = region.emit("Cond", [pred], [], [[lookup.ids if node in side else blank] for side in sides])
-        distinct, positions = sw.unique(ids, return_inverse=True)
-        is_used = sw.where(pred, *(int(node in side) for side in sides))
-        region.fetch(lookup, sw.repeat(distinct, is_used, 0), positions)
+    region = _Region(nodes, nodes.traced_since(watcher, itertools.chain(*results)))
+    # Replicas that go their own ways must all cross. In a loop, crossings are made once, before it.
+    guards_crossings = pred.replicas is None and not conditions.in_loop.get()
+    sides = [region.outside_work(body, guards_crossings) for body in results]
+
+    def guarded(node: int, operand: Tensor, blank: Tensor) -> Tensor:
+        return region.emit("Cond", [pred], [], [[operand if node in side else blank] for side in sides])[0]
+
+    for node, work in sorted((sides[0] | sides[1]).items()):
+        if isinstance(work, _Crossing):
+            pairs = zip(work.operands, region.blanks(work), strict=True)
+            region.cross_again(work, [guarded(node, operand, blank) for operand, blank in pairs])
+        else:
+            distinct, positions = sw.unique(guarded(node, work.ids, _blank(work.ids)), return_inverse=True)
+            is_used = sw.where(pred, *(int(node in side) for side in sides))
+            region.fetch(work, sw.repeat(distinct, is_used, 0), positions)
     return region.emit("Cond", [pred], [], results)
+
+
+def _blank(like: Tensor, shape: Sequence[int | Tensor | None] | None = None) -> Tensor:
+    """Zeroes, with a length of 0 wherever it may vary."""
+    return sw.zeros([0 if n is None else n for n in (like.shape if shape is None else shape)], like.dtype)
+
+
+def _even_share(rows: int | None, replicated: Tensor) -> Tensor:
+    """How many of so many rows each replica of a tensor would get. A number that may vary counts as 0."""
+    with setting(replicas.current, replicated.replicas):
+        count = sw.replica_count()
+        return ((rows or 0) + count - 1 - sw.replica_index()) // count
 
 
 def emit_while(carry: list[Carried], holds: Tensor) -> list[Tensor]:
@@ -112,12 +134,24 @@ class _Lookup(NamedTuple):
     keeps_shape: bool
 
 
+class _Crossing(NamedTuple):
+    """An operation that divides tensors among replicas, or puts theirs together."""
+
+    node: int
+    op: str
+    operands: list[Tensor]
+    after: list[int]
+    origin: str
+
+
 class _Region:
     """The nodes that were traced in a `branch`; or without one, all that depend on a loop's parameters."""
 
-    def __init__(self, nodes: Nodes, branch: tuple[int, int] | None = None) -> None:
+    def __init__(self, nodes: Nodes, branch: tuple[int, int, list[int]] | None = None) -> None:
         self.nodes, self._branch = nodes, branch
         self._fetched: list[tuple[int, Value, Value]] = []
+        # The nodes that bodies capture in place of crossings.
+        self._crossed: dict[int, int] = {}
 
     def needs(
         self, arguments: Sequence[Carried | Scanned], results: list[Tensor]
@@ -129,6 +163,43 @@ class _Region:
             node: _Lookup(node, op, self._tensor(ids), origin, keeps_shape)
             for node, op, ids, origin, keeps_shape in lookups
         }
+
+    def outside_work(self, results: list[Tensor], with_crossings: bool) -> dict[int, _Lookup | _Crossing]:
+        """What a branch with these results needs, and a body cannot do."""
+        work: dict[int, _Lookup | _Crossing] = {}
+        while results:
+            work |= self.needs([], results)[1]
+            values = [self.nodes.value(x) for x in results]
+            found = (
+                self.nodes.native.crossings(self._native([]), values, user_line()) if with_crossings else []
+            )
+            results = []
+            for node, op, inputs, after, origin in found:
+                if node not in work:
+                    operands = [self._tensor(value) for value in inputs]
+                    work[node] = _Crossing(node, op, operands, after, origin)
+                    results += operands
+        return work
+
+    def blanks(self, crossing: _Crossing) -> list[Tensor]:
+        """Operands that fit each other, and that give the crossing's outputs their fixed lengths."""
+        first, last = crossing.operands[0], crossing.operands[-1]
+        match json.loads(crossing.op):
+            case "Join" if first.shape[0] is None:
+                rows = _even_share(self._tensor((crossing.node, 0)).shape[0], first)
+                return [_blank(first, (rows, *first.shape[1:]))]
+            case "SplitBy":
+                return [_blank(first), _even_share(first.shape[0], last)]
+            case {"SumRows": _}:
+                ids = [a or b for a, b in zip(first.shape, last.shape, strict=False)]
+                return [_blank(first, ids), _blank(last, (*ids, *self._tensor((crossing.node, 1)).shape[1:]))]
+        return [_blank(first)]
+
+    def cross_again(self, crossing: _Crossing, operands: list[Tensor]) -> None:
+        """Repeats a crossing on these operands. Bodies will use that in its place."""
+        inputs = [self.nodes.value(x) for x in operands]
+        with self.nodes.scoped(after=tuple(crossing.after)):
+            self._crossed[crossing.node] = self.nodes.add(crossing.op, inputs, crossing.origin)[0]
 
     def fetch(self, lookup: _Lookup, ids: Tensor, positions: Tensor) -> None:
         """Looks `ids` up out here. In place of the lookup, bodies will pick `positions` of those rows."""
@@ -153,6 +224,7 @@ class _Region:
         nodes = self.nodes
         values = [[nodes.value(x) for x in body] for body in results]
         op, captures, after = nodes.native.outline(encode(kind), self._native(arguments), values, user_line())
+        captures = [(self._crossed.get(node, node), output) for node, output in captures]
         with nodes.scoped(after=tuple({*after, *(nodes.scope or Scope()).after})):
             return emit_all(op, [*leading, *map(self._tensor, captures)], nodes)
 

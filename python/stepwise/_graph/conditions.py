@@ -14,6 +14,8 @@ from stepwise._ops.base import Like, cast, pure, tensor
 
 current: ContextVar[Tensor | None] = ContextVar("condition", default=None)
 """What must hold for an update that is made now to apply."""
+enclosing: ContextVar[frozenset[Tensor]] = ContextVar("enclosing", default=frozenset())
+"""The condition of each block that `current` is made of."""
 in_loop: ContextVar[bool] = ContextVar("in_loop", default=False)
 """Whether the body of a loop is being traced."""
 
@@ -23,12 +25,16 @@ def when(condition: Like) -> Iterator[None]:
     """Updates made in the block apply only in steps where the boolean scalar holds. Blocks nest.
 
     In other steps they change no bit, and their ids may be out of range. Their operands are still computed.
+    An update that was made before the block is not changed by it, so `sw.group` refuses one here.
 
         with sw.when(counter % 2 == 0):
             update = optimizer.minimize(loss)
     """
     condition, outer = as_condition(condition, "when"), current.get()
-    with setting(current, condition if outer is None else outer & condition):
+    with (
+        setting(current, condition if outer is None else outer & condition),
+        setting(enclosing, enclosing.get() | {condition}),
+    ):
         yield
 
 

@@ -12,10 +12,10 @@ from typing import Any
 from stepwise._graph import conditions, dtypes, trees
 from stepwise._graph.bodies import Carried, Parameter, Scanned, emit_cond, emit_scan, emit_while
 from stepwise._graph.conditions import as_condition, when
-from stepwise._graph.nodes import Nodes, setting, watchers
+from stepwise._graph.nodes import Watcher, setting, watchers
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor
-from stepwise._graph.update import Update, group
+from stepwise._graph.update import Update, group, require_conditions
 from stepwise._ops.base import Like, cast, constant, promoted, tensor
 from stepwise._ops.creation import arange
 
@@ -23,16 +23,15 @@ from stepwise._ops.creation import arange
 def cond(pred: Like, true_fn: Callable[..., Any], false_fn: Callable[..., Any], *operands: Any) -> Any:
     """`true_fn(*operands)` if the boolean scalar holds, or else `false_fn(*operands)`. Only that one runs.
 
-    Both must give the same structure of tensors, of the same types. Or they may give updates, which are made
-    as under `sw.when`. What an update or `sw.all_sum` needs is computed whichever branch is taken.
+    Both must give the same structure of tensors, of the same types. Or they may give updates, which they must
+    make themselves, and which are made as under `sw.when`. What an update needs is computed whichever branch
+    is taken. So is what `sw.all_sum` needs, if each replica has its own condition.
     """
     pred = as_condition(pred, "cond")
-    starts: dict[Nodes, int] = {}
-    with setting(watchers, (*watchers.get(), starts)):
-        with when(pred):
-            first = true_fn(*operands)
-        with when(~pred):
-            second = false_fn(*operands)
+    watcher = Watcher()
+    with setting(watchers, (*watchers.get(), watcher)):
+        first = _trace_branch(pred, true_fn, operands)
+        second = _trace_branch(~pred, false_fn, operands)
     updates = trees.leaves((first, second))
     if updates and all(isinstance(leaf, Update) for leaf in updates):
         return group(updates)
@@ -40,8 +39,15 @@ def cond(pred: Like, true_fn: Callable[..., Any], false_fn: Callable[..., Any], 
     pairs = [_agree(a, b) for a, b in zip(trees.leaves(first), others, strict=True)]
     values = [pair for pair in pairs if not isinstance(pair, Update)]
     results = [[pair[side] for pair in values] for side in (0, 1)]
-    outputs = iter(emit_cond(pred, results, starts))
+    outputs = iter(emit_cond(pred, results, watcher))
     return trees.rebuild(first, [pair if isinstance(pair, Update) else next(outputs) for pair in pairs])
+
+
+def _trace_branch(condition: Tensor, function: Callable[..., Any], operands: tuple[Any, ...]) -> Any:
+    with when(condition):
+        result = function(*operands)
+        require_conditions(trees.leaves(result), "cond")
+    return result
 
 
 def _agree(a: Any, b: Any) -> Update | list[Tensor]:

@@ -13,10 +13,11 @@ import numpy as np
 
 from stepwise._graph import dtypes
 from stepwise._graph.arguments import as_int, as_lengths
-from stepwise._graph.nodes import Nodes, Scope, ambient, encode, native_type, setting
+from stepwise._graph.nodes import Nodes, Scope, ambient, encode, native_type, setting, watchers
+from stepwise._graph.optimizer_state import StateWriters
 from stepwise._graph.origin import graph_error, user_line
 from stepwise._graph.tensor import Tensor, emit
-from stepwise._graph.update import effect_nodes, flatten_effects
+from stepwise._graph.update import effect_nodes, flatten_effects, require_conditions
 from stepwise._graph.variable import Variable
 from stepwise._ops.base import constant
 from stepwise.init import Import, Initializer
@@ -69,6 +70,7 @@ class Graph:
         """A digest of what each variable was declared to start as."""
         self._losses: set[Tensor] = set()
         """What optimizers have been asked to minimize."""
+        self._state_writers = StateWriters(self._nodes)
         self._implied: list[Implied] = []
         self._side_effects: set[str] = set()
         """The variables that a step updates without being asked to, such as a dataset's position."""
@@ -92,7 +94,9 @@ class Graph:
                 )
             return existing
         ty = native_type(dtype, shape)
-        self.inputs[name] = emit(encode({"Input": {"name": name, "ty": ty}}), nodes=self._nodes)
+        # Every later use shares the input, so it must not bring in what an enclosing block waits for.
+        with self._nodes.scoped(after=()):
+            self.inputs[name] = emit(encode({"Input": {"name": name, "ty": ty}}), nodes=self._nodes)
         return self.inputs[name]
 
     def constant(self, value: Any, dtype: Any = None) -> Tensor:
@@ -206,9 +210,12 @@ class Graph:
         """Makes the operations in the block wait for these tensors or updates, in all of their replicas.
 
         A step that needs one of those operations then needs the sources too: a check among them is made, and
-        an update among them is applied. Reads still see the values from before the step.
+        an update among them is applied. Reads still see the values from before the step. In a branch of
+        `sw.cond`, the updates must have been made in that branch.
         """
         effects = flatten_effects(sources, "after")
+        if watchers.get():
+            require_conditions(effects, "after")
         waits = tuple(node for effect in effects for node in effect_nodes(self._nodes, effect))
         with self._scoped(after=(self._nodes.scope or Scope()).after + waits):
             yield

@@ -2,15 +2,17 @@
 
 There is no default graph. An operation goes into the graph of its inputs. One that has no such input, like
 `sw.zeros(3)` or `sw.replica_index()`, is a *draft*: it waits in a scratch graph of its own, and is copied
-into each real graph that it later meets.
+once into each real graph that it later meets. The copy is as if it had been made there, outside every block.
 """
 
 from __future__ import annotations
 
+import itertools
 import json
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -33,8 +35,29 @@ encode = json.JSONEncoder(separators=(",", ":")).encode
 
 PARAMETER = "\0parameter"
 """How the name begins of an input that stands for a loop's argument while the loop is traced."""
-watchers: ContextVar[tuple[dict[Nodes, int], ...]] = ContextVar("watchers", default=())
-"""For each branch that is being traced, its first node in each graph. It cannot know which it is in."""
+watchers: ContextVar[tuple[Watcher, ...]] = ContextVar("watchers", default=())
+"""One for each `cond` whose branches are being traced."""
+
+_serials = itertools.count()
+
+
+@dataclass(eq=False)
+class Watcher:
+    """Where the branches of one `cond` began. They cannot know yet which graph they are in."""
+
+    first_nodes: dict[Nodes, int] = field(default_factory=dict)
+    serial: int = field(default_factory=lambda: next(_serials))
+    """The nodes of drafts with lower serial numbers were made before the branches."""
+
+
+@dataclass(eq=False, repr=False)
+class _DraftNode:
+    """A node of a draft. It stays the same object when drafts merge, so graphs know their copies by it."""
+
+    op: Operation
+    inputs: list[tuple[_DraftNode, int]]
+    origin: str
+    serial: int = field(default_factory=lambda: next(_serials))
 
 
 def native_type(dtype: np.dtype, shape: Sequence[int | None]) -> dict[str, Any]:
@@ -68,21 +91,43 @@ class Nodes:
         self.graph = graph
         self.native = _core.Graph()
         self.scope: Scope | None = None
-        self._draft: list[tuple[Operation, list[Value], str]] = []
-        # What the nodes of each draft became here.
-        self._absorbed: dict[Nodes, list[int]] = {}
-        # Drafts that meet become one, so that a real graph never gets two copies of a node.
+        # The nodes here that began in a draft, both ways round. In a draft, that is all of them.
+        self._draft: dict[int, _DraftNode] = {}
+        self._copies: dict[_DraftNode, int] = {}
+        # Drafts that meet become one.
         self.moved: tuple[Nodes, int] | None = None
 
     def add(self, op: Operation, inputs: list[Value], origin: str | None = None) -> Described:
         """Appends a node in the current scope."""
         origin = origin or user_line()
-        described = self.native.add(op, inputs, self.scope, origin)
-        for starts in watchers.get():
-            starts.setdefault(self, described[0])
-        if self.graph is None:
-            self._draft.append((op.copy() if isinstance(op, np.ndarray) else op, inputs, origin))
+        if self.graph is not None:
+            return self._append(op, inputs, self.scope, origin)
+        sources = [(self._draft[node], output) for node, output in inputs]
+        return self._copy(_DraftNode(op.copy() if isinstance(op, np.ndarray) else op, sources, origin))
+
+    def _append(self, op: Operation, inputs: list[Value], scope: Scope | None, origin: str) -> Described:
+        described = self.native.add(op, inputs, scope, origin)
+        for watcher in watchers.get():
+            watcher.first_nodes.setdefault(self, described[0])
         return described
+
+    def _copy(self, drafted: _DraftNode) -> Described:
+        """Every later use shares the copy, so the blocks around the first use do not apply to it."""
+        inputs = [(self._copies[source], output) for source, output in drafted.inputs]
+        described = self._append(drafted.op, inputs, None, drafted.origin)
+        self._draft[described[0]], self._copies[drafted] = drafted, described[0]
+        return described
+
+    def traced_since(self, watcher: Watcher, results: Iterable[Tensor]) -> tuple[int, int, list[int]]:
+        """The ends of the range of some branches' nodes, and the older drafts that only came in meanwhile."""
+        first = 0 if self.graph is None else watcher.first_nodes.get(self, len(self.native))
+        for result in results:
+            self.value(
+                result
+            )  # A draft that was made in a branch is part of it, though it comes in only now.
+        end = len(self.native)
+        drafts = (node for node in range(first, end) if node in self._draft)
+        return first, end, [node for node in drafts if self._draft[node].serial < watcher.serial]
 
     @contextmanager
     def scoped(self, **changes: Any) -> Iterator[None]:
@@ -101,13 +146,21 @@ class Nodes:
             return tensor._node, tensor._output
         if source.graph is not None:
             raise graph_error("graph", f"{tensor!r} belongs to another graph")
-        copies = self._absorbed.setdefault(source, [])
-        end = tensor._node + 1 if self.graph is not None else len(source._draft)
-        for op, inputs, origin in source._draft[len(copies) : end]:
-            copies.append(self.add(op, [(copies[node], output) for node, output in inputs], origin)[0])
+        wanted = source._draft[tensor._node]
         if self.graph is None:
-            source.moved = (self, self._absorbed.pop(source)[0])
-        return copies[tensor._node], tensor._output
+            source.moved = (self, len(self.native))
+        for drafted in source._draft.values() if self.graph is None else self._lacking(wanted):
+            self._copy(drafted)
+        return self._copies[wanted], tensor._output
+
+    def _lacking(self, wanted: _DraftNode) -> list[_DraftNode]:
+        """The nodes that `wanted` needs and that have no copy here yet, in the order that they were made."""
+        lacking, pending = set(), [wanted]
+        while pending:
+            if (drafted := pending.pop()) not in self._copies and drafted not in lacking:
+                lacking.add(drafted)
+                pending += (source for source, _ in drafted.inputs)
+        return sorted(lacking, key=lambda drafted: drafted.serial)
 
 
 ambient: ContextVar[Nodes | None] = ContextVar("ambient", default=None)

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable, Mapping
 from typing import Any
 
+from stepwise._graph import conditions
 from stepwise._graph.nodes import Nodes, host
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor
@@ -19,6 +20,10 @@ class Update:
 
     def __init__(self, nodes: Nodes, members: Iterable[int], description: str) -> None:
         self._nodes, self._members, self._description = nodes, tuple(members), description
+        # The conditions that every one of its changes was made under.
+        self._conditions = conditions.enclosing.get()
+        # The name of the variable that each of its assignments replaces, by node.
+        self._assigned: dict[int, str] = {}
 
     def _settle(self) -> Nodes:
         return self._nodes
@@ -34,7 +39,23 @@ def group(*updates: Any) -> Update:
     if nodes.graph is None:
         raise graph_error("group", "it needs at least one update")
     members = [node for effect in effects for node in effect_nodes(nodes, effect)]
-    return Update(nodes, members, f"group of {len(members)}")
+    require_conditions(effects, "group")
+    grouped = Update(nodes, members, f"group of {len(members)}")
+    if parts := [effect for effect in effects if isinstance(effect, Update)]:
+        grouped._conditions = frozenset.intersection(*(part._conditions for part in parts))
+        grouped._assigned = {node: name for part in parts for node, name in part._assigned.items()}
+    return grouped
+
+
+def require_conditions(effects: Iterable[Any], operation: str) -> None:
+    """Refuses the updates among these that would apply although the enclosing conditions are false."""
+    for effect in effects:
+        if isinstance(effect, Update) and not conditions.enclosing.get() <= effect._conditions:
+            raise graph_error(
+                operation,
+                f"{effect!r} was made outside this branch or sw.when block, so it would apply whatever the "
+                "condition is. Make it inside, as in `sw.cond(c, lambda: v.add(1), lambda: None)`",
+            )
 
 
 def flatten_effects(effects: Any, operation: str) -> list[Update | Tensor]:

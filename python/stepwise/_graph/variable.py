@@ -113,10 +113,20 @@ class Variable(Tensor):
             raise graph_error(f"update of {self.name!r}", "a loop cannot update: carry the value out of it")
         inputs = [self._nodes.value(operand) for operand in operands]
         node, _, _ = self._nodes.add(encode({"Update": [self._index, kind]}), inputs)
-        return Update(self._nodes, [node], f"{kind} to {self.name!r}")
+        update = Update(self._nodes, [node], f"{kind} to {self.name!r}")
+        if kind in ("Assign", "ScatterAssign"):
+            update._assigned[node] = self.name
+        return update
 
     def _ids(self, rows: Any, verb: str) -> Tensor:
-        return rows if isinstance(rows, Tensor) else self._constant(rows, dtypes.int64, verb)
+        if isinstance(rows, Tensor):
+            return rows
+        ids = self._constant(rows, dtypes.int64, verb)
+        if dtypes.to_array(rows).dtype == dtypes.bool_:
+            raise graph_error(
+                f"{verb} {self.name!r}", "row ids must be integers, not booleans: use np.flatnonzero(mask)"
+            )
+        return ids
 
     def _constant(self, value: Any, dtype: np.dtype, verb: str) -> Tensor:
         return constant(value, dtype, f"{verb} {self.name!r}", self._nodes)

@@ -7,6 +7,7 @@ import math
 import re
 from typing import NamedTuple
 
+from stepwise._graph import dtypes
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor
 from stepwise._ops.base import Like, promoted
@@ -33,7 +34,8 @@ class _Operand(NamedTuple):
 def einsum(subscripts: str, *operands: Like) -> Tensor:
     """As `numpy.einsum`. Operands are contracted in pairs from left to right, so order them for cheapness."""
     left, arrow, right = subscripts.replace(" ", "").partition("->")
-    terms, tensors = left.split(","), promoted("einsum", *operands, numeric=True)
+    given = promoted("einsum", *operands)
+    terms, tensors = left.split(","), promoted("einsum", *given, numeric=True)
     if len(terms) != len(tensors) or not all(_TERM.fullmatch(term) for term in (*terms, right)):
         raise graph_error("einsum", f"{subscripts!r} is not an equation for {len(tensors)} operands")
     pending = [_Operand(x, _labels(term, x)) for x, term in zip(tensors, terms, strict=True)]
@@ -47,7 +49,8 @@ def einsum(subscripts: str, *operands: Like) -> Tensor:
     while pending:
         other = _diagonal(pending.pop(0))
         result = _contract(result, other, output + "".join(axes for _, axes in pending))
-    return _keeping(result, output).arranged(output)
+    total = _keeping(result, output).arranged(output)
+    return total != 0 if given[0].dtype == dtypes.bool_ else total
 
 
 def _labels(term: str, x: Tensor) -> str:
@@ -63,14 +66,20 @@ def _diagonal(operand: _Operand) -> _Operand:
     while (letter := next((axis for axis in axes if axes.count(axis) > 1), None)) is not None:
         x = moveaxis(x, [axes.index(letter), axes.rindex(letter)], [0, 1])
         rows, columns, *rest = shape(x)
-        message = f"the two axes {letter!r} differ in length"
-        if isinstance(square := rows == columns, Tensor):
-            x = check(square, message, x)
-        elif not square:
-            raise graph_error("einsum", message)
+        x = _behind_equal(x, letter, rows, columns)
         x = gather(reshape(x, (rows * columns, *rest)), arange(rows) * (rows + 1))
         axes = letter + "".join(axes.replace(letter, "", 1).rsplit(letter, 1))
     return _Operand(x, axes)
+
+
+def _behind_equal(x: Tensor, letter: str, length: int | Tensor, other: int | Tensor) -> Tensor:
+    """`x`, once two lengths of a letter are found equal: now if both are fixed, or else in each step."""
+    message = f"the two axes {letter!r} differ in length"
+    if isinstance(are_equal := length == other, Tensor):
+        return check(are_equal, message, x)
+    if not are_equal:
+        raise graph_error("einsum", message)
+    return x
 
 
 def _keeping(operand: _Operand, wanted: str) -> _Operand:
@@ -88,6 +97,10 @@ def _contract(a: _Operand, b: _Operand, wanted: str) -> _Operand:
     batch = "".join(axis for axis in shared if axis in wanted)
     inner = "".join(axis for axis in shared if axis not in wanted)
     rows, columns = ("".join(axis for axis in side.axes if axis not in shared) for side in (a, b))
+    if len(inner) > 1:
+        # These become one axis, so the product compares only the products of their lengths.
+        for letter, length, other in zip(inner, _lengths(a, inner), _lengths(b, inner), strict=True):
+            a = _Operand(_behind_equal(a.x, letter, length, other), a.axes)
     product = _matrices(a, batch, rows, inner) @ _matrices(b, batch, inner, columns)
     if len(rows) != 1 or len(columns) != 1:
         product = reshape(product, [*shape(product)[:-2], *_lengths(a, rows), *_lengths(b, columns)])

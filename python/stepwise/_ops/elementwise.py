@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 from collections.abc import Callable
 from typing import Any
 
@@ -65,6 +64,8 @@ round = rint = _unary("round", "Rounds to the nearest whole number, and halves t
 exp = _unary("exp", "`e ** x`.", floating=True)
 expm1 = _unary("expm1", "`exp(x) - 1`, accurate near 0.", floating=True)
 log = _unary("log", "The natural logarithm.", floating=True)
+log2 = _unary("log2", "The logarithm to base 2, which is exact at powers of 2.", floating=True)
+log10 = _unary("log10", "The logarithm to base 10, which is exact at powers of 10.", floating=True)
 log1p = _unary("log1p", "`log(1 + x)`, accurate near 0.", floating=True)
 sqrt = _unary("sqrt", "The square root.", floating=True)
 rsqrt = _unary("rsqrt", "`1 / sqrt(x)`.", floating=True)
@@ -139,16 +140,6 @@ def clip(x: Like, min: Like | None = None, max: Like | None = None) -> Tensor:
 def isfinite(x: Like) -> Tensor:
     """Whether it is neither infinite nor NaN."""
     return ~(isnan(x) | isinf(x))
-
-
-def log2(x: Like) -> Tensor:
-    """The logarithm to base 2."""
-    return log(x) / math.log(2)
-
-
-def log10(x: Like) -> Tensor:
-    """The logarithm to base 10."""
-    return log(x) / math.log(10)
 
 
 def identity(x: Like) -> Tensor:

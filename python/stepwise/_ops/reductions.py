@@ -9,7 +9,7 @@ from stepwise._graph import dtypes
 from stepwise._graph.arguments import as_axes, as_axis, as_int
 from stepwise._graph.tensor import Axes, Tensor
 from stepwise._ops.base import Like, cast, promoted, pure, tensor
-from stepwise._ops.elementwise import astype, exp, isfinite, log, sqrt, square, stop_gradient, where
+from stepwise._ops.elementwise import astype, exp, isfinite, log, maximum, sqrt, square, stop_gradient, where
 from stepwise._ops.indexing import take_along_axis
 from stepwise._ops.layout import expand_dims, moveaxis, ravel, reshape, shape, size, squeeze
 
@@ -72,7 +72,7 @@ def var(x: Like, axis: Axes = None, ddof: int = 0, keepdims: bool = False) -> Te
     if ddof == 0:
         return mean(squares, axis, keepdims=keepdims)
     count = math.prod(size(x, number) for number in as_axes(axis, x.ndim, "var"))
-    return sum(squares, axis, keepdims=keepdims) / astype(count - ddof, x.dtype)
+    return sum(squares, axis, keepdims=keepdims) / maximum(astype(count - ddof, x.dtype), 0)
 
 
 def std(x: Like, axis: Axes = None, ddof: int = 0, keepdims: bool = False) -> Tensor:

@@ -107,9 +107,10 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
     fed = list(dict.fromkeys(_fed_tensor(nodes, key) for key in feed))
     fed_values, fetched = ([nodes.value(tensor) for tensor in it] for it in (fed, fetches.values()))
     roots = [node for effect in effects for node in effect_nodes(nodes, effect)]
-    roots += _implied_nodes(
-        nodes, fed_values, roots + [value[0] for value in fetched if value not in fed_values]
-    )
+    computed = [value[0] for value in fetched if value not in fed_values]
+    roots += _implied_nodes(nodes, fed_values, roots + computed)
+    if nodes.graph is not None:
+        roots += nodes.graph._state_writers.checks(fed_values, roots + computed)
     native = nodes.native.prune(fed_values, fetched, roots, _plotted(nodes, fetches, bool(effects)))
     _warn_if_idle(nodes, [effect for effect in effects if isinstance(effect, Tensor)])
     for name, origin in native.inputs():

@@ -1,0 +1,100 @@
+"""A branch that is not taken neither fails, nor updates, nor gives rows to an optimizer."""
+
+import numpy as np
+import pytest
+
+import stepwise as sw
+
+
+def after(update, x):
+    with x.graph.after(update):
+        return x + 1
+
+
+def grouped_under(condition, update):
+    with sw.when(condition):
+        return sw.group(update)
+
+
+@pytest.mark.parametrize(
+    "choose",
+    [
+        lambda go, v, early: sw.cond(go, lambda: early, lambda: None),
+        lambda go, v, early: sw.cond(go, lambda: v.add(2), lambda: [early]),
+        lambda go, v, early: sw.cond(go, lambda: (v, early), lambda: (v, v.add(2))),
+        lambda go, v, early: sw.cond(go, lambda: sw.group(v.add(2), early), lambda: None),
+        lambda go, v, early: sw.cond(go, lambda: after(early, v), lambda: v),
+        lambda go, v, early: grouped_under(go, early),
+    ],
+)
+def test_an_update_that_was_made_before_its_condition_is_refused(choose):
+    g = sw.Graph()
+    v = g.variable("v", ())
+    with pytest.raises(sw.GraphError, match="Make it inside"):
+        choose(g.input("go", (), "bool"), v, v.add(1))
+
+
+def test_updates_that_were_made_under_their_conditions_can_be_nested_and_grouped_later(session):
+    g = sw.Graph()
+    a, b, v = g.input("a", (), "bool"), g.input("b", (), "bool"), g.variable("v", ())
+    inner = lambda: sw.cond(b, lambda: v.add(1), lambda: v.add(10))  # noqa: E731
+    with sw.when(b):
+        early = v.add(100)
+    step = session.compile(updates=[sw.cond(a, inner, lambda: None), grouped_under(b, early)])
+    for feeds in ({a: True, b: True}, {a: True, b: False}, {a: False, b: False}):
+        step.run(feeds)
+    assert session.read(v) == 111
+
+
+def ragged(table, ids):
+    lengths = sw.ones_like(ids)
+    return sw.replicate(lambda bags: sw.nn.embedding_bag(table, *bags), 2)(sw.Ragged(ids, lengths))
+
+
+def with_a_sum(table, ids):
+    return sw.replicate(lambda ids: table[ids] * 0 + sw.all_sum(table[ids].sum()) / 2, 2)(ids)
+
+
+TOWERS = {
+    "plain": lambda table, ids: sw.replicate(table.gather, 2)(ids),
+    "made_ids": lambda table, ids: sw.replicate(table.gather, 2)(sw.check(ids >= 0, "padding", ids)),
+    "made_rows": lambda table, ids: sw.replicate(sw.identity, 2)(table[ids]),
+    "chained": lambda table, ids: sw.replicate(sw.abs, 3)(sw.replicate(table.gather, 2)(ids)),
+    "nested": lambda table, ids: sw.cond(
+        ids[0] < 9, lambda: sw.replicate(table.gather, 2)(ids).sum(), lambda: 0.0
+    ),
+    "ragged": ragged,
+    "with_a_sum": with_a_sum,
+}
+
+
+@pytest.mark.parametrize("length", [2, None])
+@pytest.mark.parametrize("tower", TOWERS)
+def test_replicas_run_only_in_the_branch_that_is_taken(session, tower, length):
+    g = sw.Graph()
+    table = g.variable(f"{tower}{length}", (4,), init=1, shards=2)
+    go, ids = g.input("go", (), "bool"), g.input("ids", (length,), "int64")
+    loss = sw.cond(go, lambda: TOWERS[tower](table, ids).sum(), lambda: 7.0)
+    step = session.compile(loss, sw.optim.SGD(0.25, weight_decay=1).minimize(loss))
+    assert [step.run({go: False, ids: batch}).value for batch in ([-1, -1], [0, 1])] == [7, 7]
+    assert session.read(table).tolist() == [1, 1, 1, 1]
+    assert step.run({go: True, ids: [1, 3]}).value == 2
+    assert session.read(table).tolist() == [1, 0.5, 1, 0.5]
+
+
+def test_a_sparse_gradient_is_taken_only_in_the_branch_that_is_taken(session):
+    g = sw.Graph()
+    table, ids = g.variable("table", (4, 3), init=2, shards=2), g.input("ids", (None,), "int64")
+    slope = lambda: sw.grad(sw.square(table[ids]).sum(), table).values.sum()  # noqa: E731
+    step = session.compile(sw.cond(ids[0] >= 0, slope, lambda: 0.0))
+    assert [step.run({ids: batch}).value for batch in ([-1], [1, 1])] == [0, 24]
+
+
+def test_an_optimizer_in_a_branch_may_train_replicas(session):
+    g = sw.Graph()
+    w, x, go = g.variable("w", (), init=1), g.input("x", (None,)), g.input("go", (), "bool")
+    train = lambda: sw.optim.SGD(1).minimize((sw.replicate(lambda x: x * w, 2)(x + 1) - x).max())  # noqa: E731
+    step = session.compile(updates=sw.cond(go, train, lambda: None))
+    for flag in (False, True):
+        step.run({go: flag, x: np.full(3, 2)})
+    assert session.read(w) == pytest.approx(-2)

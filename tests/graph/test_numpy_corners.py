@@ -1,0 +1,68 @@
+"""Corners in which a plausible wrong answer is easy to give."""
+
+import numpy as np
+import pytest
+from oracle import FLOATS, assert_same, check, check_gradient, evaluate, inputs, sample
+
+import stepwise as sw
+
+
+@pytest.mark.parametrize("mask", [np.array([False, False, True]), [False, False, True], True])
+def test_booleans_are_not_taken_for_row_ids(mask):
+    table = sw.Graph().variable("table", (3,))
+    for use in (table.gather, lambda x: table.scatter_assign(x, 0), lambda x: table.scatter_add(x, 1)):
+        with pytest.raises(sw.GraphError, match="not booleans"):
+            use(mask)
+
+
+def test_the_gradient_goes_through_distinct_values():
+    def by_value(x):
+        values, inverse = sw.unique(x, return_inverse=True)
+        return sw.sin(values)[inverse] + x
+
+    check_gradient(by_value, sample((2, 3)))
+    (x,), feeds = inputs((np.array([2.0, 5.0, 2.0]),), varying=True)
+    assert evaluate(sw.grad(sw.square(sw.unique(x)).sum(), x), feeds).tolist() == [2, 10, 2]
+
+
+@pytest.mark.parametrize("mode", ["sum", "mean"])
+@pytest.mark.parametrize("row", [(), (2,), (2, 2)])
+def test_bags_are_pooled_whatever_the_shape_of_a_row(row, mode):
+    values, ids, weights = sample((5, *row)), np.array([[0, 1], [4, 3]]), sample((2, 2))
+    table = sw.Graph().variable("table", values.shape, "float64", values)
+    expected = np.einsum("ij,ij...->i...", weights, values[ids]) / (2 if mode == "mean" else 1)
+    assert_same(evaluate(sw.nn.embedding_bag(table, ids, mode=mode, weights=weights)), expected)
+    ragged = sw.nn.embedding_bag(table, ids.ravel(), [2, 2], mode=mode, weights=weights.ravel())
+    assert_same(evaluate(ragged), expected)
+    for misfit in [(0,), (ids, [1, 1])]:
+        with pytest.raises(sw.GraphError, match="the ids need"):
+            sw.nn.embedding_bag(table, *misfit, mode=mode)
+
+
+@pytest.mark.parametrize(("varying", "error"), [(False, sw.GraphError), (True, sw.StepFailed)])
+def test_einsum_compares_the_lengths_of_each_summed_axis(varying, error):
+    tensors, feeds = inputs((sample((4, 2, 3)), sample((4, 3, 2))), varying)
+    with pytest.raises(error, match="'i' differ in length"):
+        evaluate(sw.einsum("bij,bij->b", *tensors), feeds)
+
+
+def test_einsum_of_booleans_gives_booleans():
+    check(lambda m, a, b: m.einsum("ij,jk", a, b), sample((3, 4), "bool"), sample((4, 2), "bool"))
+    check(lambda m, a: m.einsum("ij->i", a), sample((3, 4), "bool"))
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize(("values", "ddof"), [([1.0, 3.0], 3), ([1.0, 3.0], 2), ([], 1)])
+def test_a_variance_with_no_degrees_of_freedom_is_not_finite(values, ddof):
+    check(lambda m, x: [m.var(x, ddof=ddof), m.std(x, ddof=ddof)], np.array(values))
+
+
+@pytest.mark.parametrize("dtype", FLOATS)
+def test_the_logarithms_of_powers_are_whole_numbers(dtype):
+    kind = np.finfo(dtype)
+    twos, tens = np.arange(kind.minexp - kind.nmant, kind.maxexp), np.arange(23)
+    assert evaluate(sw.log2(np.ldexp(np.ones((), dtype), twos))).tolist() == twos.tolist()
+    assert evaluate(sw.log10(np.array([10 ** int(n) for n in tens], dtype))).tolist() == tens.tolist()
+    assert evaluate(sw.log10(10 ** tens[:19])).tolist() == tens[:19].tolist()
+    check(lambda m, x: [m.log2(x), m.log10(x)], np.array([0, -0.0, -1, 0.3, np.inf, -np.inf, np.nan], dtype))
+    check_gradient(lambda x: sw.log2(x) + sw.log10(x), sample((3,), low=0.5))

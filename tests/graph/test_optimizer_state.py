@@ -1,0 +1,99 @@
+"""Optimizers whose state is shared, or is not what they would have left."""
+
+import numpy as np
+import pytest
+
+import stepwise as sw
+
+WITH_STATE = [sw.optim.SGD(0.1, 0.9), sw.optim.Adagrad(0.1), sw.optim.RowAdagrad(0.1), sw.optim.AdamW(0.1)]
+
+
+def table():
+    return sw.Graph().variable("w", (2, 2), init=1)
+
+
+@pytest.mark.parametrize("optimizer", WITH_STATE, ids=repr)
+@pytest.mark.parametrize("use", [lambda w: w, lambda w: w[[0]]], ids=["dense", "sparse"])
+def test_two_updates_of_one_state_are_refused_in_one_step_but_may_take_turns(optimizer, use):
+    w = table()
+    updates = [optimizer.minimize((use(w) * slope).sum()) for slope in (3, 0.5)]
+    with w.graph.after(updates[1]):
+        total = w.sum()
+    twice = optimizer.apply_gradients([(sw.grad(use(w).sum(), w), w)] * 2)
+    with sw.serial() as session:
+        for fetch, together in [(None, updates), (total, updates[0]), (None, twice)]:
+            with pytest.raises(sw.GraphError, match=r"both assign 'w/.*Add the losses"):
+                session.compile(fetch, together)
+        for update in updates:
+            session.compile(updates=[update, update]).run()
+
+
+def test_optimizers_that_share_no_state_may_share_a_step():
+    w = table()
+    optimizers = [sw.optim.SGD(0.25), sw.optim.SGD(0.25), sw.optim.Adagrad(0.25, 0)]
+    with sw.serial() as session:
+        session.compile(updates=[optimizer.minimize(w.sum()) for optimizer in optimizers]).run()
+        np.testing.assert_allclose(session.read(w), 0.25)
+
+
+def test_updates_of_one_state_under_conditions_fail_only_a_step_in_which_both_hold():
+    w, updates = table(), []
+    for name, slope in {"a": 1, "b": 2}.items():
+        with sw.when(w.graph.input(name, (), "bool")):
+            updates.append(sw.optim.Adagrad(0.1, 1).minimize(w.sum() * slope))
+    with sw.serial() as session:
+        step = session.compile(updates=updates)
+        for a, b in [(True, False), (False, True), (False, False)]:
+            step.run({"a": a, "b": b})
+        with pytest.raises(sw.StepFailed, match="both assign 'w/adagrad'"):
+            step.run({"a": True, "b": True})
+        assert (session.read("w/adagrad") == 6).all()
+
+
+def one_step(optimizer, state=None, value=0):
+    """The variable after a step in which half of its gradient is 0, or None if the step failed."""
+    w = table()
+    with sw.serial() as session:
+        step = session.compile(updates=optimizer.minimize(w[1].sum() + w.sum() * 0))
+        if state:
+            written = w.graph.variables[f"w/{state}"]
+            session.write(written, np.full(written.shape, value, written.dtype))
+        try:
+            step.run()
+        except sw.StepFailed:
+            assert (session.read(w) == 1).all()
+            return None
+        return session.read(w)
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "state"),
+    [
+        (sw.optim.Adagrad(0.5), "adagrad"),
+        (sw.optim.RowAdagrad(0.5), "row_adagrad"),
+        (sw.optim.Adagrad(0.5, 1e-50), None),
+        (sw.optim.Adagrad(0.5, 0, 1e-50), None),
+        (sw.optim.Adam(0.5, epsilon=1e-50), None),
+    ],
+    ids=repr,
+)
+def test_a_gradient_of_zero_over_a_state_of_zero_changes_nothing(optimizer, state):
+    np.testing.assert_allclose(one_step(optimizer, state), [[1, 1], [0.5, 0.5]], rtol=1e-5)
+
+
+@pytest.mark.filterwarnings("ignore:overflow")
+@pytest.mark.parametrize(
+    "case",
+    [
+        (sw.optim.Adagrad(), "adagrad", -5),
+        (sw.optim.RowAdagrad(), "row_adagrad", -5),
+        (sw.optim.Adam(), "adam_v", -5),
+        (sw.optim.Adam(), "adam_m", np.nan),
+        (sw.optim.Adam(), "adam_steps", -1),
+        (sw.optim.Adagrad(1e39),),
+        (sw.optim.AdamW(weight_decay=np.nan),),
+    ],
+    ids=repr,
+)
+def test_a_change_that_is_not_finite_fails_the_step_although_the_gradient_is(case):
+    assert one_step(*case) is None
