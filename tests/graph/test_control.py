@@ -164,3 +164,27 @@ def test_a_fed_intermediate_cannot_make_a_gradient_broadcast_wrongly():
         assert evaluate(y, feeds) == (np.array(feeds[x]) * feeds[h]).sum()
         with pytest.raises(sw.StepFailed, match="must keep the lengths"):
             evaluate(gradient, feeds)
+
+
+@pytest.mark.parametrize(
+    "enclose",
+    [
+        lambda f, x: sw.cond(x[0] > 0, f, lambda x: x, x),
+        lambda f, x: sw.scan(lambda carry, _: (f(carry), None), x, length=2)[0],
+    ],
+    ids=["cond", "scan"],
+)
+def test_a_tensor_inside_a_body_is_refused_a_gradient_or_a_feed_that_would_not_reach_it(enclose):
+    g, seen = sw.Graph(), []
+
+    def body(x):
+        seen.append(x * g.input("scale", ()))
+        return seen[-1] * 3
+
+    x = g.input("x", (2,))
+    y, feeds = enclose(body, x).sum(), {"x": [1, 1], "scale": 1}
+    with pytest.raises(sw.GraphError, match="inside a branch or a loop"):
+        sw.grad(y, seen[-1])
+    with pytest.raises(sw.GraphError, match="inside a branch or a loop"):
+        evaluate(y, feeds | {seen[-1]: [0, 0]})
+    assert evaluate(sw.grad(y, g.inputs["scale"]), feeds) > 0

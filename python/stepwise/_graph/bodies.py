@@ -18,7 +18,18 @@ import numpy as np
 
 import stepwise as sw
 from stepwise._graph import conditions, replicas
-from stepwise._graph.nodes import PARAMETER, Nodes, Scope, Value, Watcher, encode, host, native_type, setting
+from stepwise._graph.nodes import (
+    PARAMETER,
+    Nodes,
+    Outlined,
+    Scope,
+    Value,
+    Watcher,
+    encode,
+    host,
+    native_type,
+    setting,
+)
 from stepwise._graph.origin import user_line
 from stepwise._graph.tensor import Shape, Tensor, emit, emit_all
 
@@ -226,7 +237,12 @@ class _Region:
         op, captures, after = nodes.native.outline(encode(kind), self._native(arguments), values, user_line())
         captures = [(self._crossed.get(node, node), output) for node, output in captures]
         with nodes.scoped(after=tuple({*after, *(nodes.scope or Scope()).after})):
-            return emit_all(op, [*leading, *map(self._tensor, captures)], nodes)
+            outputs = emit_all(op, [*leading, *map(self._tensor, captures)], nodes)
+        if outputs:
+            parameters = [nodes.value(x.parameter.tensor)[0] for x in arguments]
+            traced = [node for body in values for node, _ in body]
+            nodes.outlined.append(Outlined(nodes.value(outputs[0])[0], self._branch, parameters, traced))
+        return outputs
 
     def _native(self, arguments: Sequence[Carried | Scanned]) -> Any:
         return encode([x.parameter.declared for x in arguments]), self._branch, self._fetched

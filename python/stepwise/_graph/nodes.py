@@ -84,6 +84,15 @@ class Scope(NamedTuple):
     near: int | None = None
 
 
+class Outlined(NamedTuple):
+    """A branch or a loop, whose bodies hold copies of the nodes that were traced for them."""
+
+    node: int
+    branch: tuple[int, int, list[int]] | None
+    parameters: list[int]
+    results: list[int]
+
+
 class Nodes:
     """The nodes of one graph, or of one draft if `graph` is None."""
 
@@ -94,6 +103,7 @@ class Nodes:
         # The nodes here that began in a draft, both ways round. In a draft, that is all of them.
         self._draft: dict[int, _DraftNode] = {}
         self._copies: dict[_DraftNode, int] = {}
+        self.outlined: list[Outlined] = []
         # Drafts that meet become one.
         self.moved: tuple[Nodes, int] | None = None
 
@@ -128,6 +138,25 @@ class Nodes:
         end = len(self.native)
         drafts = (node for node in range(first, end) if node in self._draft)
         return first, end, [node for node in drafts if self._draft[node].serial < watcher.serial]
+
+    def refuse_if_outlined(self, tensor: Tensor, roots: list[int], operation: str) -> None:
+        """Refuses a tensor that `roots` use by a body's copy of it, which no gradient or feed reaches."""
+
+        def need(nodes: list[int], sources: list[int]) -> bool:
+            return any(self.native.uses([], nodes, [(source, source + 1) for source in sources]))
+
+        if self.graph is None or not self.outlined:
+            return
+        if any(tensor is it for named in (self.graph.inputs, self.graph.variables) for it in named.values()):
+            return
+        node = self.value(tensor)[0]
+        for it in self.outlined:
+            if it.branch is None:
+                is_inside = need([node], it.parameters)
+            else:
+                is_inside = it.branch[0] <= node < it.branch[1] and node not in it.branch[2]
+            if is_inside and need(it.results, [node]) and need(roots, [it.node]):
+                raise graph_error(operation, f"{tensor!r} is inside a branch or a loop: make it outside")
 
     @contextmanager
     def scoped(self, **changes: Any) -> Iterator[None]:

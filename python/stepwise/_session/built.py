@@ -109,6 +109,8 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
     roots = [node for effect in effects for node in effect_nodes(nodes, effect)]
     computed = [value[0] for value in fetched if value not in fed_values]
     roots += _implied_nodes(nodes, fed_values, roots + computed)
+    for tensor in fed:
+        nodes.refuse_if_outlined(tensor, roots + computed, "feed")
     if nodes.graph is not None:
         roots += nodes.graph._state_writers.checks(fed_values, roots + computed)
     native = nodes.native.prune(fed_values, fetched, roots, _plotted(nodes, fetches, bool(effects)))
