@@ -65,6 +65,11 @@ impl Monitor {
         }
     }
 
+    /// Notes a call that has just been handled.
+    pub fn note_call(&mut self, cx: &Context) {
+        self.slow_steps.note_call(cx);
+    }
+
     /// Notes a step whose commit is the latest change to the ledger.
     pub fn note_commit(
         &mut self,

@@ -26,6 +26,8 @@ const KEPT_A_MINUTE: usize = 20;
 const REPORTS_DUE: Duration = Duration::from_secs(2);
 /// A client that has no step pending for longer than this is not waiting for one.
 const IDLE: Duration = Duration::from_secs(1);
+/// A call whose answer has waited this long for the log keeps its client from training, as a pending step does.
+const HELD_UP: Duration = Duration::from_millis(500);
 /// How many of the queue's latest waits are remembered to explain a slow step.
 const MOST_WAITS: usize = 16;
 /// The usual time is a moving average over about this many steps.
@@ -53,7 +55,9 @@ struct Entry {
     times: StepTimes,
     durable: Duration,
     window: Range<Duration>,
-    /// The window's length, and any pause of the leader's that its clock left out.
+    /// How long steps had waited for its fault before the window, and failed.
+    earlier_wait: Duration,
+    /// That, the window's length, and any pause of the leader's that its clock left out.
     own_time: Duration,
     usual: Duration,
     /// What the leader's queue waited for longest within the window.
@@ -64,6 +68,13 @@ struct Entry {
     causes: Option<Vec<Cause>>,
 }
 
+/// A fault that held steps up until they failed, and that no commit has been charged with yet.
+#[derive(Debug)]
+struct UnchargedFault {
+    fault: (String, String),
+    waited: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct SlowSteps {
     /// Commits that are on their way to the log, each with its record's position.
@@ -71,8 +82,14 @@ pub(super) struct SlowSteps {
     /// Commits whose answers wait for the workspace's witnesses, each with when it became durable.
     unwitnessed: VecDeque<(ChangeCount, Duration, StepTimes)>,
     last_answered: Duration,
+    /// The faults before this came before the launch of a step that has been answered.
+    uncharged_from: Duration,
     /// The latest stretch in which steps were pending, with no long break.
     busy: Range<Duration>,
+    /// The fault of an earlier stretch.
+    uncharged: Option<UnchargedFault>,
+    /// The oldest call whose answer may be waiting for the log: the position of its record, and when it came.
+    call: Option<(u64, Duration)>,
     usual: Duration,
     averaged: u32,
     /// What the queue has waited for lately, and when.
@@ -99,6 +116,31 @@ impl SlowSteps {
         }
     }
 
+    /// Notes a call that has just been handled.
+    pub fn note_call(&mut self, cx: &Context) {
+        self.call.take_if(|(position, _)| cx.out.is_durable(*position));
+        self.call.get_or_insert((cx.out.position(), cx.now));
+    }
+
+    /// Notes that a client was waiting at this time. After a long break, that begins a new stretch.
+    fn note_busy(&mut self, cx: &Context, at: Duration) {
+        if at.saturating_sub(self.busy.end) <= IDLE {
+            self.busy.end = self.busy.end.max(at);
+            return;
+        }
+        let ended = std::mem::replace(&mut self.busy, at..at);
+        let waited = ended.end.saturating_sub(ended.start.max(self.last_answered));
+        if let Some(fault) = self.first_fault(cx, &ended).filter(|_| !waited.is_zero()) {
+            self.uncharged.get_or_insert(UnchargedFault { fault, waited: Duration::ZERO }).waited += waited;
+        }
+    }
+
+    /// The first fault that can have caused a wait, and that no answered step has seen.
+    fn first_fault(&self, cx: &Context, wait: &Range<Duration>) -> Option<(String, String)> {
+        let start = wait.start.saturating_sub(IDLE).max(self.uncharged_from);
+        cx.delays.first_fault(&(start..wait.end), &cx.ledger)
+    }
+
     /// Notes a step whose commit will be durable with the record at this position.
     pub fn note_recorded(&mut self, position: u64, change_count: ChangeCount, times: StepTimes) {
         self.undurable.push_back((position, change_count, times));
@@ -111,14 +153,17 @@ impl SlowSteps {
         }
         while let Some((_, durable, times)) = self.unwitnessed.pop_front_if(|(count, ..)| *count <= witnessed)
         {
-            let was_busy = times.arrived.saturating_sub(self.busy.end) <= IDLE;
-            let busy_since = if was_busy { self.busy.start.min(times.arrived) } else { times.arrived };
-            let before_launch = busy_since.saturating_sub(IDLE).max(self.last_answered)..times.launched;
-            let fault = cx.delays.first_fault(&before_launch, &cx.ledger);
+            self.note_busy(cx, times.arrived);
+            let busy_since = self.busy.start.min(times.arrived);
+            let (fault, earlier_wait) = match self.uncharged.take() {
+                Some(UnchargedFault { fault, waited }) => (Some(fault), waited),
+                None => (self.first_fault(cx, &(busy_since..times.launched)), Duration::ZERO),
+            };
             let start = if fault.is_some() { busy_since } else { times.arrived };
             let window = start.max(self.last_answered)..cx.now;
-            let own_time = window.end - window.start + cx.delays.leader_pause(&window).1;
+            let own_time = earlier_wait + (window.end - window.start) + cx.delays.leader_pause(&window).1;
             self.last_answered = cx.now;
+            self.uncharged_from = self.uncharged_from.max(times.launched + Duration::from_nanos(1));
             if own_time >= Delay::SHORTEST && self.make_room(own_time, cx.now) {
                 let wait = self
                     .waits
@@ -131,6 +176,7 @@ impl SlowSteps {
                     times,
                     durable,
                     window,
+                    earlier_wait,
                     own_time,
                     usual,
                     waited_for,
@@ -159,8 +205,11 @@ impl SlowSteps {
 
     /// Settles the causes that are due, and forgets old steps.
     pub fn tick(&mut self, cx: &Context, workspace: &str, has_pending_steps: bool) {
-        if has_pending_steps {
-            self.busy = if cx.now - self.busy.end <= IDLE { self.busy.start } else { cx.now }..cx.now;
+        self.call.take_if(|(position, _)| cx.out.is_durable(*position));
+        let held_up_since = self.call.map(|(_, since)| since).filter(|&since| cx.now - since >= HELD_UP);
+        if has_pending_steps || held_up_since.is_some() {
+            self.note_busy(cx, held_up_since.unwrap_or(cx.now));
+            self.busy.end = cx.now;
         }
         while self.entries.pop_front_if(|entry| cx.now - entry.window.end > KEPT_FOR).is_some() {}
         let due = REPORTS_DUE * cx.slack().factor();
@@ -194,7 +243,7 @@ impl Entry {
     fn find_causes(&self, cx: &Context) -> Vec<Cause> {
         let Range { start, end } = self.window;
         let (launched, recorded) = (self.times.launched.max(start), self.times.recorded.max(start));
-        let (paused, uncounted) = cx.delays.leader_pause(&self.window);
+        let (paused, _) = cx.delays.leader_pause(&self.window);
         let leader = || cx.leadership.address.clone();
         let durable = self.durable.max(start);
         let mut causes = vec![
@@ -211,7 +260,7 @@ impl Entry {
                 durable - recorded,
             ),
         ];
-        let queueing = self.cause_of_queueing(launched - start);
+        let queueing = self.cause_of_queueing(self.earlier_wait + (launched - start));
         if self.fault.is_none() && self.waited_for.as_deref() == Some(AWAITED_ITS_PLAN) {
             causes.extend(causes_of_wait_for_agents(cx, queueing, &(start..launched)));
         } else {
@@ -224,7 +273,7 @@ impl Entry {
         // Reports are late too while the leader is not reading them.
         let late_report = cx.delays.late_report(self.times.root, &(launched..recorded), &cx.ledger);
         causes.extend(Some(late_report).filter(|late| late.seconds > 2.0 * paused.as_secs_f64()));
-        let least_seconds = (end - start + uncounted).as_secs_f64() / LEAST_SHARE_DIVISOR;
+        let least_seconds = self.own_time.as_secs_f64() / LEAST_SHARE_DIVISOR;
         causes.retain(|cause| cause.seconds >= least_seconds);
         causes.sort_by(|a, b| b.seconds.total_cmp(&a.seconds));
         causes

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Reply, Request};
+use stepwise_protocol::StepNumber;
+use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
 use stepwise_protocol::control::{Delay, DelaySource, Health, Report};
 use stepwise_protocol::watch::{CauseKind, Watch};
 use stepwise_tensor::Tensor;
 
-use super::world::{Client, World, adding, number, seconds};
+use super::world::{Client, PARAMETER, World, adding, number, seconds};
+use crate::TICK;
 
 /// It holds a shard and is a witness, but it is not the machine that reports a step as staged.
 const STALLING: usize = 1;
@@ -52,4 +54,79 @@ fn a_machine_that_stalls_while_a_plan_is_installed_is_named() {
 #[test]
 fn a_witness_that_stalls_after_the_commit_is_named() {
     assert_eq!(commits_during_a_stall(|_, _| {}), 1);
+}
+
+/// A world in which a step has been saved and another has not.
+fn after_an_unsaved_step() -> (World, Client) {
+    let mut world = World::new();
+    world.settings.shard_grace = seconds(8);
+    world.elect();
+    let mut client = world.client("run");
+    world.run(&mut client, "saved").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    world.run(&mut client, "unsaved").unwrap();
+    world.pass(seconds(5));
+    (world, client)
+}
+
+/// Waits for the rollback that the loss of a machine brings, and acknowledges it. Gives how long the step waited.
+fn wait_for_rollback(world: &mut World, client: &mut Client, pause: Duration) -> Duration {
+    let began = world.now;
+    let outcome = world.run(client, "next");
+    let Err(Error::StepsLost(losses)) = outcome else { panic!("{outcome:?}") };
+    let waited = world.now - began;
+    world.pass(pause);
+    world.acknowledge(client, losses[0].generation);
+    client.streak += 1;
+    waited
+}
+
+/// Runs a step, and gives the seconds for which it blames the lost machine.
+fn seconds_blamed(world: &mut World, client: &mut Client, key: &str) -> f64 {
+    let step = StepNumber(world.run(client, key).unwrap());
+    let watch = Request::Watch(Watch::SlowSteps { workspace: "w".into(), seconds: 600, count: 9 }, None);
+    let Ok(Reply::SlowSteps(slowest)) = world.call(client, watch) else { panic!() };
+    let causes = slowest.iter().filter(|slow| slow.step == step).flat_map(|slow| &slow.causes);
+    causes
+        .filter(|it| (it.kind, it.name.as_str()) == (CauseKind::Fault, "machine-0"))
+        .map(|it| it.seconds)
+        .sum()
+}
+
+#[test]
+fn a_machine_that_is_lost_while_a_commit_waits_for_the_log_is_named() {
+    let (mut world, mut client) = after_an_unsaved_step();
+    world.stalled = Some(Vec::new());
+    let held = world.submit(&mut client, "held");
+    world.pass(TICK);
+    world.disconnect(PARAMETER);
+    world.pass(TICK);
+    world.release_log();
+    assert_eq!(number(world.wait(&client, held)), Ok(3));
+    let waited = wait_for_rollback(&mut world, &mut client, Duration::ZERO);
+    assert!(seconds_blamed(&mut world, &mut client, "next") >= waited.as_secs_f64());
+}
+
+#[test]
+fn a_fault_is_charged_to_the_next_commit_alone_however_late_the_client_goes_on() {
+    let (mut world, mut client) = after_an_unsaved_step();
+    world.disconnect(PARAMETER);
+    let waited = wait_for_rollback(&mut world, &mut client, seconds(60)).as_secs_f64();
+    let blamed = seconds_blamed(&mut world, &mut client, "next");
+    assert!(waited > 1.0 && (blamed - waited).abs() < 1.0, "{blamed} s for a wait of {waited} s");
+    world.pass(seconds(5));
+    assert_eq!(seconds_blamed(&mut world, &mut client, "later"), 0.0);
+}
+
+#[test]
+fn a_fault_is_named_though_the_clients_first_call_after_it_waits_for_the_log() {
+    let (mut world, mut client) = after_an_unsaved_step();
+    world.stalled = Some(Vec::new());
+    world.disconnect(PARAMETER);
+    let listing = world.send(&mut client, Request::History(StepNumber(0)));
+    world.pass(seconds(3));
+    world.release_log();
+    world.wait(&client, listing).unwrap();
+    let waited = seconds(3) + wait_for_rollback(&mut world, &mut client, Duration::ZERO);
+    assert!(seconds_blamed(&mut world, &mut client, "next") >= waited.as_secs_f64());
 }

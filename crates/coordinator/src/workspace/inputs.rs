@@ -62,6 +62,7 @@ impl Workspace {
         {
             cx.out.refuse(caller, error);
         }
+        self.monitor.note_call(cx);
     }
 
     fn route_request(
