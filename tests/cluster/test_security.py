@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import http.client
 import os
 import shutil
 import signal
+import ssl
 import stat
 from pathlib import Path
 
@@ -123,6 +125,36 @@ def test_a_tempting_name_gets_nobodys_variables_and_no_allowance():
             with pytest.raises(sw.Denied):
                 cluster.session(workspace, user="ada", owner=owner)
         assert counter(cluster.session("ranker", user="ada", owner="mallory")).run().value == 0
+
+
+def test_the_dashboard_hangs_up_when_a_certificate_expires(tmp_path):
+    with sw.local(1, 1, tls=True, data=tmp_path) as cluster:
+        secrets = tmp_path / "credentials"
+        run_command("credentials", secrets, "--user=ada", f"--days={10 / 86_400}")
+        tls, ada = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), secrets / "users" / "ada"
+        tls.check_hostname = False
+        tls.load_verify_locations(ada / "ca.pem")
+        tls.load_cert_chain(ada / "cert.pem", ada / "key.pem")
+        browser = http.client.HTTPSConnection(cluster.address, context=tls)
+
+        def is_served() -> bool:
+            try:
+                browser.request("GET", "/")
+                return bool(browser.getresponse().read())
+            except (OSError, http.client.HTTPException):
+                return False
+
+        assert is_served()
+        eventually(lambda: not is_served())
+
+
+def test_the_message_of_a_failed_step_is_no_line_of_the_log():
+    with sw.local(1, 1, tls=True) as cluster:
+        check = sw.check(sw.Graph().input("x", (), "bool"), "no\nforged\rforged\u2028forged")
+        with pytest.raises(sw.StepFailed):
+            cluster.session("forge", user="mallory").compile(check).run({"x": False})
+        lines = [line for line in cluster.leader().log.read_text().splitlines() if "forged" in line]
+    assert lines and not any(line.startswith("forged") for line in lines)
 
 
 def test_changes_are_logged_by_user_and_no_file_is_open_to_others(tmp_path):

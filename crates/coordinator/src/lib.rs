@@ -189,7 +189,9 @@ impl Coordinator {
     fn advance_workspaces(&mut self) {
         while let Some(id) = self.dirty.pop_first().or_else(|| self.cx.precedence.call_next(self.cx.now)) {
             let Some(workspace) = self.workspaces.get_mut(&id) else { continue };
-            if let Some(caller) = workspace.advance(&mut self.cx) {
+            let dropped_by = workspace.advance(&mut self.cx);
+            workspace.take_unshared().into_iter().for_each(|connection| self.shut_out(connection, id));
+            if let Some(caller) = dropped_by {
                 let folder = self.cx.metadata(id).folder.clone();
                 let work = ClusterDurability::work_of_drop(&self.cx);
                 self.cx.charge_work(id, work);
@@ -219,7 +221,7 @@ impl Coordinator {
 
     fn stored(&mut self, call: StoreCallId, outcome: Result<StoreOutput, String>) {
         // A store that can be listed may still refuse every write, so an audit says nothing of how it is.
-        let is_audit = self.cx.audit.awaits(call);
+        let is_audit = self.durability.is_check(&self.cx, call);
         if !is_audit {
             if let (Err(error), None) = (&outcome, &self.cx.store_error) {
                 tracing::warn!(error, "the checkpoint store failed");

@@ -66,7 +66,7 @@ impl Gateway {
                 continue;
             };
             let relay = self.relay.clone();
-            tokio::spawn(http::serve(socket, move |request| relay.clone().answer(request)));
+            tokio::spawn(http::serve(socket, None, move |request| relay.clone().answer(request)));
         }
     }
 }

@@ -19,15 +19,20 @@ const LIFETIME: Duration = Duration::from_secs(600);
 /// The browser itself sees to it that nothing is loaded from elsewhere, or sent there.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
 
-/// Answers one connection's requests, until it closes or falls silent.
-pub async fn serve<F: Future<Output = Response>>(stream: impl Stream, answer: impl Fn(Request) -> F) {
+/// Answers one connection's requests, until it closes or falls silent, or its certificate has no `time_left`.
+pub async fn serve<F: Future<Output = Response>>(
+    stream: impl Stream,
+    time_left: Option<Duration>,
+    answer: impl Fn(Request) -> F,
+) {
     let service = hyper::service::service_fn(|request| {
         let response = answer(request);
         async { Ok::<_, Infallible>(response.await) }
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).max_buf_size(64 << 10);
-    let _ = tokio::time::timeout(LIFETIME, builder.serve_connection(TokioIo::new(stream), service)).await;
+    let lifetime = time_left.map_or(LIFETIME, |left| left.min(LIFETIME));
+    let _ = tokio::time::timeout(lifetime, builder.serve_connection(TokioIo::new(stream), service)).await;
 }
 
 pub fn respond(status: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Response {

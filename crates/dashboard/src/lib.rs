@@ -55,10 +55,10 @@ pub fn start(config: Config) -> std::io::Result<mpsc::Sender<Visitor>> {
 async fn serve(monitor: Arc<Monitor>, mut visitors: mpsc::Receiver<Visitor>) {
     tokio::spawn(monitor.clone().keep_sampling());
     let mut slots = Slots::default();
-    while let Some(Visitor { peer, address, stream }) = visitors.recv().await {
+    while let Some(Visitor { peer, address, time_left, stream }) = visitors.recv().await {
         let (monitor, caller) = (monitor.clone(), peer.clone());
         let answer = move |request| routes::answer(monitor.clone(), caller.clone(), address, request);
-        slots.admit(peer, address.ip(), tokio::spawn(http::serve(stream, answer)).abort_handle());
+        slots.admit(peer, address.ip(), tokio::spawn(http::serve(stream, time_left, answer)).abort_handle());
         // It gets a turn before any later one can push it out.
         tokio::task::yield_now().await;
     }

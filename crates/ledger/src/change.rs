@@ -98,6 +98,8 @@ pub enum Change {
     Allow(Subject, Allowance),
     /// The store has held the allowances under this serial number.
     AllowancesStored(Serial),
+    /// The allowances under this serial number are damaged, and the log never had them. With none, that is over.
+    AllowancesDamaged(Option<Serial>),
     /// A decision about one workspace.
     In(WorkspaceId, Edit),
 }

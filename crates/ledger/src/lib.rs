@@ -78,6 +78,8 @@ pub struct Ledger {
     pub allowances: BTreeMap<Subject, Allowance>,
     /// A store whose newest allowances are older than these has been put back from a backup.
     pub allowances_stored: Option<Serial>,
+    /// The store's newest allowances, if they are damaged and the log never had them. Nobody then knows who is revoked.
+    pub damaged_allowances: Option<Serial>,
     /// The folders of dropped workspaces that the store may still hold, each with its tombstone once it has one.
     pub dropped: BTreeMap<String, Option<Serial>>,
     /// The last workspaces to be given tombstones. A backup of the store could bring them back.
@@ -235,6 +237,7 @@ impl Ledger {
             is_fenced_out: old.is_fenced_out,
             allowances: old.allowances,
             allowances_stored: old.allowances_stored,
+            damaged_allowances: old.damaged_allowances,
             past_drops: old.past_drops,
             ..Self::default()
         }
@@ -270,6 +273,7 @@ impl Ledger {
             Change::Claiming(token) => self.claimed = self.claimed.map(|claimed| claimed.max(*token)),
             Change::FencedOut => self.is_fenced_out = true,
             Change::AllowancesStored(serial) => self.allowances_stored = Some(*serial),
+            Change::AllowancesDamaged(serial) => self.damaged_allowances = *serial,
             Change::Diverged => (self.lineage, self.past_drops, self.allowances_stored) = Default::default(),
             Change::Fenced(lineage) => {
                 let token = lineage.last;

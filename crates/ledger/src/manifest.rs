@@ -87,6 +87,11 @@ impl Serial {
 }
 
 impl ManifestName {
+    /// That of the allowances with this serial number.
+    pub fn of_allowances(serial: Serial) -> Self {
+        Self { stem: ALLOWANCES.into(), serial, is_tombstone: false }
+    }
+
     /// Reads a path that [`Self::path`] gave. Any other gives none.
     pub fn parse(path: &str) -> Option<Self> {
         let (stem, file) = path.strip_prefix(MANIFESTS)?.split_once('/')?;

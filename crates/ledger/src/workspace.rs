@@ -198,9 +198,14 @@ impl Metadata {
         self.is_owner(user) || self.shared.iter().any(|name| Some(name.as_str()) == user)
     }
 
-    /// Whether this user has the owner's rights, as everyone does when the workspace has no owner.
+    /// Whether this user has the owner's rights, as an operator does. A workspace with no owner is the operators'.
     pub fn is_owner(&self, user: Option<&str>) -> bool {
-        user.is_none() || self.owner.is_none() || self.owner.as_deref() == user
+        user.is_none() || self.owner.as_deref() == user
+    }
+
+    /// Whether it belongs to the owner that this user has named. With security off, no workspace need have one.
+    pub fn belongs_to(&self, meant: &str, user: Option<&str>) -> bool {
+        self.owner.as_deref().map_or(user.is_none(), |owner| owner == meant)
     }
 
     /// The variable that has this name now.

@@ -21,58 +21,60 @@ pub(crate) struct Audit(HashMap<ConnectionId, Caller>);
 struct Caller {
     user: String,
     address: SocketAddr,
+    /// The calls that have been logged and not yet answered.
+    unanswered: HashMap<CallId, Call>,
+}
+
+struct Call {
+    action: &'static str,
     workspace: String,
-    /// The action and the details of each call that has been logged and not yet answered.
-    unanswered: HashMap<CallId, (&'static str, String)>,
+    details: String,
 }
 
 impl Audit {
     pub fn connected(&mut self, id: ConnectionId, user: Option<&str>, address: SocketAddr) {
         let user = user.unwrap_or("(operator)").to_owned();
-        self.0.insert(id, Caller { user, address, workspace: String::new(), unanswered: HashMap::new() });
+        self.0.insert(id, Caller { user, address, unanswered: HashMap::new() });
     }
 
     pub fn disconnected(&mut self, id: ConnectionId) {
         self.0.remove(&id);
     }
 
-    pub fn asked(&mut self, id: ConnectionId, call: CallId, request: &Request) {
+    /// Logs a request. `session_in` is the workspace in which the connection has its session, as the leader has bound it.
+    pub fn asked(&mut self, id: ConnectionId, call: CallId, request: &Request, session_in: Option<&str>) {
         let Some((action, caller)) =
             action_of(request).and_then(|action| Some((action, self.0.get_mut(&id)?)))
         else {
             return;
         };
-        let details = match request {
+        let (workspace, details) = match request {
             Request::Open(open) => {
-                // A connection opens one session, and must not pass later calls off as another workspace's.
-                if caller.workspace.is_empty() {
-                    caller.workspace = shortened(&open.workspace);
-                }
-                format!("workspace {:?}, run {:?}", shortened(&open.workspace), shortened(&open.run))
+                let workspace = shortened(&open.workspace);
+                let details = format!("workspace {workspace:?}, run {:?}", shortened(&open.run));
+                (workspace, details)
             }
-            other => shortened(format_args!("{other:?}")),
+            other => (session_in.unwrap_or_default().into(), shortened(format_args!("{other:?}"))),
         };
-        caller.log(action, &details, "asked");
-        caller.unanswered.insert(call, (action, details));
+        let asked = Call { action, workspace, details };
+        caller.log(&asked, "asked");
+        caller.unanswered.insert(call, asked);
     }
 
     pub fn answered(&mut self, id: ConnectionId, call: CallId, outcome: &Result<Reply, Error>) {
         let Some(caller) = self.0.get_mut(&id) else { return };
-        let Some((action, details)) = caller.unanswered.remove(&call) else { return };
+        let Some(asked) = caller.unanswered.remove(&call) else { return };
         match outcome {
-            Ok(_) => caller.log(action, &details, "done"),
-            Err(error @ Error::Unconfirmed(_)) => caller.log(action, &details, &format!("unknown: {error}")),
-            Err(error) => caller.log(action, &details, &shortened(format_args!("refused: {error}"))),
-        }
-        if action == "open" && outcome.is_err() && !matches!(outcome, Err(Error::Invalid(_))) {
-            caller.workspace.clear();
+            Ok(_) => caller.log(&asked, "done"),
+            Err(error @ Error::Unconfirmed(_)) => caller.log(&asked, &format!("unknown: {error}")),
+            Err(error) => caller.log(&asked, &shortened(format_args!("refused: {error}"))),
         }
     }
 }
 
 impl Caller {
-    fn log(&self, action: &str, details: &str, outcome: &str) {
-        let (user, from, workspace) = (self.user.as_str(), self.address, self.workspace.as_str());
+    fn log(&self, Call { action, workspace, details }: &Call, outcome: &str) {
+        let (user, from) = (self.user.as_str(), self.address);
         tracing::info!(target: "stepwise::audit", user, %from, action, workspace, details, outcome, "audit");
     }
 }
@@ -108,4 +110,32 @@ fn shortened(text: impl Display) -> String {
     // An error means only that the text was cut short.
     let _ = write!(bounded, "{text}");
     bounded.0
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_protocol::StepNumber;
+    use stepwise_protocol::client::{Open, SessionId};
+
+    use super::*;
+
+    #[test]
+    fn a_drop_is_logged_under_the_sessions_workspace_and_not_one_that_was_refused() {
+        let (mut audit, id) = (Audit::default(), ConnectionId(1));
+        audit.connected(id, Some("mallory"), ([127, 0, 0, 1], 1).into());
+        let decoy = Open {
+            workspace: "decoy".into(),
+            owner: None,
+            run: String::new(),
+            session: SessionId(1),
+            attempt: 1,
+            generation: None,
+            seen: StepNumber(0),
+            identity: None,
+        };
+        audit.asked(id, CallId(1), &Request::Open(decoy), None);
+        audit.answered(id, CallId(1), &Err(Error::Invalid("a run needs a name".into())));
+        audit.asked(id, CallId(2), &Request::DropWorkspace, Some("real"));
+        assert_eq!(audit.0[&id].unanswered[&CallId(2)].workspace, "real");
+    }
 }

@@ -136,7 +136,7 @@ impl LeaderTerm {
         // A link that the coordinator has closed may still have had something on its way.
         let is_wanted = match &input {
             Input::Request(id, call, request) if self.links.contains_key(id) => {
-                self.audit.asked(*id, *call, request);
+                self.audit.asked(*id, *call, request, self.coordinator.workspace_of(*id));
                 true
             }
             Input::Request(id, ..) | Input::Report(id, _) => self.links.contains_key(id),

@@ -110,8 +110,8 @@ pub struct Vitals {
     pub status: WorkspaceStatus,
     /// Tells it from any other workspace that has had its name.
     pub identity: String,
-    /// The users who may open it, unless anyone may.
-    pub users: Option<Vec<String>>,
+    /// The users who may open it.
+    pub users: Vec<String>,
     /// Commits over the last ten seconds or so.
     pub steps_per_minute: f64,
     /// From a step's arrival at the leader to its commit, for the steps of this term.
@@ -146,7 +146,7 @@ pub struct Outcomes {
 impl Vitals {
     /// Whether this user may see it. The operator, who is no user, may.
     pub fn admits(&self, user: Option<&str>) -> bool {
-        user.zip(self.users.as_ref()).is_none_or(|(user, users)| users.iter().any(|name| name == user))
+        user.is_none_or(|user| self.users.iter().any(|name| name == user))
     }
 
     /// The steps that a rollback would lose now, or a few more just after one.

@@ -106,7 +106,12 @@ impl Connection {
         socket.peek(&mut first).await?;
         if web::starts_request(first[0]) {
             let peer = security.tls().is_none().then_some(Peer::Node);
-            return Ok(Arrival::Visitor(Visitor { peer, address, stream: Box::new(socket) }));
+            return Ok(Arrival::Visitor(Visitor {
+                peer,
+                address,
+                time_left: None,
+                stream: Box::new(socket),
+            }));
         }
         let Some(tls) = security.tls() else {
             let service = hello::answer(&mut socket, &Peer::Node).await?;
@@ -138,7 +143,7 @@ impl Connection {
         let first = stream.read_u8().await?;
         if web::starts_request(first) {
             let stream = Box::new(web::unread(first, stream));
-            return Ok(Arrival::Visitor(Visitor { peer: Some(peer), address, stream }));
+            return Ok(Arrival::Visitor(Visitor { peer: Some(peer), address, time_left, stream }));
         }
         let service = hello::answer(&mut web::unread(first, &mut stream), &peer).await?;
         Ok(Arrival::Member(Self { service, peer, address, time_left, halves: tls_halves(stream.into()) }))

@@ -2,6 +2,7 @@
 
 use std::io::Cursor;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
@@ -18,6 +19,8 @@ pub struct Visitor {
     pub peer: Option<Peer>,
     /// Where it is.
     pub address: SocketAddr,
+    /// Under TLS, how long its certificate had left when it called.
+    pub time_left: Option<Duration>,
     /// Everything that it sends, from the first byte.
     pub stream: Box<dyn Stream>,
 }

@@ -254,7 +254,10 @@ class Session(ABC):
 
     @abstractmethod
     def share(self, users: Iterable[str] | str) -> None:
-        """Sets the users, besides its owner, who may open the workspace."""
+        """Sets the users, besides its owner, who may open the workspace.
+
+        Once it returns, nothing that any other user has asked for runs or is answered.
+        """
 
     @abstractmethod
     def close(self, wait: bool = True) -> None:

@@ -11,6 +11,7 @@ use crate::Coordinator;
 use crate::connections::clients::{Binding, Client};
 use crate::context::Context;
 use crate::io::{ConnectionId, Effect};
+use crate::outbox::Caller;
 
 /// How long a connection beyond its user's limit is kept, so that it can be told why.
 const TIME_TO_BE_TOLD: Duration = Duration::from_secs(2);
@@ -50,6 +51,14 @@ impl Coordinator {
         priorities
     }
 
+    /// The name of the workspace in which a connection has its session.
+    pub fn workspace_of(&self, connection: ConnectionId) -> Option<&str> {
+        let (Binding::Session(id, _) | Binding::Unshared(id)) = self.clients.get(&connection)?.binding else {
+            return None;
+        };
+        Some(&self.cx.ledger.workspaces.get(&id)?.metadata.name)
+    }
+
     /// How much of something a user may have.
     pub fn limit(&self, user: Option<&str>, limit: Limit) -> u64 {
         self.cx.limit(user, limit)
@@ -71,14 +80,17 @@ impl Coordinator {
         id: WorkspaceId,
         open: &Open,
     ) -> Result<(), Error> {
-        let owner = &self.cx.metadata(id).owner;
-        if open.owner.is_some() && owner.is_some() && open.owner != *owner {
-            let (name, meant) = (&open.workspace, open.owner.as_deref().unwrap_or_default());
+        let metadata = self.cx.metadata(id);
+        let client = self.clients.get_mut(&connection).expect("it is opening a session");
+        if let Some(meant) = &open.owner
+            && !metadata.belongs_to(meant, client.user.as_deref())
+        {
+            let name = &open.workspace;
             return Err(Error::Denied(format!(
                 "the workspace '{name}' does not belong to the user '{meant}'"
             )));
         }
-        let client = self.clients.get_mut(&connection).expect("it is opening a session");
+        let owner = &metadata.owner;
         client.access.stranger = owner.clone().filter(|_| open.is_by_stranger(&client.user, owner));
         Ok(())
     }
@@ -93,10 +105,31 @@ impl Coordinator {
                 || client.access.excess.as_ref().is_some_and(|(_, until)| self.cx.now >= *until)
         };
         let expelled: Vec<_> = self.clients.iter().filter(|(_, it)| must_go(it)).map(|(&id, _)| id).collect();
-        for connection in expelled {
-            self.cx.out.at_once(Effect::Close(connection));
-            self.client_left(connection);
+        expelled.into_iter().for_each(|connection| self.hang_up(connection));
+    }
+
+    /// Follows the end of a session whose user has lost access. Its calls have been forgotten, and only hanging up ends those.
+    pub(crate) fn shut_out(&mut self, connection: ConnectionId, id: WorkspaceId) {
+        let Some(client) = self.clients.get_mut(&connection) else { return };
+        client.binding = Binding::Unshared(id);
+        if client.unanswered > 0 {
+            self.hang_up(connection);
         }
+    }
+
+    /// If access has been given back meanwhile, the client only has to open its session again.
+    pub(crate) fn refuse_unshared(&mut self, caller: Caller, id: WorkspaceId) {
+        let metadata = self.cx.metadata(id);
+        if metadata.admits(self.clients[&caller.connection].user.as_deref()) {
+            return self.hang_up(caller.connection);
+        }
+        let why = format!("the workspace '{}' is no longer shared with you", metadata.name);
+        self.cx.out.refuse(caller, Error::Denied(why));
+    }
+
+    fn hang_up(&mut self, connection: ConnectionId) {
+        self.cx.out.at_once(Effect::Close(connection));
+        self.client_left(connection);
     }
 
     pub(crate) fn count_usage(&mut self) {

@@ -28,11 +28,13 @@ pub(crate) struct Client {
     pub binding: Binding,
     /// Its unanswered calls that are about the cluster, and so need no witness.
     pub cluster_calls: BTreeSet<CallId>,
+    /// How many of its other calls have no answer yet.
+    pub unanswered: usize,
 }
 
 impl Client {
     pub fn new(user: Option<String>, access: Access) -> Self {
-        Self { user, access, binding: Binding::None, cluster_calls: BTreeSet::new() }
+        Self { user, access, binding: Binding::None, cluster_calls: BTreeSet::new(), unanswered: 0 }
     }
 }
 
@@ -42,6 +44,8 @@ pub(crate) enum Binding {
     /// Its `Open`, which arrived at this time, has to wait.
     Opening(Caller, Open, Duration),
     Session(WorkspaceId, SessionId),
+    /// Its session has ended, because the workspace is no longer shared with its user.
+    Unshared(WorkspaceId),
 }
 
 impl Coordinator {
@@ -57,6 +61,8 @@ impl Coordinator {
                 | Request::Revoke(_)
         ) {
             client.cluster_calls.insert(caller.call);
+        } else {
+            client.unanswered += 1;
         }
         if let Err(error) = client.access.check(&self.cx, client.user.as_deref()) {
             return self.cx.out.refuse(caller, error);
@@ -113,7 +119,12 @@ impl Coordinator {
             (request, &Binding::Session(id, session)) if self.workspaces.contains_key(&id) => {
                 self.visit(id, |workspace, cx| workspace.request(cx, session, caller, request));
             }
-            (_, Binding::Session(..)) => self.refuse_as_invalid(caller, "the workspace has been dropped"),
+            (_, &Binding::Unshared(id)) if self.workspaces.contains_key(&id) => {
+                self.refuse_unshared(caller, id)
+            }
+            (_, Binding::Session(..) | Binding::Unshared(_)) => {
+                self.refuse_as_invalid(caller, "the workspace has been dropped")
+            }
             _ => self.refuse_as_invalid(caller, "a session must be open first"),
         }
     }
@@ -137,8 +148,11 @@ impl Coordinator {
         let replies = effects.extract_if(.., |effect| {
             let Effect::Reply(connection, call, _) = effect else { return false };
             let Some(client) = self.clients.get_mut(connection) else { return true };
-            !client.cluster_calls.remove(call)
-                && matches!(client.binding, Binding::Session(id, _) if self.workspaces.contains_key(&id))
+            if client.cluster_calls.remove(call) {
+                return false;
+            }
+            client.unanswered = client.unanswered.saturating_sub(1);
+            matches!(client.binding, Binding::Session(id, _) if self.workspaces.contains_key(&id))
         });
         for reply in replies.collect::<Vec<_>>() {
             if let Effect::Reply(connection, ..) = reply
@@ -267,7 +281,7 @@ impl Coordinator {
         self.await_store(waited)
     }
 
-    fn create_workspace(&mut self, open: &Open, owner: Option<String>) -> Result<WorkspaceId, Error> {
+    fn create_workspace(&mut self, open: &Open, user: Option<String>) -> Result<WorkspaceId, Error> {
         let (ledger, name) = (&self.cx.ledger, open.workspace.clone());
         let stem = stem_of_name(&name);
         // Earlier versions of the format had longer stems.
@@ -283,13 +297,15 @@ impl Coordinator {
                 "the store cannot tell '{name}' from another workspace's name"
             )));
         }
-        if let Some(meant) =
-            open.owner.as_ref().filter(|&meant| owner.as_ref().is_some_and(|user| user != meant))
+        if let Some(meant) = open.owner.as_ref().filter(|&meant| user.as_ref().is_some_and(|it| it != meant))
         {
             return Err(Error::Denied(format!(
                 "the user '{meant}' has shared no workspace '{name}' with you"
             )));
         }
+        // An operator makes it for the user who is meant to have it, if there is one.
+        let owner =
+            user.or_else(|| open.owner.clone()).or_else(|| self.cx.reserved_for(&name).map(Into::into));
         self.cx.check_new_workspace(&name, owner.as_deref())?;
         self.cx.record(Change::Serial);
         let (id, serial) = (self.cx.ledger.next_workspace, self.cx.ledger.serial);

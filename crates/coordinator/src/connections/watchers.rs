@@ -45,7 +45,7 @@ impl Coordinator {
             leader: self.cx.leadership.address.clone(),
             masters: self.cx.leadership.masters.clone(),
             slow_machines: slow.map(|(_, entry)| entry.name.clone()).collect(),
-            store_error: self.cx.store_error.clone(),
+            store_error: self.cx.store_error.clone().or_else(|| self.cx.damage_to_allowances()),
             revoked: self.cx.revoked_users().filter(|_| user.is_none()).map(String::from).collect(),
             workspaces: workspaces
                 .map(|((_, workspace), status)| {

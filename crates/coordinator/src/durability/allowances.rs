@@ -3,13 +3,16 @@
 //! Each file has them all. A leader starts from the newest, whatever its log says, since any change that only the log
 //! has was never confirmed. The exception is a store that has been put back from a backup, and lacks a file that the log
 //! knows it had. The `audit` looks for that, and the log's are then written again.
+//!
+//! The newest file is also read back, and written again if it is damaged. If the log never had it, it is the last copy of
+//! its revocations. Users are then kept out, and no file takes its place, until an operator has mended or deleted it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::{decode_allowances, encode_allowances};
-use stepwise_ledger::manifest::{ALLOWANCES, ManifestName};
+use stepwise_ledger::manifest::{ManifestName, Serial};
 use stepwise_protocol::client::{Allowance, Error, Reply, Subject};
 
 use super::fence::FencedWrite;
@@ -19,11 +22,13 @@ use super::gate::{
 use super::sweep::{Garbage, Sweep, advance_sweeps};
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
-use crate::io::{ConnectionId, StoreCallId};
+use crate::io::{ConnectionId, StoreCall, StoreCallId, StoreOutput};
 use crate::outbox::Caller;
 
 /// The most requests that wait at once.
 const WAITING: usize = 1024;
+/// How often the newest file of allowances is read back from the store.
+const READ_BACK_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct AllowanceWriter {
@@ -34,6 +39,9 @@ pub(super) struct AllowanceWriter {
     writing: Option<FencedWrite>,
     sweeps: Vec<Sweep>,
     retry_at: Duration,
+    /// The call that reads a file back, and that file's serial number.
+    reading: Option<(StoreCallId, Serial)>,
+    read_back_at: Duration,
 }
 
 #[derive(Debug)]
@@ -83,25 +91,47 @@ impl AllowanceWriter {
             return;
         }
         for Request { caller, since, subject, allowance } in std::mem::take(&mut self.requests) {
-            match cx.allow(subject, allowance) {
-                Ok(()) => {
-                    self.is_stale = true;
-                    gate::hold_for_store(cx, Awaited::Allowances, caller, Reply::Done, since);
+            if let Err(error) = cx.allow(subject, allowance) {
+                cx.out.refuse(caller, error);
+                continue;
+            }
+            self.is_stale = true;
+            match cx.damage_to_allowances() {
+                Some(why) => {
+                    cx.out.refuse(caller, Error::Unconfirmed(format!("the allowance is set, but {why}")))
                 }
-                Err(error) => cx.out.refuse(caller, error),
+                None => gate::hold_for_store(cx, Awaited::Allowances, caller, Reply::Done, since),
             }
         }
-        if self.is_stale && self.writing.is_none() && now >= self.retry_at {
+        if let Some(serial) = newest_file(cx).filter(|_| self.reading.is_none() && now >= self.read_back_at) {
+            let call = cx.store(None, StoreCall::Get(ManifestName::of_allowances(serial).path()));
+            self.reading = Some((call, serial));
+        }
+        let may_write =
+            self.writing.is_none() && now >= self.retry_at && cx.ledger.damaged_allowances.is_none();
+        if self.is_stale && may_write {
             self.is_stale = false;
             cx.record(Change::Serial);
-            let name =
-                ManifestName { stem: ALLOWANCES.into(), serial: cx.ledger.serial, is_tombstone: false };
+            let name = ManifestName::of_allowances(cx.ledger.serial);
             let bytes = encode_allowances(&cx.ledger.allowances);
             self.writing = Some(FencedWrite::start(cx, None, name, bytes));
         }
     }
 
+    pub fn is_reading_back(&self, call: StoreCallId) -> bool {
+        self.reading.is_some_and(|(reading, _)| reading == call)
+    }
+
     pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        if let Some((_, serial)) = self.reading.take_if(|(reading, _)| *reading == call) {
+            self.read_back_at = cx.now + READ_BACK_EVERY;
+            if let Ok(StoreOutput::Got(bytes)) = answer
+                && Some(serial) == newest_file(cx)
+            {
+                self.check_file(cx, serial, bytes.as_deref());
+            }
+            return self.advance(cx);
+        }
         advance_sweeps(cx, &mut self.sweeps, call, answer);
         let Some(write) = self.writing.as_mut().filter(|write| write.awaits(call)) else { return };
         match write.on_answer(cx, answer) {
@@ -119,9 +149,31 @@ impl AllowanceWriter {
         self.writing = None;
         self.advance(cx);
     }
+
+    /// Acts on what the newest file holds, or on its being gone.
+    fn check_file(&mut self, cx: &mut Context, serial: Serial, bytes: Option<&[u8]>) {
+        match (cx.ledger.damaged_allowances, bytes.map(decode_allowances)) {
+            (None, Some(Err(_))) => self.is_stale = true,
+            // The audit sees to a file that is missing.
+            (None, _) | (Some(_), Some(Err(_))) => {}
+            (Some(_), Some(Ok(stored))) => {
+                let revoked = Vec::from_iter(cx.revoked_users().map(String::from));
+                replace_allowances(cx, serial, stored);
+                self.restore_revocations(cx, revoked);
+            }
+            (Some(_), None) => {
+                cx.record(Change::AllowancesDamaged(None));
+                self.is_stale = true;
+            }
+        }
+    }
 }
 
-/// Makes the ledger's allowances those of a file. A damaged one must not keep every workspace closed.
+fn newest_file(cx: &Context) -> Option<Serial> {
+    cx.ledger.damaged_allowances.or(cx.ledger.allowances_stored)
+}
+
+/// Makes the ledger's allowances those of the store's newest file.
 pub(super) fn adopt_allowances(cx: &mut Context, name: &ManifestName, bytes: &[u8]) {
     let path = name.path();
     if cx.ledger.allowances_stored > Some(name.serial) {
@@ -130,11 +182,27 @@ pub(super) fn adopt_allowances(cx: &mut Context, name: &ManifestName, bytes: &[u
             "the store's allowances are older than some that it had, so the log's will do"
         );
     }
-    let stored = match decode_allowances(bytes) {
-        Ok(stored) => stored,
-        Err(flaw) => return tracing::error!(path, flaw, "the allowances are damaged, so the log's will do"),
-    };
-    cx.record(Change::AllowancesStored(name.serial));
+    // Reading it back tells whether an operator has acted, and keeps the revocations that were made meanwhile.
+    if cx.ledger.damaged_allowances >= Some(name.serial) {
+        return;
+    }
+    match decode_allowances(bytes) {
+        Ok(stored) => replace_allowances(cx, name.serial, stored),
+        Err(flaw) if cx.ledger.allowances_stored == Some(name.serial) => {
+            tracing::warn!(path, flaw, "the allowances are damaged, and will be written again from the log")
+        }
+        Err(flaw) => {
+            tracing::error!(path, flaw, "the only copy of the allowances is damaged, so users are kept out");
+            cx.record(Change::AllowancesDamaged(Some(name.serial)));
+        }
+    }
+}
+
+fn replace_allowances(cx: &mut Context, serial: Serial, stored: BTreeMap<Subject, Allowance>) {
+    cx.record(Change::AllowancesStored(serial));
+    if cx.ledger.damaged_allowances.is_some() {
+        cx.record(Change::AllowancesDamaged(None));
+    }
     let cleared = cx.ledger.allowances.keys().map(|subject| (subject.clone(), Allowance::default()));
     let wanted: BTreeMap<_, _> = cleared.chain(stored).collect();
     for (subject, allowance) in wanted {

@@ -67,6 +67,11 @@ impl ClusterDurability {
         audit::advance(cx);
     }
 
+    /// Whether this call only checks what the store holds.
+    pub fn is_check(&self, cx: &Context, call: StoreCallId) -> bool {
+        cx.audit.awaits(call) || self.allowances.is_reading_back(call)
+    }
+
     /// Whether the store has lost saves since the last call.
     pub fn take_lost_saves(&mut self) -> bool {
         std::mem::take(&mut self.has_lost_saves)

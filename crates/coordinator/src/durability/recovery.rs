@@ -189,7 +189,7 @@ impl Recovery {
             !known.contains(name.stem.as_str()) && (!name.is_tombstone || by_stem[&name.stem].len() > 1)
         };
         let mut wanted: Vec<_> = newest().filter(is_wanted).cloned().collect();
-        wanted.sort_by_key(|name| name.stem == RANGE_TOMBSTONES);
+        wanted.sort_by_key(|name| (name.stem == RANGE_TOMBSTONES, name.stem == ALLOWANCES));
         self.range_tombstone = None;
         cx.record(Change::Fenced(lineage));
         Stage::ReadManifests(wanted)

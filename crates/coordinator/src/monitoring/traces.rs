@@ -83,6 +83,11 @@ impl Monitor {
         self.tracing.as_ref()?.caller()
     }
 
+    /// Gives up the trace that a client is waiting for, and says who that is.
+    pub fn abandon_clients_trace(&mut self) -> Option<Caller> {
+        self.tracing.take_if(|tracing| tracing.caller().is_some())?.caller()
+    }
+
     /// Starts a trace for a client. It takes the place of any that the leader was taking for itself.
     pub fn trace_for_client(&mut self, cx: &mut Context, caller: Caller, steps: u32) -> Result<(), Error> {
         if !(1..=MOST_STEPS).contains(&steps) {

@@ -50,11 +50,11 @@ impl Monitor {
         plans: Vec<PlanId>,
     ) -> Vitals {
         let metadata = cx.metadata(self.id);
-        let users = metadata.owner.iter().chain(&metadata.shared).cloned().collect();
+        let users = metadata.owner.iter().chain(&metadata.shared);
         Vitals {
             status,
             identity: metadata.folder.clone(),
-            users: metadata.owner.is_some().then_some(users),
+            users: users.filter(|_| cx.ledger.damaged_allowances.is_none()).cloned().collect(),
             steps_per_minute: self.meter.steps_per_minute(cx.now),
             latency: self.meter.latency.clone(),
             outcomes: self.meter.outcomes.outcomes(cx.now),

@@ -3,6 +3,7 @@
 use stepwise_graph::GraphError;
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Change;
+use stepwise_ledger::manifest::ManifestName;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{Allowance, Error, Priority, Subject};
@@ -105,8 +106,20 @@ impl Context {
         })
     }
 
-    /// Checks that a user has not been revoked.
+    /// What an operator has to do, if the only copy of the allowances is damaged.
+    pub fn damage_to_allowances(&self) -> Option<String> {
+        let path = ManifestName::of_allowances(self.ledger.damaged_allowances?).path();
+        Some(format!(
+            "'{path}' in the checkpoint store is damaged, so users are kept out until an operator has put a sound copy there, \
+             or has set every revocation and quota again and then deleted it"
+        ))
+    }
+
+    /// Checks that a user is known not to have been revoked.
     pub fn check_standing(&self, user: Option<&str>) -> Result<(), Error> {
+        if let Some(why) = user.and_then(|_| self.damage_to_allowances()) {
+            return Err(Error::Denied(why));
+        }
         match user.filter(|_| self.allowances_of(user).any(|allowance| allowance.is_revoked)) {
             Some(user) => Err(Error::Denied(format!("the user '{user}' has been revoked"))),
             None => Ok(()),
@@ -131,6 +144,7 @@ impl Context {
     /// A workspace's own, unless that was meant for another user's workspace of the same name.
     fn allowance_of(&self, metadata: &Metadata) -> Option<&Allowance> {
         let named = self.ledger.allowances.get(&Subject::Workspace(metadata.name.clone()));
-        named.filter(|allowance| allowance.owner.is_none() || metadata.is_owner(allowance.owner.as_deref()))
+        named
+            .filter(|allowance| allowance.owner.as_ref().is_none_or(|meant| metadata.belongs_to(meant, None)))
     }
 }

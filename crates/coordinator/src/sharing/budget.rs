@@ -13,6 +13,8 @@ use crate::context::Context;
 pub const RECORD_COPIES: u64 = 5;
 /// What a run, a loss or a variable takes in the ledger, beside its name and its value.
 const ENTRY_BYTES: u64 = 300;
+/// The longest name that a user can have.
+pub const USER_NAME_BYTES: usize = 64;
 /// The list of a first value's parts is free up to this fraction of the variable, which covers parts of the usual size.
 const FREE_PARTS_DIVISOR: usize = 8192;
 
@@ -40,14 +42,21 @@ impl Budget {
     }
 }
 
-/// What a workspace's variables, runs and losses take in the ledger.
+/// What a workspace's variables, runs, losses and users take in the ledger.
 pub fn record_bytes_of_metadata(metadata: &Metadata) -> u64 {
     let variables = metadata.catalog.values().map(|entry| {
         let Declaration { variable, first_value } = &*entry.declaration;
         record_bytes_with(variable, first_value.as_deref().unwrap_or_default())
     });
     let entries = (metadata.runs.len() + metadata.losses.len()) as u64;
-    variables.sum::<u64>() + entries * RECORD_COPIES * ENTRY_BYTES
+    variables.sum::<u64>()
+        + entries * RECORD_COPIES * ENTRY_BYTES
+        + record_bytes_of_users(metadata.shared.len())
+}
+
+/// What the names of so many users take in the ledger, at most.
+pub fn record_bytes_of_users(count: usize) -> u64 {
+    RECORD_COPIES * (count * (size_of::<String>() + USER_NAME_BYTES)) as u64
 }
 
 /// What a variable will take in the ledger. A large initial value goes to the store instead.

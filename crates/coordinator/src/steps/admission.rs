@@ -156,7 +156,7 @@ impl Steps {
         submit: Submit,
         compiled: Option<Arc<Compiled>>,
     ) -> Result<SubmittedStep, Error> {
-        self.check_access(cx, id)?;
+        self.check_run_of(cx, id)?;
         let (session, Submit { key, feeds, streak, .. }) = (&self.sessions[&id], submit);
         let Some(compiled) = compiled else {
             return Err(Error::Invalid("the step is not compiled on this connection".into()));

@@ -211,14 +211,16 @@ impl Steps {
         queue.push_back(pending);
     }
 
-    /// Checks that a session may still use the workspace.
-    pub fn check_access(&self, cx: &Context, id: SessionId) -> Result<(), Error> {
-        let (metadata, session) = (cx.metadata(self.id), &self.sessions[&id]);
-        if !metadata.admits(session.user.as_deref()) {
-            Err(Error::Denied(format!("the workspace '{}' is no longer shared with you", metadata.name)))
-        } else {
-            self.check_run(cx, &session.run)
-        }
+    /// The sessions whose users the workspace no longer admits, with their connections.
+    pub fn unshared_sessions(&self, cx: &Context) -> Vec<(SessionId, ConnectionId)> {
+        let unshared =
+            self.sessions.iter().filter(|(_, it)| !cx.metadata(self.id).admits(it.user.as_deref()));
+        unshared.map(|(&id, session)| (id, session.connection)).collect()
+    }
+
+    /// Checks that a session's run has not ended.
+    pub fn check_run_of(&self, cx: &Context, id: SessionId) -> Result<(), Error> {
+        self.check_run(cx, &self.sessions[&id].run)
     }
 
     /// Checks that a session knows of every loss.

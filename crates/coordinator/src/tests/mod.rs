@@ -1,5 +1,6 @@
 //! Scripted runs of the coordinator. Each test plays the clients, and says when the world misbehaves.
 
+mod access;
 mod backups;
 mod checkpoints;
 mod copies;

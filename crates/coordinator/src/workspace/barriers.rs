@@ -1,5 +1,7 @@
 //! The requests that happen between two commits.
 
+use std::collections::BTreeSet;
+
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_protocol::client::{Error, Reply, Request, SessionId};
 use stepwise_protocol::coverage::Probe;
@@ -8,7 +10,7 @@ use stepwise_protocol::{Generation, StepNumber};
 use super::Workspace;
 use crate::context::Context;
 use crate::outbox::Caller;
-use crate::settings::NAME_BYTES;
+use crate::sharing::budget::{USER_NAME_BYTES, record_bytes_of_users};
 use crate::snapshots::{Purpose, describe_variables};
 use crate::steps::Barrier;
 
@@ -63,7 +65,7 @@ impl Workspace {
         caller: Caller,
         request: Request,
     ) -> Outcome {
-        self.steps.check_access(cx, session)?;
+        self.steps.check_run_of(cx, session)?;
         let state = cx.state(self.id);
         Ok(Some(match request {
             // Rule: the history lists no reader that a lost log would take out of it again.
@@ -204,12 +206,39 @@ impl Workspace {
     /// The store hears first, so that recovery from it lets no one back in.
     fn share(&mut self, cx: &mut Context, session: SessionId, caller: Caller, users: Vec<String>) -> Outcome {
         self.steps.check_owner(cx, session)?;
-        if users.len() > USERS_SHARED_WITH || users.iter().any(|user| user.len() > NAME_BYTES) {
+        if users.len() > USERS_SHARED_WITH || users.iter().any(|user| user.len() > USER_NAME_BYTES) {
             return Err(Error::Invalid("there are too many users, or a name is too long".into()));
         }
+        let added = users.len().saturating_sub(cx.metadata(self.id).shared.len());
+        if added > 0 {
+            self.budget().check_records(cx, record_bytes_of_users(added))?;
+        }
+        let (kept, before) = (BTreeSet::from_iter(&users), &cx.metadata(self.id).shared);
+        let has_removed = before.iter().any(|user| !kept.contains(user));
         cx.edit(self.id, Edit::Share(users));
+        if has_removed {
+            self.end_unshared_sessions(cx);
+        }
         self.durability.reply_when_published(cx, caller, Reply::Done);
         Ok(None)
+    }
+
+    /// Rule: from the moment that a user's access ends, nothing that the user has asked for is run or answered.
+    fn end_unshared_sessions(&mut self, cx: &mut Context) {
+        let unshared = self.steps.unshared_sessions(cx);
+        let has_slots = unshared.iter().any(|&(session, _)| self.steps.has_slots_of(session));
+        for (session, connection) in unshared {
+            self.close(cx, session, connection);
+            self.unshared.push(connection);
+        }
+        if has_slots {
+            self.end_epoch(cx);
+        }
+        // A trace needs no session, so it may be anybody's.
+        if let Some(caller) = self.monitor.abandon_clients_trace() {
+            cx.out
+                .refuse(caller, Error::Unavailable("the workspace's users changed during the trace".into()));
+        }
     }
 }
 

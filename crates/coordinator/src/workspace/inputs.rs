@@ -72,8 +72,8 @@ impl Workspace {
         caller: Caller,
         request: Request,
     ) -> Result<(), Error> {
-        // A session that has lost its access may still let go of what it holds. Steps and barriers are checked in their turn.
-        let (access, budget) = (self.steps.check_access(cx, session), self.budget());
+        // A session whose run has ended may still let go of what it holds. Steps and barriers are checked in their turn.
+        let (access, budget) = (self.steps.check_run_of(cx, session), self.budget());
         match request {
             Request::Submit(submit) => {
                 let compiled = self.plans.compiled(session, submit.compiled);

@@ -23,6 +23,7 @@ use stepwise_protocol::{Epoch, WorkspaceId};
 use self::store_waits::StoreWaits;
 use crate::context::Context;
 use crate::durability::{Unrecorded, WorkspaceDurability};
+use crate::io::ConnectionId;
 use crate::monitoring::{Monitor, ReviewTrace};
 use crate::outbox::Caller;
 use crate::plans::Plans;
@@ -49,6 +50,8 @@ pub(super) struct Workspace {
     store_share_due_at: Duration,
     /// Who has dropped the workspace.
     dropped_by: Option<Caller>,
+    /// The connections whose sessions it has ended, because it is no longer shared with their users.
+    unshared: Vec<ConnectionId>,
 }
 
 impl Workspace {
@@ -66,6 +69,7 @@ impl Workspace {
             store_bytes: usage::StoreBytes::default(),
             store_share_due_at: Duration::ZERO,
             dropped_by: None,
+            unshared: Vec::new(),
         }
     }
 
@@ -87,6 +91,11 @@ impl Workspace {
 
     pub fn monitor(&self) -> &Monitor {
         &self.monitor
+    }
+
+    /// The connections whose users have lost their access since the last call.
+    pub fn take_unshared(&mut self) -> Vec<ConnectionId> {
+        std::mem::take(&mut self.unshared)
     }
 
     /// Does all that can be done now. If the workspace is to be dropped, gives the request that said so.

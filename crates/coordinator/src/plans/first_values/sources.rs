@@ -33,7 +33,9 @@ fn check_access(source: &Metadata, meant: Option<&str>, users: &[Option<String>]
         return Err("is not shared with you".into());
     }
     match (source.owner.as_deref(), meant) {
-        (Some(owner), Some(meant)) if owner != meant => Err(format!("does not belong to the user '{meant}'")),
+        (_, Some(meant)) if !users.iter().any(|user| source.belongs_to(meant, user.as_deref())) => {
+            Err(format!("does not belong to the user '{meant}'"))
+        }
         (Some(owner), None) if !users.iter().all(|user| source.is_owner(user.as_deref())) => Err(format!(
             "belongs to the user '{owner}'. Give from_checkpoint owner='{owner}' if you mean that"
         )),

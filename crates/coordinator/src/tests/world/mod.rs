@@ -317,6 +317,13 @@ impl World {
         }
     }
 
+    /// A connection that opens no session.
+    pub fn connection_of(&mut self, user: Option<&str>) -> Client {
+        let client = Client { connection: ConnectionId(self.fresh_id()), ..self.stranger("run", user) };
+        self.input(Input::ClientConnected(client.connection, client.user.clone()));
+        client
+    }
+
     pub fn send_open(&mut self, client: &mut Client) -> CallId {
         client.connection = ConnectionId(self.fresh_id());
         client.open.attempt += 1;
