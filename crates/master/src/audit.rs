@@ -127,6 +127,7 @@ mod tests {
             workspace: "decoy".into(),
             owner: None,
             run: String::new(),
+            is_named: true,
             session: SessionId(1),
             attempt: 1,
             generation: None,
