@@ -5,13 +5,18 @@ use std::time::Duration;
 use stepwise_checkpoint::{Created, Store, StoreError};
 use stepwise_coordinator::{StoreCall, StoreOutput};
 
-/// A last resort, for a store that keeps a call barely alive. It gives up on a silent one sooner by itself.
+/// A last resort, for a store that keeps a call for one object barely alive. It gives up on a silent one sooner by itself.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) async fn call(store: &Store, call: StoreCall) -> Result<StoreOutput, String> {
-    let outcome = match tokio::time::timeout(TIMEOUT, perform(store, call)).await {
-        Ok(outcome) => outcome.map_err(|error| error.to_string()),
-        Err(_) => Err(format!("{} did not answer in time", store.location())),
+    // These take a request for each page or object, and the store bounds each of those.
+    let has_many_requests = matches!(call, StoreCall::List(_) | StoreCall::Delete(_));
+    let outcome = tokio::select! {
+        biased;
+        outcome = perform(store, call) => outcome.map_err(|error| error.to_string()),
+        () = tokio::time::sleep(TIMEOUT), if !has_many_requests => {
+            Err(format!("{} did not answer in time", store.location()))
+        }
     };
     outcome.inspect_err(|error| tracing::warn!(%error, "the checkpoint store failed"))
 }
@@ -35,4 +40,37 @@ async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreErr
             StoreOutput::Deleted
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::pin::pin;
+    use std::task::Poll;
+
+    use super::*;
+
+    /// Makes a call, and lets more than the time limit pass once it has begun.
+    async fn call_slowly(store: &Store, request: StoreCall) -> Result<StoreOutput, String> {
+        let mut answer = pin!(call(store, request));
+        if let Poll::Ready(early) = poll_fn(|context| Poll::Ready(answer.as_mut().poll(context))).await {
+            return early;
+        }
+        tokio::time::advance(2 * TIMEOUT).await;
+        answer.await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_listing_or_a_deletion_may_take_any_time_while_it_gets_further() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let store = Store::open(folder.path().to_str().unwrap()).unwrap();
+        let names: Vec<_> = (1000..3000).map(|number| format!("parts/{number}")).collect();
+        std::fs::create_dir(folder.path().join("parts")).unwrap();
+        names.iter().for_each(|name| std::fs::write(folder.path().join(name), "").unwrap());
+
+        let listing = call_slowly(&store, StoreCall::List("parts".into())).await;
+        assert!(matches!(&listing, Ok(StoreOutput::Listed(listed)) if *listed == names), "{listing:?}");
+        let deletion = call_slowly(&store, StoreCall::Delete(names[..40].to_vec())).await;
+        assert!(matches!(deletion, Ok(StoreOutput::Deleted)), "{deletion:?}");
+    }
 }
