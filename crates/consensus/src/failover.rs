@@ -1,6 +1,6 @@
 //! Starts an election early when the leader's process is gone or frozen, and not merely busy.
 //!
-//! Raft's own timeouts are long, because the leader's thread has other work, and a needless election stops every job. So each
+//! Raft's own timeouts are long, because its thread also applies the log, and a needless election stops every job. So each
 //! follower also asks the leader for keepalives, which come from a thread that does nothing else. If those stop too, or their
 //! connection is refused, the follower stops honouring the leader's lease and stands for election. It uses a pre-vote, so nothing
 //! changes unless most members have found the same. No read relies on the lease, so this is safe.

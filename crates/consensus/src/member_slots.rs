@@ -82,6 +82,12 @@ pub(crate) async fn promote<M: Machine>(incarnation: &Incarnation<M>, metrics: &
     change(incarnation, metrics, vec![ChangeMembers::ReplaceAllVoters(wanted)]).await
 }
 
+/// The voter that a leader should pass the lead to. They take turns, so that two which cannot use it do not keep it from a third.
+pub(crate) fn successor(metrics: &Metrics) -> Option<IncarnationId> {
+    let able = voters(metrics).into_iter().filter(|&id| id != metrics.id && has_caught_up(metrics, id));
+    able.min_by_key(|id| id.wrapping_sub(metrics.id)).filter(|_| leads(metrics))
+}
+
 /// The voters once any change under way is complete.
 fn voters(metrics: &Metrics) -> BTreeSet<IncarnationId> {
     metrics.membership_config.get_joint_config().last().cloned().unwrap_or_default()

@@ -9,7 +9,7 @@ use crate::disk::{Disk, Label, OldLog, off_thread};
 use crate::incarnation::{Incarnation, JoinMode, leads};
 use crate::raft::{IncarnationId, random_id};
 use crate::rpc::{PeerStatus, Stage};
-use crate::{Error, Leadership, Machine, Result, failover, rejoin, server};
+use crate::{Error, Leadership, Machine, Result, failover, member_slots, rejoin, server};
 
 /// How to run one member.
 #[derive(Clone, Debug)]
@@ -90,6 +90,15 @@ impl<M: Machine> Node<M> {
             leads(&metrics) || failover::silence(&metrics).is_some_and(|it| it < 2 * failover::LEAST_SILENCE);
         let leader = metrics.current_leader.filter(|_| is_heard)?;
         Some(metrics.membership_config.get_node(&leader)?.address.clone())
+    }
+
+    /// Has another member take the lead, if this one has it and any other can.
+    pub async fn give_up_the_lead(&self) {
+        if let Ok(incarnation) = self.incarnation()
+            && let Some(successor) = member_slots::successor(&incarnation.metrics())
+        {
+            let _ = incarnation.raft.trigger().transfer_leader(successor).await;
+        }
     }
 
     pub(crate) fn phase(&self) -> Phase<M> {

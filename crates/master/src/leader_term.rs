@@ -21,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use crate::audit::Audit;
+use crate::coordinator_thread::CoordinatorThread;
 use crate::link::{
     Arrival, Outbox, {self},
 };
@@ -53,7 +54,8 @@ struct LeaderTerm {
 pub(crate) async fn run(master: Arc<Master>, leadership: Leadership<Replicated>) -> End {
     let arrivals = master.acceptor.open();
     let (inputs, inbox) = mpsc::channel(INPUTS);
-    let Break(reason) = LeaderTerm::new(master, leadership, inputs).serve(arrivals, inbox).await;
+    let Break(reason) =
+        LeaderTerm::new(master.clone(), leadership, inputs).serve(&master.thread, arrivals, inbox).await;
     reason
 }
 
@@ -90,6 +92,7 @@ impl LeaderTerm {
 
     async fn serve(
         mut self,
+        thread: &CoordinatorThread,
         mut arrivals: mpsc::Receiver<Connection>,
         mut inbox: mpsc::Receiver<Arrival>,
     ) -> ControlFlow<End, std::convert::Infallible> {
@@ -103,6 +106,7 @@ impl LeaderTerm {
             self.coordinator.effects().into_iter().try_for_each(|effect| self.perform(effect))?;
             let each = began.elapsed() / senders.len().max(1) as u32;
             senders.drain(..).flatten().for_each(|share| share.charge(each));
+            thread.note_turn();
             tokio::select! {
                 _ = inbox.recv_many(&mut batch, INPUTS) => {
                     senders.extend(batch.drain(..).map(|arrival| self.take(arrival)));
@@ -163,7 +167,8 @@ impl LeaderTerm {
     }
 
     /// The transport has seen to it that only a node comes as an agent.
-    fn admit(&mut self, connection: Connection) {
+    fn admit(&mut self, mut connection: Connection) {
+        connection.move_to_this_runtime();
         self.last_link = self.last_link.next();
         let (id, inputs) = (self.last_link, self.inputs.clone());
         tracing::debug!(%id, service = ?connection.service, peer = %connection.peer, "connected");

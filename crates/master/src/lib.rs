@@ -1,7 +1,7 @@
 //! The master process: the sockets, disks and threads around the coordinator.
 //!
-//! One thread runs the sockets, Raft and the coordinator, so a step changes threads only to have its commit
-//! synced. Planning, snapshots and the store's files are left to blocking threads.
+//! The first thread runs the listener and Raft. A second runs the coordinator and its links, so that a long turn costs no
+//! election. Planning, snapshots and the store's files are left to blocking threads.
 //!
 //! ```text
 //! listener ─ other masters, operators ─▶ consensus::Node
@@ -13,11 +13,14 @@
 mod acceptor;
 mod audit;
 mod config;
+mod coordinator_thread;
 mod leader_term;
 mod link;
 mod planners;
 mod shares;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -26,6 +29,7 @@ use std::time::Duration;
 
 use acceptor::Acceptor;
 pub use config::MasterConfig;
+use coordinator_thread::CoordinatorThread;
 use planners::Planners;
 use serde::{Deserialize, Serialize};
 use stepwise_checkpoint::{Store, StoreError};
@@ -39,6 +43,8 @@ use stepwise_transport::{Listener, Service};
 const COMPACT_BYTES: usize = 8 << 20;
 /// Keeps a coordinator that ends at once from being made again in a tight loop.
 const PAUSE_BETWEEN_LEADER_TERMS: Duration = Duration::from_millis(50);
+/// The size of the stack of each thread that decodes or checks graphs.
+const STACK_BYTES: usize = 16 << 20;
 
 /// Why a master could not start.
 #[derive(Debug, thiserror::Error)]
@@ -63,8 +69,15 @@ pub enum Error {
 /// Runs a master on this thread. It returns only if it cannot start, and is stopped by ending the process,
 /// which is safe at any moment.
 pub fn run(config: MasterConfig) -> Result<(), Error> {
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    match runtime.enable_all().thread_stack_size(16 << 20).build()?.block_on(serve(config))? {}
+    runtime()?.block_on(async {
+        let listener = Listener::bind(&config.listen, config.security.clone(), config.insecure).await;
+        let mut listener = listener.map_err(|error| Error::Listen(config.listen.clone(), error))?;
+        match serve(open(config, &mut listener).await?, listener).await {}
+    })
+}
+
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().thread_stack_size(STACK_BYTES).build()
 }
 
 /// The ledger, as the log's state machine.
@@ -83,6 +96,7 @@ impl Machine for Replicated {
 /// What outlasts any one term.
 struct Master {
     node: Arc<Node<Replicated>>,
+    thread: CoordinatorThread,
     acceptor: Acceptor,
     planners: Planners,
     address: String,
@@ -91,9 +105,7 @@ struct Master {
     settings: Settings,
 }
 
-async fn serve(config: MasterConfig) -> Result<Infallible, Error> {
-    let listener = Listener::bind(&config.listen, config.security.clone(), config.insecure).await;
-    let mut listener = listener.map_err(|error| Error::Listen(config.listen.clone(), error))?;
+async fn open(config: MasterConfig, listener: &mut Listener) -> Result<Arc<Master>, Error> {
     let (address, store_location) = (config.address(listener.local_addr())?, config.store_location());
     let store = Arc::new(Store::open(&store_location)?);
     tracing::info!(%address, peers = ?config.peers, store = store.location(), "master starting");
@@ -115,19 +127,24 @@ async fn serve(config: MasterConfig) -> Result<Infallible, Error> {
         compact_bytes: COMPACT_BYTES,
     };
     let node = Node::open(member).await?;
-    let master = Arc::new(Master {
+    Ok(Arc::new(Master {
         node,
+        thread: CoordinatorThread::start()?,
         acceptor: Acceptor::default(),
         planners: Planners::new(),
         address,
         store,
         store_location,
         settings,
-    });
+    }))
+}
+
+async fn serve(master: Arc<Master>, listener: Listener) -> Infallible {
     tokio::select! {
-        never = master.node.run() => Ok(never),
-        never = accept(&master, listener) => Ok(never),
-        never = lead(&master) => Ok(never),
+        never = master.node.run() => never,
+        never = accept(&master, listener) => never,
+        never = master.thread.watch(&master.node) => never,
+        ended = master.thread.spawn(lead(master.clone())) => ended.expect("only a term may panic"),
     }
 }
 
@@ -145,7 +162,7 @@ async fn accept(master: &Arc<Master>, mut listener: Listener) -> Infallible {
     }
 }
 
-async fn lead(master: &Arc<Master>) -> Infallible {
+async fn lead(master: Arc<Master>) -> Infallible {
     loop {
         let leadership = master.node.lead().await;
         let term = leadership.term;

@@ -1,5 +1,6 @@
 use std::marker::PhantomData;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -37,7 +38,12 @@ pub struct Connection {
     pub address: SocketAddr,
     /// For a caller under TLS, how long its certificate had left when it called.
     pub time_left: Option<Duration>,
-    halves: (Reader, Writer),
+    stream: Stream,
+}
+
+enum Stream {
+    Plain(TcpStream),
+    Tls(Box<tokio_rustls::TlsStream<TcpStream>>),
 }
 
 /// What a caller turns out to be.
@@ -69,19 +75,34 @@ pub async fn connect_with<T>(
 impl Connection {
     /// The two directions. Dropping both closes the connection.
     pub fn split<Out, In>(self) -> (Sender<Out>, Receiver<In>) {
-        let (reader, writer) = self.halves;
+        let (reader, writer) = match self.stream {
+            Stream::Plain(socket) => plain_halves(socket),
+            Stream::Tls(stream) => tls_halves(*stream),
+        };
         (
             Sender { writer, buffer: Vec::new(), written: 0, ever_written: 0, message: PhantomData },
             Receiver { reader, buffer: Vec::new(), consumed: 0, message: PhantomData },
         )
     }
 
+    /// Has the caller's runtime watch the socket, in place of the one that made the connection. If the system refuses, that one
+    /// goes on watching it, which is only slower.
+    pub fn move_to_this_runtime(&mut self) {
+        let socket = match &mut self.stream {
+            Stream::Plain(socket) => socket,
+            Stream::Tls(stream) => stream.get_mut().0,
+        };
+        if let Ok(moved) = socket.as_fd().try_clone_to_owned().and_then(|fd| TcpStream::from_std(fd.into())) {
+            *socket = moved;
+        }
+    }
+
     async fn dial(mut socket: TcpStream, service: Service, security: &Security) -> Result<Self> {
         let address = tune(&socket)?;
-        let halves = match security.tls() {
+        let stream = match security.tls() {
             None => {
                 hello::ask(&mut socket, service).await?;
-                plain_halves(socket)
+                Stream::Plain(socket)
             }
             Some(tls) => {
                 if service == Service::Agent {
@@ -90,10 +111,10 @@ impl Connection {
                 let connector = tokio_rustls::TlsConnector::from(tls.client.clone());
                 let mut stream = connector.connect(Tls::server_name(), socket).await.map_err(dial_error)?;
                 hello::ask(&mut stream, service).await?;
-                tls_halves(stream.into())
+                Stream::Tls(Box::new(stream.into()))
             }
         };
-        Ok(Self { service, peer: Peer::Node, address, time_left: None, halves })
+        Ok(Self { service, peer: Peer::Node, address, time_left: None, stream })
     }
 
     pub(crate) async fn answer(
@@ -120,7 +141,7 @@ impl Connection {
                 peer: Peer::Node,
                 address,
                 time_left: None,
-                halves: plain_halves(socket),
+                stream: Stream::Plain(socket),
             }));
         };
         if first == [AGENT] {
@@ -146,7 +167,8 @@ impl Connection {
             return Ok(Arrival::Visitor(Visitor { peer: Some(peer), address, time_left, stream }));
         }
         let service = hello::answer(&mut web::unread(first, &mut stream), &peer).await?;
-        Ok(Arrival::Member(Self { service, peer, address, time_left, halves: tls_halves(stream.into()) }))
+        let stream = Stream::Tls(Box::new(stream.into()));
+        Ok(Arrival::Member(Self { service, peer, address, time_left, stream }))
     }
 }
 

@@ -1,0 +1,101 @@
+//! Three masters in this process, whose coordinators the tests hold up.
+
+use std::sync::mpsc;
+
+use stepwise_consensus::admin::{Admin, Role};
+use stepwise_transport::Security;
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+struct Masters {
+    all: Vec<Arc<Master>>,
+    _folder: TempDir,
+}
+
+impl Masters {
+    /// They share the caller's thread for Raft, so that a busy machine pauses them all alike.
+    async fn start() -> Self {
+        let (folder, mut listeners, mut all) = (TempDir::new().unwrap(), Vec::new(), Vec::new());
+        for _ in 0..3 {
+            listeners.push(Listener::bind("127.0.0.1:0", Security::Plain, false).await.unwrap());
+        }
+        let peers: Vec<_> = listeners.iter().map(|it| it.local_addr().to_string()).collect();
+        for (index, mut listener) in listeners.into_iter().enumerate() {
+            let config = MasterConfig {
+                listen: peers[index].clone(),
+                peers: peers.clone(),
+                data: folder.path().join(index.to_string()),
+                store: folder.path().join("store").display().to_string(),
+                ..MasterConfig::default()
+            };
+            let master = open(config, &mut listener).await.unwrap();
+            tokio::spawn(serve(master.clone(), listener));
+            all.push(master);
+        }
+        Self { all, _folder: folder }
+    }
+
+    /// Waits until a master that `is_wanted` has a coordinator, and both of the others follow it.
+    async fn leader(&self, is_wanted: impl Fn(&Master) -> bool) -> Arc<Master> {
+        let addresses = self.all.iter().map(|master| master.address.clone()).collect();
+        let (admin, began) = (Admin { addresses, security: Security::Plain }, Instant::now());
+        loop {
+            let members = admin.members().await.unwrap_or_default();
+            let followers = members.iter().filter(|member| member.role == Role::Follower).count();
+            let leader = members.iter().find(|member| member.role == Role::Leader && followers == 2);
+            let master = leader.and_then(|leader| self.all.iter().find(|it| it.address == leader.address));
+            if let Some(master) = master.filter(|master| master.acceptor.is_open() && is_wanted(master)) {
+                return master.clone();
+            }
+            assert!(began.elapsed() < Duration::from_secs(120), "there is no such leader: {members:?}");
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+/// Blocks the thread that runs a master's coordinator, until the result is dropped.
+async fn hold_up(master: &Master) -> mpsc::Sender<()> {
+    let ((hold, held), (begin, begun)) = (mpsc::channel(), tokio::sync::oneshot::channel());
+    master.thread.spawn(async move {
+        begin.send(()).unwrap();
+        _ = held.recv_timeout(Duration::from_secs(150));
+    });
+    begun.await.unwrap();
+    hold
+}
+
+#[tokio::test]
+async fn a_busy_coordinator_costs_no_election() {
+    let masters = Masters::start().await;
+    // A disk that stalls may cause an election too, but not every time.
+    for _ in 0..5 {
+        let leader = masters.leader(|_| true).await;
+        let _hold = hold_up(&leader).await;
+        // That is twice as long as followers wait for a heartbeat.
+        for _ in 0..45 {
+            sleep(Duration::from_millis(100)).await;
+        }
+        if masters.all.iter().all(|master| master.node.leader().as_ref() == Some(&leader.address)) {
+            return;
+        }
+    }
+    panic!("each busy coordinator was deposed");
+}
+
+#[tokio::test]
+async fn stuck_coordinators_pass_the_lead_on_and_their_masters_go_on_voting() {
+    let masters = Masters::start().await;
+    let leader = masters.leader(|_| true).await;
+    let healthy = masters.all.iter().find(|master| master.address != leader.address).unwrap();
+    let mut holds = Vec::new();
+    for master in masters.all.iter().filter(|master| master.address != healthy.address) {
+        holds.push(hold_up(master).await);
+    }
+    masters.leader(|master| master.address == healthy.address).await;
+
+    holds.clear();
+    let _hold = hold_up(healthy).await;
+    masters.leader(|master| master.address != healthy.address).await;
+}
