@@ -1,5 +1,6 @@
 //! What every part of the coordinator works with.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use crate::cluster::demand::Demand;
 use crate::cluster::gauges::Gauges;
 use crate::cluster::live_copies::LiveCopies;
 use crate::cluster::members::Members;
+use crate::cluster::shard_bytes::ShardBytes;
 use crate::durability::{Audit, Fence, Gate, Leases};
 use crate::health::Health;
 use crate::io::{Effect, StoreCall, StoreCallId};
@@ -23,12 +25,14 @@ use crate::outbox::Outbox;
 use crate::settings::{Leadership, Settings};
 use crate::sharing::precedence::Precedence;
 use crate::sharing::tenants::Tenants;
+use crate::sharing::upkeep::Upkeep;
 
 #[derive(Debug)]
 pub(super) struct Context {
     /// The ledger with every change made so far, durable or not.
     pub ledger: Ledger,
     pub live_copies_by_workspace: BTreeMap<WorkspaceId, Arc<LiveCopies>>,
+    pub shard_bytes: RefCell<ShardBytes>,
     pub out: Outbox,
     pub members: Members,
     pub gauges: Gauges,
@@ -36,6 +40,7 @@ pub(super) struct Context {
     pub health: Health,
     pub precedence: Precedence,
     pub tenants: Tenants,
+    pub upkeep: Upkeep,
     pub leadership: Leadership,
     pub settings: Settings,
     /// How long this leader has been awake. Its own stalls do not count, so they are blamed on no one else.
@@ -71,12 +76,14 @@ impl Context {
         Self {
             out: Outbox::new(ledger.log_position, leadership.seed),
             live_copies_by_workspace: BTreeMap::new(),
+            shard_bytes: ShardBytes::new(&ledger).into(),
             members: Members::default(),
             gauges: Gauges::default(),
             delays: Delays::default(),
             health: Health::default(),
             precedence: Precedence::default(),
             tenants: Tenants::default(),
+            upkeep: Upkeep::default(),
             ledger,
             leadership,
             settings,
@@ -110,6 +117,7 @@ impl Context {
 
     pub fn record(&mut self, change: Change) {
         self.drop_stale_live_copies(&change);
+        self.shard_bytes.get_mut().note_change(&change, &self.ledger);
         self.ledger.change(&change);
         self.out.add(change);
     }

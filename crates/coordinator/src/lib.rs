@@ -177,6 +177,7 @@ impl Coordinator {
         if !self.cx.is_resigning {
             let is_known = self.workspaces.keys().eq(self.cx.ledger.workspaces.keys());
             assert!(is_known, "the leader and its ledger have different workspaces");
+            self.cx.assert_shard_bytes();
             self.workspaces.values().for_each(|workspace| workspace.steps().assert_invariants(&self.cx));
         }
     }
@@ -212,6 +213,7 @@ impl Coordinator {
         self.cx.gauges.tick(self.cx.now);
         self.cx.precedence.tick(self.cx.now);
         self.cx.tenants.tick();
+        self.cx.upkeep.tick();
         self.durability.tick(&mut self.cx);
         self.workspaces.values_mut().for_each(|workspace| workspace.tick(&mut self.cx));
         self.count_usage();

@@ -9,10 +9,11 @@ use stepwise_graph::{Cuts, Sharding, Variable};
 use stepwise_program::{Homes, Standbys, TaskId};
 use stepwise_protocol::client::Checkpoint;
 use stepwise_protocol::control::{Recipe, Source};
+use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::ranges::overlap;
 use stepwise_protocol::{Part, StepNumber, VariableId, Version};
 
-use super::layers::Layers;
+use super::layers::{Layers, overlapping};
 use super::manifest::Serial;
 use super::shard_versions::ShardVersions;
 
@@ -22,6 +23,7 @@ pub struct Declaration {
     /// Its name, type, shape, number of shards and initializer.
     pub variable: Variable,
     /// Parts that are laid over the variable's initializer, if its first value was imported or too large for the log.
+    /// Their spans ascend and do not overlap.
     pub first_value: Option<Vec<Part>>,
 }
 
@@ -193,10 +195,15 @@ impl Declaration {
         }
     }
 
-    /// The parts of its first value that hold any of these rows.
+    /// The parts of its first value that hold any of these rows. The ranges ascend.
     pub fn first_parts_for(&self, ranges: &[Range<usize>]) -> Vec<&Part> {
-        let parts = self.first_value.iter().flatten();
-        parts.filter(|part| ranges.iter().any(|rows| overlap(rows, &part.span))).collect()
+        let all = self.first_value.as_deref().unwrap_or_default();
+        let parts_for =
+            |rows| overlapping(all, |part| &part.span, rows).iter().filter(|it| overlap(rows, &it.span));
+        let mut parts: Vec<_> = ranges.iter().flat_map(parts_for).collect();
+        count_work(parts.len());
+        parts.dedup_by(|one, other| std::ptr::eq(*one, *other));
+        parts
     }
 }
 

@@ -150,7 +150,7 @@ pub enum Edit {
     /// A change to the save under way, or to what is known of damaged parts.
     Saving(SavingEdit),
     /// A checkpoint's parts are durable. `state` has only its own layers, which go over those of the base checkpoint.
-    /// Only the newest `keep` checkpoints stay.
+    /// It may leave out the first values that the catalog has. Only the newest `keep` checkpoints stay.
     Saved {
         /// The new checkpoint.
         state: Arc<SavedState>,

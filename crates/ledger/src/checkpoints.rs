@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 use stepwise_protocol::{Part, VariableId};
 
-use super::catalog::{SavedState, SavedVariable};
+use super::catalog::{Declaration, Entry, SavedState, SavedVariable};
 use super::workspace::Metadata;
 
 impl SavedVariable {
@@ -23,6 +23,11 @@ impl SavedVariable {
         parts
     }
 
+    /// Whether loading it reads this part.
+    pub(super) fn needs(&self, part: &Part) -> bool {
+        self.parts_for(part.span.clone()).contains(&part)
+    }
+
     /// Parts that it needs, among them all that `older` does not. If it builds on that, only its newer layers are walked,
     /// since a part that is dead under some layers stays dead under more.
     fn parts_beyond(&self, older: Option<&Self>) -> Vec<&Part> {
@@ -36,6 +41,17 @@ impl SavedState {
     pub fn needed_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
         let parts = self.variables.iter().map(|(&id, saved)| (id, saved.parts_for(saved.rows())));
         parts.flat_map(|(id, parts)| parts.into_iter().map(move |part| (id, part)))
+    }
+
+    /// Parts that it needs, among them all that `older` does not.
+    pub(super) fn parts_beyond<'a>(
+        &'a self,
+        older: Option<&'a Self>,
+    ) -> impl Iterator<Item = (VariableId, &'a Part)> {
+        self.variables.iter().flat_map(move |(&id, saved)| {
+            let older = older.and_then(|older| older.variables.get(&id));
+            saved.parts_beyond(older).into_iter().map(move |part| (id, part))
+        })
     }
 
     /// The whole checkpoint, given that this has only the layers that its own save wrote.
@@ -54,14 +70,14 @@ impl Metadata {
     /// Every part that a kept checkpoint needs, once, with the variable that it is of.
     pub fn needed_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
         let mut seen = FxHashSet::default();
-        let previous = std::iter::once(None).chain(self.checkpoints.iter().map(Some));
-        let parts = self.checkpoints.iter().zip(previous).flat_map(|(state, previous)| {
-            state.variables.iter().flat_map(move |(&id, saved)| {
-                let older = previous.and_then(|previous| previous.variables.get(&id));
-                saved.parts_beyond(older).into_iter().map(move |part| (id, part))
-            })
-        });
+        let parts = self.checkpoints_in_pairs().flat_map(|(state, previous)| state.parts_beyond(previous));
         parts.filter(move |(_, part)| seen.insert(part.path.as_str()))
+    }
+
+    /// Each kept checkpoint, with the one before it.
+    pub(super) fn checkpoints_in_pairs(&self) -> impl Iterator<Item = (&SavedState, Option<&SavedState>)> {
+        let states = || self.checkpoints.iter().map(Arc::as_ref);
+        states().zip(std::iter::once(None).chain(states().map(Some)))
     }
 
     /// What its kept checkpoints and its variables' first values take in the store.
@@ -76,12 +92,41 @@ impl Metadata {
     /// The variable as a kept checkpoint has it, if that needs this part of it.
     pub fn user_of(&self, variable: VariableId, part: &Part) -> Option<&SavedVariable> {
         let mut saved = self.checkpoints.iter().filter_map(|state| state.variables.get(&variable));
-        saved.find(|saved| saved.parts_for(part.span.clone()).contains(&part))
+        saved.find(|saved| saved.needs(part))
+    }
+
+    /// A checkpoint as it goes in the log. A first value may list a million parts, which every master has already.
+    pub fn without_first_values(&self, written: &SavedState) -> SavedState {
+        let mut state = written.clone();
+        for (id, saved) in &mut state.variables {
+            let Declaration { variable, first_value } = &*saved.declaration;
+            let is_known = |entry: &Entry| {
+                Arc::ptr_eq(&entry.declaration, &saved.declaration)
+                    || entry.declaration.first_value == *first_value
+            };
+            if first_value.is_some() && self.catalog.get(id).is_some_and(is_known) {
+                saved.declaration = Arc::new(Declaration { variable: variable.clone(), first_value: None });
+            }
+        }
+        state
+    }
+
+    /// Undoes [`Self::without_first_values`].
+    fn with_first_values(&self, mut state: SavedState) -> SavedState {
+        for (id, saved) in state.variables.iter_mut().filter(|(_, it)| it.declaration.first_value.is_none()) {
+            let Some(Entry { declaration, .. }) = self.catalog.get(id) else { continue };
+            if declaration.variable == saved.declaration.variable {
+                saved.declaration = declaration.clone();
+            } else {
+                Arc::make_mut(&mut saved.declaration).first_value.clone_from(&declaration.first_value);
+            }
+        }
+        state
     }
 
     /// Makes a checkpoint the base. An interim checkpoint lasts only until the next, and pushes no other out.
     pub(super) fn add_checkpoint(&mut self, written: &SavedState, keep: usize) {
-        let state = Arc::new(written.stacked_on(self.base()));
+        let state = Arc::new(self.with_first_values(written.stacked_on(self.base())));
         for (id, saved) in &state.variables {
             assert!(saved.layers.iter().last().is_none_or(|layer| layer.is_well_formed()), "{saved:?}");
             if let Some(entry) = self.catalog.get_mut(id) {

@@ -4,14 +4,16 @@
 //! its predecessor. The steps form a tree, and a checkpoint or a loss needs only a step number to name a
 //! whole table of keys.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::StepNumber;
+use stepwise_protocol::coverage::count_work;
 
-use super::packed::Packed;
+use super::packed::{Packed, Series};
 
 stepwise_tensor::id! {
     /// A run within its workspace.
@@ -72,7 +74,7 @@ struct Span<'a> {
 #[derive(Clone, Copy)]
 enum Form<'a> {
     Packed(&'a Packed),
-    Open(&'a [Request]),
+    Open(&'a Stretch),
 }
 
 impl Stretch {
@@ -104,7 +106,7 @@ impl<'a> Span<'a> {
 
     fn of_open(open: &'a Arc<Stretch>) -> Self {
         let Stretch { first, previous, ref requests } = **open;
-        Self { first, previous, form: Form::Open(requests), offsets: 0..requests.len() }
+        Self { first, previous, form: Form::Open(open), offsets: 0..requests.len() }
     }
 
     /// Those of its steps that are numbered in `after + 1..=last`, if there are any.
@@ -122,9 +124,22 @@ impl<'a> Span<'a> {
         let numbers = self.numbers().map(StepNumber);
         let requests: Box<dyn Iterator<Item = Request>> = match self.form {
             Form::Packed(packed) => Box::new(packed.requests(self.offsets)),
-            Form::Open(requests) => Box::new(requests[self.offsets].iter().cloned()),
+            Form::Open(open) => Box::new(open.requests[self.offsets].iter().cloned()),
         };
-        numbers.zip(requests)
+        numbers.zip(requests).inspect(|_| count_work(1))
+    }
+
+    fn packed(&self) -> Cow<'a, Packed> {
+        match self.form {
+            Form::Packed(packed) => Cow::Borrowed(packed),
+            Form::Open(open) => Cow::Owned(Packed::new(open)),
+        }
+    }
+
+    fn series(&self, unfilled: &BTreeSet<StepNumber>) -> Vec<Series> {
+        let series = self.packed().series(self.offsets.clone(), unfilled).into_owned();
+        count_work(series.len());
+        series
     }
 }
 
@@ -156,6 +171,11 @@ impl History {
         self.packed.values().map(|stretch| stretch.irregular_bytes()).sum()
     }
 
+    /// How many of the newest steps are not packed yet.
+    pub fn unpacked_steps(&self) -> usize {
+        self.open.as_ref().map_or(0, |open| open.requests.len())
+    }
+
     /// The request that took this number, whether or not its step stands.
     pub fn get(&self, step: StepNumber) -> Option<Request> {
         self.between(step, step).next().map(|(_, request)| request)
@@ -178,15 +198,17 @@ impl History {
 
     /// The steps that lead to `head` and are numbered above `after`, in order.
     pub fn steps(&self, after: StepNumber, head: StepNumber) -> impl Iterator<Item = (StepNumber, Request)> {
-        self.spans_leading_to(head)
-            .into_iter()
-            .filter_map(move |span| span.within(after, head))
-            .flat_map(Span::steps)
+        self.spans_leading_to(after, head).into_iter().flat_map(Span::steps)
+    }
+
+    /// The series that the keys of the steps which lead to `head` make, leaving out the `unfilled` numbers.
+    pub fn series(&self, head: StepNumber, unfilled: &BTreeSet<StepNumber>) -> impl Iterator<Item = Series> {
+        self.spans_leading_to(StepNumber(0), head).into_iter().flat_map(|span| span.series(unfilled))
     }
 
     /// A test of whether a step leads to `head`.
     pub fn leads_to(&self, head: StepNumber) -> impl Fn(StepNumber) -> bool + use<> {
-        let spans: Vec<_> = self.spans_leading_to(head).iter().map(Span::numbers).collect();
+        let spans: Vec<_> = self.spans_leading_to(StepNumber(0), head).iter().map(Span::numbers).collect();
         move |StepNumber(step)| {
             spans.get(spans.partition_point(|span| span.end <= step)).is_some_and(|span| span.contains(&step))
         }
@@ -194,12 +216,12 @@ impl History {
 
     /// The steps that lead to `from` but not to `to`, in order.
     pub fn undone(&self, from: StepNumber, to: StepNumber) -> impl Iterator<Item = (StepNumber, Request)> {
-        self.undone_spans(from, to).flat_map(Span::steps)
+        self.undone_spans(from, to).into_iter().flat_map(Span::steps)
     }
 
     /// Their numbers, without the work of unpacking them.
-    pub fn undone_numbers(&self, from: StepNumber, to: StepNumber) -> impl Iterator<Item = StepNumber> {
-        self.undone_spans(from, to).flat_map(|span| span.numbers().map(StepNumber))
+    pub fn undone_numbers(&self, from: StepNumber, to: StepNumber) -> impl Iterator<Item = Range<u64>> {
+        self.undone_spans(from, to).into_iter().map(|span| span.numbers())
     }
 
     /// Copies of all the steps numbered in `after + 1..=last`, whether or not they still stand.
@@ -212,29 +234,86 @@ impl History {
         })
     }
 
-    fn undone_spans(&self, from: StepNumber, to: StepNumber) -> impl Iterator<Item = Span<'_>> {
-        let last_of = |span: &Span| (span.first, StepNumber(span.numbers().end - 1));
-        let kept: BTreeMap<_, _> = self.spans_leading_to(to).iter().map(last_of).collect();
-        self.spans_leading_to(from).into_iter().filter_map(move |span| {
-            let after = kept.get(&span.first).copied().unwrap_or_default();
-            span.within(after, from)
-        })
+    /// Goes back from whichever is later, until the two meet. So it reads nothing that they have in common.
+    fn undone_spans(&self, mut from: StepNumber, mut to: StepNumber) -> Vec<Span<'_>> {
+        let mut spans = Vec::new();
+        while from != to {
+            let (later, earlier) = (from.max(to), from.min(to));
+            let span = self.stretch_of(later);
+            let next = span
+                .as_ref()
+                .map_or(StepNumber(0), |it| if it.first <= earlier { earlier } else { it.previous });
+            if later == from {
+                spans.extend(span.and_then(|span| span.within(next, from)));
+                from = next;
+            } else {
+                to = next;
+            }
+        }
+        spans.reverse();
+        spans
     }
 
     fn stretch_of(&self, step: StepNumber) -> Option<Span<'_>> {
+        count_work(1);
         let open = self.open.as_ref().filter(|open| open.first <= step).map(Span::of_open);
         let stretch =
             open.or_else(|| self.packed.range(..=step).next_back().map(|(_, it)| Span::of_packed(it)));
         stretch.filter(|stretch| stretch.numbers().contains(&step.0))
     }
 
-    fn spans_leading_to(&self, mut head: StepNumber) -> Vec<Span<'_>> {
+    fn spans_leading_to(&self, after: StepNumber, mut head: StepNumber) -> Vec<Span<'_>> {
         let mut spans = Vec::new();
-        while let Some(span) = self.stretch_of(head).and_then(|stretch| stretch.within(StepNumber(0), head)) {
+        while let Some(span) = self.stretch_of(head).and_then(|stretch| stretch.within(after, head)) {
             head = span.previous;
             spans.push(span);
         }
         spans.reverse();
         spans
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Most steps follow the last, and the others any earlier one, as after a rollback.
+        #[test]
+        fn series_and_undone_steps_agree_with_a_walk_through_every_step(
+            drawn in prop::collection::vec((prop::option::weighted(0.15, 0..80u64), 0..2u64, 0..12u8), 1..80),
+            heads in (0..80u64, 0..80u64),
+            unfilled in prop::collection::btree_set((0..80u64).prop_map(StepNumber), 0..4),
+        ) {
+            let mut history = History::default();
+            for (step, &(back, run, number)) in (1..).zip(&drawn) {
+                let request = Request { run: RunId(run), key: format!("k{number}").into(), work: [0; 16] };
+                history.push(StepNumber(step), StepNumber(back.map_or(step - 1, |back| back % step)), request);
+            }
+            let history: History = postcard::from_bytes(&postcard::to_stdvec(&history).unwrap()).unwrap();
+            let [from, to] = [heads.0, heads.1].map(|head| StepNumber(head % (drawn.len() as u64 + 1)));
+            let walk = |head| history.steps(StepNumber(0), head);
+
+            let undone = walk(from).filter(|step| walk(to).all(|kept| kept != *step));
+            prop_assert!(history.undone(from, to).eq(undone));
+
+            let split = |Request { run, key, .. }| {
+                let (stem, number) = crate::packed::split_key(&key);
+                (crate::packed::hash_stem(run, &stem), number)
+            };
+            let mut wanted = Vec::from_iter(walk(from).filter(|it| !unfilled.contains(&it.0)).map(|it| split(it.1)));
+            let mut found = Vec::new();
+            for Series { stem, first_number, first_step, last_step, keys, .. } in history.series(from, &unfilled) {
+                let last_number = first_number + u64::from(keys) - 1;
+                prop_assert_eq!(history.get(first_step).map(split), Some((stem, first_number)));
+                prop_assert_eq!(history.get(last_step).map(split), Some((stem, last_number)));
+                found.extend((first_number..=last_number).map(|number| (stem, number)));
+            }
+            wanted.sort_unstable();
+            found.sort_unstable();
+            prop_assert_eq!(found, wanted);
+        }
     }
 }

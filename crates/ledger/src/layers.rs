@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::ranges::RangeSet;
 use stepwise_protocol::{Part, Rewrite};
 
@@ -89,9 +90,11 @@ impl Layers {
 
     /// The needed parts of the layers that were laid over `older`, or `None` if these are not built on those.
     pub(super) fn parts_above(&self, older: &Self, rows: Range<usize>) -> Option<Vec<&Part>> {
-        let top = older.0.last()?.serial;
-        let position = self.0.iter().rposition(|layer| layer.serial == top)?;
-        Some(self.composition_from(position + 1, rows).parts)
+        let first = match older.0.last() {
+            Some(top) => self.0.iter().rposition(|layer| layer.serial == top.serial)? + 1,
+            None => 0,
+        };
+        Some(self.composition_from(first, rows).parts)
     }
 
     /// As if the layers before the `first` were not there.
@@ -103,7 +106,9 @@ impl Layers {
             if unresolved.is_empty() {
                 break;
             }
-            for part in overlapping(&layer.parts, |part| &part.span, &rows).iter().rev() {
+            let parts = overlapping(&layer.parts, |part| &part.span, &rows);
+            count_work(1 + parts.len());
+            for part in parts.iter().rev() {
                 if unresolved.overlaps(&part.span) {
                     composition.parts.push(part);
                     composition.oldest_layer = position;
@@ -138,7 +143,11 @@ impl Composition<'_> {
 }
 
 /// Those of `items`, whose ranges ascend, that overlap `rows`.
-fn overlapping<'a, T>(items: &'a [T], range: impl Fn(&T) -> &Range<usize>, rows: &Range<usize>) -> &'a [T] {
+pub(super) fn overlapping<'a, T>(
+    items: &'a [T],
+    range: impl Fn(&T) -> &Range<usize>,
+    rows: &Range<usize>,
+) -> &'a [T] {
     let items = &items[items.partition_point(|item| range(item).end <= rows.start)..];
     &items[..items.partition_point(|item| range(item).start < rows.end)]
 }

@@ -4,11 +4,15 @@
 //! with that number's digits zeroed. A step then says only which stem it has, and how it differs from that stem's last
 //! step. Any key comes back exactly as it was; one that does not count just has a stem to itself.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::StepNumber;
+use stepwise_protocol::coverage::count_work;
+use twox_hash::XxHash3_128;
 
 use super::history::{Request, RunId, Stretch};
 
@@ -17,6 +21,7 @@ const MOST_DIGITS: usize = 19;
 
 /// A [`Stretch`] in a compact form, in which keys that count upwards take little room.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Unindexed")]
 pub struct Packed {
     /// The number of its first step.
     pub first: StepNumber,
@@ -26,6 +31,35 @@ pub struct Packed {
     pub steps: usize,
     /// A [`Line`] for each step.
     lines: Box<[u8]>,
+    /// Every master works these out as the stretch arrives, so that a new leader need not go through the steps.
+    #[serde(skip)]
+    series: Box<[Series]>,
+}
+
+/// A [`Packed`] as it is serialized.
+#[derive(Deserialize)]
+struct Unindexed {
+    first: StepNumber,
+    previous: StepNumber,
+    steps: usize,
+    lines: Box<[u8]>,
+}
+
+/// Keys of one run and stem with consecutive numbers, whose steps are in one stretch and in the same order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Series {
+    /// What [`hash_stem`] gives for them.
+    pub stem: [u8; 16],
+    /// The number in the first key.
+    pub first_number: u64,
+    /// The step of the first key.
+    pub first_step: StepNumber,
+    /// The step of the last.
+    pub last_step: StepNumber,
+    /// How many keys it has.
+    pub keys: u32,
+    /// The length of each.
+    pub key_bytes: u32,
 }
 
 /// One step. Stems are numbered in the order that they first appear.
@@ -57,6 +91,11 @@ pub fn split_key(key: &str) -> (String, u64) {
     (stem, key[digits].parse().unwrap_or(0))
 }
 
+/// Stands for a stem within a run.
+pub fn hash_stem(run: RunId, stem: &str) -> [u8; 16] {
+    XxHash3_128::oneshot(&[&run.0.to_le_bytes(), stem.as_bytes()].concat()).to_le_bytes()
+}
+
 fn join_key(stem: &str, number: u64) -> String {
     match last_digits(stem) {
         Range { start, end } if start < end => {
@@ -69,6 +108,13 @@ fn join_key(stem: &str, number: u64) -> String {
 fn last_digits(key: &str) -> Range<usize> {
     let end = key.bytes().rposition(|byte| byte.is_ascii_digit()).map_or(0, |last| last + 1);
     end - key[..end].bytes().rev().take_while(u8::is_ascii_digit).take(MOST_DIGITS).count()..end
+}
+
+impl From<Unindexed> for Packed {
+    fn from(Unindexed { first, previous, steps, lines }: Unindexed) -> Self {
+        let packed = Self { first, previous, steps, lines, series: Box::default() };
+        Self { series: packed.find_series(0..steps, &BTreeSet::new()).into(), ..packed }
+    }
 }
 
 impl Packed {
@@ -87,7 +133,8 @@ impl Packed {
             lines = postcard::to_extend(&line, lines).expect("a line always serializes");
             stems.insert(name, (index, number, work));
         }
-        Self { first: *first, previous: *previous, steps: requests.len(), lines: lines.into() }
+        count_work(requests.len());
+        Unindexed { first: *first, previous: *previous, steps: requests.len(), lines: lines.into() }.into()
     }
 
     /// What it takes beyond the number and the hash of work that even a counting key needs.
@@ -97,6 +144,58 @@ impl Packed {
 
     /// The requests at these offsets. All before them are read too, but cheaply.
     pub fn requests(&self, offsets: Range<usize>) -> impl Iterator<Item = Request> {
+        let request = |(_, Parts { run, stem, number, work })| Request {
+            run,
+            key: join_key(stem, number).into(),
+            work,
+        };
+        self.parts(offsets).map(request)
+    }
+
+    /// The series that the steps at these offsets make, leaving out the `unfilled` numbers.
+    pub fn series(&self, offsets: Range<usize>, unfilled: &BTreeSet<StepNumber>) -> Cow<'_, [Series]> {
+        let has_gap = unfilled.range(self.step_at(0)..self.step_at(self.steps)).next().is_some();
+        if offsets == (0..self.steps) && !has_gap {
+            return Cow::Borrowed(&self.series);
+        }
+        count_work(offsets.end);
+        Cow::Owned(self.find_series(offsets, unfilled))
+    }
+
+    fn find_series(&self, offsets: Range<usize>, unfilled: &BTreeSet<StepNumber>) -> Vec<Series> {
+        // Each series is found by its stem's position and its next number.
+        let (mut all, mut ends, mut hashes) =
+            (Vec::<Series>::new(), FxHashMap::default(), FxHashMap::default());
+        let steps = offsets.clone().map(|offset| self.step_at(offset)).zip(self.parts(offsets));
+        for (step, (index, Parts { run, stem, number, .. })) in
+            steps.filter(|(step, _)| !unfilled.contains(step))
+        {
+            let position = ends.remove(&(index, number)).unwrap_or_else(|| {
+                let (key_bytes, stem) =
+                    (stem.len() as u32, *hashes.entry(index).or_insert_with(|| hash_stem(run, stem)));
+                all.push(Series {
+                    stem,
+                    first_number: number,
+                    first_step: step,
+                    last_step: step,
+                    keys: 0,
+                    key_bytes,
+                });
+                all.len() - 1
+            });
+            all[position].last_step = step;
+            all[position].keys += 1;
+            ends.insert((index, number + 1), position);
+        }
+        all
+    }
+
+    fn step_at(&self, offset: usize) -> StepNumber {
+        StepNumber(self.first.0 + offset as u64)
+    }
+
+    /// The steps at these offsets, each with the position of its stem.
+    fn parts(&self, offsets: Range<usize>) -> impl Iterator<Item = (u32, Parts<'_>)> {
         let (mut stems, mut lines) = (Vec::<Parts>::new(), &self.lines[..]);
         let steps = (0..offsets.end).map(move |_| {
             let line;
@@ -107,16 +206,14 @@ impl Packed {
                 Line::Jump(index, number, work) => (index, Some(number), Some(work)),
                 Line::First(parts) => {
                     stems.push(parts);
-                    return parts;
+                    return (stems.len() as u32 - 1, parts);
                 }
             };
             let last = &mut stems[index as usize];
             (last.number, last.work) = (number.unwrap_or(last.number + 1), work.unwrap_or(last.work));
-            *last
+            (index, *last)
         });
-        let request =
-            |Parts { run, stem, number, work }| Request { run, key: join_key(stem, number).into(), work };
-        steps.skip(offsets.start).map(request)
+        steps.skip(offsets.start)
     }
 }
 

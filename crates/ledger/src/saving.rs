@@ -155,12 +155,20 @@ impl Saving {
     /// Notes which checkpoints are damaged, and gives the paths of the damaged parts that any of them needs.
     fn find_needed_damage<'a>(&mut self, metadata: &'a Metadata) -> BTreeSet<&'a str> {
         self.damaged_checkpoints.clear();
-        let mut needed = BTreeSet::new();
-        for state in metadata.checkpoints.iter().filter(|_| !self.damaged.is_empty()) {
-            for (_, part) in state.needed_parts().filter(|(_, part)| self.damaged.contains_key(&part.path)) {
-                self.damaged_checkpoints.entry(state.serial).or_insert_with(|| part.path.clone());
+        // The suspects include every damaged part that the checkpoint in hand needs. One that it does not need can go, since it is
+        // found again if a later checkpoint does.
+        let (mut needed, mut suspects) = (BTreeSet::new(), Vec::new());
+        for (state, previous) in metadata.checkpoints_in_pairs().filter(|_| !self.damaged.is_empty()) {
+            for (id, part) in
+                state.parts_beyond(previous).filter(|(_, it)| self.damaged.contains_key(&it.path))
+            {
                 needed.insert(part.path.as_str());
+                suspects.push((id, part));
             }
+            let is_needed = |id, part| state.variables.get(&id).is_some_and(|saved| saved.needs(part));
+            while suspects.pop_if(|&mut (id, part)| !is_needed(id, part)).is_some() {}
+            self.damaged_checkpoints
+                .extend(suspects.last().map(|(_, part)| (state.serial, part.path.clone())));
         }
         needed
     }

@@ -1,6 +1,7 @@
 //! One workspace in the ledger.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use super::fetches::KeptFetches;
 use super::history::{History, Request, RunId};
 use super::lagging::LaggingCopies;
 use super::manifest::{RESERVED_STEPS, Serial};
+use super::packed::Series;
 use super::precedents::Precedents;
 use super::saving::Saving;
 use super::sessions::Sessions;
@@ -322,9 +324,16 @@ impl WorkspaceState {
 
     /// How many steps all its losses have undone.
     pub fn lost_steps(&self) -> u64 {
-        let lost =
-            self.metadata.losses.iter().flat_map(|loss| self.history.undone_numbers(loss.from, loss.to));
-        lost.filter(|&step| self.is_step(step)).count() as u64
+        let Metadata { losses, unfilled_numbers, .. } = &self.metadata;
+        let undone = losses.iter().flat_map(|loss| self.history.undone_numbers(loss.from, loss.to));
+        let unfilled =
+            |Range { start, end }| unfilled_numbers.range(StepNumber(start)..StepNumber(end)).count();
+        undone.map(|numbers| numbers.end - numbers.start - unfilled(numbers) as u64).sum()
+    }
+
+    /// The series that the keys of the steps which stand make.
+    pub fn series(&self) -> impl Iterator<Item = Series> {
+        self.history.series(self.metadata.head, &self.metadata.unfilled_numbers)
     }
 
     /// Whether recovery from the store would lack this step or an earlier one of its run, and yet bring back a

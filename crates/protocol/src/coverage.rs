@@ -5,8 +5,10 @@
 //! counted for each thread, since a simulation runs on one. A probe belongs on a rare path, and changes no behaviour.
 //!
 //! A test of real processes reads the hits from their logs, under the target `coverage`.
+//!
+//! The loops that could hold up a master also [count their work](count_work), so that a test can bound it without a clock.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 /// A rare case that the code handles.
@@ -126,6 +128,7 @@ pub enum Probe {
 
 thread_local! {
     static HITS: RefCell<Hits> = RefCell::default();
+    static WORK: Cell<u64> = const { Cell::new(0) };
 }
 
 impl Probe {
@@ -172,4 +175,14 @@ impl Hits {
 /// Returns this thread's hits, and starts counting from zero.
 pub fn take_hits() -> Hits {
     HITS.take()
+}
+
+/// Notes that this thread has gone through so many steps, shards or parts.
+pub fn count_work(items: usize) {
+    WORK.set(WORK.get().wrapping_add(items as u64));
+}
+
+/// Returns this thread's count of work, and starts it again from zero.
+pub fn take_work() -> u64 {
+    WORK.take()
 }

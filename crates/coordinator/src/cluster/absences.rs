@@ -9,7 +9,7 @@ use std::time::Duration;
 use stepwise_ledger::change::Change;
 use stepwise_program::TaskId;
 
-use crate::cluster::members::{Outage, shard_bytes};
+use crate::cluster::members::Outage;
 use crate::context::Context;
 
 /// How often, at most, the log is told how long the missing tasks have been away.
@@ -44,7 +44,7 @@ impl Context {
         self.members.absences.recorded_at = self.now;
         let is_counted = |task: &TaskId| self.outage(*task) != Some(Outage::Gone);
         let absence = |task| Some((task, self.absence(task)?.min(self.settings.shard_grace)));
-        let absences = shard_bytes(&self.ledger).into_keys().filter(is_counted).filter_map(absence).collect();
+        let absences = self.shard_bytes().into_keys().filter(is_counted).filter_map(absence).collect();
         if absences != self.ledger.absences {
             self.record(Change::Absences(absences));
         }

@@ -51,11 +51,6 @@ pub fn await_parameter_tasks<'a>(
     cx: &Context,
     variables: impl IntoIterator<Item = &'a Variable>,
 ) -> Result<(), Wait> {
-    let is_pinned = |Variable { constraint, .. }: &Variable| {
-        !constraint.tasks.is_empty()
-            || constraint.kind == Some(TaskKind::Compute)
-            || constraint.near.is_some()
-    };
     let Some(variable) = variables.into_iter().find(|variable| !is_pinned(variable)) else { return Ok(()) };
     let is_parameter = |task: &&Task| task.spec.kind == TaskKind::Parameter;
     let usable = cx.cluster().tasks;
@@ -74,4 +69,9 @@ pub fn await_parameter_tasks<'a>(
         None => return Ok(()),
     };
     Err(Wait::Trouble(cx.now, why))
+}
+
+/// Whether the user has said where a variable goes, so that it waits for no parameter task.
+pub fn is_pinned(Variable { constraint, .. }: &Variable) -> bool {
+    !constraint.tasks.is_empty() || constraint.kind == Some(TaskKind::Compute) || constraint.near.is_some()
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_ledger::workspace::Witness;
-use stepwise_ledger::{Ledger, MachineEntry, Presence};
+use stepwise_ledger::{MachineEntry, Presence};
 use stepwise_planner::{Cluster, Task};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::{Health, Host};
@@ -284,7 +284,7 @@ impl Context {
     /// The tasks that can be used now.
     pub fn cluster(&self) -> Cluster {
         let mut cluster = self.whole_cluster();
-        let used = shard_bytes(&self.ledger);
+        let used = self.shard_bytes();
         let is_drained = |task: TaskId| self.is_draining(task.machine) && !used.contains_key(&task);
         cluster.tasks.retain(|task| self.outage(task.id).is_none() && !is_drained(task.id));
         cluster.tasks.iter_mut().for_each(|task| task.spare |= self.is_stranded(task.id.machine));
@@ -294,7 +294,7 @@ impl Context {
 
     /// The cluster as it would be if every fault healed.
     pub fn whole_cluster(&self) -> Cluster {
-        let (mut used, reserve) = (shard_bytes(&self.ledger), self.reserve());
+        let (mut used, reserve) = (self.shard_bytes(), self.reserve());
         self.incoming.values().for_each(|&(task, bytes)| *used.entry(task).or_default() += bytes);
         let mut tasks = Vec::new();
         for (machine, entry) in self.machines() {
@@ -351,15 +351,4 @@ impl Context {
         let machines = (0..).map(MachineId).zip(&self.ledger.machines);
         machines.filter(|(_, entry)| entry.presence != Presence::Retired)
     }
-}
-
-/// The memory that shards take on each task that has any, in every workspace.
-pub(crate) fn shard_bytes(ledger: &Ledger) -> BTreeMap<TaskId, u64> {
-    let mut used = BTreeMap::new();
-    for entry in ledger.workspaces.values().flat_map(|state| state.metadata.catalog.values()) {
-        for (shard, home) in entry.holdings() {
-            *used.entry(home).or_default() += entry.declaration.shard_bytes(shard);
-        }
-    }
-    used
 }

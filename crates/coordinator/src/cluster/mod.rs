@@ -2,7 +2,7 @@
 //!
 //! `members` says which machines and tasks are up, `absences` how long the others have been away, and `zones` which may
 //! fail together. `relays` gathers their heartbeats, and `kept_plans` lists what they have from the last leader.
-//! `hosts` says which may take a shard, and `live_copies` which shards each has. `faults` names what can go
+//! `hosts` says which may take a shard, `live_copies` which shards each has, and `shard_bytes` what those take. `faults` names what can go
 //! wrong, and `delays` keeps what has slowed steps down. `gauges` and `demand` tell the planner how fast and how busy the
 //! cluster is.
 
@@ -16,4 +16,5 @@ pub mod kept_plans;
 pub mod live_copies;
 pub mod members;
 pub mod relays;
+pub mod shard_bytes;
 pub mod zones;

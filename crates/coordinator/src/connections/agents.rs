@@ -15,7 +15,7 @@ use stepwise_protocol::{Epoch, WorkspaceId};
 
 use crate::Coordinator;
 use crate::cluster::faults::Fault;
-use crate::cluster::members::{Machine, shard_bytes};
+use crate::cluster::members::Machine;
 use crate::context::Context;
 use crate::io::{ConnectionId, Effect};
 
@@ -361,7 +361,7 @@ impl Coordinator {
         let mut frozen: Vec<_> = machine.frozen.keys().copied().collect();
         frozen.retain(|index| !machine.condemned.contains_key(index));
         if !frozen.is_empty() {
-            let used = shard_bytes(&self.cx.ledger);
+            let used = self.cx.shard_bytes();
             for index in
                 frozen.into_iter().filter(|&index| !used.contains_key(&TaskId { machine: id, index }))
             {

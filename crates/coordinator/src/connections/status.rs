@@ -4,7 +4,6 @@ use stepwise_program::TaskId;
 use stepwise_protocol::client::{LeaderLoad, MachineStatus, Status, Subject, TaskStatus, WorkspaceStatus};
 
 use crate::Coordinator;
-use crate::cluster::members::shard_bytes;
 
 impl Coordinator {
     pub(crate) fn status(&self, user: Option<&str>) -> Status {
@@ -32,7 +31,7 @@ impl Coordinator {
 
     fn machine_statuses(&self) -> Vec<MachineStatus> {
         let cx = &self.cx;
-        let (used, reserve) = (shard_bytes(&cx.ledger), cx.reserve());
+        let (used, reserve) = (cx.shard_bytes(), cx.reserve());
         let is_in_use =
             |task| used.contains_key(&task) || cx.plans_on.get(&task).is_some_and(|&plans| plans > 0);
         let statuses = cx.machines().map(|(id, entry)| {

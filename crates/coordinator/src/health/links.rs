@@ -9,7 +9,6 @@ use stepwise_protocol::coverage::Probe;
 use super::FLAPS;
 use super::penalty::Penalty;
 use super::trials::{Confidence, Evidence, Subject};
-use crate::cluster::members::shard_bytes;
 use crate::context::Context;
 
 /// If more links than this flap, or more than this are slow, it is the whole network that does.
@@ -120,7 +119,7 @@ impl Context {
             failing.iter().all(|&other| other == machine || failures(other, Some(machine)) < FLAPS)
         };
         let bytes = |machine: &MachineId| -> u64 {
-            shard_bytes(&self.ledger).iter().filter(|(task, _)| task.machine == *machine).map(|it| it.1).sum()
+            self.shard_bytes().iter().filter(|(task, _)| task.machine == *machine).map(|it| it.1).sum()
         };
         let chosen = failing.iter().copied().filter(is_to_blame).min_by_key(bytes);
         if let Some(machine) = chosen {

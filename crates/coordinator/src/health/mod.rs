@@ -30,7 +30,7 @@ pub(super) use self::stragglers::{Finding, Symptom, outliers};
 use self::trials::{Confidence, Evidence, Subject, Trials};
 pub(super) use self::trials::{MOST_LAGS_A_STEP, PaceSample};
 use crate::cluster::faults::Suspect;
-use crate::cluster::members::{SilentTask, shard_bytes};
+use crate::cluster::members::SilentTask;
 use crate::context::Context;
 
 /// How long a ping may go unanswered. Healthy virtual machines have been seen to stall for 0.4 s.
@@ -246,7 +246,7 @@ impl Context {
     /// Counts a link's failure against its ends. If only one of them holds shards, the other is the cheaper one to do without.
     pub(super) fn blame_link(&mut self, one: MachineId, other: MachineId) {
         if self.is_running_steadily(one) && self.is_running_steadily(other) {
-            let used = shard_bytes(&self.ledger);
+            let used = self.shard_bytes();
             let holds = |machine| used.keys().any(|task| task.machine == machine);
             for (end, peer) in [(one, other), (other, one)] {
                 if holds(peer) || !holds(end) {

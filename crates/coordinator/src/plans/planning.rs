@@ -19,7 +19,6 @@ use super::installs::{Layout, PlanEntry};
 use super::new_variables::cuts;
 use crate::cluster::demand::break_ties;
 use crate::cluster::hosts::SETTLING;
-use crate::cluster::members::shard_bytes;
 use crate::context::Context;
 use crate::io::Effect;
 use crate::planner::Fingerprint;
@@ -359,7 +358,7 @@ impl Plans {
         let work = PlanJob::search(cx, self.id, search, compiled.bytes, is_needed, is_awaited);
         let _cancel = work.cancel_on_drop();
         cx.out.at_once(Effect::Plan(Box::new(work)));
-        let (growth, used) = (cx.members.growth, shard_bytes(&cx.ledger));
+        let (growth, used) = (cx.members.growth, cx.shard_bytes());
         self.effort.begin(cx.now);
         Probe::NeededPlanReplacedSearch.hit_if(self.planning.is_some());
         self.planning = Some(Planning {

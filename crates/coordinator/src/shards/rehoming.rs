@@ -1,5 +1,6 @@
 //! Finds new homes for the shards whose holders have all been away for too long.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_ledger::catalog::Entry;
@@ -9,7 +10,7 @@ use stepwise_program::{Homes, TaskId};
 use stepwise_protocol::{ShardId, VariableId};
 
 use super::Shards;
-use crate::cluster::hosts::await_parameter_tasks;
+use crate::cluster::hosts::{await_parameter_tasks, is_pinned};
 use crate::cluster::members::Outage;
 use crate::context::Context;
 
@@ -31,7 +32,7 @@ pub struct Rehoming {
 
 impl Shards {
     /// Gives up on tasks that have been away too long, if there is room for their shards elsewhere.
-    pub fn find_new_homes(&mut self, cx: &Context) -> Rehoming {
+    pub fn find_new_homes(&mut self, cx: &mut Context) -> Rehoming {
         if cx.now - self.watched_at < WATCH_EVERY || cx.quiet() < QUIET || !cx.members.assembled {
             return Rehoming::default();
         }
@@ -39,27 +40,37 @@ impl Shards {
         if !cx.fence.is_checked() && cx.state(self.id).is_doubted {
             return Rehoming::default();
         }
+        if !cx.upkeep.has_turn(self.id) {
+            return Rehoming::default();
+        }
         self.watched_at = cx.now;
         let metadata = cx.metadata(self.id);
         let is_all_saved = metadata.head == metadata.saved_step();
-        let (mut moves, mut lost, mut cluster) = (Vec::new(), None, None);
+        let (mut moves, mut lost, mut cluster, mut has_hosts) = (Vec::new(), None, None, None);
+        // Variables that had the same homes stay together.
+        let (mut new_homes, mut work) = (BTreeMap::new(), 0);
         for (&id, entry) in metadata.catalog.iter() {
             let is_painless = is_all_saved || entry.is_pristine();
             let stays = |shard| entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless));
             let kept: Vec<_> = entry.shards().map(|(shard, home)| stays(shard).then_some(home)).collect();
             let Some(shard) = kept.iter().position(Option::is_none) else { continue };
-            if await_parameter_tasks(cx, [&entry.declaration.variable]).is_err() {
+            let (variable, cluster) =
+                (&entry.declaration.variable, cluster.get_or_insert_with(|| cx.cluster()));
+            work += kept.len() + cluster.tasks.len();
+            if !is_pinned(variable)
+                && !*has_hosts.get_or_insert_with(|| await_parameter_tasks(cx, [variable]).is_ok())
+            {
                 continue;
             }
-            let cluster = cluster.get_or_insert_with(|| cx.cluster());
-            let beside = moves.iter().find(|(other, _)| metadata.catalog[other].homes == entry.homes);
-            let Some(homes) = rehome(entry, &kept, beside.map(|(_, homes)| homes), cluster) else { continue };
+            let Some(homes) = rehome(entry, &kept, new_homes.get(&entry.homes), cluster) else { continue };
+            new_homes.entry(&entry.homes).or_insert_with(|| homes.clone());
             moves.push((id, homes));
             if !entry.is_pristine() {
                 let task = cx.task_name(entry.homes[shard]);
                 lost = Some(format!("{task} has gone, and with it shard {shard} of '{}'", entry.name()));
             }
         }
+        cx.upkeep.charge(work);
         Rehoming { homes: moves, loss: lost }
     }
 
@@ -100,8 +111,8 @@ fn rehome(
     }
     let homes = place_shards(&entry.declaration.variable, kept, beside.map(Vec::as_slice), cluster).ok()?;
     for (shard, home) in (0..).zip(&homes).filter(|(shard, _)| kept[*shard as usize].is_none()) {
-        let task = cluster.tasks.iter_mut().find(|task| task.id == *home)?;
-        task.used_bytes += entry.declaration.shard_bytes(shard);
+        let position = cluster.tasks.binary_search_by_key(home, |task| task.id).ok()?;
+        cluster.tasks[position].used_bytes += entry.declaration.shard_bytes(shard);
     }
     Some(homes)
 }

@@ -1,9 +1,10 @@
 //! Who may use how much of the cluster.
 //!
 //! `allowances` are what an operator has set, and `tenants` counts what each user has taken. A `budget` is one workspace's
-//! part of that count. `precedence` has workspaces of lower priority give way.
+//! part of that count. `precedence` has workspaces of lower priority give way, and `upkeep` has them take turns at what all need at once.
 
 pub mod allowances;
 pub mod budget;
 pub mod precedence;
 pub mod tenants;
+pub mod upkeep;

@@ -593,7 +593,8 @@ impl Snapshots {
         if same.is_some() {
             cx.edit(self.id, Edit::Saving(SavingEdit::Abandoned));
         } else {
-            cx.edit(self.id, Edit::Saved { state: written, keep: cx.settings.checkpoints_kept });
+            let state = Arc::new(cx.metadata(self.id).without_first_values(&written));
+            cx.edit(self.id, Edit::Saved { state, keep: cx.settings.checkpoints_kept });
             durability.note_change();
         }
         summary

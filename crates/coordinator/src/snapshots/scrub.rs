@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::format::verify_history;
 use stepwise_ledger::manifest::history_paths;
@@ -268,11 +269,15 @@ impl Pass {
     /// Sends the next read, and gives its size if that is known.
     fn read_next(&mut self, cx: &mut Context, workspace: WorkspaceId) -> Option<u64> {
         let metadata = cx.metadata(workspace);
-        while self
+        // Saves replace parts by the thousand, so one that is dead is seldom alone.
+        if self
             .unread_parts
-            .pop_if(|(variable, part)| metadata.user_of(*variable, part).is_none())
-            .is_some()
-        {}
+            .last()
+            .is_some_and(|(variable, part)| metadata.user_of(*variable, part).is_none())
+        {
+            let needed: FxHashSet<_> = metadata.needed_parts().map(|(_, part)| part.path.as_str()).collect();
+            self.unread_parts.retain(|(_, part)| needed.contains(part.path.as_str()));
+        }
         let Some((variable, part)) = self.unread_parts.last() else {
             let path = self.unread_history.pop()?;
             self.reading_history.insert(cx.store(Some(workspace), StoreCall::Get(path.clone())), path);

@@ -91,7 +91,7 @@ impl Steps {
 
     /// Follows the rollback that is the latest change to the ledger.
     pub fn follow_rollback(&mut self, cx: &Context, is_loss: bool) {
-        if is_loss {
+        if is_loss && self.keys.is_indexed() {
             self.keys.reindex(cx.state(self.id));
         }
         self.order.note_recorded(cx.out.position(), cx.state(self.id).ticket);

@@ -6,10 +6,9 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 
 use stepwise_ledger::history::Request;
-use stepwise_ledger::packed::split_key;
+use stepwise_ledger::packed::{self, hash_stem, split_key};
 use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_protocol::StepNumber;
-use twox_hash::XxHash3_128;
 
 use crate::sharing::budget::RECORD_COPIES;
 
@@ -34,6 +33,8 @@ struct Series {
 
 #[derive(Debug, Default)]
 pub struct Keys {
+    /// A new leader gets round to each workspace within a few ticks, or when a session opens it.
+    is_indexed: bool,
     /// The steps that stand, by the first key of each series.
     committed: BTreeMap<KeyHash, Series>,
     /// How many attempts at each request are queued or running. It is never walked, so nothing depends on its order.
@@ -45,25 +46,31 @@ pub struct Keys {
 impl KeyHash {
     pub fn of(request: &Request) -> Self {
         let (stem, number) = split_key(&request.key);
-        let stem = XxHash3_128::oneshot(&[&request.run.0.to_le_bytes(), stem.as_bytes()].concat());
-        Self { stem: stem.to_le_bytes(), number }
+        Self { stem: hash_stem(request.run, &stem), number }
     }
 }
 
 impl Keys {
-    pub fn new(state: &WorkspaceState) -> Self {
-        let mut keys = Self::default();
-        keys.reindex(state);
-        keys
+    pub fn is_indexed(&self) -> bool {
+        self.is_indexed
     }
 
-    /// Follows a rollback, which frees the keys of the steps that it undid.
+    /// About how many keys and series it took to make the index.
+    pub fn work_of_indexing(&self, state: &WorkspaceState) -> usize {
+        self.committed.len() + state.history.unpacked_steps()
+    }
+
+    /// Makes the index afresh, as after a rollback, which frees the keys of the steps that it undid.
     pub fn reindex(&mut self, state: &WorkspaceState) {
-        self.committed.clear();
+        self.is_indexed = true;
         self.record_bytes = 0;
-        for (step, request) in state.steps(StepNumber(0)) {
-            self.commit(state, (KeyHash::of(&request), request.key.len()), step);
-        }
+        let entry = |packed::Series { stem, first_number, first_step, last_step, keys, key_bytes }| {
+            let followers = u64::from(keys) - 1;
+            self.record_bytes += ENTRY_BYTES + RECORD_COPIES * u64::from(key_bytes) + followers;
+            let series = Series { last_number: first_number + followers, first_step, last_step };
+            (KeyHash { stem, number: first_number }, series)
+        };
+        self.committed = state.series().map(entry).collect();
         // Steps that were undone stay in the history.
         let whole_history = RECORD_COPIES * state.history.irregular_bytes() as u64;
         self.record_bytes = self.record_bytes.max(whole_history) + ENTRY_BYTES * state.lost_steps();
@@ -84,6 +91,7 @@ impl Keys {
     }
 
     fn series_of(&self, key: KeyHash) -> Option<(&KeyHash, &Series)> {
+        assert!(self.is_indexed, "only a session looks for keys");
         let nearest = self.committed.range(..=key).next_back();
         nearest.filter(|(first, series)| first.stem == key.stem && key.number <= series.last_number)
     }
@@ -158,7 +166,8 @@ mod tests {
         (1..=20_000).for_each(|step| history.push(StepNumber(step), StepNumber(step - 1), request(step)));
         let state =
             WorkspaceState::new(Metadata { head: StepNumber(20_000), ..Metadata::default() }, history);
-        let keys = Keys::new(&state);
+        let mut keys = Keys::default();
+        keys.reindex(&state);
         assert!(keys.committed.len() < 100, "{}", keys.committed.len());
         for step in (0..20_100).step_by(13) {
             let found = keys.committed(&state, KeyHash::of(&request(step)), &request(step));

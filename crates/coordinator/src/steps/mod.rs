@@ -72,7 +72,7 @@ impl Steps {
             id,
             sessions: BTreeMap::new(),
             turns: VecDeque::new(),
-            keys: Keys::new(cx.state(id)),
+            keys: Keys::default(),
             order: Order::new(cx.state(id)),
             pending_steps: 0,
             pending_bytes: 0,
@@ -83,6 +83,14 @@ impl Steps {
             committed_at: Duration::ZERO,
             spread: Watermark::default(),
             spread_at: Duration::ZERO,
+        }
+    }
+
+    /// Indexes the keys that this leader has inherited, when the workspace's turn comes. Until then they are not charged for.
+    pub fn index_keys_in_turn(&mut self, cx: &mut Context) {
+        if !self.keys.is_indexed() && cx.upkeep.has_turn(self.id) {
+            self.keys.reindex(cx.state(self.id));
+            cx.upkeep.charge(self.keys.work_of_indexing(cx.state(self.id)));
         }
     }
 

@@ -126,6 +126,9 @@ impl Steps {
 
     /// Opens a session that has no connection and nothing in the order, and answers its client.
     pub fn open(&mut self, cx: &mut Context, caller: Caller, open: &Open, user: Option<String>) {
+        if !self.keys.is_indexed() {
+            self.keys.reindex(cx.state(self.id));
+        }
         let metadata = cx.metadata(self.id);
         let runs = metadata.runs.get(&open.run).map_or(metadata.last_loss(), |run| run.acknowledged);
         let acknowledged = open.generation.unwrap_or(runs).min(metadata.last_loss());

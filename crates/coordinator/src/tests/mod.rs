@@ -12,6 +12,7 @@ mod first_values;
 mod health;
 mod loads;
 mod long_steps;
+mod long_turns;
 mod old_disks;
 mod order;
 mod parameter_tasks;

@@ -130,6 +130,7 @@ impl Workspace {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.steps.index_keys_in_turn(cx);
         self.go_on_without_suspects(cx);
         self.end_broken_epoch(cx);
         self.steps.end_overdue_isolation(cx);

@@ -98,12 +98,14 @@ impl Workspace {
         if let Some(reason) = loss {
             self.lose_shard(cx, reason);
         }
+        let mut has_moved = false;
         for (variable, homes) in homes {
-            if self.shards.move_variable(cx, variable, homes) {
-                self.plans.check_variables(cx);
-                // The next epoch tells the old home to let go, should it only have been frozen.
-                self.steps.break_epoch();
-            }
+            has_moved |= self.shards.move_variable(cx, variable, homes);
+        }
+        if has_moved {
+            self.plans.check_variables(cx);
+            // The next epoch tells the old home to let go, should it only have been frozen.
+            self.steps.break_epoch();
         }
     }
 

@@ -1,0 +1,80 @@
+//! The memory that shards take on each task, kept so that asking for it does not go through every workspace.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stepwise_ledger::Ledger;
+use stepwise_ledger::change::{Change, Edit};
+use stepwise_ledger::workspace::WorkspaceState;
+use stepwise_program::TaskId;
+use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::coverage::count_work;
+
+use crate::context::Context;
+
+/// Each workspace's part is counted again when it is next wanted, after a change that could have moved a copy.
+#[derive(Debug, Default)]
+pub(crate) struct ShardBytes {
+    by_workspace: BTreeMap<WorkspaceId, BTreeMap<TaskId, u64>>,
+    /// With the number of workspaces that have a shard there, since a shard may be empty.
+    by_task: BTreeMap<TaskId, (u64, u32)>,
+    stale: BTreeSet<WorkspaceId>,
+}
+
+impl ShardBytes {
+    pub fn new(ledger: &Ledger) -> Self {
+        Self { stale: ledger.workspaces.keys().copied().collect(), ..Self::default() }
+    }
+
+    /// Follows a change that is about to be made to the ledger.
+    pub fn note_change(&mut self, change: &Change, ledger: &Ledger) {
+        match change {
+            Change::In(_, Edit::Commit(_) | Edit::ReservedNumber(_) | Edit::Session(..)) => {}
+            Change::In(id, _) | Change::DropWorkspace(id) => _ = self.stale.insert(*id),
+            Change::AddWorkspace(_) => _ = self.stale.insert(ledger.next_workspace),
+            Change::Found(_) | Change::Term => self.stale.extend(ledger.workspaces.keys()),
+            _ => {}
+        }
+    }
+
+    fn by_task(&mut self, ledger: &Ledger) -> BTreeMap<TaskId, u64> {
+        while let Some(id) = self.stale.pop_first() {
+            self.forget(id);
+            ledger.workspaces.get(&id).into_iter().for_each(|state| self.count(id, state));
+        }
+        self.by_task.iter().map(|(&task, &(bytes, _))| (task, bytes)).collect()
+    }
+
+    fn forget(&mut self, id: WorkspaceId) {
+        for (task, bytes) in self.by_workspace.remove(&id).into_iter().flatten() {
+            let (all_bytes, workspaces) = self.by_task.remove(&task).expect("it was counted");
+            self.by_task.extend((workspaces > 1).then(|| (task, (all_bytes - bytes, workspaces - 1))));
+        }
+    }
+
+    fn count(&mut self, id: WorkspaceId, state: &WorkspaceState) {
+        let own = self.by_workspace.entry(id).or_default();
+        for entry in state.metadata.catalog.values() {
+            count_work(entry.homes.len());
+            for (shard, task) in entry.holdings() {
+                *own.entry(task).or_default() += entry.declaration.shard_bytes(shard);
+            }
+        }
+        for (&task, bytes) in own.iter() {
+            let (all_bytes, workspaces) = self.by_task.entry(task).or_default();
+            *all_bytes += bytes;
+            *workspaces += 1;
+        }
+    }
+}
+
+impl Context {
+    /// The memory that shards take on each task that has any, in every workspace.
+    pub fn shard_bytes(&self) -> BTreeMap<TaskId, u64> {
+        self.shard_bytes.borrow_mut().by_task(&self.ledger)
+    }
+
+    /// Panics if a change has moved a copy unnoticed.
+    pub fn assert_shard_bytes(&self) {
+        assert_eq!(self.shard_bytes(), ShardBytes::new(&self.ledger).by_task(&self.ledger));
+    }
+}

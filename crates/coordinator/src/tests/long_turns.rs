@@ -1,0 +1,243 @@
+//! No turn of the leader may follow the length of a history, or a product such as shards times parts. These count its work.
+
+use std::sync::Arc;
+
+use stepwise_graph::{Graph, Initializer, Op, Step, TensorType, UpdateKind, Variable};
+use stepwise_ledger::history::{Request as Asked, RunId};
+use stepwise_ledger::manifest::{initializers_of, new_folder};
+use stepwise_ledger::workspace::WorkspaceState;
+use stepwise_program::{MachineId, Placer};
+use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
+use stepwise_protocol::coverage::take_work;
+use stepwise_protocol::{Part, StepNumber, Ticket, WorkspaceId};
+use stepwise_tensor::{DType, Tensor};
+
+use super::world::{Client, PARAMETER, World, seconds};
+use crate::TICK;
+
+/// A step that adds its feed to so many variables.
+fn adding_to_all(variables: usize, shards: u32, rows: usize) -> Step {
+    let mut graph = Graph::default();
+    let input = Op::Input { name: "x".into(), ty: TensorType::fixed(DType::I64, &[]) };
+    let x = graph.add(input, &[], Default::default()).unwrap().into();
+    let mut update = |index| {
+        let (cuts, constraint, origin) = Default::default();
+        let (name, dtype, init) = (format!("v{index}"), DType::I64, Initializer::Value(Tensor::scalar(0i64)));
+        let variable =
+            Variable { name, dtype, shape: vec![rows], shards, cuts, copies: 1, init, constraint, origin };
+        let variable = graph.declare(variable).unwrap();
+        graph.add(Op::Update(variable, UpdateKind::Add), &[x], Default::default()).unwrap()
+    };
+    let updates: Vec<_> = (0..variables).map(&mut update).collect();
+    Step::prune(&graph, &[], &[x], &updates).unwrap()
+}
+
+fn open_with(world: &mut World, client: &mut Client, step: &Step) {
+    world.open(client).unwrap();
+    world.call(client, Request::Compile(CompiledId(0), step.clone().into(), Placer::Cost)).unwrap();
+}
+
+fn state(world: &mut World) -> &mut WorkspaceState {
+    world.ledger.workspaces.values_mut().next().unwrap()
+}
+
+/// Puts steps in the log's history, for the next leader to find.
+fn add_history(world: &mut World, keys: impl Iterator<Item = String>) {
+    let WorkspaceState { metadata, history, ticket, .. } = state(world);
+    for key in keys {
+        let step = metadata.committed.next();
+        history.push(step, metadata.head, Asked { run: RunId(0), key: key.into(), work: [0; 16] });
+        (metadata.committed, metadata.head, *ticket) = (step, step, Ticket(step.0));
+    }
+}
+
+/// Gives the log copies of its workspace, under other names.
+fn add_workspaces(world: &mut World, count: u32) {
+    for id in (1..=count).map(WorkspaceId) {
+        let mut copy = state(world).clone();
+        copy.metadata.name = format!("copy-{id}");
+        copy.metadata.folder = new_folder(&copy.metadata.name, copy.metadata.serial);
+        (copy.published, copy.last_published) = (None, None);
+        world.ledger.workspaces.insert(id, copy);
+        world.ledger.next_workspace = id.next();
+    }
+}
+
+/// A table whose first value has a part for each row, under a leader that keeps so many checkpoints.
+fn warm_started(shards: u32, rows: usize, kept: usize) -> (World, Client) {
+    let (mut world, step) = (World::new(), adding_to_all(1, shards, rows));
+    let mut client = world.stranger("run", None);
+    open_with(&mut world, &mut client, &step);
+    let metadata = &mut state(&mut world).metadata;
+    let folder = format!("{}{}", initializers_of(&metadata.folder), metadata.serial);
+    let part = |row| Part { path: format!("{folder}/{row}"), span: row..row + 1, bytes: 1, checksum: 0 };
+    let parts: Vec<_> = (0..rows).map(part).collect();
+    let entry = metadata.catalog.values_mut().next().unwrap();
+    Arc::make_mut(&mut entry.declaration).first_value = Some(parts.clone());
+    world.store.extend(parts.into_iter().map(|part| (part.path, Vec::new())));
+    world.settings.checkpoints_kept = kept;
+    world.elect();
+    open_with(&mut world, &mut client, &step);
+    (world, client)
+}
+
+fn save(world: &mut World, client: &mut Client) -> String {
+    let Ok(Reply::Saved(checkpoint)) = world.call(client, Request::Save) else { panic!() };
+    checkpoint.id
+}
+
+fn train_and_save(world: &mut World, client: &mut Client, saves: usize) {
+    for _ in 0..saves {
+        world.run(client, &format!("batch-{}", client.open.seen)).unwrap();
+        save(world, client);
+    }
+}
+
+fn restore(world: &mut World, client: &mut Client, checkpoint: &str) {
+    let request = Request::Restore(checkpoint.into());
+    let Ok(Reply::Losses(losses)) = world.call(client, request) else { panic!() };
+    world.acknowledge(client, losses[0].generation);
+}
+
+/// The work that the masters do meanwhile.
+fn work_of<T>(action: impl FnOnce() -> T) -> u64 {
+    take_work();
+    action();
+    take_work()
+}
+
+#[test]
+fn an_election_and_a_rollback_do_not_go_through_the_history() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "first").unwrap();
+    // Two series of keys take turns.
+    let key = |step: u64| format!("batch-{}", 1_000_000 * (1 + step % 2) + step / 2);
+    add_history(&mut world, (2..=200_000).map(key));
+    let election = work_of(|| (world.elect(), world.reconnect(&mut client)));
+    assert!(election < 10_000, "{election}");
+
+    save(&mut world, &mut client);
+    assert_eq!(world.run(&mut client, "lost"), Ok(200_001));
+    let rollback = work_of(|| (world.restart_task(PARAMETER), world.pass(seconds(1))));
+    assert!(rollback < 10_000, "{rollback}");
+
+    let Err(Error::StepsLost(losses)) = world.run(&mut client, "lost") else { panic!() };
+    world.acknowledge(&mut client, losses[0].generation);
+    assert_eq!(world.run(&mut client, "lost"), Ok(200_002));
+    for old in [2, 3, 4096, 4097, 199_999, 200_000].map(key) {
+        assert_eq!(world.run(&mut client, &old), Err(Error::KeyConflict(old)));
+    }
+    assert_eq!(world.run(&mut client, &key(200_001)), Ok(200_003));
+}
+
+#[test]
+fn a_new_leader_indexes_a_few_workspaces_at_a_time_and_any_that_is_opened() {
+    const WORKSPACES: u32 = 200;
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "first").unwrap();
+    add_history(&mut world, (2..=4000).map(|step| format!("batch-{step}")));
+    add_workspaces(&mut world, WORKSPACES);
+    let election = work_of(|| world.elect());
+    assert!(election < 400_000, "{election}");
+
+    let mut newcomer = world.stranger("run", None);
+    newcomer.open.workspace = format!("copy-{WORKSPACES}");
+    world.reconnect(&mut newcomer);
+    assert_eq!(world.run(&mut newcomer, "batch-7"), Err(Error::KeyConflict("batch-7".into())));
+    world.pass(seconds(1));
+    assert!(world.coordinator.workspaces.values().all(|it| it.steps().record_bytes() >= 4000));
+}
+
+#[test]
+fn counting_lost_steps_goes_through_each_loss_once() {
+    const LOSSES: u64 = 300;
+    let mut world = World::new();
+    let mut client = world.client("run");
+    for loss in 0..LOSSES {
+        world.run(&mut client, &format!("kept-{loss}")).unwrap();
+        let checkpoint = save(&mut world, &mut client);
+        world.run(&mut client, "lost").unwrap();
+        restore(&mut world, &mut client, &checkpoint);
+    }
+    assert_eq!(state(&mut world).metadata.committed, StepNumber(2 * LOSSES));
+    let work = work_of(|| assert_eq!(world.coordinator.status(None).workspaces[0].lost_steps, LOSSES));
+    assert!(work < 5 * LOSSES, "{work}");
+}
+
+#[test]
+fn finding_new_homes_does_not_go_through_all_shards_for_each_variable_or_workspace() {
+    const VARIABLES: usize = 40;
+    const WORKSPACES: u32 = 100;
+    let mut world = World::new();
+    let mut client = world.stranger("run", None);
+    open_with(&mut world, &mut client, &adding_to_all(VARIABLES, 2, 2));
+    add_workspaces(&mut world, WORKSPACES - 1);
+    world.settings.shard_grace = seconds(3);
+    world.loads = Some(Vec::new());
+    world.elect();
+    world.disconnect(PARAMETER);
+
+    let most = (0..100).map(|_| work_of(|| world.pass(TICK))).max().unwrap();
+    let mut states = world.ledger.workspaces.values();
+    assert!(states.all(|state| !state.metadata.machines().contains(&MachineId(PARAMETER as u32))));
+    assert!(most < 10 * 2 * VARIABLES as u64 * u64::from(WORKSPACES), "{most}");
+}
+
+#[test]
+fn a_save_and_a_load_do_not_go_through_a_first_value_for_each_shard() {
+    const PARTS: usize = 5000;
+    let (mut world, mut client) = warm_started(250, PARTS, 5);
+    let saving = work_of(|| train_and_save(&mut world, &mut client, 1));
+    assert!(saving < 20 * PARTS as u64, "{saving}");
+    let loading = work_of(|| (world.restart_task(PARAMETER), world.run(&mut client, "next").unwrap()));
+    assert!(loading < 20 * PARTS as u64, "{loading}");
+}
+
+#[test]
+fn the_record_of_a_save_does_not_repeat_a_first_value() {
+    let (mut world, mut client) = warm_started(2, 100, 5);
+    train_and_save(&mut world, &mut client, 1);
+    let metadata = &state(&mut world).metadata;
+    let (id, entry) = metadata.variable("v0").unwrap();
+    assert!(Arc::ptr_eq(&metadata.base().unwrap().variables[&id].declaration, &entry.declaration));
+}
+
+#[test]
+fn a_scrub_drops_all_the_parts_that_saves_have_replaced_at_once() {
+    const SHARDS: usize = 100;
+    const LAYERS: usize = 16;
+    let (mut world, mut client) = warm_started(SHARDS as u32, SHARDS * LAYERS, 5);
+    train_and_save(&mut world, &mut client, LAYERS);
+    while !world
+        .chores
+        .iter()
+        .any(|order| matches!(order.chore, stepwise_protocol::control::Chore::Verify(_)))
+    {
+        world.pass(TICK);
+    }
+    train_and_save(&mut world, &mut client, LAYERS + 5);
+    let work = work_of(|| world.pass(seconds(1)));
+    assert!(work < 10 * (SHARDS * LAYERS) as u64, "{work}");
+    assert_eq!(world.call(&mut client, Request::Scrub), Ok(Reply::Scrubbed(Vec::new())));
+}
+
+#[test]
+fn a_missing_part_does_not_have_every_checkpoint_composed() {
+    const SHARDS: usize = 30;
+    const KEPT: usize = 60;
+    let (mut world, mut client) = warm_started(SHARDS as u32, SHARDS * KEPT, KEPT);
+    train_and_save(&mut world, &mut client, KEPT);
+    let part =
+        world.store.keys().filter(|path| path.contains("/parts/")).nth(SHARDS * KEPT / 2).unwrap().clone();
+    world.store.remove(&part);
+    let repair = work_of(|| train_and_save(&mut world, &mut client, 1));
+    assert!(repair < 30 * world.store.len() as u64, "{repair}");
+
+    let WorkspaceState { metadata, saving, .. } = &*state(&mut world);
+    let needs =
+        |state: &stepwise_ledger::catalog::SavedState| state.needed_parts().any(|(_, it)| it.path == part);
+    assert!(metadata.checkpoints.iter().all(|state| saving.damage_in(state).is_some() == needs(state)));
+    assert!(metadata.checkpoints.iter().any(|state| needs(state)) && !needs(metadata.base().unwrap()));
+}
