@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-import signals
+from waiting import eventually
 
 import stepwise as sw
 
@@ -126,7 +126,7 @@ def test_the_loss_of_the_log_does_not_hide_that_of_a_write_before_it(saves):
         def wipe():
             (master,) = cluster.nodes("master")
             os.kill(master.pid, signal.SIGKILL)
-            signals.await_end(master.pid)
+            eventually(lambda: cluster.nodes("master")[0].pid is None)
             shutil.rmtree(master.data)
             cluster.restart(master)
 
@@ -149,6 +149,19 @@ def test_a_program_of_several_passes_makes_each_once_however_often_it_crashes(cl
                 on_result = once(crash_at[1], crash) if crash_at and crash_at[0] == number else None
                 sw.fit(step, data, 1, on_result=on_result, name=name)
             assert crash_at is None and (session.read("seen") == 3).all()
+
+
+@pytest.mark.parametrize("crashed", [0, 1])
+def test_a_resumed_loop_puts_its_dataset_back_only_once(cluster, folder, crashed):
+    write(folder, id=np.arange(ROWS))
+    for on_result in (once(3, crash), None):
+        with contextlib.suppress(Crash), cluster.session(folder.name, run="night") as session:
+            step, data = counting(session, folder)
+            for number in range(2):
+                data.restart(session)
+                sw.fit(step, data, steps=4, name="warm-up")
+                sw.fit(step, data, 1, on_result=on_result if number == crashed else None, name="rest")
+            assert (session.read("seen") == 2).all()
 
 
 def test_a_restart_after_a_loop_has_raised_begins_the_pass_again(session, folder):

@@ -89,6 +89,7 @@ def fit(
     # Other files are other work, even in a run of the same name.
     suffix = "".join(f"@{data._location()}" for data in step._datasets() if name is None)
     source, saver = by_index(step, batches), Saver(step.session, save_every, final_save)
+    end = math.inf if steps is None else steps
     dataset = batches if isinstance(batches, Dataset) and name is not None else None
     with (
         _claimed(step.session, name, dataset) as claim,
@@ -104,12 +105,14 @@ def fit(
             on_result=on_result,
             patience=patience,
             skips=Skips(step, skip_nonfinite),
-            end=math.inf if steps is None else steps,
+            end=end,
             deadline=math.inf if seconds is None else time.monotonic() + seconds,
             is_nested=claim.is_nested,
         )
         report = loop.run()
-        claim.has_ended = source.length is not None and loop.done >= source.length
+        if loop.done <= end:
+            step.session._notes.loops.add(loop.prefix)
+        claim.has_ended = source.length is not None and source.length <= loop.done < end
         return report
 
 
@@ -120,7 +123,7 @@ class _Claim:
     name: str
     is_nested: bool
     has_ended: bool = False
-    """Whether the loop has come to the end of its batches."""
+    """Whether the loop has come to the end of its batches, and was not stopped by `steps`."""
 
 
 @dataclass

@@ -24,7 +24,7 @@ class Notes:
     restarts: Counter[str] = field(default_factory=Counter)
     """How often the program has restarted each dataset."""
     loops: set[str] = field(default_factory=set)
-    """The prefixes of the loops that have submitted new batches."""
+    """The prefixes of the loops that have caught up with all that earlier sessions did under them."""
     acknowledging: threading.RLock = field(default_factory=threading.RLock)
     """While a thread holds this, no other can tell the listeners of a loss, or acknowledge one."""
     _listeners: dict[object, list[Loss]] = field(default_factory=dict)
