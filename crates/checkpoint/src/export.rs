@@ -50,6 +50,14 @@ fn bytes(variable: &Variable) -> usize {
     variable.sharding().rows * row_bytes(variable)
 }
 
+/// Makes a rename durable, unless the user may write to the folder and not read it.
+fn sync_folder_of(path: &Path) -> io::Result<()> {
+    match File::open(path.with_file_name(".")) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        folder => folder?.sync_all(),
+    }
+}
+
 impl Export {
     /// Finds a workspace's checkpoint: the one with this id, or else the one last saved or restored.
     pub async fn find(store: Store, workspace: &str, id: Option<&str>) -> Result<Self> {
@@ -101,7 +109,8 @@ impl Export {
             let file = File::options().read(true).write(true).create_new(true).open(&draft)?;
             self.fill(&file, &progress).await?;
             file.sync_all()?;
-            fs::rename(&draft, path)
+            fs::rename(&draft, path)?;
+            sync_folder_of(path)
         };
         write.await.map_err(|error| {
             let _ = fs::remove_file(&draft);

@@ -55,10 +55,10 @@ def local(
         masters: 1, or 3 or 5 to survive the loss of some.
         data: The folder for logs and checkpoints. Given the same one again, the cluster goes on from them. By
             default it is temporary.
-        tls: Whether to use mutual TLS, with credentials made in `data`.
+        tls: Whether to use mutual TLS, with credentials made in `data`. Once it has had TLS, it keeps it.
         spares: How many more machines to hold in reserve.
         zones: How many zones to deal the machines out to, in turn: `zone-0` and up.
-        store: Where checkpoints go instead: a folder, or an `s3://` URL.
+        store: Where checkpoints go instead: a folder, or an `s3://` URL. `data` remembers it.
         read_roots: The folders and `s3://` URLs under which `sw.data` may read.
         shard_grace: The seconds that a shard may be unreachable before its workspace rolls back.
         parameter_memory: Each parameter task's limit, in bytes or like "4GiB". Here and below, a list is

@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import math
 import os
 import secrets
 from collections.abc import Mapping
 from pathlib import Path
+
+import numpy as np
 
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import VariableInfo
@@ -32,13 +35,25 @@ def write(
             file.write(header)
             for info in ordered.values():
                 for chunk in snapshot.chunks(info, range(info.shape[0] if info.shape else 1)):
-                    chunk.tofile(file)
+                    # NumPy's own `tofile` says nothing if the end of a chunk cannot be written.
+                    file.write(np.ascontiguousarray(chunk).reshape(-1).view(np.uint8).data)
                     bar.update(chunk.nbytes)
             file.flush()
             os.fsync(file.fileno())
         draft.replace(path)
+        _sync_folder(draft.parent)
     finally:
         draft.unlink(missing_ok=True)
+
+
+def _sync_folder(folder: Path) -> None:
+    """Makes a rename durable, unless the user may write to the folder and not read it."""
+    with contextlib.suppress(PermissionError):
+        descriptor = os.open(folder, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def _header(named: Mapping[str, VariableInfo]) -> tuple[bytes, int]:

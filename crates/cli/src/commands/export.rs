@@ -9,7 +9,7 @@ use clap::Args;
 use stepwise_checkpoint::{Export, Store};
 
 use super::inspect::show;
-use crate::local::DEFAULT_DATA;
+use crate::local::{DEFAULT_DATA, Folder};
 
 #[derive(Args)]
 pub struct ExportCheckpoint {
@@ -37,7 +37,7 @@ impl ExportCheckpoint {
     }
 
     async fn export(self) -> anyhow::Result<()> {
-        let store = self.store.unwrap_or_else(|| self.data.join("store").display().to_string());
+        let store = self.store.map_or_else(|| Folder::new(&self.data)?.store(), Ok)?;
         // Using a folder as a store would make it.
         anyhow::ensure!(
             store.contains("://") || Path::new(&store).is_dir(),

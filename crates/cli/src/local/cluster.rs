@@ -36,13 +36,13 @@ pub struct Options {
     /// The folder for logs and checkpoints. Given the same one again, the cluster goes on from them
     #[arg(long, value_name = "FOLDER", env = "STEPWISE_DATA", default_value = DEFAULT_DATA)]
     pub data: PathBuf,
-    /// Where checkpoints go instead: a folder, or s3://BUCKET/PREFIX
+    /// Where checkpoints go instead: a folder, or s3://BUCKET/PREFIX. The data folder remembers it
     #[arg(long)]
     store: Option<String>,
     /// A folder or s3://BUCKET/PREFIX under which graphs may read data. Repeat it for more [default: none]
     #[arg(long = "read-root", value_name = "LOCATION")]
     read_roots: Vec<String>,
-    /// Use mutual TLS, with credentials made in the data folder
+    /// Use mutual TLS, with credentials made in the data folder. A cluster that has had TLS keeps it
     #[arg(long)]
     tls: bool,
     /// How long a shard may be unreachable before its workspace rolls back to a checkpoint
@@ -109,9 +109,9 @@ impl Cluster {
         let _lock = folder.lock()?;
         let record = settle_record(&folder, &options, machines, &mut ports)?;
         let mut cluster = Self {
-            store: options.store.unwrap_or_else(|| folder.path().join("store").display().to_string()),
+            store: folder.store()?,
             offers: options.offers.sharing_memory(options.size.parameter_tasks, options.size.compute_tasks),
-            node_credentials: options.tls.then(|| folder.ensure_credentials()).transpose()?,
+            node_credentials: record.tls.then(|| folder.ensure_credentials()).transpose()?,
             zones: options.zones.into(),
             shard_grace: options.shard_grace,
             read_roots: options.read_roots,
@@ -268,7 +268,9 @@ fn settle_record(
     machines: Vec<Machine>,
     ports: &mut Ports,
 ) -> anyhow::Result<Record> {
-    let mut record = Record { masters: Vec::new(), tls: options.tls, size: options.size.clone(), machines };
+    let store = options.store.as_deref().map(absolute_location).transpose()?;
+    let mut record =
+        Record { masters: Vec::new(), tls: options.tls, store, size: options.size.clone(), machines };
     if let Some(old) = folder.record()? {
         let masters = old.masters.len();
         ensure!(
@@ -279,6 +281,8 @@ fn settle_record(
             ports.claim(address).with_context(|| format!("the cluster in {folder} needs {address} again"))?;
         }
         record.masters = old.masters;
+        record.tls |= old.tls;
+        record.store = record.store.or(old.store);
         if old.size == record.size {
             record.machines = old.machines;
         }
@@ -291,4 +295,12 @@ fn settle_record(
     }
     folder.write_record(&record)?;
     Ok(record)
+}
+
+/// A store's location, in a form that means the same from any working directory.
+fn absolute_location(store: &str) -> std::io::Result<String> {
+    if store.contains("://") {
+        return Ok(store.into());
+    }
+    Ok(std::path::absolute(store)?.display().to_string())
 }

@@ -21,6 +21,9 @@ const USER: &str = "local";
 pub struct Record {
     pub masters: Vec<String>,
     pub tls: bool,
+    /// Where checkpoints go, unless that is the folder's own `store/`.
+    #[serde(default)]
+    pub(super) store: Option<String>,
     pub(super) size: Size,
     /// Those that `size` gives, and any added since.
     pub(super) machines: Vec<Machine>,
@@ -71,7 +74,14 @@ impl Folder {
         let mut file = File::create(&draft)?;
         file.write_all(&serde_json::to_vec_pretty(record)?)?;
         file.sync_all()?;
-        Ok(fs::rename(draft, self.0.join("cluster.json"))?)
+        fs::rename(draft, self.0.join("cluster.json"))?;
+        Ok(File::open(&self.0)?.sync_all()?)
+    }
+
+    /// The store that the cluster was last started on.
+    pub fn store(&self) -> anyhow::Result<String> {
+        let elsewhere = self.record()?.and_then(|record| record.store);
+        Ok(elsewhere.unwrap_or_else(|| self.0.join("store").display().to_string()))
     }
 
     /// Makes the credentials if there are none, and gives the nodes' folder.
