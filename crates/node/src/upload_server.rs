@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use stepwise_checkpoint::Store;
 use stepwise_protocol::Piece;
 use stepwise_protocol::control::StoreShare;
-use stepwise_protocol::upload::{UploadAnswer, UploadBudget, UploadGrant, UploadId, UploadMessage};
+use stepwise_protocol::upload::{
+    UploadAnswer, UploadBudget, UploadGrant, UploadId, UploadMessage, part_path,
+};
 use stepwise_transport::{Connection, Listener, Security};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
@@ -152,7 +154,7 @@ impl Upload {
         let store = self.store.as_ref()?;
         // A try that the client has given up may still land, so each has a name of its own.
         let unique = new_incarnation().map_err(|error| error.to_string())?.0;
-        let name = format!("{}{unique:016x}.safetensors", self.folder);
+        let name = part_path(&self.folder, format_args!("{unique:016x}"), &piece);
         let (cost, folder) = (lock(&self.budget).spend(&piece)?, folder_of(&name));
         // One thread serves all uploads, so no other piece begins between this look and the note below.
         while !lock(&self.store_shares).admits(folder, Instant::now()) {

@@ -5,6 +5,7 @@
 //! value or as rows to assign, and each shard reads its own. Last, it ends the upload, and any part that no variable has
 //! taken is deleted. Only a client that can reach none of the agents sends its pieces to the leader instead.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,23 @@ pub struct UploadGrant {
     pub lease: Duration,
 }
 
+/// The path of the part that holds a piece. `unique` tells it from the upload's other parts.
+///
+/// The path says how large the piece is, since all else that the leader hears of the part comes from the client.
+pub fn part_path(folder: &str, unique: impl Display, piece: &Piece) -> String {
+    format!("{folder}{unique}.{}.safetensors", piece_bytes(piece))
+}
+
+/// The size of the piece in the part that has this path, which [`part_path`] gave.
+pub fn piece_bytes_in(path: &str) -> Option<u64> {
+    path.strip_suffix(".safetensors")?.rsplit_once('.')?.1.parse().ok()
+}
+
+fn piece_bytes(Piece { rows, values }: &Piece) -> u64 {
+    let ids = if let Rows::Listed(ids) = rows { ids.bytes().len() } else { 0 };
+    (values.bytes().len() + ids) as u64
+}
+
 /// What one agent, or the leader, may still write for an upload.
 #[derive(Debug)]
 pub struct UploadBudget(u64);
@@ -59,9 +77,8 @@ impl UploadBudget {
     }
 
     /// Takes what a piece costs, and gives that for [`Self::refund`].
-    pub fn spend(&mut self, Piece { rows, values }: &Piece) -> Result<u64, String> {
-        let ids = if let Rows::Listed(ids) = rows { ids.bytes().len() } else { 0 };
-        let cost = ((values.bytes().len() + ids) as u64).max(Self::LEAST_PIECE_BYTES);
+    pub fn spend(&mut self, piece: &Piece) -> Result<u64, String> {
+        let cost = piece_bytes(piece).max(Self::LEAST_PIECE_BYTES);
         self.0 = self.0.checked_sub(cost).ok_or("it is more than the upload was said to have")?;
         Ok(cost)
     }

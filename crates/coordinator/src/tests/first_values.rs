@@ -244,6 +244,20 @@ fn upload_as(world: &mut World, client: &mut Client, id: UploadId) -> Part {
 }
 
 #[test]
+fn no_variable_starts_from_a_part_whose_size_is_understated() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.call(&mut client, Request::Upload(UploadId(7), 32)).unwrap();
+    let values = Tensor::zeros(stepwise_tensor::DType::I64, &[4]).unwrap();
+    let piece = Request::UploadPiece(UploadId(7), stepwise_protocol::Rows::Range(0..4), values);
+    let Ok(Reply::Part(part)) = world.call(&mut client, piece) else { panic!() };
+    let understated = ImportSource::Upload(vec![Part { bytes: 1, ..part.clone() }]);
+    let outcome = world.call(&mut client, starting_from(understated));
+    assert!(matches!(&outcome, Err(Error::Invalid(why)) if why.contains("32 bytes")), "{outcome:?}");
+    world.call(&mut client, starting_from(ImportSource::Upload(vec![part]))).unwrap();
+}
+
+#[test]
 fn an_upload_outlasts_its_leader_and_its_parts_stay_with_their_variable() {
     let mut world = World::new();
     let mut client = world.client("run");

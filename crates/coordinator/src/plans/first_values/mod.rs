@@ -55,7 +55,8 @@ impl FirstValues {
     /// Checks a step that a client has sent to be compiled, and lets its import be tried again if that had failed.
     pub(super) fn admit(&mut self, cx: &mut Context, compiled: &Compiled) -> Result<(), Error> {
         self.has_garbage |= self.imports.forget_failure(cx, self.id, compiled.fingerprint);
-        uploads::check_ownership(cx.metadata(self.id), &compiled.step)
+        uploads::check_ownership(cx.metadata(self.id), &compiled.step)?;
+        uploads::check_sizes(&compiled.step)
     }
 
     /// Whether any of a step's variables is declared with the whole of an upload that has not ended.

@@ -10,7 +10,9 @@ use stepwise_ledger::workspace::{Metadata, Upload, WorkspaceState};
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Error, Reply, SessionId};
 use stepwise_protocol::control::Command;
-use stepwise_protocol::upload::{UploadBudget, UploadGrant, UploadId, UploadTargets};
+use stepwise_protocol::upload::{
+    UploadBudget, UploadGrant, UploadId, UploadTargets, part_path, piece_bytes_in,
+};
 use stepwise_protocol::{Piece, WorkspaceId};
 
 use crate::context::Context;
@@ -137,7 +139,7 @@ impl Uploads {
         let cost = budget.spend(&piece).map_err(Error::Invalid)?;
         // Its own serial number makes the name unique, whatever becomes of this leader.
         cx.edit(workspace, Edit::Serial);
-        let name = format!("{folder}{}.safetensors", cx.metadata(workspace).serial);
+        let name = part_path(&folder, cx.metadata(workspace).serial, &piece);
         self.relayed.insert(cx.store(Some(workspace), StoreCall::WritePart(name, piece)), (caller, id, cost));
         Ok(())
     }
@@ -283,6 +285,18 @@ pub(super) fn check_ownership(metadata: &Metadata, step: &Step) -> Result<(), Er
         Some(part) => Err(Error::Denied(format!("'{}' was not uploaded to this workspace", part.path))),
         None => Ok(()),
     }
+}
+
+/// Rule: a variable's parts are charged to its owner at the sizes that its step states, so none may be less than was written.
+pub(super) fn check_sizes(step: &Step) -> Result<(), Error> {
+    for Part { path, bytes, .. } in step.graph.variables().iter().flat_map(uploaded_parts) {
+        if let Some(written) = piece_bytes_in(path).filter(|written| written > bytes) {
+            return Err(Error::Invalid(format!(
+                "'{path}' holds {written} bytes, but is said to have {bytes}"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Whether these parts span all of a variable, and belong to an upload that has not ended, so that none has been deleted.
