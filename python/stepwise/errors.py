@@ -118,6 +118,11 @@ class Loss:
     """The name of the workspace that rolled back."""
     folder: str | None = field(default=None, repr=False, compare=False)
     """Tells that workspace from any other that has had its name."""
+    undone_drops: list[str] = field(default_factory=list)
+    """The dropped variables that it brought back, each in place of any later one of its name.
+
+    A restore undoes every drop since its checkpoint, and a failure those that followed an undone step.
+    """
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> Loss:

@@ -18,7 +18,7 @@ use crate::format::{
 };
 use crate::{Result, StoreError, identity};
 
-/// The largest record, such as a manifest, that is read from the store.
+/// The largest record, such as a manifest, that is written to the store or read from it.
 const MAX_RECORD_BYTES: u64 = 1 << 30;
 /// How many objects one call deletes from the store at a time.
 const DELETES_AT_ONCE: usize = 16;
@@ -183,8 +183,13 @@ impl Store {
 
     /// Writes a record durably, unless the name is taken. Of any that race, one wins.
     pub async fn create(&self, name: &str, contents: impl Into<Vec<u8>>) -> Result<Created> {
+        let contents = contents.into();
+        if contents.len() as u64 > MAX_RECORD_BYTES {
+            let why = format!("{name} would have {} bytes, and so could not be read back", contents.len());
+            return Err(StoreError::Invalid(why));
+        }
         self.prove_identity_before_writing().await?;
-        let created = self.put(name, contents.into(), None, Mode::IfAbsent).await?;
+        let created = self.put(name, contents, None, Mode::IfAbsent).await?;
         self.prove_identity().await.map(|()| created)
     }
 

@@ -285,3 +285,14 @@ async fn a_read_goes_on_for_just_as_long_as_its_own_bytes_keep_coming() {
     assert_eq!(slow, Ok(Some(vec![b'x'; 17])));
     assert!(matches!(&dead, Err(error) if error.to_string().contains("does not answer")), "{dead:?}");
 }
+
+#[tokio::test]
+async fn a_record_that_could_not_be_read_back_is_not_written() {
+    let (root, store) = folder();
+    let too_large = (1 << 30) + 1;
+    let outcome = store.create("manifest", vec![0; too_large]).await;
+    assert!(matches!(&outcome, Err(StoreError::Invalid(why)) if why.contains("read back")), "{outcome:?}");
+    assert_eq!(store.get("manifest").await, Ok(None));
+    fs::File::create(root.path().join("manifest")).unwrap().set_len(too_large as u64).unwrap();
+    assert!(matches!(store.get("manifest").await, Err(StoreError::Damaged { .. })));
+}

@@ -85,6 +85,7 @@ impl World {
                 None => Reply::Done,
             })),
             Request::Compile(..) => Some(self.compile_outcome.clone()),
+            Request::Recompile(..) => Some(self.compile_outcome.clone().map(|_| Reply::Done)),
             Request::Open(_) if self.holds_opens => None,
             Request::Open(_) if self.open_refusal.is_some() => self.open_refusal.clone().map(Err),
             Request::Open(_) => {
@@ -140,6 +141,7 @@ impl World {
                 format!("open {} in {}", open.attempt, open.generation.unwrap_or_default())
             }
             Request::Compile(..) => "compile".into(),
+            Request::Recompile(..) => "recompile".into(),
             Request::Submit(step) => format!("{} in streak {}", step.key, step.streak),
             other => format!("{other:?}"),
         };
@@ -190,7 +192,7 @@ fn a_step_released_twice_is_still_compiled_again_for_its_calls() {
     world.submit("x");
     (0..2).for_each(|_| world.session.release(world.step));
     world.fail_over();
-    assert_eq!(world.transcript(), ["open 2 in 0", "compile", "x in streak 0"]);
+    assert_eq!(world.transcript(), ["open 2 in 0", "recompile", "x in streak 0"]);
 }
 
 #[test]
@@ -200,7 +202,7 @@ fn a_frozen_leader_is_only_a_pause() {
     world.answer(calls[0], committed());
     world.session.release(world.step);
     world.fail_over();
-    assert_eq!(world.transcript(), ["open 2 in 0", "compile", "y in streak 0", "Save", "z in streak 0"]);
+    assert_eq!(world.transcript(), ["open 2 in 0", "recompile", "y in streak 0", "Save", "z in streak 0"]);
     assert_eq!(world.outcomes.len(), 1);
     for &call in &calls[1..] {
         world.answer(call, committed());
@@ -226,7 +228,7 @@ fn with_no_leader_every_call_ends_within_thirty_seconds_and_the_session_lives_on
     world.frozen.clear();
     world.session.notice(step);
     world.submit("x");
-    assert_eq!(world.transcript(), ["open 2 in 0", "compile", "x in streak 1"]);
+    assert_eq!(world.transcript(), ["open 2 in 0", "recompile", "x in streak 1"]);
 }
 
 #[test]
@@ -337,7 +339,7 @@ fn a_step_behind_a_failed_one_stays_in_its_streak_at_the_next_leader() {
     world.session.notice(first);
     world.submit("x");
     world.fail_over();
-    assert_eq!(world.transcript(), ["open 2 in 0", "compile", "y in streak 0", "x in streak 1"]);
+    assert_eq!(world.transcript(), ["open 2 in 0", "recompile", "y in streak 0", "x in streak 1"]);
 }
 
 #[test]
@@ -359,7 +361,7 @@ fn a_new_link_carries_what_was_acknowledged() {
     world.answer(acknowledge, Ok(Reply::Done));
     world.submit("x");
     world.fail_over();
-    assert_eq!(world.transcript(), ["open 2 in 4", "compile", "x in streak 1"]);
+    assert_eq!(world.transcript(), ["open 2 in 4", "recompile", "x in streak 1"]);
 }
 
 #[test]

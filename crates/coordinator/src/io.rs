@@ -103,6 +103,8 @@ pub enum StoreOutput {
     Written(Part),
     /// The object, if there is one.
     Got(Option<Vec<u8>>),
+    /// The object is there, but can never be read, for this reason.
+    Unreadable(String),
     /// Whole paths, in any order.
     Listed(Vec<String>),
     /// They are gone.

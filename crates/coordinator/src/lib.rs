@@ -56,6 +56,7 @@ use self::connections::clients::Client;
 use self::context::Context;
 use self::durability::ClusterDurability;
 use self::outbox::Caller;
+use self::shards::HomeFinder;
 use self::workspace::Workspace;
 
 /// How often a coordinator wants an [`Input::Tick`].
@@ -77,6 +78,7 @@ pub struct Coordinator {
     /// The clients whose `Open` is not yet answered.
     opening: BTreeSet<ConnectionId>,
     durability: ClusterDurability,
+    home_finder: HomeFinder,
     /// The driver's time at the last input.
     last_input: Duration,
 }
@@ -105,6 +107,7 @@ impl Coordinator {
             clients: BTreeMap::new(),
             opening: BTreeSet::new(),
             durability,
+            home_finder: HomeFinder::default(),
             last_input: now,
         };
         coordinator.tick();
@@ -215,7 +218,10 @@ impl Coordinator {
         self.cx.tenants.tick();
         self.cx.upkeep.tick();
         self.durability.tick(&mut self.cx);
-        self.workspaces.values_mut().for_each(|workspace| workspace.tick(&mut self.cx));
+        let mut rehomings = self.home_finder.find_new_homes(&mut self.cx);
+        for (id, workspace) in &mut self.workspaces {
+            workspace.tick(&mut self.cx, rehomings.remove(id).unwrap_or_default());
+        }
         self.count_usage();
         self.expel_clients();
         self.dirty.extend(self.workspaces.keys());

@@ -48,6 +48,8 @@ pub struct Settings {
     pub has_parameter_tasks: bool,
     /// How many checkpoints a workspace keeps.
     pub checkpoints_kept: usize,
+    /// A save is refused if the workspace's manifest would then take more than about this much. It is half of what can be read back.
+    pub manifest_bytes: u64,
     /// How many tombstones of dropped workspaces the store may have, before one range tombstone takes their place.
     pub most_tombstones: usize,
     /// The most shards that work on one save or read at once, and the most tasks that load a workspace's shards from the
@@ -81,6 +83,7 @@ impl Default for Settings {
             shard_grace: Duration::from_secs(45),
             has_parameter_tasks: true,
             checkpoints_kept: 5,
+            manifest_bytes: 512 << 20,
             most_tombstones: 128,
             chores_at_once: 192,
             least_compaction_bytes: 16 << 10,

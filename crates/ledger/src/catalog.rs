@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{Cuts, Sharding, Variable};
-use stepwise_program::{Homes, Standbys, TaskId};
+use stepwise_program::{Homes, MachineId, Standbys, TaskId};
 use stepwise_protocol::client::Checkpoint;
 use stepwise_protocol::control::{Recipe, Source};
 use stepwise_protocol::coverage::count_work;
@@ -16,6 +16,16 @@ use stepwise_protocol::{Part, StepNumber, VariableId, Version};
 use super::layers::{Layers, overlapping};
 use super::manifest::Serial;
 use super::shard_versions::ShardVersions;
+
+/// Set in the id of a machine that is no longer a shard's home, which makes it none of this cluster's.
+const FORMER_MACHINE: u32 = 1 << 31;
+/// Set too while a variable that a rollback has brought back is waiting for homes.
+const RETURNING: u32 = 1 << 30;
+
+/// Leaves shards with no home, but keeps which of them shared a task, so that they can be put together again.
+pub fn disown(homes: &mut Homes) {
+    homes.iter_mut().for_each(|home| home.machine = MachineId(home.machine.0 | FORMER_MACHINE));
+}
 
 /// What a variable was created as.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -222,6 +232,18 @@ impl Entry {
             loaded: version,
             saved: version,
         }
+    }
+
+    /// A dropped variable that a rollback brings back. Others may have taken its room, so it has no homes yet.
+    pub(crate) fn returning(saved: &SavedVariable, version: Version) -> Self {
+        let mut homes = saved.homes.clone();
+        homes.iter_mut().for_each(|home| home.machine.0 |= FORMER_MACHINE | RETURNING);
+        Self::new(saved.declaration.clone(), homes, version)
+    }
+
+    /// Whether a rollback has undone its drop, and it has had no homes since.
+    pub fn is_returning(&self) -> bool {
+        self.homes.iter().all(|home| home.machine.0 & RETURNING != 0)
     }
 
     /// The name by which graphs refer to it.

@@ -17,6 +17,7 @@ use stepwise_protocol::{
 use stepwise_tensor::Tensor;
 
 use super::catalog::{Declaration, Division, SavedState};
+use super::fragments::Fragment;
 use super::history::Request;
 use super::lineage::Lineage;
 use super::manifest::{Serial, Token};
@@ -73,7 +74,9 @@ pub enum Change {
     Returned(BTreeSet<TaskId>),
     /// Some history for the next workspace to be added.
     Incoming(Arc<Packed>),
-    /// A workspace is created or recovered. It takes the next id, and whatever history is incoming.
+    /// Some variables and checkpoints for it.
+    IncomingFragments(Arc<[Fragment]>),
+    /// A workspace is created or recovered. It takes the next id, and whatever history and fragments are incoming.
     AddWorkspace(Box<Metadata>),
     /// The workspace with this stem cannot be recovered.
     Damaged {
@@ -273,4 +276,6 @@ pub struct RollBack {
     pub reason: Option<String>,
     /// False if the log may lack steps that clients have seen, so that what is undone cannot be listed in full.
     pub exact: bool,
+    /// Whether a client has asked for it, in which case it undoes every drop since the checkpoint.
+    pub is_restore: bool,
 }

@@ -124,6 +124,28 @@ impl Metadata {
         state
     }
 
+    /// What [`Self::manifest_bytes`] would be after this save, if that is over `most_bytes` and more than it is now.
+    pub fn excess_after(&self, written: &SavedState, keep: usize, most_bytes: u64) -> Option<u64> {
+        let alone = Self { checkpoints: vec![Arc::new(written.clone())], ..Self::default() };
+        let before = self.manifest_bytes();
+        // Stacking takes far longer than this, which rules out nearly every save.
+        if 2 * before + alone.manifest_bytes() <= most_bytes {
+            return None;
+        }
+        let mut after = self.clone();
+        after.add_checkpoint(written, keep);
+        Some(after.manifest_bytes()).filter(|&bytes| bytes > most_bytes.max(before))
+    }
+
+    /// The checkpoint's variables that have been dropped since it was saved.
+    pub fn dropped_since<'a>(
+        &self,
+        checkpoint: &'a SavedState,
+    ) -> impl Iterator<Item = (VariableId, &'a SavedVariable)> {
+        let variables = checkpoint.variables.iter().map(|(&id, saved)| (id, saved));
+        variables.filter(|(id, _)| !self.catalog.contains_key(id))
+    }
+
     /// Makes a checkpoint the base. An interim checkpoint lasts only until the next, and pushes no other out.
     pub(super) fn add_checkpoint(&mut self, written: &SavedState, keep: usize) {
         let state = Arc::new(self.with_first_values(written.stacked_on(self.base())));
@@ -133,6 +155,7 @@ impl Metadata {
                 entry.saved = saved.version;
             }
         }
+        self.standing_drops.retain(|id| state.variables.contains_key(id));
         self.base = Some(state.serial);
         self.checkpoints.retain(|older| !older.is_interim);
         let keep = keep.max(1) + usize::from(state.is_interim);

@@ -9,6 +9,7 @@ mod checkpoints;
 pub mod drops;
 pub mod fetches;
 pub mod format;
+pub mod fragments;
 pub mod history;
 mod invariants;
 pub mod lagging;
@@ -24,6 +25,7 @@ pub mod shard_versions;
 pub mod workspace;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -33,6 +35,7 @@ use stepwise_protocol::{ClusterId, ShardId, StoreId, WorkspaceId};
 
 use self::change::{Change, Edit};
 use self::drops::PastDrops;
+use self::fragments::Fragment;
 use self::history::History;
 pub use self::invariants::Branch;
 use self::lineage::Lineage;
@@ -88,6 +91,8 @@ pub struct Ledger {
     pub damaged: BTreeMap<String, String>,
     /// The history of a workspace that is being recovered, which is too large for one record.
     incoming: History,
+    /// The same for its variables and checkpoints.
+    incoming_fragments: Vec<Arc<[Fragment]>>,
 }
 
 /// A machine that has joined at some time.
@@ -257,6 +262,7 @@ impl Ledger {
             Change::Recovered(recovered) => self.recovered = *recovered,
             Change::Term => {
                 self.incoming = History::default();
+                self.incoming_fragments.clear();
                 self.workspaces.values_mut().for_each(WorkspaceState::begin_term);
             }
             Change::Resumed { bootstrap } => {
@@ -300,8 +306,11 @@ impl Ledger {
             Change::Absences(absences) => self.absences.clone_from(absences),
             Change::Returned(tasks) => self.absences.retain(|task, _| !tasks.contains(task)),
             Change::Incoming(stretch) => self.incoming.insert(stretch.clone()),
-            Change::AddWorkspace(metadata) => {
-                let state = WorkspaceState::new((**metadata).clone(), std::mem::take(&mut self.incoming));
+            Change::IncomingFragments(fragments) => self.incoming_fragments.push(fragments.clone()),
+            Change::AddWorkspace(outline) => {
+                let fragments = std::mem::take(&mut self.incoming_fragments);
+                let metadata = (**outline).clone().joined_with(fragments.iter().flat_map(|it| it.iter()));
+                let state = WorkspaceState::new(metadata, std::mem::take(&mut self.incoming));
                 self.workspaces.insert(self.next_workspace, state);
                 self.next_workspace = self.next_workspace.next();
             }

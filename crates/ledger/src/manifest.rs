@@ -43,7 +43,7 @@ stepwise_tensor::id! {
 }
 
 /// Orders everything that is written to the store, across leaders, old disks and lost logs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Serial {
     /// The fencing token of the leader that took it.
     pub token: Token,

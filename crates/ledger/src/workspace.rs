@@ -31,6 +31,7 @@ pub const KEPT_BYTES_A_STEP: usize = 68 << 10;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorkspaceState {
     /// The part that a manifest holds too.
+    #[serde(with = "crate::fragments")]
     pub metadata: Metadata,
     /// The request behind each step number. The store has it in files of its own.
     pub history: History,
@@ -62,6 +63,8 @@ pub struct WorkspaceState {
     pub published_change_count: ChangeCount,
     /// The change count just after the last loss.
     pub loss_change_count: ChangeCount,
+    /// The change count just after the last drop of a variable that the base checkpoint has.
+    pub drop_change_count: ChangeCount,
     /// Each hears of a step before any client does, unless the store has.
     pub witnesses: BTreeSet<Witness>,
     /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
@@ -143,6 +146,8 @@ pub struct Metadata {
     pub checkpoints: Vec<Arc<SavedState>>,
     /// The checkpoint last saved or restored: the next save's parent, and where a rollback goes.
     pub base: Option<Serial>,
+    /// The variables of that checkpoint which were dropped before any step had followed it. Only a restore brings them back.
+    pub standing_drops: BTreeSet<VariableId>,
     /// The files of history in the store, in order.
     pub archives: Vec<Archive>,
 }
@@ -182,6 +187,8 @@ pub struct LossEntry {
     pub exact: bool,
     /// What clients are told of the cause.
     pub reason: String,
+    /// The names of the dropped variables that it brought back.
+    pub undone_drops: Vec<String>,
 }
 
 /// The memory that tensors take, counting the small ones fairly.
@@ -265,6 +272,19 @@ impl Metadata {
     pub fn is_stale(&self, acknowledged: Generation) -> bool {
         self.last_loss() > acknowledged
     }
+
+    /// Brings back the base checkpoint's dropped variables, in place of any others of their names, and gives the names.
+    ///
+    /// Rule: a fault undoes only the drops that came after a step which it undoes. That step may need the variable when it
+    /// is run again, whereas the steps after an earlier drop would run again on a variable that they never had.
+    fn undo_drops(&mut self, version: Version) -> Vec<String> {
+        let Some(base) = self.base().cloned() else { return Vec::new() };
+        let dropped = self.dropped_since(&base).filter(|(id, _)| !self.standing_drops.contains(id));
+        let returning: Vec<_> = dropped.map(|(id, saved)| (id, Entry::returning(saved, version))).collect();
+        let names = returning.iter().map(|(_, entry)| entry.name().into()).collect();
+        returning.into_iter().for_each(|(id, entry)| self.catalog.insert(id, entry));
+        names
+    }
 }
 
 impl WorkspaceState {
@@ -287,6 +307,7 @@ impl WorkspaceState {
             change_count: ChangeCount(0),
             published_change_count: ChangeCount(0),
             loss_change_count: ChangeCount(0),
+            drop_change_count: ChangeCount(0),
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
             fetches: KeptFetches::default(),
@@ -369,6 +390,7 @@ impl WorkspaceState {
                 steps: undone.into_iter().map(|(step, request)| (step, request.key.into())).collect(),
                 exact: loss.exact,
                 reason: loss.reason.clone(),
+                undone_drops: loss.undone_drops.clone(),
             }
         };
         losses.map(describe).collect()
@@ -424,7 +446,15 @@ impl WorkspaceState {
                     entry.copies = *copies;
                 }
             }
-            Edit::DropVariable(id) => metadata.catalog.remove(id),
+            Edit::DropVariable(id) => {
+                metadata.catalog.remove(id);
+                if let Some(base) = metadata.base().filter(|base| base.variables.contains_key(id)) {
+                    self.drop_change_count = self.change_count;
+                    if base.step == metadata.head {
+                        metadata.standing_drops.insert(*id);
+                    }
+                }
+            }
             Edit::Reshard(division, version) => {
                 let entry =
                     metadata.catalog.get_mut(&division.variable).expect("only what exists is resharded");
@@ -543,26 +573,23 @@ impl WorkspaceState {
         let metadata = &mut self.metadata;
         assert!(rollback.generation > metadata.generation, "generations only grow");
         metadata.generation = rollback.generation;
+        if rollback.is_restore || metadata.base != rollback.checkpoint {
+            metadata.standing_drops.clear();
+        }
         metadata.base = rollback.checkpoint;
         let (from, to) = (metadata.head, metadata.saved_step());
         metadata.head = to;
         if let Some(reason) = rollback.reason.clone() {
             self.loss_change_count = self.change_count;
+            let undone_drops = metadata.undo_drops(version);
             metadata.losses.push(LossEntry {
                 generation: rollback.generation,
                 from,
                 to,
                 exact: rollback.exact,
                 reason,
+                undone_drops,
             });
-            // Drops are ordered with the steps, and so undone with them.
-            for (id, saved) in metadata.base().cloned().iter().flat_map(|base| &base.variables) {
-                if !metadata.catalog.contains_key(id) {
-                    metadata
-                        .catalog
-                        .insert(*id, Entry::new(saved.declaration.clone(), saved.homes.clone(), version));
-                }
-            }
         }
         for entry in metadata.catalog.values_mut() {
             (entry.version, entry.loaded, entry.saved) = (version, version, version);

@@ -28,7 +28,10 @@ async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreErr
             StoreOutput::Created(store.create(&path, bytes).await? == Created::New)
         }
         StoreCall::WritePart(path, piece) => StoreOutput::Written(store.write_part(&path, &piece).await?),
-        StoreCall::Get(path) => StoreOutput::Got(store.get(&path).await?),
+        StoreCall::Get(path) => match store.get(&path).await {
+            Err(StoreError::Damaged { reason, .. }) => StoreOutput::Unreadable(reason),
+            outcome => StoreOutput::Got(outcome?),
+        },
         StoreCall::List(mut folder) => {
             if !folder.is_empty() && !folder.ends_with('/') {
                 folder.push('/');

@@ -125,6 +125,9 @@ pub enum Request {
     Revoke(String),
     /// Answered by [`Reply::Stranger`].
     Stranger,
+    /// Lets a step that was compiled on an earlier connection be submitted on this one. It creates no variable, since the
+    /// steps that follow may have committed already, and the variable been dropped since. Answered by [`Reply::Done`].
+    Recompile(CompiledId, Box<Step>, Placer),
 }
 
 /// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
@@ -159,6 +162,7 @@ impl Request {
             Self::Open(_)
             | Self::Ping
             | Self::Compile(..)
+            | Self::Recompile(..)
             | Self::Release(_)
             | Self::Pin
             | Self::Scrub
@@ -520,6 +524,8 @@ pub struct Loss {
     pub exact: bool,
     /// What happened.
     pub reason: String,
+    /// The dropped variables that it brought back, each in place of any later one of its name.
+    pub undone_drops: Vec<String>,
 }
 
 /// A variable in a workspace.

@@ -296,6 +296,13 @@ class Loop:
             # A callback may be using another session, which will go on saying the same.
             self._back_off(error)
 
+    def _replaced_variables(self, losses: Iterable[Loss]) -> list[str]:
+        """The names in the step's graph under which these losses have brought dropped variables back."""
+        graph = self.step._plain.built.graph
+        return [
+            name for loss in losses for name in loss.undone_drops if graph is None or name in graph.variables
+        ]
+
     def _note(self, loss: Loss) -> None:
         lost = set(self._indices(loss.keys_to_redo))
         self.report.losses.append(loss)
@@ -307,6 +314,9 @@ class Loop:
         )
         if others := sum(not key.startswith(self.prefix) for key in loss.keys):
             message = f"a rollback also undid {others} steps that are not this loop's; see session.losses()"
+            warnings.warn(message, RuntimeWarning, stacklevel=1)
+        if loss.undone_drops and not self._replaced_variables([loss]):
+            message = f"a rollback also brought back the dropped variables {loss.undone_drops}"
             warnings.warn(message, RuntimeWarning, stacklevel=1)
 
     def _recover(self) -> None:
@@ -320,6 +330,12 @@ class Loop:
                 self.fatal = (
                     f"a rollback to step {loss.restored_step} undid steps from before this loop, which it "
                     f"cannot run again: {loss.reason}. Call session.acknowledge(error), and repeat them"
+                )
+                return
+            if names := self._replaced_variables(self.unacknowledged.losses):
+                self.fatal = (
+                    f"a rollback undid the drop of {names[0]!r}, so the loop would use an older variable of "
+                    "that name. Call session.acknowledge(error), and drop it again"
                 )
                 return
             session.acknowledge(self.unacknowledged)

@@ -241,7 +241,10 @@ class Session(ABC):
         """The variables that exist in the workspace."""
 
     def drop(self, variable: Variable | str) -> None:
-        """Removes a variable from the workspace, after the session's earlier steps."""
+        """Removes a variable from the workspace, after the session's earlier steps.
+
+        A rollback that undoes one of those steps brings it back, and names it in `Loss.undone_drops`.
+        """
         self._drop(name_of(variable))
 
     @abstractmethod

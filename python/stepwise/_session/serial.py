@@ -49,6 +49,7 @@ class _Saved(NamedTuple):
     checkpoint: Checkpoint
     variables: _core.Interpreter
     keys: dict[str, _Done]
+    drops: dict[str, int]
 
 
 @dataclasses.dataclass
@@ -85,6 +86,8 @@ class SerialSession(Session):
         self._saves = itertools.count(1)
         self._saved: dict[str, _Saved] = {}
         self._losses: list[Loss] = []
+        # For each name, its last drop that stands. That tells a variable from an earlier one of its name.
+        self._drops: dict[str, int] = {}
         self._base: str | None = None
         self._removals = 0
         _sessions[workspace] = self
@@ -93,7 +96,9 @@ class SerialSession(Session):
         size = sum(math.prod(info.shape) * info.dtype.itemsize for info in self.variables())
         with self._turn():
             checkpoint = Checkpoint(f"serial-{next(self._saves)}", self._head(), size)
-            self._saved[checkpoint.id] = _Saved(checkpoint, self._open.copy(), dict(self._keys))
+            self._saved[checkpoint.id] = _Saved(
+                checkpoint, self._open.copy(), dict(self._keys), dict(self._drops)
+            )
             self._saved = dict(list(self._saved.items())[-CHECKPOINTS_KEPT:])
             self._base = checkpoint.id
         return _resolved(checkpoint)
@@ -302,13 +307,16 @@ class SerialSession(Session):
             interpreter = self._open
             if checkpoint_id not in self._saved:
                 raise CheckpointError(f"there is no checkpoint {checkpoint_id!r}, or it is no longer kept")
-            checkpoint, variables, keys = self._saved[checkpoint_id]
+            checkpoint, variables, keys, drops = self._saved[checkpoint_id]
             now = {info.name: info for info in _variables(_resharded(interpreter, counts or {}))}
             undone = {key: done.step for key, done in self._keys.items() if keys.get(key) is not done}
             reason = f"checkpoint {checkpoint.id} was restored"
             steps, to_redo = list(undone.values()), [key for key in undone if key not in keys]
             loss = Loss(len(self._losses) + 1, checkpoint.step, steps, list(undone), True, reason, to_redo)
             loss = dataclasses.replace(loss, workspace=self.workspace, folder=self._folder())
+            names = [info.name for info in _variables(variables)]
+            loss.undone_drops.extend(name for name in names if self._drops.get(name, 0) != drops.get(name, 0))
+            self._drops.update({name: drops.get(name, 0) for name in names})
             self._losses.append(loss)
             self._highest_undone = max(self._highest_undone, self._head())
             restored = variables.copy()
@@ -324,6 +332,7 @@ class SerialSession(Session):
             self._removals += 1
             if not self._open.drop_variable(name):
                 raise NoSuchVariable(f"the workspace has no variable {name!r}")
+            self._drops[name] = self._removals
 
 
 def _saved_value(

@@ -231,9 +231,10 @@ impl Calls {
     pub(super) fn answer(&mut self, id: CallId, mut outcome: Outcome) {
         let Some(call) = self.remove(id) else { return };
         match (&call.request, &mut outcome) {
-            (&Request::Compile(compiled, ..), Ok(_)) => {
-                let kept = Compiled { request: call.request, on_link: true, is_released: false, steps: 0 };
-                self.compiled.insert(compiled, kept);
+            (Request::Compile(compiled, step, placer), Ok(_)) => {
+                let request = Request::Recompile(*compiled, step.clone(), *placer);
+                self.compiled
+                    .insert(*compiled, Compiled { request, on_link: true, is_released: false, steps: 0 });
                 return self.finished.push_back((id, outcome));
             }
             (&Request::Compile(compiled, ..), Err(_)) => self.tidying.push(Request::Release(compiled)),

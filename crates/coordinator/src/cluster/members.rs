@@ -44,6 +44,8 @@ pub(crate) struct Members {
     pub grew_at: Duration,
     /// Whether each machine that was present in the last term has joined, or has had time to.
     pub assembled: bool,
+    /// Whether the last search for new homes left some shard without one.
+    pub lacks_room: bool,
     /// When a machine from an earlier term last found this leader for the first time.
     pub found_at: Duration,
     /// When the first and the last machine were lost, of those that are going together.
@@ -198,6 +200,11 @@ impl Context {
     pub fn reach(&self, variable: &str, shard: u32, home: TaskId) -> Result<(), Wait> {
         let (since, why) = match self.outage(home) {
             None => return Ok(()),
+            Some(Outage::Gone) if self.members.lacks_room => {
+                let why = "has no task to live on yet: the tasks that are up, or the quota, have no room for all of the \
+                           workspace's shards. Add tasks, or drop variables";
+                (Duration::ZERO, why.into())
+            }
             Some(Outage::Gone) => (Duration::ZERO, "has no task to live on yet".into()),
             Some(outage) => {
                 let since = if let Outage::Since(since) = outage { since } else { Duration::ZERO };

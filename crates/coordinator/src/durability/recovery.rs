@@ -4,17 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use stepwise_ledger::catalog::disown;
 use stepwise_ledger::change::{Change, Edit, RollBack};
 use stepwise_ledger::format::{
     Flaw, {self},
 };
+use stepwise_ledger::fragments::Fragment;
 use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::manifest::{
     ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, {self},
 };
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::workspace::Metadata;
-use stepwise_program::{Homes, MachineId};
 use stepwise_protocol::Generation;
 use stepwise_protocol::coverage::Probe;
 
@@ -32,8 +33,8 @@ use crate::io::{StoreCall, StoreCallId, StoreOutput};
 const READS_IN_FLIGHT: usize = 16;
 /// A recovered workspace's history goes into the log in records of about this many steps.
 const STEPS_A_RECORD: usize = 16_384;
-/// Set in the id of a machine of an earlier cluster, which makes it none of this one's.
-const FORMER_MACHINE: u32 = 1 << 31;
+/// Its variables and checkpoints go in records of about this size.
+const BYTES_A_RECORD: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Recovery {
@@ -123,6 +124,13 @@ impl Recovery {
                     Ok(None) => Stage::ReadManifests(rest),
                     Err(flaw) => self.skip_damaged(cx, name.stem, &path, &flaw, rest),
                 }
+            }
+            (Stage::ReadManifests(mut rest), Ok(StoreOutput::Unreadable(flaw))) => {
+                let name = rest.pop().expect("one is being read");
+                self.skip_damaged(cx, name.stem, &path, flaw, rest)
+            }
+            (Stage::ReadHistory { metadata, rest, .. }, Ok(StoreOutput::Unreadable(flaw))) => {
+                self.skip_damaged(cx, manifest::stem_of_name(&metadata.name), &path, flaw, rest)
             }
             // Only a later leader deletes the newest manifest.
             (Stage::ReadManifests(_), Ok(_)) => {
@@ -306,13 +314,27 @@ fn adopt_workspace(cx: &mut Context, mut metadata: Metadata, stretches: Vec<Pack
         generation: blind_generation(cx, &metadata),
         reason: Some("the masters' log was lost, and the workspace was recovered from the store".into()),
         exact: false,
+        is_restore: false,
     };
     let id = cx.ledger.next_workspace;
-    cx.record(Change::AddWorkspace(Box::new(metadata)));
+    let (outline, fragments) = metadata.split();
+    record_fragments(cx, fragments);
+    cx.record(Change::AddWorkspace(Box::new(outline)));
     cx.edit(id, Edit::RollBack(rollback));
+    cx.out.cut_record();
 }
 
-/// Keeps which shards shared a task, so that they can be put together again.
-fn disown(homes: &mut Homes) {
-    homes.iter_mut().for_each(|home| home.machine = MachineId(home.machine.0 | FORMER_MACHINE));
+/// Rule: no record grows with a recovered workspace, or the log could not take it and no workspace would be served.
+fn record_fragments(cx: &mut Context, fragments: Vec<Fragment>) {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    for fragment in fragments {
+        bytes += fragment.bytes();
+        batch.push(fragment);
+        if bytes >= BYTES_A_RECORD {
+            cx.record(Change::IncomingFragments(std::mem::take(&mut batch).into()));
+            cx.out.cut_record();
+            bytes = 0;
+        }
+    }
+    cx.record(Change::IncomingFragments(batch.into()));
 }

@@ -72,8 +72,7 @@ impl Plans {
         self.compiles.drain(..).map(|compiling| compiling.caller).collect()
     }
 
-    /// The step can be submitted from now on, even if it cannot be planned, so that a retry of a request
-    /// that has committed gets its outcome whatever state the workers are in.
+    /// Registers a step, and begins to create its variables and to plan it.
     pub fn compile(
         &mut self,
         cx: &mut Context,
@@ -83,6 +82,21 @@ impl Plans {
         step: Step,
         placer: Placer,
     ) -> Result<(), Error> {
+        let compiled = self.register(cx, session, id, step, placer)?;
+        self.compiles.push(Compiling { caller, compiled, patience: Patience::new(cx.now) });
+        Ok(())
+    }
+
+    /// The step can be submitted from now on, even if it cannot be planned, so that a retry of a request
+    /// that has committed gets its outcome whatever state the workers are in. Nothing is created until it has to run.
+    pub fn register(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        id: CompiledId,
+        step: Step,
+        placer: Placer,
+    ) -> Result<Arc<Compiled>, Error> {
         if self.sessions[&session].compiled.len().max(self.compiles.len()) >= COMPILED_A_SESSION {
             return Err(Error::Overloaded("too many steps are compiled; release some".into()));
         }
@@ -100,8 +114,7 @@ impl Plans {
         let compiled = entry.compiled.clone();
         let session = self.sessions.get_mut(&session).expect("the session is open");
         session.compiled.insert(id, compiled.clone());
-        self.compiles.push(Compiling { caller, compiled, patience: Patience::new(cx.now) });
-        Ok(())
+        Ok(compiled)
     }
 
     /// Answers the requests to compile that are over, and says what the others are waiting for.

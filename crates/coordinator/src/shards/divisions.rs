@@ -100,7 +100,7 @@ fn add_standbys(divisions: &mut [Division], divided: &Metadata, hosts: &Cluster)
         .for_each(|(of_shard, task)| of_shard.extend(task));
 }
 
-fn for_each_copy(cluster: &mut Cluster, entry: &Entry, apply: impl Fn(&mut Task, u64)) {
+pub(super) fn for_each_copy(cluster: &mut Cluster, entry: &Entry, apply: impl Fn(&mut Task, u64)) {
     for (shard, holder) in entry.holdings() {
         if let Some(task) = cluster.tasks.iter_mut().find(|task| task.id == holder) {
             apply(task, entry.declaration.shard_bytes(shard));

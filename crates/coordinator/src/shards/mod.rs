@@ -3,7 +3,7 @@
 //! The ledger says which tasks should hold each shard, and `states` what the leader knows of each copy: from the
 //! `inventory` that starts every epoch, and from the `loads` of those that were missing. `copies` changes the holders,
 //! `streams` makes new copies or brings `lagging` ones up to date, and `moves` answers requests for them. `rehoming` places the shards that have no holder
-//! left, and `reshard` changes how many there are, as `divisions` lays them out. `heat` cuts and spreads a shard
+//! left, where `packing` finds room for them, and `reshard` changes how many there are, as `divisions` lays them out. `heat` cuts and spreads a shard
 //! that gets far more than its share of the work.
 
 mod copies;
@@ -13,6 +13,7 @@ mod inventory;
 mod lagging;
 mod loads;
 mod moves;
+mod packing;
 mod rehoming;
 mod reshard;
 mod states;
@@ -29,7 +30,7 @@ use self::copies::Copies;
 pub use self::copies::Needs;
 use self::heat::Heat;
 use self::moves::Moves;
-pub use self::rehoming::Rehoming;
+pub use self::rehoming::{HomeFinder, Rehoming};
 pub use self::reshard::ReshardStage;
 use self::reshard::Successors;
 use self::states::CopyStates;
@@ -53,8 +54,6 @@ pub struct Shards {
     heat: Heat,
     /// The new shards that are loading from the first save, if it is for a reshard.
     successors: Option<Successors>,
-    /// When the homes were last checked for tasks that are not coming back.
-    watched_at: Duration,
 }
 
 /// Why the shards need the epoch to end at once.
@@ -82,7 +81,6 @@ impl Shards {
             moves: Moves::default(),
             heat: Heat::default(),
             successors: None,
-            watched_at: Duration::ZERO,
         }
     }
 

@@ -3,23 +3,28 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_ledger::catalog::Entry;
+use stepwise_ledger::catalog::{Declaration, SavedState, SavedVariable};
 use stepwise_ledger::change::Edit;
-use stepwise_planner::{Cluster, place_shards};
+use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_program::{Homes, TaskId};
-use stepwise_protocol::{ShardId, VariableId};
+use stepwise_protocol::client::Error;
+use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
 
 use super::Shards;
+use super::divisions::for_each_copy;
+use super::packing::{Homeless, pack};
 use crate::cluster::hosts::{await_parameter_tasks, is_pinned};
 use crate::cluster::members::Outage;
 use crate::context::Context;
 
 /// How often the leader looks for shards whose holders have been away for too long.
 const WATCH_EVERY: Duration = Duration::from_millis(250);
+/// It waits that much longer for each so many shards and machines that its last search went through.
+const WORK_A_WATCH: usize = 100_000;
 /// Machines come in waves. No task is given up, and no shard is placed, until the last wave is over.
 const QUIET: Duration = Duration::from_secs(2);
 /// The grace for a machine that has missed the start of the term, when going on without it loses nothing, or it has
-/// had its grace from earlier leaders.
+/// had its grace from earlier leaders. If the shards of all workspaces do not fit, more machines are awaited for as long.
 pub(super) const LEAST_GRACE: Duration = Duration::from_secs(6);
 
 /// Shards that are to be loaded afresh on other tasks.
@@ -30,48 +35,72 @@ pub struct Rehoming {
     pub loss: Option<String>,
 }
 
-impl Shards {
+/// Looks for new homes on behalf of all workspaces together, since they share the tasks' room.
+#[derive(Debug, Default)]
+pub struct HomeFinder {
+    /// When the homes were next checked for tasks that are not coming back.
+    due_at: Duration,
+}
+
+impl HomeFinder {
     /// Gives up on tasks that have been away too long, if there is room for their shards elsewhere.
-    pub fn find_new_homes(&mut self, cx: &mut Context) -> Rehoming {
-        if cx.now - self.watched_at < WATCH_EVERY || cx.quiet() < QUIET || !cx.members.assembled {
-            return Rehoming::default();
+    pub fn find_new_homes(&mut self, cx: &mut Context) -> BTreeMap<WorkspaceId, Rehoming> {
+        if cx.now < self.due_at || cx.quiet() < QUIET || !cx.members.assembled {
+            return BTreeMap::new();
         }
-        // A rollback would end the doubt before the log had been compared with the store.
-        if !cx.fence.is_checked() && cx.state(self.id).is_doubted {
-            return Rehoming::default();
-        }
-        if !cx.upkeep.has_turn(self.id) {
-            return Rehoming::default();
-        }
-        self.watched_at = cx.now;
-        let metadata = cx.metadata(self.id);
-        let is_all_saved = metadata.head == metadata.saved_step();
-        let (mut moves, mut lost, mut cluster, mut has_hosts) = (Vec::new(), None, None, None);
-        // Variables that had the same homes stay together.
-        let (mut new_homes, mut work) = (BTreeMap::new(), 0);
-        for (&id, entry) in metadata.catalog.iter() {
-            let is_painless = is_all_saved || entry.is_pristine();
-            let stays = |shard| entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless));
-            let kept: Vec<_> = entry.shards().map(|(shard, home)| stays(shard).then_some(home)).collect();
-            let Some(shard) = kept.iter().position(Option::is_none) else { continue };
-            let (variable, cluster) =
-                (&entry.declaration.variable, cluster.get_or_insert_with(|| cx.cluster()));
-            work += kept.len() + cluster.tasks.len();
-            if !is_pinned(variable)
-                && !*has_hosts.get_or_insert_with(|| await_parameter_tasks(cx, [variable]).is_ok())
-            {
-                continue;
-            }
-            let Some(homes) = rehome(entry, &kept, new_homes.get(&entry.homes), cluster) else { continue };
-            new_homes.entry(&entry.homes).or_insert_with(|| homes.clone());
-            moves.push((id, homes));
-            if !entry.is_pristine() {
+        let homeless = find_homeless(cx);
+        let work = homeless.iter().map(|it| it.kept.len() + cx.ledger.machines.len()).sum::<usize>();
+        self.due_at = cx.now + WATCH_EVERY * (1 + work / WORK_A_WATCH) as u32;
+        let wanted = homeless.len();
+        let placed = if wanted == 0 { Vec::new() } else { place(cx, homeless) };
+        let lacks_room = placed.len() < wanted;
+        let mut rehomings = BTreeMap::<_, Rehoming>::new();
+        for (Homeless { id: (workspace, id), kept, .. }, homes) in placed {
+            let (rehoming, entry) =
+                (rehomings.entry(workspace).or_default(), &cx.metadata(workspace).catalog[&id]);
+            rehoming.homes.push((id, homes));
+            if let Some(shard) = kept.iter().position(Option::is_none).filter(|_| !entry.is_pristine()) {
                 let task = cx.task_name(entry.homes[shard]);
-                lost = Some(format!("{task} has gone, and with it shard {shard} of '{}'", entry.name()));
+                rehoming.loss =
+                    Some(format!("{task} has gone, and with it shard {shard} of '{}'", entry.name()));
             }
         }
-        cx.upkeep.charge(work);
-        Rehoming { homes: moves, loss: lost }
+        cx.members.lacks_room = lacks_room;
+        rehomings
+    }
+}
+
+impl Shards {
+    /// Checks that the dropped variables which restoring a checkpoint brings back could be created now.
+    ///
+    /// Rule: a variable that comes back is held to the same limits as a new one.
+    pub fn check_room_for_restore(&self, cx: &Context, checkpoint: &SavedState) -> Result<(), Error> {
+        let (metadata, mut returning) = (cx.metadata(self.id), Vec::new());
+        for (id, SavedVariable { declaration, homes, .. }) in metadata.dropped_since(checkpoint) {
+            returning.push(Homeless { id: (self.id, id), declaration, homes, kept: vec![None; homes.len()] });
+        }
+        if returning.is_empty() {
+            return Ok(());
+        }
+        let new: Vec<_> = returning.iter().map(|it| it.declaration.clone()).collect();
+        let replaced: Vec<_> =
+            new.iter().filter_map(|it| Some(metadata.variable(&it.variable.name)?.1)).collect();
+        let freed_bytes = replaced.iter().map(|entry| entry.declaration.bytes()).sum();
+        cx.check_quota_after_freeing(self.id, &new, freed_bytes).map_err(Error::Placement)?;
+        let new_shards: u64 = new.iter().map(|it| u64::from(it.variable.shards)).sum();
+        let freed_shards = replaced.iter().map(|it| u64::from(it.declaration.variable.shards)).sum();
+        cx.check_new_shards(self.id, new_shards.saturating_sub(freed_shards))?;
+        let new_bytes = new.iter().map(Declaration::bytes).fold(0, u64::saturating_add);
+        let mut cluster = cx.leaving_room(cx.whole_cluster(), self.id, new_bytes.saturating_sub(freed_bytes));
+        if cluster.tasks.is_empty() {
+            return Err(Error::Unavailable("no task is up to hold the shards".into()));
+        }
+        for entry in replaced {
+            for_each_copy(&mut cluster, entry, |task, bytes| {
+                task.used_bytes = task.used_bytes.saturating_sub(bytes)
+            });
+        }
+        pack(&returning, &mut cluster).map(drop).map_err(Error::Placement)
     }
 
     /// Records a variable's new homes, and has the shards that moved loaded there. No step that uses it is running, since one
@@ -99,20 +128,65 @@ fn is_given_up(cx: &Context, task: TaskId, is_painless: bool) -> bool {
     }
 }
 
-/// Places the shards that have no home in `kept`, and charges the cluster's tasks for them.
-fn rehome(
-    entry: &Entry,
-    kept: &[Option<TaskId>],
-    beside: Option<&Homes>,
-    cluster: &mut Cluster,
-) -> Option<Homes> {
-    if cluster.tasks.is_empty() {
-        return None;
+/// The variables that need homes and may be given them now, in the order of their workspaces.
+fn find_homeless(cx: &Context) -> Vec<Homeless<'_>> {
+    let mut homeless = Vec::new();
+    // A rollback would end the doubt before the log had been compared with the store.
+    let states = cx.ledger.workspaces.iter().filter(|(_, state)| cx.fence.is_checked() || !state.is_doubted);
+    for (&workspace, WorkspaceState { metadata, .. }) in states {
+        let is_all_saved = metadata.head == metadata.saved_step();
+        for (&id, entry) in metadata.catalog.iter() {
+            let is_painless = is_all_saved || entry.is_pristine();
+            let stays = |shard| entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless));
+            let kept: Vec<_> = entry.shards().map(|(shard, home)| stays(shard).then_some(home)).collect();
+            if kept.contains(&None) {
+                let (declaration, homes) = (&*entry.declaration, &entry.homes);
+                homeless.push(Homeless { id: (workspace, id), declaration, homes, kept });
+            }
+        }
     }
-    let homes = place_shards(&entry.declaration.variable, kept, beside.map(Vec::as_slice), cluster).ok()?;
-    for (shard, home) in (0..).zip(&homes).filter(|(shard, _)| kept[*shard as usize].is_none()) {
-        let position = cluster.tasks.binary_search_by_key(home, |task| task.id).ok()?;
-        cluster.tasks[position].used_bytes += entry.declaration.shard_bytes(shard);
+    if await_parameter_tasks(cx, homeless.iter().map(|it| &it.declaration.variable)).is_err() {
+        homeless.retain(|it| is_pinned(&it.declaration.variable));
     }
-    Some(homes)
+    homeless
+}
+
+/// Gives the variables for which there is room, with their homes.
+///
+/// Rule: a workspace's shards are placed all together or not at all. Some of them could otherwise take the room that the
+/// rest need, and a task that joined later would not help. Variables whose drops were undone get only what is left.
+fn place<'a>(cx: &Context, mut homeless: Vec<Homeless<'a>>) -> Vec<(Homeless<'a>, Homes)> {
+    let mut cluster = cx.cluster();
+    homeless.retain(|it| it.is_allowed_in(&cluster));
+    let (returning, others): (Vec<_>, Vec<_>) =
+        homeless.into_iter().partition(|it| cx.metadata(it.id.0).catalog[&it.id.1].is_returning());
+    let mut placed = Vec::new();
+    match pack(&others, &mut cluster) {
+        Ok(homes) => placed.extend(others.into_iter().zip(homes)),
+        Err(_) if cx.quiet() < LEAST_GRACE => return placed,
+        Err(_) => {
+            for group in by_workspace(others).into_values() {
+                let homes = pack(&group, &mut cluster).unwrap_or_default();
+                placed.extend(group.into_iter().zip(homes));
+            }
+        }
+    }
+    for (workspace, group) in by_workspace(returning) {
+        if cx.is_within_quota(workspace) {
+            let mut room = cx.leaving_room(cluster.clone(), workspace, 0);
+            let before: Vec<_> = room.tasks.iter().map(|task| task.used_bytes).collect();
+            let homes = pack(&group, &mut room).unwrap_or_default();
+            for ((task, after), before) in cluster.tasks.iter_mut().zip(room.tasks).zip(before) {
+                task.used_bytes += after.used_bytes - before;
+            }
+            placed.extend(group.into_iter().zip(homes));
+        }
+    }
+    placed
+}
+
+fn by_workspace(homeless: Vec<Homeless>) -> BTreeMap<WorkspaceId, Vec<Homeless>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    homeless.into_iter().for_each(|it| groups.entry(it.id.0).or_default().push(it));
+    groups
 }

@@ -55,33 +55,51 @@ impl Context {
 
     /// Checks that these new variables would leave a workspace and its owner within their quotas.
     pub fn check_quota(&self, id: WorkspaceId, new: &[Declaration]) -> Result<(), GraphError> {
+        self.check_quota_after_freeing(id, new, 0)
+    }
+
+    /// The same, for variables that take the place of others of this size.
+    pub fn check_quota_after_freeing(
+        &self,
+        id: WorkspaceId,
+        new: &[Declaration],
+        freed_bytes: u64,
+    ) -> Result<(), GraphError> {
         let Some(largest) = new.iter().max_by_key(|declaration| declaration.bytes()) else { return Ok(()) };
-        let (metadata, wanted) =
-            (self.metadata(id), new.iter().map(Declaration::bytes).fold(0, u64::saturating_add));
-        let check = |whose: String, quota: Option<u64>, used: u64| {
-            match quota {
-            Some(quota) if used.saturating_add(wanted) > quota => Err(largest.variable.blame(format!(
-                "it does not fit in the memory quota of {whose}: new variables need {wanted} bytes, and {used} of \
-                 {quota} are in use"
-            ))),
-            _ => Ok(()),
+        let wanted = new.iter().map(Declaration::bytes).fold(0, u64::saturating_add);
+        for (whose, quota, used) in self.quotas(id) {
+            if (used - freed_bytes).saturating_add(wanted) > quota {
+                return Err(largest.variable.blame(format!(
+                    "it does not fit in the memory quota of {whose}: new variables need {wanted} bytes, and {used} of \
+                     {quota} are in use"
+                )));
+            }
         }
-        };
-        let own = self.allowance_of(metadata);
-        check(
-            format!("the workspace '{}'", metadata.name),
-            own.and_then(|it| it.memory_bytes),
-            metadata.bytes(),
-        )?;
-        let owned = self.ledger.workspaces.values().filter(|state| state.metadata.owner == metadata.owner);
-        check(
-            metadata
-                .owner
-                .as_ref()
-                .map_or("the cluster's users".into(), |owner| format!("the user '{owner}'")),
-            self.allowances_of(metadata.owner.as_deref()).find_map(|it| it.memory_bytes),
-            owned.map(|state| state.metadata.bytes()).sum(),
-        )
+        Ok(())
+    }
+
+    /// Whether the variables that a workspace and its owner have now are within their quotas.
+    pub fn is_within_quota(&self, id: WorkspaceId) -> bool {
+        self.quotas(id).all(|(_, quota, used)| used <= quota)
+    }
+
+    /// Each quota that a workspace is under: whose it is, its size, and how much of it is in use.
+    fn quotas(&self, id: WorkspaceId) -> impl Iterator<Item = (String, u64, u64)> {
+        let metadata = self.metadata(id);
+        let own = self.allowance_of(metadata).and_then(|it| it.memory_bytes);
+        let own = own.map(|quota| (format!("the workspace '{}'", metadata.name), quota, metadata.bytes()));
+        let owners =
+            self.allowances_of(metadata.owner.as_deref()).find_map(|it| it.memory_bytes).map(|quota| {
+                let whose = metadata.owner.as_ref().map(|owner| format!("the user '{owner}'"));
+                let owned =
+                    self.ledger.workspaces.values().filter(|state| state.metadata.owner == metadata.owner);
+                (
+                    whose.unwrap_or("the cluster's users".into()),
+                    quota,
+                    owned.map(|it| it.metadata.bytes()).sum(),
+                )
+            });
+        own.into_iter().chain(owners)
     }
 
     /// The one that names the user comes first.

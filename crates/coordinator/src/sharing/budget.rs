@@ -49,8 +49,10 @@ pub fn record_bytes_of_metadata(metadata: &Metadata) -> u64 {
         record_bytes_with(variable, first_value.as_deref().unwrap_or_default())
     });
     let entries = (metadata.runs.len() + metadata.losses.len()) as u64;
+    let undone_drops = metadata.losses.iter().flat_map(|loss| &loss.undone_drops);
+    let names: usize = undone_drops.map(|name| size_of::<String>() + name.len()).sum();
     variables.sum::<u64>()
-        + entries * RECORD_COPIES * ENTRY_BYTES
+        + RECORD_COPIES * (entries * ENTRY_BYTES + names as u64)
         + record_bytes_of_users(metadata.shared.len())
 }
 

@@ -15,7 +15,7 @@ use stepwise_ledger::saving::{Cut, SavingEdit};
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{Checkpoint, DamagedPart, Error, Reply, SaveProgress, SessionId};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{Ticket, VariableId};
+use stepwise_protocol::{Ticket, VariableId, WorkspaceId};
 
 use super::chore_batches::cancel_saves_on_tasks;
 use super::save_orders::{self, Demand, Orders};
@@ -334,7 +334,10 @@ impl Snapshots {
                     let is_last_try =
                         save.repairs == MOST_REPAIRS || matches!(save.purpose, Purpose::Reshard(_));
                     match self.find_flaw(cx, durability, &written, &paths) {
-                        None => Stage::Checked(written),
+                        None => match check_size(cx, self.id, &written) {
+                            Ok(()) => Stage::Checked(written),
+                            Err(error) => return Some(Err(error)),
+                        },
                         Some(flaw) if is_last_try => {
                             return Some(Err(Error::Checkpoint(flaw)));
                         }
@@ -599,4 +602,14 @@ impl Snapshots {
         }
         summary
     }
+}
+
+/// Rule: a save is acknowledged only if its manifest could be read back, and taken into a new log.
+fn check_size(cx: &Context, id: WorkspaceId, written: &SavedState) -> Result<(), Error> {
+    let (keep, most_bytes) = (cx.settings.checkpoints_kept, cx.settings.manifest_bytes);
+    let Some(bytes) = cx.metadata(id).excess_after(written, keep, most_bytes) else { return Ok(()) };
+    Err(Error::Checkpoint(format!(
+        "the workspace would be too large to recover: the list of its checkpoints' variables and parts would take {bytes} bytes, and \
+         may take {most_bytes}. Have the masters keep fewer checkpoints (--checkpoints-kept), or drop some variables"
+    )))
 }

@@ -164,6 +164,7 @@ impl Scrubber {
                 pass.store.note_success(bytes.as_ref().map_or(0, Vec::len) as u64, now);
                 bytes.is_none_or(|bytes| verify_history(&bytes).is_err()).then_some(path)
             }
+            Ok(StoreOutput::Unreadable(_)) => Some(path),
             Ok(other) => unreachable!("a read gave {other:?}"),
             Err(why) => {
                 pass.store.note_failure(why, now);

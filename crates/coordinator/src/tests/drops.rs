@@ -1,9 +1,10 @@
 //! A drop waits for the work that is ahead of it, and for none that comes later.
 
-use stepwise_protocol::client::{CallId, Error, Reply, Request};
+use stepwise_program::Placer;
+use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, Submit};
 
 use super::sharing::{adding_to, client_of};
-use super::world::{Client, World, seconds};
+use super::world::{Client, World, number, seconds, step};
 
 /// A save of "v" is being written, and is held.
 fn saving() -> (World, Client, CallId) {
@@ -89,4 +90,27 @@ fn a_session_does_not_come_back_to_a_new_workspace_with_its_dropped_ones_name() 
     world.run(&mut newcomer, "b").unwrap();
     world.elect();
     assert_eq!(world.open(&mut dropper), Err(Error::workspace_is_gone("w")));
+}
+
+#[test]
+fn a_step_that_is_sent_again_creates_its_variable_only_if_it_has_to_run() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    let last = world.submit(&mut client, "a");
+    world.wait(&client, last).unwrap();
+    let drop = world.send(&mut client, Request::DropVariable("v".into()));
+    world.wait(&client, drop).unwrap();
+
+    // The client has heard neither answer.
+    world.open(&mut client).unwrap();
+    let recompile = Request::Recompile(CompiledId(0), Box::new(adding_to("v")), Placer::Cost);
+    world.send_as(&client, CallId(2), recompile);
+    let Request::Submit(submit) = step("a", 1, 0) else { unreachable!() };
+    world.send_as(&client, last, Request::Submit(Submit { resent: true, ..submit }));
+    world.send_as(&client, drop, Request::DropVariable("v".into()));
+    assert_eq!(number(world.wait(&client, last)), Ok(1));
+    assert_eq!(world.wait(&client, drop), Ok(Reply::Done));
+    world.pass(seconds(60));
+    assert_eq!(world.call(&mut client, Request::Variables), Ok(Reply::Variables(Vec::new())));
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
 }

@@ -174,8 +174,9 @@ impl Workspace {
                 }
                 let state = state.clone();
                 self.budget().check_records(cx, 0)?;
+                self.shards.check_room_for_restore(cx, &state)?;
                 self.shards.divide_for_restore(cx, &state, counts)?;
-                self.roll_back(cx, Some(state.serial), Some(format!("the checkpoint '{id}' was restored")));
+                self.roll_back_on_request(cx, state.serial, format!("the checkpoint '{id}' was restored"));
                 cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
                 cx.metadata(self.id).generation()
             }
@@ -199,6 +200,12 @@ impl Workspace {
             self.durability.note_change();
             self.durability.note_garbage();
             self.end_epoch(cx);
+        }
+        // Rule: the store hears first of the drop of a saved variable, or recovery would bring that back without a word.
+        let state = cx.state(self.id);
+        if state.published_change_count < state.drop_change_count {
+            self.durability.reply_when_published(cx, caller, Reply::Done);
+            return Ok(None);
         }
         Ok(Some(Reply::Done))
     }

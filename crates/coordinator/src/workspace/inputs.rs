@@ -95,6 +95,11 @@ impl Workspace {
                 access?;
                 self.plans.compile(cx, session, caller, id, *step, placer)?;
             }
+            Request::Recompile(id, step, placer) => {
+                access?;
+                self.plans.register(cx, session, id, *step, placer)?;
+                cx.out.reply_after_log(caller, Ok(Reply::Done));
+            }
             Request::Explain(id) => access.and_then(|()| self.plans.explain(cx, session, caller, id))?,
             Request::Placement(id) => {
                 access.and_then(|()| self.plans.report_placement(cx, session, caller, id))?

@@ -27,7 +27,7 @@ use crate::io::ConnectionId;
 use crate::monitoring::{Monitor, ReviewTrace};
 use crate::outbox::Caller;
 use crate::plans::Plans;
-use crate::shards::{Needs, ReshardStage, Shards};
+use crate::shards::{Needs, Rehoming, ReshardStage, Shards};
 use crate::snapshots::{Snapshots, WrittenReshard};
 use crate::steps::Steps;
 use crate::wait::Wait;
@@ -129,12 +129,12 @@ impl Workspace {
         self.dropped_by
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, cx: &mut Context, rehoming: Rehoming) {
         self.steps.index_keys_in_turn(cx);
         self.go_on_without_suspects(cx);
         self.end_broken_epoch(cx);
         self.steps.end_overdue_isolation(cx);
-        self.rehome_shards(cx);
+        self.rehome_shards(cx, rehoming);
         self.shards.reload_failed_standbys(cx);
         self.monitor.tick(cx, self.steps.pending_steps() > 0);
         self.snapshots.expire_idle(cx);

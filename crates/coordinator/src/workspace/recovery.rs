@@ -93,8 +93,7 @@ impl Workspace {
     }
 
     /// Gives new homes to the shards whose holders have all been away for too long.
-    pub(super) fn rehome_shards(&mut self, cx: &mut Context) {
-        let Rehoming { homes, loss } = self.shards.find_new_homes(cx);
+    pub(super) fn rehome_shards(&mut self, cx: &mut Context, Rehoming { homes, loss }: Rehoming) {
         if let Some(reason) = loss {
             self.lose_shard(cx, reason);
         }
@@ -128,13 +127,19 @@ impl Workspace {
         self.end_broken_epoch(cx);
         let metadata = cx.metadata(self.id);
         log_in!(warn, cx.state(self.id), to = metadata.saved_step().0, reason, "rolling back");
-        self.roll_back(cx, metadata.base, (metadata.head != metadata.saved_step()).then_some(reason));
+        let (checkpoint, generation) = (metadata.base, metadata.generation().next());
+        let reason = (metadata.head != metadata.saved_step()).then_some(reason);
+        self.begin_generation(
+            cx,
+            RollBack { checkpoint, generation, reason, exact: true, is_restore: false },
+        );
     }
 
-    /// Starts a new generation from a checkpoint. Clients are told if there is a `reason`.
-    pub(super) fn roll_back(&mut self, cx: &mut Context, checkpoint: Option<Serial>, reason: Option<String>) {
+    /// Starts a new generation from the checkpoint that a client has asked for.
+    pub(super) fn roll_back_on_request(&mut self, cx: &mut Context, checkpoint: Serial, reason: String) {
+        let (checkpoint, reason) = (Some(checkpoint), Some(reason));
         let generation = cx.metadata(self.id).generation().next();
-        self.begin_generation(cx, RollBack { checkpoint, generation, reason, exact: true });
+        self.begin_generation(cx, RollBack { checkpoint, generation, reason, exact: true, is_restore: true });
     }
 
     /// Rolls back if a returning session knows more than the ledger does. It can only if the masters have come
@@ -184,8 +189,13 @@ impl Workspace {
         let metadata = cx.metadata(self.id);
         log_in!(warn, cx.state(self.id), to = metadata.saved_step().0, reason, "rolling back");
         let generation = blind_generation(cx, metadata);
-        let rollback =
-            RollBack { checkpoint: metadata.base, generation, reason: Some(reason.into()), exact: false };
+        let rollback = RollBack {
+            checkpoint: metadata.base,
+            generation,
+            reason: Some(reason.into()),
+            exact: false,
+            is_restore: false,
+        };
         self.begin_generation(cx, rollback);
     }
 

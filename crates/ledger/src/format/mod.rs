@@ -32,7 +32,9 @@ pub use self::history::{decode_history, encode_history};
 pub use self::workspace::{decode_manifest, encode_manifest};
 
 /// The version of the stored format that this build writes.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
+/// The oldest version that it reads, which release 0.2 wrote.
+const OLDEST_VERSION: u32 = 3;
 /// How objects began in versions 1 and 2, which were never released and cannot be read.
 const EARLY_MAGIC: [&[u8]; 2] = [b"stepwise\x01", b"stepwise\x02"];
 
@@ -92,15 +94,17 @@ pub fn verify_history(bytes: &[u8]) -> Result<(), Flaw> {
 
 fn checked_body<'a>(kind: &str, bytes: &'a [u8]) -> Result<&'a [u8], Flaw> {
     if EARLY_MAGIC.iter().any(|magic| bytes.starts_with(magic)) {
-        return Err(format!("it is in a format older than version {VERSION}, which cannot be read"));
+        return Err(format!("it is in a format older than version {OLDEST_VERSION}, which cannot be read"));
     }
     let end = bytes.iter().position(|&byte| byte == b'\n').ok_or("it has no header")?;
     let (header, body) = (String::from_utf8_lossy(&bytes[..end]), &bytes[end + 1..]);
     let ["stepwise", found, version, checksum] = header.split(' ').collect::<Vec<_>>()[..] else {
         return Err("it has no header".into());
     };
-    if version != VERSION.to_string() {
-        return Err(format!("it is in version {version} of the format, and this release reads {VERSION}"));
+    if !(OLDEST_VERSION..=VERSION).any(|known| version == known.to_string()) {
+        return Err(format!(
+            "it is in version {version} of the format, and this release reads {OLDEST_VERSION} to {VERSION}"
+        ));
     }
     if found != kind {
         return Err(format!("its kind is '{found}', and not '{kind}'"));

@@ -116,10 +116,12 @@ fn metadata() -> Metadata {
             to: StepNumber(0),
             exact: true,
             reason,
+            undone_drops: vec!["w".into()],
         }],
         checkpoints: vec![Arc::new(checkpoint(&catalog))],
         catalog: catalog.into(),
         base: Some(serial(2, 5)),
+        standing_drops: [VariableId(5)].into(),
         archives: vec![
             Archive { serial: serial(1, 3), last: StepNumber(4) },
             Archive { serial: serial(2, 6), last: StepNumber(8) },
@@ -134,6 +136,41 @@ fn a_manifest_matches_its_golden_file() {
         decode_manifest(&golden("manifest", &encode_manifest(&metadata, metadata.committed))),
         Ok(metadata)
     );
+}
+
+#[test]
+fn what_version_3_wrote_is_still_read() {
+    let read = |kind: &str, version: u32| {
+        std::fs::read(
+            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("src/format/golden/{kind}.{version}")),
+        )
+        .unwrap()
+    };
+    let mut expected = Metadata { standing_drops: BTreeSet::new(), ..metadata() };
+    expected.losses[0].undone_drops.clear();
+    assert_eq!(decode_manifest(&read("manifest", 3)), Ok(expected));
+    let decoded = |version| {
+        let fences =
+            ["fence", "fence-with-lineage"].map(|it| decode_fence(Token(9), &read(it, version)).unwrap());
+        let history = decode_history(&read("history", version)).unwrap();
+        let allowances = decode_allowances(&read("allowances", version)).unwrap();
+        let spared = decode_range_tombstone(&read("range-tombstone", version)).unwrap();
+        (fences, history, allowances, spared, decode_tombstone(&read("tombstone", version)).unwrap())
+    };
+    assert_eq!(decoded(3), decoded(VERSION));
+}
+
+#[test]
+fn a_drop_in_a_manifest_of_version_3_stands_if_no_step_has_followed_the_checkpoint() {
+    for (head, standing) in [(8, vec![VariableId(0)]), (9, Vec::new())] {
+        let mut metadata = Metadata { head: StepNumber(head), ..metadata() };
+        metadata.catalog.remove(&VariableId(0));
+        let mut body: serde_json::Value =
+            decode("manifest", &encode_manifest(&metadata, metadata.committed)).unwrap();
+        body.as_object_mut().unwrap().remove("standing_drops").unwrap();
+        let decoded = decode_manifest(&encode("manifest", &body)).unwrap();
+        assert_eq!(Vec::from_iter(decoded.standing_drops), standing);
+    }
 }
 
 #[test]
@@ -202,8 +239,8 @@ fn any_flipped_bit_or_lost_end_is_noticed() {
 
 #[test]
 fn another_version_or_kind_is_refused_by_name() {
-    let newer = String::from_utf8(encode_tombstone("w")).unwrap().replacen(" 3 ", " 4 ", 1);
-    assert!(decode_tombstone(newer.as_bytes()).unwrap_err().contains("version 4"));
+    let newer = String::from_utf8(encode_tombstone("w")).unwrap().replacen(" 4 ", " 5 ", 1);
+    assert!(decode_tombstone(newer.as_bytes()).unwrap_err().contains("version 5"));
     assert!(decode_manifest(b"stepwise\x02...").unwrap_err().contains("older than version 3"));
     assert!(decode_manifest(&encode_tombstone("w")).unwrap_err().contains("tombstone"));
 }

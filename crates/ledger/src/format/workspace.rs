@@ -43,6 +43,9 @@ struct StoredManifest {
     checkpoints: Vec<StoredCheckpoint>,
     /// The serial number of the checkpoint that was last saved or restored.
     base: Option<String>,
+    /// The ids of its variables that were dropped before any step had followed it. Version 3 has no such list.
+    #[serde(default)]
+    standing_drops: Option<Vec<u32>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +74,9 @@ struct StoredLoss {
     to: u64,
     exact: bool,
     reason: String,
+    /// The names of the dropped variables that it brought back. Version 3 has none.
+    #[serde(default)]
+    undone_drops: Vec<String>,
 }
 
 /// A variable that exists.
@@ -108,6 +114,7 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         to: loss.to.0,
         exact: loss.exact,
         reason: loss.reason.clone(),
+        undone_drops: loss.undone_drops.clone(),
     };
     let stored = StoredManifest {
         name: metadata.name.clone(),
@@ -132,6 +139,7 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         layers: layers.finish(),
         checkpoints,
         base: metadata.base.map(|serial| serial.to_string()),
+        standing_drops: Some(metadata.standing_drops.iter().map(|id| id.0).collect()),
     };
     encode("manifest", &stored)
 }
@@ -148,16 +156,17 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
     let load_run = |StoredRun { name, id, acknowledged, ended }| {
         (name, Run { id: RunId(id), acknowledged: Generation(acknowledged), ended, began: Serial::default() })
     };
-    let load_loss = |StoredLoss { generation, from, to, exact, reason }| LossEntry {
+    let load_loss = |StoredLoss { generation, from, to, exact, reason, undone_drops }| LossEntry {
         generation: Generation(generation),
         from: StepNumber(from),
         to: StepNumber(to),
         exact,
         reason,
+        undone_drops,
     };
     let load_archive =
         |StoredArchive { serial, last }| Ok(Archive { serial: serial.parse()?, last: StepNumber(last) });
-    let metadata = Metadata {
+    let mut metadata = Metadata {
         name: stored.name,
         folder: stored.folder,
         owner: stored.owner,
@@ -174,11 +183,22 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
         checkpoints: decode_all(stored.checkpoints, |checkpoint| checkpoint.load(&declarations, &layers))?,
         base: stored.base.map(|serial| serial.parse()).transpose()?,
         archives: decode_all(stored.history, load_archive)?,
+        standing_drops: BTreeSet::new(),
+    };
+    metadata.standing_drops = match stored.standing_drops {
+        Some(ids) => ids.into_iter().map(VariableId).collect(),
+        None => evident_standing_drops(&metadata),
     };
     if !is_consistent(&metadata) {
         return Err("it contradicts itself".into());
     }
     Ok(metadata)
+}
+
+/// If no step has followed the base checkpoint, none came before any drop.
+fn evident_standing_drops(metadata: &Metadata) -> BTreeSet<VariableId> {
+    let base = metadata.base().filter(|base| base.step == metadata.head);
+    base.into_iter().flat_map(|base| metadata.dropped_since(base)).map(|(id, _)| id).collect()
 }
 
 /// Everything that the coordinator takes for granted in a ledger of its own making.

@@ -19,7 +19,10 @@ impl World {
             }
             Effect::Propose(record) => match &mut self.stalled {
                 Some(records) => records.push(record),
-                None => self.inputs.push_back(Input::Applied(self.ledger.apply(&record))),
+                None => {
+                    self.inputs.push_back(Input::Applied(self.ledger.apply(&record)));
+                    self.records.push(record);
+                }
             },
             Effect::Confirm if self.is_slow_to_confirm => {}
             Effect::Confirm => self.inputs.extend(self.stalled.is_none().then_some(Input::Confirmed)),
@@ -54,6 +57,9 @@ impl World {
             StoreCall::WritePart(path, piece) => {
                 let Rows::Range(span) = piece.rows else { panic!("an initializer is whole") };
                 StoreOutput::Written(self.write_part(path, span, 1000))
+            }
+            StoreCall::Get(path) if self.unreadable.is_some_and(|prefix| path.starts_with(prefix)) => {
+                StoreOutput::Unreadable("it is too large".into())
             }
             StoreCall::Get(path) => StoreOutput::Got(self.store.get(&path).cloned()),
             StoreCall::List(folder) => StoreOutput::Listed(

@@ -69,6 +69,8 @@ pub struct World {
     pub store_is_hung: bool,
     /// It can be read and fenced, and takes no manifest.
     pub store_is_full: bool,
+    /// The objects whose paths start with this are too large to read.
+    pub unreadable: Option<&'static str>,
     /// While the log is stalled, records wait here and leadership is not confirmed.
     pub stalled: Option<Vec<Record>>,
     /// Leadership is not confirmed, though records commit.
@@ -84,6 +86,8 @@ pub struct World {
     /// While the planner is slow, its answers wait here.
     pub plans: Option<Vec<Input>>,
     pub chores: Vec<ChoreOrder>,
+    /// Every record that the log has taken at once.
+    pub records: Vec<Record>,
     /// The connections that the leader has hung up on, which ends their calls.
     pub closed: Vec<ConnectionId>,
     replies: BTreeMap<(ConnectionId, CallId), Outcome>,
@@ -151,6 +155,7 @@ impl World {
             store_is_down: false,
             store_is_hung: false,
             store_is_full: false,
+            unreadable: None,
             stalled: None,
             is_slow_to_confirm: false,
             launches: None,
@@ -159,6 +164,7 @@ impl World {
             listings: None,
             plans: None,
             chores: Vec::new(),
+            records: Vec::new(),
             closed: Vec::new(),
             replies: BTreeMap::new(),
             inputs: VecDeque::new(),

@@ -1,0 +1,116 @@
+//! Finds room for many homeless shards together, so that none takes the room that another needs.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use stepwise_graph::{Constraint, GraphError, Variable};
+use stepwise_ledger::catalog::Declaration;
+use stepwise_planner::{Cluster, place_shards};
+use stepwise_program::{Homes, TaskId};
+use stepwise_protocol::{VariableId, WorkspaceId};
+use stepwise_tensor::DType;
+
+/// A variable of which some shards need a home.
+pub(super) struct Homeless<'a> {
+    pub id: (WorkspaceId, VariableId),
+    pub declaration: &'a Declaration,
+    /// Where its shards were.
+    pub homes: &'a Homes,
+    /// The homes that stay.
+    pub kept: Vec<Option<TaskId>>,
+}
+
+impl Homeless<'_> {
+    /// The former home and the size of each shard that needs a new home.
+    fn shards(&self) -> impl Iterator<Item = (TaskId, u64)> {
+        let shards = (0..).zip(self.homes).filter(|&(shard, _)| self.kept[shard as usize].is_none());
+        shards.map(|(shard, &home)| (home, self.declaration.shard_bytes(shard)))
+    }
+
+    /// Whether the cluster has any task that its constraint allows.
+    pub fn is_allowed_in(&self, cluster: &Cluster) -> bool {
+        let Constraint { tasks: names, kind, .. } = &self.declaration.variable.constraint;
+        cluster.tasks.iter().any(|task| {
+            (names.is_empty() || names.contains(&task.spec.name))
+                && kind.is_none_or(|it| it == task.spec.kind)
+        })
+    }
+}
+
+/// Gives the homes of each variable, and charges the cluster's tasks for them. If any does not fit, nothing is charged.
+///
+/// Shards are spread as new ones would be, if that works. Otherwise those that shared a task share one again, which
+/// works on any tasks that are as large as the former ones. The last resort is to place the largest shards first.
+pub(super) fn pack(homeless: &[Homeless], cluster: &mut Cluster) -> Result<Vec<Homes>, GraphError> {
+    let in_order: Vec<_> = (0..homeless.len()).collect();
+    place_in_turn(homeless, &in_order, None, cluster).or_else(|error| {
+        if !has_room_in_all(homeless, cluster) {
+            return Err(error);
+        }
+        let mut by_size = in_order;
+        by_size.sort_by_cached_key(|&at| Reverse(homeless[at].shards().map(|(_, bytes)| bytes).max()));
+        let successors = choose_successors(homeless, cluster.clone());
+        place_in_turn(homeless, &by_size, Some(&successors), cluster)
+            .or_else(|_| place_in_turn(homeless, &by_size, None, cluster))
+    })
+}
+
+fn has_room_in_all(homeless: &[Homeless], cluster: &Cluster) -> bool {
+    let free = cluster.tasks.iter().map(|task| task.spec.memory_bytes.saturating_sub(task.used_bytes));
+    let needed = homeless.iter().flat_map(Homeless::shards).map(|(_, bytes)| bytes);
+    needed.fold(0, u64::saturating_add) <= free.fold(0, u64::saturating_add)
+}
+
+/// Each shard goes to the successor of its former task, if that has one. Without `successors`, variables that shared all
+/// their tasks go on doing so.
+fn place_in_turn(
+    homeless: &[Homeless],
+    order: &[usize],
+    successors: Option<&BTreeMap<TaskId, TaskId>>,
+    cluster: &mut Cluster,
+) -> Result<Vec<Homes>, GraphError> {
+    let (mut trial, mut placed) = (cluster.clone(), vec![Homes::new(); homeless.len()]);
+    let positions: BTreeMap<_, _> = trial.tasks.iter().map(|task| task.id).zip(0..).collect();
+    let mut first_alike = BTreeMap::new();
+    for &at in order {
+        let Homeless { id: (workspace, _), declaration, homes, kept } = &homeless[at];
+        let beside = match successors {
+            Some(successors) => homes.iter().map(|home| *successors.get(home).unwrap_or(home)).collect(),
+            None => placed[*first_alike.entry((workspace, homes)).or_insert(at)].clone(),
+        };
+        placed[at] = place_shards(&declaration.variable, kept, Some(&beside), &trial)?;
+        for (shard, home) in (0..).zip(&placed[at]).filter(|&(shard, _)| kept[shard as usize].is_none()) {
+            trial.tasks[positions[home]].used_bytes += declaration.shard_bytes(shard);
+        }
+    }
+    *cluster = trial;
+    Ok(placed)
+}
+
+/// For each former task, one that has room for all that it held. The fullest choose first, and each takes the emptiest.
+fn choose_successors(homeless: &[Homeless], mut cluster: Cluster) -> BTreeMap<TaskId, TaskId> {
+    // It is higher for a constraint that allows fewer tasks.
+    let strictness = |variable: &Variable| {
+        let Constraint { tasks, kind, .. } = &variable.constraint;
+        (!tasks.is_empty(), Reverse(tasks.len()), kind.is_some())
+    };
+    let mut held = BTreeMap::<TaskId, (u64, &Variable)>::new();
+    for one in homeless {
+        let variable = &one.declaration.variable;
+        for (former, bytes) in one.shards() {
+            let (sum, strictest) = held.entry(former).or_insert((0, variable));
+            *sum = sum.saturating_add(bytes);
+            *strictest = std::cmp::max_by_key(variable, *strictest, |it| strictness(it));
+        }
+    }
+    let mut held = Vec::from_iter(held);
+    held.sort_by_key(|&(_, (bytes, strictest))| Reverse((strictness(strictest), bytes)));
+    let choose = |(former, (bytes, strictest)): (TaskId, (u64, &Variable))| {
+        let (dtype, shape, cuts) = (DType::Bool, vec![1, bytes as usize], Default::default());
+        let all_as_one = Variable { dtype, shape, shards: 1, cuts, ..strictest.clone() };
+        let successor = place_shards(&all_as_one, &[None], None, &cluster).ok()?[0];
+        cluster.tasks.iter_mut().find(|task| task.id == successor)?.used_bytes += bytes;
+        Some((former, successor))
+    };
+    held.into_iter().filter_map(choose).collect()
+}

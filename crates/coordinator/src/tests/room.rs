@@ -1,0 +1,194 @@
+//! Shards that have no home find one if they ever fitted, and take no room that is not theirs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stepwise_graph::Variable;
+use stepwise_ledger::catalog::Declaration;
+use stepwise_ledger::change::{Change, Edit};
+use stepwise_program::{MachineId, TaskId};
+use stepwise_protocol::Rows;
+use stepwise_protocol::client::{Allowance, Checkpoint, Error, Reply, Request, Subject, UNNAMED_RUN};
+use stepwise_protocol::control::Chore;
+
+use super::backups::lose_log_and_agents;
+use super::sharing::adding_to;
+use super::world::{Client, World, seconds};
+
+/// Each of the two parameter tasks has room for six of these, and not for seven.
+const UNIT_BYTES: u64 = 160 << 20;
+
+fn open(world: &mut World, workspace: &str) -> Client {
+    let mut client = world.stranger(UNNAMED_RUN, None);
+    client.open.workspace = workspace.into();
+    world.open(&mut client).unwrap();
+    client
+}
+
+/// Creates variables that each have a name, some units and a machine for each shard, and saves them in full.
+fn save_with(world: &mut World, workspace: &str, variables: &[(&str, u64, &[u32])]) -> (Client, Checkpoint) {
+    open(world, workspace);
+    let id = world.ledger.workspace_named(workspace).unwrap();
+    for &(name, units, machines) in variables {
+        let shape = vec![(units * UNIT_BYTES / 8) as usize];
+        let variable =
+            Variable { shape, shards: machines.len() as u32, ..adding_to(name).graph.variables()[0].clone() };
+        let declaration = Arc::new(Declaration { variable, first_value: None });
+        let homes =
+            machines.iter().map(|&machine| TaskId { machine: MachineId(machine), index: 0 }).collect();
+        world.ledger.change(&Change::In(id, Edit::CreateVariable(declaration, homes)));
+    }
+    world.elect();
+    let mut client = open(world, workspace);
+    let Ok(Reply::Saved(checkpoint)) = world.call(&mut client, Request::SaveFull) else { panic!() };
+    (client, checkpoint)
+}
+
+fn read(world: &mut World, workspace: &str, name: &str) -> Result<Reply, Error> {
+    let mut client = open(world, workspace);
+    let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut client, Request::Pin) else { panic!() };
+    world.call(&mut client, Request::Read(snapshot, name.into(), Rows::Range(0..1)))
+}
+
+/// The units on each of the tasks that the cluster has, the fullest first.
+fn units_held(world: &World) -> Vec<u64> {
+    let mut held = BTreeMap::<_, u64>::new();
+    for entry in world.ledger.workspaces.values().flat_map(|state| state.metadata.catalog.values()) {
+        for (shard, home) in entry.shards().filter(|(_, home)| home.machine.index() < world.agents.len()) {
+            *held.entry(home).or_default() += entry.declaration.shard_bytes(shard) / UNIT_BYTES;
+        }
+    }
+    let mut units: Vec<_> = held.into_values().collect();
+    units.sort_by(|a, b| b.cmp(a));
+    units
+}
+
+fn recover(world: &mut World) {
+    world.chores.clear();
+    lose_log_and_agents(world);
+    world.pass(seconds(10));
+}
+
+fn loads_from_store(world: &World) -> usize {
+    let reads_parts = |chore: &Chore| matches!(chore, Chore::Load(recipe) if !recipe.saved.is_empty());
+    world.chores.iter().filter(|order| reads_parts(&order.chore)).count()
+}
+
+fn set_quota(world: &mut World, units: u64) {
+    let allowance = Allowance { memory_bytes: Some(units * UNIT_BYTES), ..Allowance::default() };
+    let mut operator = open(world, "w");
+    world.call(&mut operator, Request::Allow(Subject::EachUser, allowance)).unwrap();
+}
+
+/// Runs a step on a small variable, so that a rollback has something to undo.
+fn run_a_step(world: &mut World) -> Client {
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    client
+}
+
+#[test]
+fn a_workspace_is_recovered_onto_the_tasks_that_it_was_saved_from() {
+    let mut world = World::new();
+    save_with(&mut world, "w", &[("a", 1, &[0]), ("b", 2, &[0, 0]), ("c", 3, &[0]), ("e", 6, &[1])]);
+    recover(&mut world);
+    assert_eq!((units_held(&world), loads_from_store(&world)), (vec![6, 6], 5));
+    read(&mut world, "w", "e").unwrap();
+}
+
+/// Neither the order of creation nor that of size finds this layout.
+#[test]
+fn so_are_several_that_shared_them() {
+    let mut world = World::new();
+    save_with(&mut world, "z", &[("a", 3, &[0])]);
+    save_with(&mut world, "y", &[("b", 3, &[0])]);
+    save_with(&mut world, "x", &[("c", 2, &[1]), ("d", 2, &[1]), ("e", 2, &[1])]);
+    recover(&mut world);
+    assert_eq!((units_held(&world), loads_from_store(&world)), (vec![6, 6], 5));
+}
+
+#[test]
+fn no_shard_takes_the_room_that_another_needs_while_a_task_is_late() {
+    let mut world = World::new();
+    save_with(&mut world, "w", &[("a", 1, &[0]), ("b", 6, &[1]), ("c", 5, &[0])]);
+    world.agents[1].connection = None;
+    recover(&mut world);
+    let outcome = read(&mut world, "w", "b");
+    assert!(matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("no room")), "{outcome:?}");
+    assert!(units_held(&world).is_empty());
+    world.join(1);
+    world.pass(seconds(5));
+    assert_eq!((units_held(&world), loads_from_store(&world)), (vec![6, 6], 3));
+}
+
+#[test]
+fn a_workspace_that_does_not_fit_stops_no_other() {
+    let mut world = World::new();
+    save_with(&mut world, "first", &[("a", 4, &[0]), ("b", 4, &[1])]);
+    save_with(&mut world, "second", &[("c", 1, &[0])]);
+    world.agents[1].connection = None;
+    recover(&mut world);
+    read(&mut world, "second", "c").unwrap();
+    assert_eq!(loads_from_store(&world), 1);
+}
+
+#[test]
+fn a_dropped_variable_never_crowds_out_a_model_that_was_saved_later() {
+    for is_drop_undone in [false, true] {
+        let mut world = World::new();
+        let (mut client, _) = save_with(&mut world, "w", &[("old", 5, &[0])]);
+        if is_drop_undone {
+            client = run_a_step(&mut world);
+        }
+        world.call(&mut client, Request::DropVariable("old".into())).unwrap();
+        save_with(&mut world, "later", &[("a", 5, &[0]), ("b", 5, &[1])]);
+        recover(&mut world);
+        assert_eq!(loads_from_store(&world), 2);
+        ["a", "b"].into_iter().for_each(|name| _ = read(&mut world, "later", name).unwrap());
+    }
+}
+
+#[test]
+fn a_restore_is_refused_unless_what_it_brings_back_fits() {
+    for (quota, others, words) in
+        [(7, &[("a", 4, &[0u32][..])][..], "quota"), (99, &[("a", 4, &[0]), ("b", 4, &[1])], "memory")]
+    {
+        let mut world = World::new();
+        set_quota(&mut world, quota);
+        let (mut client, checkpoint) = save_with(&mut world, "w", &[("old", 4, &[0])]);
+        world.call(&mut client, Request::DropVariable("old".into())).unwrap();
+        let (mut client, _) = save_with(&mut world, "w", others);
+        let outcome = world.call(&mut client, Request::Restore(checkpoint.id));
+        assert!(matches!(&outcome, Err(Error::Placement(why)) if why.message.contains(words)), "{outcome:?}");
+        assert_eq!(world.call(&mut client, Request::Losses), Ok(Reply::Losses(Vec::new())));
+    }
+}
+
+#[test]
+fn a_restore_brings_a_variable_back_where_there_is_room_now() {
+    for (other, expected) in [("other", vec![4, 4]), ("old", vec![4])] {
+        let mut world = World::new();
+        set_quota(&mut world, expected.iter().sum());
+        let (mut client, checkpoint) = save_with(&mut world, "w", &[("old", 4, &[0])]);
+        world.call(&mut client, Request::DropVariable("old".into())).unwrap();
+        let (mut client, _) = save_with(&mut world, "w", &[(other, 4, &[0])]);
+        world.call(&mut client, Request::Restore(checkpoint.id)).unwrap();
+        read(&mut world, "w", "old").unwrap();
+        assert_eq!(units_held(&world), expected);
+    }
+}
+
+#[test]
+fn a_variable_that_a_fault_brings_back_waits_for_its_quota() {
+    let mut world = World::new();
+    set_quota(&mut world, 5);
+    save_with(&mut world, "w", &[("old", 4, &[0])]);
+    let mut client = run_a_step(&mut world);
+    world.call(&mut client, Request::DropVariable("old".into())).unwrap();
+    let (mut other, _) = save_with(&mut world, "x", &[("new", 4, &[0])]);
+    world.restart_task(0);
+    world.pass(seconds(10));
+    assert_eq!(units_held(&world).iter().sum::<u64>(), 4);
+    world.call(&mut other, Request::DropVariable("new".into())).unwrap();
+    read(&mut world, "w", "old").unwrap();
+}

@@ -1,0 +1,113 @@
+//! Which drops a rollback undoes: a restore undoes all, and a fault only those that came after a step which it undoes.
+
+use stepwise_program::Placer;
+use stepwise_protocol::client::{Checkpoint, CompiledId, Loss, Reply, Request};
+use stepwise_protocol::control::Chore;
+use stepwise_protocol::{VariableId, WorkspaceId};
+
+use super::backups::lose_log_and_agents;
+use super::sharing::adding_to;
+use super::world::{Client, PARAMETER, World, seconds};
+
+const OLD: VariableId = VariableId(1);
+
+/// Each forces a rollback.
+const FAULTS: [fn(&mut World); 2] = [|world| world.restart_task(PARAMETER), lose_log_and_agents];
+
+fn create_u(world: &mut World, client: &mut Client) {
+    world.call(client, Request::Compile(CompiledId(1), Box::new(adding_to("u")), Placer::Cost)).unwrap();
+}
+
+/// The store has parts of "v" and of "u", which is [`OLD`].
+fn saved() -> (World, Client, Checkpoint) {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    create_u(&mut world, &mut client);
+    let Ok(Reply::Saved(checkpoint)) = world.call(&mut client, Request::SaveFull) else { panic!() };
+    (world, client, checkpoint)
+}
+
+fn drop_u(world: &mut World, client: &mut Client) {
+    world.call(client, Request::DropVariable("u".into())).unwrap();
+}
+
+fn id_of_u(world: &World) -> Option<VariableId> {
+    world.ledger.workspaces[&WorkspaceId(0)].metadata.variable("u").map(|(id, _)| id)
+}
+
+/// Lets a fault strike, and gives the loss once the shards have been loaded.
+fn suffer(world: &mut World, fault: fn(&mut World)) -> Loss {
+    world.chores.clear();
+    fault(world);
+    world.pass(seconds(5));
+    assert!(was_read_from_store(world, VariableId(0)));
+    let mut newcomer = world.client("newcomer");
+    let Ok(Reply::Losses(mut losses)) = world.call(&mut newcomer, Request::Losses) else { panic!() };
+    losses.pop().unwrap()
+}
+
+fn was_read_from_store(world: &World, variable: VariableId) -> bool {
+    let mut orders = world.chores.iter().filter(|order| order.shard.variable == variable);
+    orders.any(|order| matches!(&order.chore, Chore::Load(recipe) if !recipe.saved.is_empty()))
+}
+
+#[test]
+fn a_fault_undoes_no_drop_that_came_before_the_steps_it_undoes() {
+    for fault in FAULTS {
+        let (mut world, mut client, _) = saved();
+        drop_u(&mut world, &mut client);
+        create_u(&mut world, &mut client);
+        let new = id_of_u(&world);
+        world.run(&mut client, "b").unwrap();
+        world.pass(seconds(15));
+        let loss = suffer(&mut world, fault);
+        assert_eq!(id_of_u(&world), new);
+        assert!(loss.undone_drops.is_empty());
+    }
+}
+
+#[test]
+fn such_a_drop_outlasts_a_log_that_is_lost_as_soon_as_it_is_confirmed() {
+    let (mut world, mut client, _) = saved();
+    // This leaves the workspace wholly saved, and yet with witnesses in place of the store.
+    world.run(&mut client, "b").unwrap();
+    world.take_launches();
+    let mut rival = world.client("rival");
+    world.submit(&mut rival, "endless");
+    world.call(&mut client, Request::Save).unwrap();
+    drop_u(&mut world, &mut client);
+    suffer(&mut world, lose_log_and_agents);
+    assert_eq!(id_of_u(&world), None);
+}
+
+#[test]
+fn a_drop_that_came_after_an_undone_step_is_undone_and_named() {
+    for fault in FAULTS {
+        let (mut world, mut client, _) = saved();
+        world.run(&mut client, "b").unwrap();
+        drop_u(&mut world, &mut client);
+        create_u(&mut world, &mut client);
+        world.pass(seconds(2));
+        let loss = suffer(&mut world, fault);
+        assert_eq!(id_of_u(&world), Some(OLD));
+        assert!(was_read_from_store(&world, OLD));
+        assert_eq!(loss.undone_drops, ["u"]);
+    }
+}
+
+#[test]
+fn a_restore_undoes_every_drop_and_a_later_one_is_judged_afresh() {
+    let (mut world, mut client, checkpoint) = saved();
+    drop_u(&mut world, &mut client);
+    let Ok(Reply::Losses(losses)) = world.call(&mut client, Request::Restore(checkpoint.id)) else {
+        panic!()
+    };
+    assert_eq!(losses[0].undone_drops, ["u"]);
+    assert_eq!(id_of_u(&world), Some(OLD));
+    world.acknowledge(&mut client, losses[0].generation);
+    world.run(&mut client, "b").unwrap();
+    drop_u(&mut world, &mut client);
+    suffer(&mut world, FAULTS[0]);
+    assert_eq!(id_of_u(&world), Some(OLD));
+}
