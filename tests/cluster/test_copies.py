@@ -211,3 +211,17 @@ def test_a_copy_that_was_left_behind_catches_up_on_only_the_rows_that_changed():
         assert session.losses() == []
         assert state(session) == state_after(30, rows=rows)
         assert received() < rows * 16 * 4 / 10
+
+
+def test_a_variable_has_the_most_copies_that_its_graph_has_asked_for():
+    with sw.local(2, 1, machines=3) as cluster:
+        g = sw.Graph()
+        items = g.variable("items", (100, 4), init=1, copies=2)
+        g.variable("items/adagrad", items.shape, init=0.1, trainable=False)
+        assert g.variable("items", (100, 4), init=1).copies == 2
+        session = cluster.session()
+        session.compile(updates=sw.optim.Adagrad().minimize(items.sum())).run()
+        assert {it.name: len(it.standbys[0]) for it in session.variables()} == {
+            "items": 1,
+            "items/adagrad": 1,
+        }

@@ -193,6 +193,12 @@ impl Graph {
         &self.variables[id.index()]
     }
 
+    /// Asks for at least this many copies of a variable, which changes nothing that the graph computes.
+    pub fn raise_copies(&mut self, id: VariableRef, copies: u32) {
+        let variable = &mut self.variables[id.index()];
+        variable.copies = variable.copies.max(copies);
+    }
+
     /// Says where a variable's shards have been cut, which changes nothing that the graph computes.
     pub fn set_cuts(&mut self, id: VariableRef, cuts: crate::Cuts) {
         self.variables[id.index()].cuts = cuts;

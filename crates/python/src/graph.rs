@@ -144,6 +144,11 @@ impl PyGraph {
         Ok(self.graph.declare(variable).map_err(graph_error)?.0)
     }
 
+    /// See [`Graph::raise_copies`].
+    fn raise_copies(&mut self, variable: u32, copies: u32) {
+        self.graph.raise_copies(stepwise_graph::VariableRef(variable), copies);
+    }
+
     /// What is known of a node.
     fn describe<'py>(&self, py: Python<'py>, id: u32) -> PyResult<PyNode<'py>> {
         let node =

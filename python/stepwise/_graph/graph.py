@@ -150,6 +150,8 @@ class Graph:
             is_fallback = name in self._warm_started and not isinstance(init, Import)
             if digest not in (None, self._initializers[name]) and not is_fallback:
                 warn_of_unused_initializers([name], f"it was declared at {existing.origin}. {_AFRESH}")
+            existing.copies = max(existing.copies, copies)
+            self._nodes.native.raise_copies(existing._index, copies)
             return existing
         self._initializers[name] = digest
         index = self._nodes.native.declare(
