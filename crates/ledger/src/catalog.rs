@@ -281,11 +281,6 @@ impl Entry {
         self.shards().flat_map(|(shard, _)| self.holders(shard).map(move |task| (shard, task)))
     }
 
-    /// How many more copies its shards should have, in all.
-    pub fn missing_copies(&self) -> u32 {
-        self.standbys.iter().map(|standbys| self.copies.saturating_sub(1 + standbys.len() as u32)).sum()
-    }
-
     /// Gives it even shards, with these holders.
     pub fn divide(&mut self, Division { homes, standbys, .. }: &Division) {
         let variable = &mut Arc::make_mut(&mut self.declaration).variable;

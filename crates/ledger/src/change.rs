@@ -16,6 +16,7 @@ use stepwise_protocol::{
 };
 use stepwise_tensor::Tensor;
 
+use super::agents::Agents;
 use super::catalog::{Declaration, Division, SavedState};
 use super::fragments::Fragment;
 use super::history::Request;
@@ -64,6 +65,8 @@ pub enum Change {
         /// Whether a new leader should now expect it.
         presence: Presence,
     },
+    /// Another life of a machine's agent has taken its name, or has been kept out.
+    Agents(MachineId, Agents),
     /// An operator has begun to drain a machine, or has called that off.
     Drain(MachineId, bool),
     /// A machine has joined again with another label.

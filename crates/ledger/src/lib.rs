@@ -3,6 +3,7 @@
 //! The ledger decides nothing. The coordinator describes each decision as a change,
 //! and every master makes the same changes in the same order.
 
+pub mod agents;
 pub mod catalog;
 pub mod change;
 mod checkpoints;
@@ -33,6 +34,7 @@ use stepwise_program::{TaskId, TaskSpec};
 use stepwise_protocol::client::{Allowance, Subject};
 use stepwise_protocol::{ClusterId, ShardId, StoreId, WorkspaceId};
 
+use self::agents::Agents;
 use self::change::{Change, Edit};
 use self::drops::PastDrops;
 use self::fragments::Fragment;
@@ -110,6 +112,8 @@ pub struct MachineEntry {
     pub draining: bool,
     /// Whether a new leader should expect it.
     pub presence: Presence,
+    /// The lives of the agents that have come under its name.
+    pub agents: Agents,
 }
 
 /// Whether a new leader should expect a machine.
@@ -301,6 +305,7 @@ impl Ledger {
                 let before = std::mem::replace(&mut machine.presence, *presence);
                 self.count_presence(before, *presence);
             }
+            Change::Agents(id, agents) => self.machines[id.index()].agents.clone_from(agents),
             Change::Drain(id, draining) => self.machines[id.index()].draining = *draining,
             Change::Zone(id, zone) => self.machines[id.index()].zone.clone_from(zone),
             Change::Absences(absences) => self.absences.clone_from(absences),

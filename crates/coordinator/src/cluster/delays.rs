@@ -240,6 +240,7 @@ mod tests {
             spare: false,
             draining: false,
             presence: Presence::Present,
+            agents: Default::default(),
         }));
         for &(machine, source, millis) in reports {
             let delay = Delay { source, length: Duration::from_millis(millis), ended_ago: Duration::ZERO };

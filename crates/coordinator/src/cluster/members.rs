@@ -87,6 +87,8 @@ pub(crate) struct Machine {
     pub frozen: BTreeMap<u16, Duration>,
     /// The lives that the leader has ordered ended, which are no step's fault.
     pub condemned: BTreeMap<u16, Incarnation>,
+    /// The other agents that have asked for its name during this connection, and when each first did.
+    pub turned_away: BTreeMap<Incarnation, Duration>,
 }
 
 /// A task that its agent has found halted.

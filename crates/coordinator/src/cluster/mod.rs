@@ -4,7 +4,7 @@
 //! fail together. `relays` gathers their heartbeats, and `kept_plans` lists what they have from the last leader.
 //! `hosts` says which may take a shard, `live_copies` which shards each has, and `shard_bytes` what those take. `faults` names what can go
 //! wrong, and `delays` keeps what has slowed steps down. `gauges` and `demand` tell the planner how fast and how busy the
-//! cluster is.
+//! cluster is. `namesakes` decides between agents that come under one name.
 
 pub mod absences;
 pub mod delays;
@@ -15,6 +15,7 @@ pub mod hosts;
 pub mod kept_plans;
 pub mod live_copies;
 pub mod members;
+mod namesakes;
 pub mod relays;
 pub mod shard_bytes;
 pub mod zones;

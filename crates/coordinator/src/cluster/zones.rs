@@ -22,10 +22,4 @@ impl Context {
         let (home, standbys) = (entry.homes[shard as usize], &entry.standbys[shard as usize]);
         !standbys.is_empty() && standbys.iter().all(|task| self.zone(task.machine) == self.zone(home.machine))
     }
-
-    /// How many more copies a variable needs. One in the same zone as the others does not count, if there are other zones.
-    pub fn missing_copies(&self, entry: &Entry) -> u32 {
-        let exposed = entry.shards().filter(|&(shard, _)| self.are_in_one_zone(entry, shard)).count();
-        entry.missing_copies() + if exposed > 0 && self.has_zones() { exposed as u32 } else { 0 }
-    }
 }

@@ -179,12 +179,10 @@ impl Coordinator {
         }
         let known = self.cx.members.by_name.get(&join.name).copied();
         if let Some(id) = known {
-            let machine = &self.cx.members.machines[id.index()];
-            if machine.connection.is_some() && machine.incarnation != join.incarnation {
-                // Either may be the one that was replaced. The other gets its turn if this one falls silent.
+            if self.cx.keeps_out(id, join.incarnation) {
                 return self.cx.out.at_once(Effect::Close(connection));
             }
-            if machine.heard.is_none() {
+            if self.cx.members.machines[id.index()].heard.is_none() {
                 self.cx.members.found_at = self.cx.now;
             }
             self.lose(id);
@@ -226,6 +224,8 @@ impl Coordinator {
     /// A machine keeps its id, and so its shards, for as long as it offers the same tasks.
     fn enrol(&mut self, known: Option<MachineId>, join: &Join) -> MachineId {
         let (spare, presence) = (join.spare, Presence::Present);
+        let before = known.map(|id| self.cx.ledger.machines[id.index()].agents.clone()).unwrap_or_default();
+        let agents = before.held_by(join.incarnation);
         if let Some(id) = known {
             let entry = &self.cx.ledger.machines[id.index()];
             if entry.tasks == join.tasks {
@@ -235,6 +235,9 @@ impl Coordinator {
                 }
                 if has_moved {
                     self.cx.record(Change::Zone(id, join.zone.clone()));
+                }
+                if agents != before {
+                    self.cx.record(Change::Agents(id, agents));
                 }
                 return id;
             }
@@ -247,6 +250,7 @@ impl Coordinator {
             zone: join.zone.clone(),
             draining: false,
             presence,
+            agents,
         };
         self.cx.record(Change::AddMachine(entry));
         let id = MachineId(self.cx.members.machines.len() as u32);

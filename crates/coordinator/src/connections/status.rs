@@ -1,5 +1,7 @@
 //! The cluster as its leader sees it.
 
+use std::collections::BTreeSet;
+
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{LeaderLoad, MachineStatus, Status, Subject, TaskStatus, WorkspaceStatus};
 
@@ -32,8 +34,13 @@ impl Coordinator {
     fn machine_statuses(&self) -> Vec<MachineStatus> {
         let cx = &self.cx;
         let (used, reserve) = (cx.shard_bytes(), cx.reserve());
-        let is_in_use =
-            |task| used.contains_key(&task) || cx.plans_on.get(&task).is_some_and(|&plans| plans > 0);
+        // A copy in the making may be a shard's only one by the time that its machine is stopped.
+        let receiving: BTreeSet<_> = cx.incoming.values().map(|&(task, _)| task).collect();
+        let is_in_use = |task| {
+            used.contains_key(&task)
+                || receiving.contains(&task)
+                || cx.plans_on.get(&task).is_some_and(|&plans| plans > 0)
+        };
         let statuses = cx.machines().map(|(id, entry)| {
             let machine = &cx.members.machines[id.index()];
             let tasks = (0..).zip(&entry.tasks).map(|(index, spec)| {
@@ -88,7 +95,9 @@ impl Coordinator {
                 is_checkpoint_damaged: metadata
                     .base()
                     .is_some_and(|base| state.saving.damage_in(base).is_some()),
-                missing_copies: metadata.catalog.values().map(|entry| self.cx.missing_copies(entry)).sum(),
+                missing_copies: self.workspaces[id]
+                    .shards()
+                    .missing_copies(&self.cx, self.workspaces[id].steps().is_epoch_broken()),
             }
         });
         statuses.collect()

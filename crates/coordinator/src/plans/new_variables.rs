@@ -1,7 +1,7 @@
 //! The variables that a step declares and the workspace lacks. They are checked before the step is planned, and created
 //! where its plan has put them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stepwise_graph::{Cuts, Sharding, Variable};
@@ -155,7 +155,7 @@ pub(super) fn cuts(variables: &[Variable], bindings: &Bindings) -> Vec<Cuts> {
     variables.iter().zip(bindings).map(cuts).collect()
 }
 
-/// Whether new variables' homes are still up, and still have room if other workspaces have taken any of it.
+/// Whether new variables' homes are still up and not drained, and still have room if other workspaces have taken any of it.
 fn fit(
     cx: &Context,
     id: WorkspaceId,
@@ -171,7 +171,8 @@ fn fit(
         }
     }
     let (now, new_bytes) = (cx.whole_cluster(), new.iter().map(|(declaration, _)| declaration.bytes()).sum());
-    needed.keys().all(|&home| cx.outage(home).is_none())
+    let usable: BTreeSet<_> = cx.cluster().tasks.into_iter().map(|task| task.id).collect();
+    needed.keys().all(|home| usable.contains(home))
         && now.tasks.iter().zip(cx.leaving_room(now.clone(), id, new_bytes).tasks).all(|(bare, task)| {
             let is_as_planned = bare.used_bytes <= used.get(&task.id).copied().unwrap_or(0);
             needed

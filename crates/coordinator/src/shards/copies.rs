@@ -76,6 +76,22 @@ impl Shards {
         self.copies.are_settled()
     }
 
+    /// How many more copies the shards that should have several need. A copy counts only while its task can be reached, and has said
+    /// that it holds it. One in the same zone as the others does not count, if there are other zones. What tasks have said
+    /// no longer holds once the epoch is broken.
+    pub fn missing_copies(&self, cx: &Context, is_epoch_broken: bool) -> u32 {
+        let has_zones = cx.has_zones();
+        let missing = |(shard, entry): (ShardId, &Entry)| {
+            let sound = entry
+                .holders(shard.index)
+                .filter(|&task| !is_epoch_broken && self.is_sound(cx, shard, task))
+                .count();
+            let is_exposed = has_zones && cx.are_in_one_zone(entry, shard.index);
+            entry.copies.saturating_sub(sound as u32).max(is_exposed.into())
+        };
+        shards(cx.metadata(self.id)).filter(|(_, entry)| entry.copies > 1).map(missing).sum()
+    }
+
     /// Changes the holders that should change, and opens streams for the copies that are missing.
     #[must_use]
     pub fn review_copies(&mut self, cx: &mut Context, needs: &Needs) -> Option<Interruption> {

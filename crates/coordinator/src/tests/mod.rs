@@ -14,6 +14,8 @@ mod large_workspaces;
 mod loads;
 mod long_steps;
 mod long_turns;
+mod maintenance;
+mod namesakes;
 mod old_disks;
 mod order;
 mod parameter_tasks;

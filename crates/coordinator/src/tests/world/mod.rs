@@ -218,6 +218,13 @@ impl World {
         self.settle();
     }
 
+    /// Another life of a machine's agent asks to join under its name. Says whether it was let in.
+    pub fn admits_namesake(&mut self, machine: usize, incarnation: Incarnation) -> bool {
+        let (connection, join) = (ConnectionId(self.fresh_id()), self.introduction(machine));
+        self.input(Input::Report(connection, Report::Join(Box::new(Join { incarnation, ..join }))));
+        !self.closed.contains(&connection)
+    }
+
     pub fn disconnect(&mut self, machine: usize) {
         let connection = self.agents[machine].connection.take().unwrap();
         self.input(Input::Disconnected(connection));
@@ -443,8 +450,12 @@ impl World {
 
     fn send_join(&mut self, machine: usize) {
         self.agents[machine].connection = Some(ConnectionId(self.fresh_id()));
+        self.queue_report(machine, Report::Join(Box::new(self.introduction(machine))));
+    }
+
+    fn introduction(&self, machine: usize) -> Join {
         let kind = if machine == COMPUTE { TaskKind::Compute } else { TaskKind::Parameter };
-        let join = Join {
+        Join {
             host: Default::default(),
             name: format!("machine-{machine}"),
             incarnation: Incarnation(self.agents[machine].boots),
@@ -461,8 +472,7 @@ impl World {
             health: self.health(machine),
             workspaces: Vec::new(),
             memo: self.agents[machine].memo.clone(),
-        };
-        self.queue_report(machine, Report::Join(Box::new(join)));
+        }
     }
 
     fn queue_report(&mut self, machine: usize, report: Report) {

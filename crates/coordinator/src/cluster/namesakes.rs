@@ -1,0 +1,61 @@
+//! Decides between agents that come under one name.
+//!
+//! A new agent is most likely a restart, and gets the name as soon as the old one's connection is gone. But one that has been
+//! replaced, or has run beside the holder, is a *namesake*. It lacks the machine's shards, so to let it in at an election or a break
+//! in the holder's connection would roll workspaces back.
+
+use std::time::Duration;
+
+use stepwise_ledger::Presence;
+use stepwise_ledger::agents::MOST_NAMESAKES;
+use stepwise_ledger::change::Change;
+use stepwise_program::{MachineId, TaskId};
+use stepwise_protocol::Incarnation;
+
+use crate::context::Context;
+
+/// An agent that is still heard this long after another asked for its name runs beside that one, and has not been restarted.
+const OVERLAP: Duration = Duration::from_secs(1);
+
+impl Context {
+    /// Whether an agent must not have a machine's name now. It will ask again.
+    pub fn keeps_out(&mut self, id: MachineId, agent: Incarnation) -> bool {
+        let machine = &self.members.machines[id.index()];
+        if self.ledger.machines[id.index()].agents.is_namesake(agent) {
+            return !self.is_holder_given_up(id);
+        }
+        let is_taken = machine.connection.is_some() && machine.incarnation != agent;
+        if is_taken {
+            self.note_turned_away(id, agent);
+        }
+        is_taken
+    }
+
+    fn note_turned_away(&mut self, id: MachineId, agent: Incarnation) {
+        let machine = &mut self.members.machines[id.index()];
+        let first_asked = *machine.turned_away.entry(agent).or_insert(self.now);
+        if machine.heard > Some(first_asked + OVERLAP) {
+            machine.turned_away.remove(&agent);
+            let entry = &self.ledger.machines[id.index()];
+            tracing::warn!(machine = entry.name, "two agents have one name, and the later is kept out");
+            self.record(Change::Agents(id, entry.agents.with_namesake(agent)));
+        } else if machine.turned_away.len() > MOST_NAMESAKES {
+            machine.turned_away.pop_first();
+        }
+    }
+
+    /// Whether the agent that has the name is away, and either has no copy of any shard or has had its grace.
+    fn is_holder_given_up(&mut self, id: MachineId) -> bool {
+        let entry = &self.ledger.machines[id.index()];
+        if entry.presence == Presence::Present {
+            return false;
+        }
+        let absences = (0..entry.tasks.len() as u16).map(|index| self.absence(TaskId { machine: id, index }));
+        let has_had_grace = absences.max().flatten() >= Some(self.settings.shard_grace);
+        has_had_grace
+            || !Vec::from_iter(self.ledger.workspaces.keys().copied()).into_iter().any(|workspace| {
+                self.state(workspace).lagging.iter().any(|(_, copy)| copy.task.machine == id)
+                    || self.live_copies(workspace).machines.contains(&id)
+            })
+    }
+}
