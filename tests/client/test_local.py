@@ -188,3 +188,9 @@ def test_a_master_and_agents_started_by_hand_make_a_cluster(tmp_path, address):
         for node in nodes:
             node.kill()
             node.wait()
+
+
+def test_the_executable_is_found_without_a_call_that_is_unsafe_among_threads(monkeypatch):
+    """The first call of `sysconfig.get_path` shows other threads a table that is half filled."""
+    monkeypatch.delattr("sysconfig.get_path")
+    assert executable().exists()

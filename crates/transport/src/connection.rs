@@ -105,6 +105,7 @@ impl Connection {
                 Stream::Plain(socket)
             }
             Some(tls) => {
+                tls.refresh().await;
                 if service == Service::Agent {
                     socket.write_u8(AGENT).await?;
                 }
@@ -156,6 +157,7 @@ impl Connection {
         } else {
             handshake_limiter.take_turn().await;
         }
+        tls.refresh().await;
         let attempt = handshake_limiter.begin(address.ip(), first == [AGENT]).await.ok_or(Error::Closed)?;
         let mut stream = tokio_rustls::TlsAcceptor::from(tls.server.clone()).accept(socket).await?;
         let peer = Peer::from_certificates(stream.get_ref().1.peer_certificates())?;

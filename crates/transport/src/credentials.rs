@@ -46,7 +46,9 @@ pub fn create(folder: &Path) -> Result<PathBuf> {
 
 /// Like [`create`], for a certificate that lasts this long.
 pub fn create_lasting(folder: &Path, lifetime: Duration) -> Result<PathBuf> {
+    refuse_holders_folder(folder)?;
     refuse_to_overwrite(&folder.join(AUTHORITY_KEY_FILE))?;
+    refuse_to_overwrite(&folder.join(AUTHORITY_FILE))?;
     refuse_to_overwrite(&node_folder(folder).join(KEY_FILE))?;
     make_authority(folder, "")?;
     issue(folder, node().map_err(failure(folder))?, node_folder(folder), lifetime)
@@ -76,6 +78,7 @@ pub fn renew(folder: &Path, name: Option<&str>, lifetime: Duration) -> Result<Pa
 
 /// Makes a new authority, which signs from now on, and has every holder trust it beside the old ones.
 pub fn add_authority(folder: &Path) -> Result<()> {
+    refuse_holders_folder(folder)?;
     make_authority(folder, &read(folder, AUTHORITY_FILE)?)?;
     hand_out_authorities(folder)
 }
@@ -222,6 +225,16 @@ fn read(folder: &Path, name: &str) -> Result<String> {
 fn expiry_in(folder: &Path, name: &str) -> Result<Duration> {
     let path = folder.join(name);
     expiry_of(&CertificateDer::from_pem_file(&path).map_err(failure(&path))?).map_err(failure(&path))
+}
+
+/// Whoever runs with that folder would trust the new authority at once, and have its key.
+fn refuse_holders_folder(folder: &Path) -> Result<()> {
+    if [CERTIFICATE_FILE, KEY_FILE].iter().any(|name| folder.join(name).exists()) {
+        return Err(failure(folder)(
+            "this is a node's or a user's folder; give the authority's, which holds `node`",
+        ));
+    }
+    Ok(())
 }
 
 fn refuse_to_overwrite(path: &Path) -> Result<()> {

@@ -1,12 +1,13 @@
 //! One holder's credentials, which follow their files.
 //!
-//! Every handshake looks at whether the files have changed, so certificates and authorities are replaced with no
-//! restart. Files that are missing, or only partly replaced, leave the last good credentials in use.
+//! Every handshake has the files looked at, so certificates and authorities are replaced with no restart. That happens on
+//! another thread, since a file system can hang. Files that hang, are missing, or are only partly replaced leave the last good
+//! credentials in use.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::time::{Duration, Instant};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, WebPkiServerVerifier};
@@ -17,10 +18,16 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{DigitallySignedStruct, DistinguishedName, RootCertStore, SignatureScheme};
+use tokio::sync::watch;
 
 use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, failure};
 use crate::expiry::expiry_of;
 use crate::{Peer, Result};
+
+/// How long a handshake waits for a look at the credentials' files. None waits for a look that has already taken longer.
+const LOOK_PATIENCE: Duration = Duration::from_secs(1);
+/// How long the first reading of the credentials' files may take.
+const LOAD_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Each file's inode, size and time of change.
 type Stamp = [Option<(u64, u64, i64, i64)>; 3];
@@ -30,7 +37,22 @@ type Verified<T> = Result<T, rustls::Error>;
 pub(crate) struct Keyring {
     folder: PathBuf,
     provider: Arc<CryptoProvider>,
-    loaded: Mutex<(Stamp, Arc<Keys>)>,
+    state: Mutex<State>,
+    /// The last request that a finished look has served.
+    served: watch::Sender<u64>,
+}
+
+#[derive(Debug)]
+struct State {
+    keys: Arc<Keys>,
+    /// That of the files when they were last read successfully.
+    read: Stamp,
+    /// That of the files when the log was last told that they cannot be used.
+    logged: Option<Stamp>,
+    /// How many looks have been asked for.
+    requests: u64,
+    /// When the look that is under way began, if one is.
+    looking_since: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -46,22 +68,80 @@ pub(crate) struct Keys {
 impl Keyring {
     pub fn load(folder: &Path, provider: Arc<CryptoProvider>) -> Result<Self> {
         let folder = std::path::absolute(folder).map_err(failure(folder))?;
-        let loaded = Mutex::new((stamp(&folder), Arc::new(Keys::read(&folder, &provider)?)));
-        Ok(Self { folder, provider, loaded })
+        let ((sender, outcome), place, its_provider) = (mpsc::channel(), folder.clone(), provider.clone());
+        spawn(move || drop(sender.send((stamp(&place), Keys::read(&place, &its_provider)))))
+            .map_err(failure(&folder))?;
+        let (read, keys) = outcome
+            .recv_timeout(LOAD_PATIENCE)
+            .map_err(|_| failure(&folder)("the folder does not answer"))?;
+        let state = State { keys: Arc::new(keys?), read, logged: None, requests: 0, looking_since: None };
+        Ok(Self { folder, provider, state: Mutex::new(state), served: watch::Sender::new(0) })
     }
 
+    /// The last good ones. This never touches the files.
     pub fn keys(&self) -> Arc<Keys> {
-        let (now, mut loaded) =
-            (stamp(&self.folder), self.loaded.lock().unwrap_or_else(PoisonError::into_inner));
-        if std::mem::replace(&mut loaded.0, now) != now {
-            match Keys::read(&self.folder, &self.provider) {
-                Ok(keys) if keys.holder == loaded.1.holder => loaded.1 = Arc::new(keys),
-                Ok(keys) => tracing::warn!(holder = %keys.holder, "the new credentials are somebody else's"),
-                Err(error) => tracing::warn!(%error, "the credentials have changed, and cannot be used yet"),
+        self.state().keys.clone()
+    }
+
+    /// Returns once the keys are as new as the files were at the call, unless the files are slow to answer.
+    pub async fn refresh(self: &Arc<Self>) {
+        if let Some(request) = self.request_look() {
+            let mut served = self.served.subscribe();
+            let _ = tokio::time::timeout(LOOK_PATIENCE, served.wait_for(|&served| served >= request)).await;
+        }
+    }
+
+    /// Has the files looked at, by at most one thread at a time. Gives the request's number, if it is worth waiting for.
+    pub fn request_look(self: &Arc<Self>) -> Option<u64> {
+        let (mut state, keyring) = (self.state(), self.clone());
+        state.requests += 1;
+        if state.looking_since.is_none() {
+            spawn(move || keyring.serve_requests()).ok()?;
+            state.looking_since = Some(Instant::now());
+        }
+        state.looking_since.filter(|since| since.elapsed() < LOOK_PATIENCE).map(|_| state.requests)
+    }
+
+    fn serve_requests(&self) {
+        loop {
+            let request = self.state().requests;
+            self.look();
+            self.served.send_replace(request);
+            let mut state = self.state();
+            state.looking_since = (state.requests > request).then(Instant::now);
+            if state.looking_since.is_none() {
+                return;
             }
         }
-        loaded.1.clone()
     }
+
+    /// A read that fails may have failed for a passing reason, so the next look tries again.
+    fn look(&self) {
+        let now = stamp(&self.folder);
+        if self.state().read == now {
+            return;
+        }
+        let trouble = match Keys::read(&self.folder, &self.provider) {
+            Ok(keys) if keys.holder == self.keys().holder => {
+                let mut state = self.state();
+                (state.keys, state.read) = (Arc::new(keys), now);
+                return;
+            }
+            Ok(keys) => format!("they are for {}", keys.holder),
+            Err(error) => error.to_string(),
+        };
+        if self.state().logged.replace(now) != Some(now) {
+            tracing::warn!(error = trouble, "the credentials have changed, and cannot be used yet");
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn spawn(work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    std::thread::Builder::new().name("credentials".into()).spawn(work).map(drop)
 }
 
 fn stamp(folder: &Path) -> Stamp {

@@ -133,6 +133,16 @@ impl Tls {
         ServerName::try_from(NODE_NAME).expect("the constant is a DNS name")
     }
 
+    /// Takes up renewed files for a handshake that is about to begin. It waits only briefly for files that hang.
+    pub(crate) async fn refresh(&self) {
+        self.keyring.refresh().await;
+    }
+
+    /// Begins the same, for a caller that must not wait.
+    pub fn begin_refresh(&self) {
+        self.keyring.request_look();
+    }
+
     /// How long the certificate that is in use now has left.
     pub fn time_left(&self) -> Duration {
         self.keyring.keys().expiry.saturating_sub(self.clock.now())

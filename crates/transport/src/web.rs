@@ -41,6 +41,7 @@ pub async fn visit(address: &str, security: &Security) -> Result<Box<dyn Stream>
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
     let Some(tls) = security.tls() else { return Ok(Box::new(socket)) };
+    tls.refresh().await;
     let connector = tokio_rustls::TlsConnector::from(tls.client.clone());
     Ok(Box::new(connector.connect(Tls::server_name(), socket).await?))
 }

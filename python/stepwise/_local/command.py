@@ -10,14 +10,13 @@ from pathlib import Path
 
 from stepwise.errors import LaunchError
 
+# They are looked up on import, because the first call of `get_path` is not safe among threads.
+_SCRIPT_FOLDERS = sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user")
+
 
 def executable() -> Path:
     """The native `stepwise` command that was installed with this package."""
-    folders = [
-        sysconfig.get_path("scripts"),
-        sysconfig.get_path("scripts", "posix_user"),
-        *os.get_exec_path(),
-    ]
+    folders = [*_SCRIPT_FOLDERS, *os.get_exec_path()]
     if found := shutil.which("stepwise", path=os.pathsep.join(folders)):
         return Path(found)
     raise LaunchError("the `stepwise` executable is not installed; run `pip install .` again")

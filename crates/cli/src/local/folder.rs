@@ -86,10 +86,15 @@ impl Folder {
 
     /// Makes the credentials if there are none, and gives the nodes' folder.
     pub(super) fn ensure_credentials(&self) -> anyhow::Result<PathBuf> {
-        let root = self.0.join("credentials");
+        let (root, draft) = (self.0.join("credentials"), self.0.join("credentials.new"));
         if !root.exists() {
-            credentials::create(&root)?;
-            credentials::add_user(&root, USER)?;
+            // A start that was killed leaves only a draft, which nobody has used.
+            if draft.exists() {
+                fs::remove_dir_all(&draft)?;
+            }
+            credentials::create(&draft)?;
+            credentials::add_user(&draft, USER)?;
+            fs::rename(draft, &root)?;
         }
         Ok(credentials::node_folder(&root))
     }

@@ -20,6 +20,7 @@ pub(super) struct Session {
 
 impl Session {
     pub(super) fn new(tls: &Tls, dials: bool) -> io::Result<Self> {
+        tls.begin_refresh();
         let connection = match dials {
             true => ClientConnection::new(tls.client.clone(), Tls::server_name()).map(Connection::from),
             false => ServerConnection::new(tls.server.clone()).map(Connection::from),
