@@ -14,6 +14,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The master at {{ $labels.instance }} does not answer.
+      - alert: StepwiseMasterNotVoting
+        # Each master reports this of itself.
+        expr: stepwise_is_voter == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The master at {{ $labels.instance }} runs, and does not vote.
       - alert: StepwiseStoreFailing
         expr: max(stepwise_store_failing) == 1
         for: 2m

@@ -1,12 +1,21 @@
-"""Causes each failure in docs/runbook.md, and follows its section: every block in order, and all of them."""
+"""Causes each failure in docs/runbook.md, and follows its section: every block in order, and all of them.
+
+Another job trains meanwhile, and afterwards the leader is killed.
+"""
 
 import contextlib
+import json
+import math
 import os
 import re
 import shutil
 import signal
 import socket
 import subprocess
+import threading
+import time
+from concurrent.futures import Future
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -26,10 +35,57 @@ def drill(heading, **settings):
     return lambda function: DRILLS.setdefault(heading, (function, settings))[0]
 
 
+class Training:
+    """A job in a workspace of its own, which trains until it is finished."""
+
+    def __init__(self, cluster, copies):
+        self.session, g = cluster.session("bystander"), sw.Graph(copies=copies)
+        counts = g.variable("counts", (4,), "int64", shards=2)
+        self._step = self.session.compile(counts.max(), counts.add(1))
+        self.session.save()
+        self._begun, self._ended, self._end, self._is_finishing = 0, 0, math.inf, False
+        self._report = Future()
+        threading.Thread(target=self._train, daemon=True).start()
+        self.goes_on()
+
+    def goes_on(self):
+        goal = self._begun + 2
+        eventually(lambda: self._report.done() or self._ended >= goal)
+        if self._report.done():
+            self._report.result()
+
+    def finish(self):
+        if not self._is_finishing:
+            self.goes_on()
+            self._is_finishing = True
+            eventually(self._report.done)
+            self._report.result()
+            assert self.session.read("counts").tolist() == [self._end] * 4
+
+    def _train(self):
+        try:
+            self._report.set_result(sw.fit(self._step, self._batch, 2, 3.0, on_result=self._check))
+        except BaseException as error:
+            self._report.set_exception(error)
+
+    def _batch(self, index):
+        if self._is_finishing:
+            self._end = min(self._end, self._begun)
+        if index >= self._end:
+            return None
+        self._begun = max(self._begun, index + 1)
+        return {}
+
+    def _check(self, index, result):
+        assert result.value == index
+        self._ended = index + 1
+        time.sleep(0.01)
+
+
 class Site:
     """Five steps are saved, and three more are not. Machines 0 and 1 hold shards, and 2 and 3 compute."""
 
-    def __init__(self, cluster, section, folder, copies):
+    def __init__(self, cluster, section, folder, copies, stack):
         self.cluster, self.blocks, self.folder = cluster, blocks(section), folder
         self.session, g = cluster.session("ranker"), sw.Graph(copies=copies)
         counts, ids = g.variable("counts", (4,), "int64", shards=2), g.input("ids", (4,), "int64")
@@ -39,6 +95,8 @@ class Site:
         self.train(5)
         self.session.save()
         self.train(3)
+        self.stack, self.newcomers = stack, {}
+        self.training = Training(cluster, copies)
 
     def train(self, steps):
         return sw.fit(self.step, [self.batch] * steps, final_save=False)
@@ -78,6 +136,27 @@ class Site:
             shutil.rmtree(master.data)
         for name in names:
             self.cluster.restart(name)
+
+    def roles(self):
+        return {
+            it["address"]: it["role"] for it in json.loads(self.shell("stepwise masters --json"))["masters"]
+        }
+
+    def outlasts_an_election(self):
+        members = self.roles()
+        for master in self.cluster.nodes("master"):
+            if master.pid is None and master.address in members:
+                self.cluster.restart(master)
+        well = ["follower", "follower", "leader"]
+        roles = eventually(lambda: sorted((now := self.roles()).values()) == well and now)
+        self.training.goes_on()
+        sessions, count = (self.session, self.training.session), self.session.read("counts")[0]
+        losses = [len(session.losses()) for session in sessions]
+        pids = {master.address: master.pid for master in self.cluster.nodes("master")} | self.newcomers
+        os.kill(next(pids[address] for address in roles if roles[address] == "leader"), signal.SIGKILL)
+        self.goes_on_from(count)
+        self.training.finish()
+        assert [len(session.losses()) for session in sessions] == losses
 
     def is_told_of_a_loss(self):
         with pytest.raises(sw.StepsLost) as lost:
@@ -133,7 +212,7 @@ def with_copy(site):
     assert not site.session.losses()
 
 
-@drill("A shard is lost and has no copy")
+@drill("A shard is lost and has no copy", rolls_back=True)
 def without_copy(site):
     site.cluster.restart("machine-0", wait=True)
     eventually(lambda: site.cluster.status()["workspaces"][0]["lost_steps"] == 3)
@@ -171,7 +250,7 @@ def empty_disk(site):
     site.goes_on_from(8)
 
 
-@drill("Most or all masters restart together")
+@drill("Most or all masters restart together", rolls_back=True)
 def restart_together(site):
     for name in site.masters():
         site.send(name)
@@ -184,7 +263,7 @@ def restart_together(site):
     site.goes_on_from(5)
 
 
-@drill("The masters' log is gone or old")
+@drill("The masters' log is gone or old", rolls_back=True)
 def log_gone(site):
     site.restart_without_logs(site.masters())
     site.is_told_of_a_loss()
@@ -202,6 +281,27 @@ def zombie(site):
     site.follow(until="machine-0 +up")
     site.goes_on_from(10)
 
+    # The same again, and this time another agent takes its name.
+    def machine():
+        return next(it for it in site.cluster.status()["machines"] if it["name"] == "machine-0")
+
+    eventually(lambda: not any(it["missing_copies"] for it in site.cluster.status()["workspaces"]))
+    frozen = site.send("machine-0", signal.SIGSTOP)
+    words = Path(f"/proc/{frozen.pid}/cmdline").read_text().split("\0")[:-1]
+    replacement = subprocess.Popen(
+        [word for word in words if not word.startswith(("--die-with", "--listen"))]
+    )
+    site.stack.enter_context(replacement)
+    site.stack.callback(replacement.kill)
+    eventually(lambda: machine()["pid"] == replacement.pid)
+    signals.send(frozen.pid, signal.SIGCONT)
+    site.goes_on_from(12)
+
+    def is_still_kept_out():
+        assert eventually(lambda: machine()["up"] and machine()["pid"]) == replacement.pid
+
+    return is_still_kept_out
+
 
 @drill("Replacing a master")
 def replace_master(site):
@@ -214,17 +314,21 @@ def replace_master(site):
         new = f"127.0.0.3:{probe.getsockname()[1]}"
     old = site.send(cluster.leader().name)
     start = f"exec 3>&1 >/dev/null\n{{ {site.blocks.pop(0)[1]} }} 3>&-; echo $! >&3"
-    newcomer = int(site.shell(start, CONFIG=str(config), NEW=new, NEW_DATA="newcomer"))
-    try:
-        site.follow(OLD=old.address, NEW=new)
-        # With another of the first three gone, every commit needs the newcomer.
-        site.send(next(name for name in site.masters() if name != old.name))
-        site.goes_on_from(8)
-    finally:
-        os.kill(newcomer, signal.SIGKILL)
+    newcomer = site.newcomers[new] = int(site.shell(start, CONFIG=str(config), NEW=new, NEW_DATA="newcomer"))
+    site.stack.callback(end, os.pidfd_open(newcomer))
+    site.follow(OLD=old.address, NEW=new)
+    # With another of the first three gone, every commit needs the newcomer.
+    site.send(next(name for name in site.masters() if name != old.name))
+    site.goes_on_from(8)
 
 
-@drill("Upgrading")
+def end(pidfd):
+    with contextlib.suppress(ProcessLookupError):
+        signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+    os.close(pidfd)
+
+
+@drill("Upgrading", rolls_back=True)
 def upgrade(site):
     site.follow()
     (watch, drain, undrain), stopping = site.blocks[:3], site.blocks[3:]
@@ -238,7 +342,8 @@ def upgrade(site):
         site.cluster.restart(machine, wait=True)
         site.follow(MACHINE=machine)
         site.goes_on_from(8 + 2 * index)
-    assert not site.session.losses()
+    site.training.finish()
+    assert not site.session.losses() and not site.training.session.losses()
 
     site.blocks = stopping
     site.follow()
@@ -256,11 +361,16 @@ def upgrade(site):
 def test_the_runbook(heading, tmp_path, monkeypatch):
     function, settings = DRILLS[heading]
     grace = settings.get("shard_grace")
-    with sw.local(2, 2, machines=4, masters=3, tls=True, shard_grace=grace) as cluster:
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(sw.local(2, 2, machines=4, masters=3, tls=True, shard_grace=grace))
         monkeypatch.setenv("PATH", str(executable().parent), prepend=os.pathsep)
         monkeypatch.setenv("STEPWISE_ADDRESS", cluster.address)
         monkeypatch.setenv("STEPWISE_CREDENTIALS", str(cluster.data / "credentials/node"))
         monkeypatch.setenv("WORKSPACE", "ranker")
-        site = Site(cluster, SECTIONS[heading], tmp_path, settings.get("copies", 1))
-        function(site)
+        site = Site(cluster, SECTIONS[heading], tmp_path, settings.get("copies", 1), stack)
+        check_afterwards = function(site)
         assert site.blocks == []
+        site.outlasts_an_election()
+        assert settings.get("rolls_back") or not site.training.session.losses()
+        if check_afterwards:
+            check_afterwards()

@@ -6,6 +6,8 @@ tests:
     input_series:
       - {series: 'stepwise_has_leader{instance="a"}', values: 1x200}
       - {series: 'stepwise_has_leader{instance="b"}', values: 0x200}
+      - {series: 'stepwise_is_voter{instance="a"}', values: 1x200}
+      - {series: 'stepwise_is_voter{instance="b"}', values: 0x200}
       - {series: 'stepwise_machine_up{instance="a",machine="m"}', values: 1x20 0x180}
       - {series: 'stepwise_machine_up{instance="b",machine="m"}', values: 1x20 0x180}
       # A change of leader, when the count starts again, and later a stall.
@@ -15,6 +17,11 @@ tests:
       - {series: 'stepwise_steps_unsaved{instance="a",workspace="night"}', values: 1+500x200}
     alert_rule_test:
       - {eval_time: 10m, alertname: StepwiseNoLeader}
+      - eval_time: 10m
+        alertname: StepwiseMasterNotVoting
+        exp_alerts:
+          - exp_labels: {instance: b, severity: ticket}
+            exp_annotations: {summary: "The master at b runs, and does not vote."}
       - {eval_time: 4m, alertname: StepwiseMachineDown}
       - eval_time: 7m
         alertname: StepwiseMachineDown

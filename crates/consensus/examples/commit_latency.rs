@@ -27,7 +27,14 @@ fn main() {
     let (done, finished) = std::sync::mpsc::channel();
     for address in peers.clone() {
         let (peers, folder, done) = (peers.clone(), folder.path().join(&address), done.clone());
-        let config = Config { address, peers, folder, security: Security::Plain, compact_bytes: 8 << 20 };
+        let config = Config {
+            address,
+            peers,
+            are_others_stopped: false,
+            folder,
+            security: Security::Plain,
+            compact_bytes: 8 << 20,
+        };
         std::thread::spawn(move || member(config, done));
     }
     finished.recv().expect("a leader");

@@ -108,3 +108,9 @@ pub(crate) fn leads(metrics: &Metrics) -> bool {
 pub(crate) fn has_leader(metrics: &Metrics) -> bool {
     leads(metrics) || is_recent(metrics.last_leader_contact)
 }
+
+/// Whether this incarnation runs, and is a voter by the last membership that it knows to have committed.
+pub(crate) fn votes(metrics: &Metrics) -> bool {
+    metrics.running_state.is_ok()
+        && metrics.committed_membership_config.voter_ids().any(|voter| voter == metrics.id)
+}

@@ -6,7 +6,7 @@ use stepwise_transport::{Connection, Security};
 use tokio::sync::{Mutex, watch};
 
 use crate::disk::{Disk, Label, OldLog, off_thread};
-use crate::incarnation::{Incarnation, JoinMode, leads};
+use crate::incarnation::{Incarnation, JoinMode, leads, votes};
 use crate::raft::{IncarnationId, random_id};
 use crate::rpc::{PeerStatus, Stage};
 use crate::{Error, Leadership, Machine, Result, failover, member_slots, rejoin, server};
@@ -18,7 +18,11 @@ pub struct Config {
     pub address: String,
     /// The members of a new cluster, and where to look for an existing one. Empty for a member on its own.
     /// One that is not among them never forms a new cluster, and waits to be added to theirs.
+    /// Once it votes in a cluster, that cluster's members take their place.
     pub peers: Vec<String>,
+    /// The word of whoever starts the peers that no member runs anywhere else. If their logs were written at other addresses,
+    /// they then take the place of all the members in those.
+    pub are_others_stopped: bool,
     /// Its data folder.
     pub folder: PathBuf,
     /// How it calls the others.
@@ -35,6 +39,10 @@ pub struct Node<M: Machine> {
     pub(crate) phase: watch::Sender<Phase<M>>,
     /// Held while the phase changes, so that an incarnation starts at most once.
     changing: Mutex<()>,
+    /// The configured peers, until it knows better.
+    peers: watch::Sender<Vec<String>>,
+    /// The leader that it last found while it waited.
+    pub(crate) found_leader: watch::Sender<Option<String>>,
 }
 
 #[derive(Clone)]
@@ -55,7 +63,34 @@ impl<M: Machine> Node<M> {
         let (old_log, disk) =
             opened.map_err(|source| Error::Folder { folder: config.folder.clone(), source })?;
         let phase = watch::Sender::new(Phase::Waiting(random_id(), old_log.map(Arc::new)));
-        Ok(Arc::new(Self { config, disk: Arc::new(disk), phase, changing: Mutex::new(()) }))
+        let (peers, found_leader) = (watch::Sender::new(config.peers.clone()), watch::Sender::default());
+        Ok(Arc::new(Self {
+            config,
+            disk: Arc::new(disk),
+            phase,
+            changing: Mutex::new(()),
+            peers,
+            found_leader,
+        }))
+    }
+
+    /// Whether it is in no cluster, and its disk shows none that it has been in.
+    pub fn is_new(&self) -> bool {
+        matches!(self.phase(), Phase::Waiting(_, None))
+    }
+
+    /// Replaces [`Config::peers`].
+    pub fn set_peers(&self, peers: Vec<String>) {
+        self.peers.send_replace(peers);
+    }
+
+    pub(crate) fn peers(&self) -> Vec<String> {
+        self.peers.borrow().clone()
+    }
+
+    /// Whether it has caught up with a cluster, and counts towards its quorum.
+    pub fn is_voter(&self) -> bool {
+        self.incarnation().is_ok_and(|incarnation| votes(&incarnation.metrics()))
     }
 
     /// Gets this member into its cluster and keeps it there. Never returns.
@@ -83,9 +118,10 @@ impl<M: Machine> Node<M> {
         }
     }
 
-    /// The address of the leader, if this member has lately heard from one.
+    /// The address of the leader, if this member has lately heard from one. It may have, even if it has been removed.
     pub fn leader(&self) -> Option<String> {
-        let metrics = self.incarnation().ok()?.metrics();
+        let Ok(incarnation) = self.incarnation() else { return self.found_leader.borrow().clone() };
+        let metrics = incarnation.metrics();
         let is_heard =
             leads(&metrics) || failover::silence(&metrics).is_some_and(|it| it < 2 * failover::LEAST_SILENCE);
         let leader = metrics.current_leader.filter(|_| is_heard)?;

@@ -152,7 +152,7 @@ impl Coordinator {
                 self.visit(workspace, |workspace, cx| workspace.on_planner_answer(cx, *outcome))
             }
             Input::Stored(call, outcome) => self.stored(call, outcome),
-            Input::Masters(masters) => self.cx.leadership.masters = masters,
+            Input::Masters(masters) => self.announce_masters(masters),
             Input::Tick => self.tick(),
         }
     }

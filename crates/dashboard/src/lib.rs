@@ -31,7 +31,7 @@ use crate::slots::Slots;
 const VISITORS: usize = 4096;
 
 /// The master that a dashboard is served by.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Config {
     /// Its address.
     pub address: String,
@@ -39,6 +39,8 @@ pub struct Config {
     pub peers: Vec<String>,
     /// A node's credentials.
     pub security: Security,
+    /// Says whether it counts towards the masters' quorum now.
+    pub is_voter: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// Starts the dashboard's thread, which serves whoever is sent to it, until the sender is dropped.

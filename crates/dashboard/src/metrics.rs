@@ -95,10 +95,17 @@ fn label(name: &str, value: &str) -> String {
 }
 
 /// With no leader there is nothing about the cluster, rather than figures that look steady because they are old.
-pub fn render(state: &State, this: &str, user: Option<&str>, time_left: Option<Duration>) -> String {
+pub fn render(
+    state: &State,
+    this: &str,
+    is_voter: bool,
+    user: Option<&str>,
+    time_left: Option<Duration>,
+) -> String {
     let (mut page, vitals_report) = (Page::default(), &state.vitals_report);
     page.single("has_leader", "Whether a leader has answered this master lately.", state.is_fresh());
     page.single("is_leader", "Whether this master leads.", state.is_fresh() && vitals_report.leader == this);
+    page.single("is_voter", "Whether this master counts towards the quorum.", is_voter);
     if let Some(left) = time_left {
         page.single(
             "certificate_expiry_seconds",

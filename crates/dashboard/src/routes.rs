@@ -27,8 +27,13 @@ pub async fn answer(
 ) -> Response {
     match (request.uri().path(), peer) {
         ("/healthz", _) => text(StatusCode::OK, "alive"),
-        ("/readyz", _) if monitor.state().is_fresh() => text(StatusCode::OK, "ready"),
-        ("/readyz", _) => text(StatusCode::SERVICE_UNAVAILABLE, "no leader answers"),
+        ("/readyz", _) if !monitor.state().is_fresh() => {
+            text(StatusCode::SERVICE_UNAVAILABLE, "no leader answers")
+        }
+        ("/readyz", _) if !(monitor.config.is_voter)() => {
+            text(StatusCode::SERVICE_UNAVAILABLE, "this master does not vote")
+        }
+        ("/readyz", _) => text(StatusCode::OK, "ready"),
         (_, None) => text(StatusCode::FORBIDDEN, NEEDS_CREDENTIALS),
         _ if is_rebound(&monitor, from, &request) => {
             text(StatusCode::FORBIDDEN, "that is not this host's name")
@@ -63,7 +68,13 @@ async fn route(monitor: &Monitor, user: Option<String>, request: Request) -> Res
             respond(
                 StatusCode::OK,
                 metrics::TYPE,
-                metrics::render(&monitor.state(), this, user.as_deref(), time_left),
+                metrics::render(
+                    &monitor.state(),
+                    this,
+                    (monitor.config.is_voter)(),
+                    user.as_deref(),
+                    time_left,
+                ),
             )
         }
         (&Method::GET, "/api/overview") => {

@@ -16,6 +16,8 @@ pub struct MasterConfig {
     /// The advertised address of every master, this one included; empty for a master on its own.
     /// A master that is not among them waits to be added to their cluster.
     pub peers: Vec<String>,
+    /// Whether it is known that no master of this cluster runs anywhere but at the peers' addresses.
+    pub are_others_stopped: bool,
     /// The folder for its log.
     pub data: PathBuf,
     /// Where checkpoints go: a folder that every machine sees, or an `s3://` URL.

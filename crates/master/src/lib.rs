@@ -17,6 +17,7 @@ mod coordinator_thread;
 mod leader_term;
 mod link;
 mod planners;
+mod predecessor;
 mod shares;
 mod store;
 #[cfg(test)]
@@ -112,21 +113,26 @@ async fn open(config: MasterConfig, listener: &mut Listener) -> Result<Arc<Maste
     if !config.peers.is_empty() && !config.peers.contains(&address) {
         tracing::warn!(%address, "this master is not among its peers, so it can only be added to their cluster");
     }
-    let MasterConfig { peers, data: folder, security, settings, .. } = config;
-    let site = stepwise_dashboard::Config {
-        address: address.clone(),
-        peers: peers.clone(),
-        security: security.clone(),
-    };
-    listener.send_visitors_to(stepwise_dashboard::start(site)?);
+    let MasterConfig { peers, are_others_stopped, data: folder, security, settings, .. } = config;
     let member = stepwise_consensus::Config {
         address: address.clone(),
-        peers,
+        peers: peers.clone(),
+        are_others_stopped,
         folder,
-        security,
+        security: security.clone(),
         compact_bytes: COMPACT_BYTES,
     };
     let node = Node::open(member).await?;
+    if peers.is_empty()
+        && node.is_new()
+        && let Some(running) = predecessor::find(&store, &address, &security).await
+    {
+        node.set_peers(vec![running]);
+    }
+    let voter = node.clone();
+    let is_voter = Arc::new(move || voter.is_voter());
+    let site = stepwise_dashboard::Config { address: address.clone(), peers, security, is_voter };
+    listener.send_visitors_to(stepwise_dashboard::start(site)?);
     Ok(Arc::new(Master {
         node,
         thread: CoordinatorThread::start()?,

@@ -30,6 +30,13 @@ const MOST_BUSY_REPORTS: u32 = 4;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest pause between two tries of a machine that has never joined, and cannot know how many others are trying.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// The least pause after a refused handshake, which only a person can cure.
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(500);
+/// How often an agent says in its log that a master still refuses its handshake.
+const REMINDER: Duration = Duration::from_secs(30);
+/// How long a search takes before an agent tries an address that it was started with and that no leader has named, and the pause
+/// between such tries. It may be another name for a master that is being asked already.
+const FALLBACK_PAUSE: Duration = Duration::from_secs(3);
 /// The most events from the leader's link that may wait for the agent's loop.
 const MOST_QUEUED_EVENTS: usize = 1024;
 
@@ -44,8 +51,17 @@ pub(super) enum LeaderEvent {
     Refused(String),
 }
 
-struct LeaderLink {
+/// Where the leader may be.
+#[derive(Clone, Default)]
+struct Addresses {
+    /// What the last leader named, if there has been one.
     masters: Vec<String>,
+    /// Those that the agent was started with, and that no leader has named.
+    given: Vec<String>,
+}
+
+struct LeaderLink {
+    addresses: watch::Sender<Addresses>,
     security: Security,
     join: watch::Receiver<Join>,
     /// Changes whenever the agent's loop hears, through its relay, that the leader has answered.
@@ -68,7 +84,8 @@ pub(super) fn start(
 ) -> std::io::Result<mpsc::Receiver<LeaderEvent>> {
     let (events, receiver) = mpsc::channel(MOST_QUEUED_EVENTS);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let link = LeaderLink { masters, security, join, relayed_answers, events, waker, slack: None };
+    let addresses = watch::Sender::new(Addresses { masters: Vec::new(), given: masters });
+    let link = LeaderLink { addresses, security, join, relayed_answers, events, waker, slack: None };
     std::thread::Builder::new().name("leader".into()).spawn(move || runtime.block_on(link.run()))?;
     Ok(receiver)
 }
@@ -85,9 +102,7 @@ impl LeaderLink {
                 Ok(joined) => joined,
                 Err(reason) => return self.tell(LeaderEvent::Refused(reason)).await,
             };
-            if !welcome.masters.is_empty() {
-                self.masters.clone_from(&welcome.masters);
-            }
+            self.learn(welcome.masters.clone());
             let search = self.search(Some(&welcome.leader));
             let (reports, queued) = mpsc::unbounded_channel();
             let (answers, is_late) = (reports.downgrade(), watch::Sender::new(false));
@@ -106,9 +121,16 @@ impl LeaderLink {
     }
 
     fn search(&self, except: Option<&str>) -> Search {
-        let asked = self.masters.iter().filter(|master| Some(master.as_str()) != except).cloned().collect();
-        let (known, security, join) = (self.masters.clone(), self.security.clone(), self.join.clone());
-        Search { asked, known, security, join, slack: self.slack }
+        let (addresses, security, join) =
+            (self.addresses.subscribe(), self.security.clone(), self.join.clone());
+        Search { addresses, except: except.map(Into::into), security, join, slack: self.slack }
+    }
+
+    fn learn(&self, masters: Vec<String>) {
+        self.addresses.send_modify(|addresses| {
+            addresses.given.retain(|address| !masters.contains(address));
+            addresses.masters = masters;
+        });
     }
 
     /// Passes commands on, and answers pings itself, so that they time the machine and not the work in the agent's loop.
@@ -130,6 +152,7 @@ impl LeaderLink {
                     match command {
                         Ok(None | Some(Command::Pong)) => {}
                         Ok(Some(Command::Ping)) => answers.upgrade().into_iter().for_each(|answers| _ = answers.send(Report::Alive)),
+                        Ok(Some(Command::Masters(masters))) => self.learn(masters),
                         Ok(Some(command)) => {
                             if let Command::Relax(slack) = command {
                                 self.slack = Some(slack);
@@ -153,10 +176,12 @@ impl LeaderLink {
     }
 }
 
-/// A search for the leader among some of the masters.
+/// A search for the leader.
+#[derive(Clone)]
 struct Search {
-    asked: Vec<String>,
-    known: Vec<String>,
+    addresses: watch::Receiver<Addresses>,
+    /// The master that is not asked, since the agent is connected to it.
+    except: Option<String>,
     security: Security,
     join: watch::Receiver<Join>,
     slack: Option<Slack>,
@@ -166,9 +191,12 @@ impl Search {
     /// Asks them all at once, so that a frozen one costs no time.
     async fn find(&self) -> Result<Joined, String> {
         let mut attempts = JoinSet::new();
-        for address in &self.asked {
-            let (known, security) = (self.known.clone(), self.security.clone());
-            attempts.spawn(keep_asking(address.clone(), known, security, self.join.clone(), self.slack));
+        let Addresses { masters, given } = self.addresses.borrow().clone();
+        // A second name for the present leader would displace the connection to it.
+        let given = given.into_iter().filter(|_| self.except.is_none());
+        for address in masters.into_iter().filter(|master| Some(master) != self.except.as_ref()).chain(given)
+        {
+            attempts.spawn(keep_asking(address, self.clone()));
         }
         let mut refusal = "there is no master to join".to_string();
         while let Some(outcome) = attempts.join_next().await {
@@ -252,15 +280,17 @@ struct Refusal {
     by_leader: bool,
 }
 
-async fn keep_asking(
-    master: String,
-    known: Vec<String>,
-    security: Security,
-    join: watch::Receiver<Join>,
-    slack: Option<Slack>,
-) -> Result<Joined, Refusal> {
-    let (mut hint, mut tries) = (None, 0);
+/// An agent that has ever joined may hold the only copy of committed steps, so no refused handshake makes it give up.
+async fn keep_asking(master: String, search: Search) -> Result<Joined, Refusal> {
+    let Search { addresses, security, join, slack, .. } = search;
+    let Addresses { masters, given } = addresses.borrow().clone();
+    let has_joined = !masters.is_empty();
+    let known = if has_joined { masters } else { given };
+    let (mut hint, mut tries, mut remind_at) = (None, 0, Instant::now());
     loop {
+        if hint.is_none() && !known.contains(&master) {
+            sleep(FALLBACK_PAUSE).await;
+        }
         let address = hint.take().unwrap_or_else(|| master.clone());
         let ask = async {
             let (mut sender, mut receiver) =
@@ -274,6 +304,13 @@ async fn keep_asking(
             Ok(Ok((Command::Refuse(reason), ..))) => return Err(Refusal { reason, by_leader: true }),
             // A known master is being asked already, and two joins at one leader would displace each other.
             Ok(Ok((Command::Redirect(leader), ..))) => hint = leader.filter(|leader| !known.contains(leader)),
+            Ok(Err(error)) if error.is_permanent() && has_joined => {
+                if Instant::now() >= remind_at {
+                    tracing::error!(address, %error, "cannot connect to a master, and will keep trying");
+                    remind_at = Instant::now() + REMINDER;
+                }
+                sleep(PAUSE_AFTER_REFUSAL).await;
+            }
             Ok(Err(error)) if error.is_permanent() => {
                 return Err(Refusal { reason: format!("{address}: {error}"), by_leader: false });
             }
@@ -330,7 +367,7 @@ mod tests {
             memo: None,
         });
         let mut link = LeaderLink {
-            masters: Vec::new(),
+            addresses: watch::Sender::default(),
             security,
             join,
             relayed_answers: watch::channel(()).1,

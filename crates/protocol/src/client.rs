@@ -21,6 +21,8 @@ id! {
     /// again, so it is also the session's order.
     CallId(u64)
 }
+/// No request has this id. What the leader says unasked does.
+pub const NEWS: CallId = CallId(u64::MAX);
 id! {
     /// A session, across all its connections: random.
     SessionId(u64)
@@ -363,6 +365,8 @@ pub enum Reply {
     SlowSteps(Vec<SlowStep>),
     /// The owner of the session's workspace, if that is another user whom the session did not name.
     Stranger(Option<String>),
+    /// Every master's address. The leader sends it unasked, as the answer to [`NEWS`], whenever that list changes.
+    Masters(Vec<String>),
 }
 
 /// Why a request failed. Each says whether a step happened.

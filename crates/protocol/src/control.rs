@@ -75,6 +75,8 @@ pub enum Command {
     SendTrace(WorkspaceId, TraceId),
     /// Stops the agent and its tasks.
     Shutdown,
+    /// Gives every master's address, whenever that list has changed since the welcome.
+    Masters(Vec<String>),
 }
 
 impl Command {

@@ -9,6 +9,7 @@ import functools
 import getpass
 import os
 import re
+import shutil
 import threading
 import time
 import weakref
@@ -130,8 +131,17 @@ class LaunchedCluster:
             raise LaunchError(f"a cluster is already running in {self.data}") from None
         except OSError as error:  # Some parallel file systems are mounted without locks.
             LOG.warning("cannot lock %s, so take care not to launch twice in it: %s", self.data, error)
-        if not self.credentials.exists():
-            run_command("credentials", self.data / "credentials", "--user", self.credentials.name)
+        self._ensure_credentials()
+
+    def _ensure_credentials(self) -> None:
+        """The first are made in a draft, so that a launch that is killed meanwhile leaves none half made."""
+        folder, draft = self.data / "credentials", self.data / "credentials.new"
+        if not folder.exists():
+            shutil.rmtree(draft, ignore_errors=True)
+            run_command("credentials", draft, "--user", self.credentials.name)
+            draft.rename(folder)
+        elif not self.credentials.exists():
+            run_command("credentials", folder, "--user", self.credentials.name)
 
     def _log(self, name: str) -> Path:
         path = self.data / "logs" / f"{name}.log"
@@ -148,6 +158,8 @@ class LaunchedCluster:
             f"--listen={listen_host(host)}:{port}",
             f"--advertise={host}:{port}",
             f"--peers={self.address}",
+            # The folder is locked, and the nodes of an earlier launch ended with it.
+            "--others-are-stopped",
         )
         keeping = [f"--store={self.store}", f"--shard-grace={self._plan.shard_grace}"]
         if not any(machine.parameter for machine in self._plan.machines):

@@ -69,18 +69,22 @@ impl Node {
         process::keep_files_private();
         let security = Security::from_folder(self.credentials.as_deref())?;
         if security.tls().is_some() {
-            warn_of_expiry(security.clone())?;
+            watch_credentials(security.clone())?;
         }
         Ok(security)
     }
 }
 
-/// Logs a warning every hour, for as long as the node's certificate is about to expire.
-fn warn_of_expiry(security: Security) -> std::io::Result<()> {
+/// Takes up renewed credentials within a second, for the handshakes between agents, which cannot wait for the files. Logs a
+/// warning every hour, for as long as the node's certificate is about to expire.
+fn watch_credentials(security: Security) -> std::io::Result<()> {
     let watch = move || {
         loop {
             security.expiry_warning().inspect(|warning| tracing::warn!("{warning}"));
-            std::thread::sleep(Duration::from_secs(3600));
+            for _ in 0..3600 {
+                std::thread::sleep(Duration::from_secs(1));
+                security.tls().inspect(|tls| tls.begin_refresh());
+            }
         }
     };
     std::thread::Builder::new().name("expiry".into()).stack_size(256 << 10).spawn(watch).map(drop)
@@ -92,9 +96,12 @@ pub struct Master {
     /// Where clients, agents and other masters connect
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
     listen: String,
-    /// Every master's address, this one's included [default: it is the only one]
+    /// Every master's address, this one's included [default: it is the only one, unless it is new and a running cluster has its store]
     #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
     peers: Vec<String>,
+    /// A launcher's word that the masters of its earlier launches are stopped, so that these peers take their place
+    #[arg(long, hide = true)]
+    others_are_stopped: bool,
     /// The folder for its log
     #[arg(long, value_name = "FOLDER")]
     data: PathBuf,
@@ -126,7 +133,18 @@ impl Master {
         let mut settings = Settings { has_parameter_tasks: !self.no_parameter_tasks, ..Settings::default() };
         settings.shard_grace = self.shard_grace.unwrap_or(settings.shard_grace);
         settings.checkpoints_kept = self.checkpoints_kept;
-        let config = MasterConfig { listen, advertise, peers, data, store, security, insecure, settings };
+        let are_others_stopped = self.others_are_stopped;
+        let config = MasterConfig {
+            listen,
+            advertise,
+            peers,
+            are_others_stopped,
+            data,
+            store,
+            security,
+            insecure,
+            settings,
+        };
         Ok(stepwise_master::run(config)?)
     }
 }

@@ -211,6 +211,9 @@ impl Session {
 
     /// Takes in an answer.
     pub fn received(&mut self, now: Duration, from: LinkId, call: CallId, outcome: Outcome) {
+        if let Ok(Reply::Masters(masters)) = outcome {
+            return masters.into_iter().for_each(|address| self.search.learn(address));
+        }
         if let Err(Error::NotLeader(leader)) = outcome {
             leader.into_iter().for_each(|address| self.search.learn(address));
             return self.link_failed(now, from, "it does not lead", false);

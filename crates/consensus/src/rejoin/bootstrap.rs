@@ -110,14 +110,14 @@ pub(crate) async fn resume<M: Machine>(node: &Node<M>) -> Result<bool> {
             .await?;
     }
     let discovery = leaderless_discovery(node).await?;
-    if let Ok(plan) = rules::bootstrap(&discovery, &node.config.peers) {
+    if let Ok(plan) = rules::bootstrap(&discovery, &node.peers()) {
         return Ok(plan.log.is_some());
     }
     let own = discovery
         .at(&node.config.address)
         .filter(|_| discovery.peer_statuses.iter().all(|s| s.running().is_none()));
     let own = own.ok_or_else(|| Error::refused("the masters have resumed by themselves"))?;
-    found(node, &discovery, &rules::forced_bootstrap(&discovery, own, &node.config.peers)).await?;
+    found(node, &discovery, &rules::forced_bootstrap(&discovery, own, &node.peers())).await?;
     Ok(false)
 }
 

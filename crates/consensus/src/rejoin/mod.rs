@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 pub(crate) use bootstrap::resume;
 pub(crate) use discovery::{Discovery, Until};
 
-use crate::incarnation::{Incarnation, JoinMode, has_leader, leads};
+use crate::incarnation::{Incarnation, JoinMode, has_leader, leads, votes};
 use crate::node::Phase;
-use crate::raft::{IncarnationId, Metrics, term_of};
+use crate::raft::{IncarnationId, Metrics, addresses, term_of};
 use crate::rpc::{Link, Reply, Request};
 use crate::{Error, Machine, Node, Result, failover, member_slots};
 
@@ -54,7 +54,7 @@ pub(crate) async fn supervise<M: Machine>(node: &Node<M>) -> Infallible {
 }
 
 async fn discovery<M: Machine>(node: &Node<M>, until: Until) -> Discovery {
-    Discovery::take(Some(node.peer_status()), &node.config.peers, &node.config.security, until).await
+    Discovery::take(Some(node.peer_status()), &node.peers(), &node.config.security, until).await
 }
 
 /// Returns once the incarnation `id` no longer waits.
@@ -80,6 +80,7 @@ async fn enter<M: Machine>(node: &Node<M>, id: IncarnationId) {
 
 async fn try_to_enter<M: Machine>(node: &Node<M>, id: IncarnationId) -> Result<()> {
     let discovery = discovery(node, Until::LeaderAnswers).await;
+    node.found_leader.send_replace(discovery.leader().map(|(leader, _)| leader.address.clone()));
     if let Some((leader, _)) = discovery.leader() {
         let mut link = Link::new(&leader.address, &node.config.security);
         return match link.call(Request::Join(id, node.config.address.clone())).await? {
@@ -87,7 +88,9 @@ async fn try_to_enter<M: Machine>(node: &Node<M>, id: IncarnationId) -> Result<(
             _ => Err(Error::refused("the leader's answer made no sense")),
         };
     }
-    match rules::bootstrap(&discovery, &node.config.peers) {
+    let peers = node.peers();
+    let relocation = node.config.are_others_stopped.then(|| rules::relocation(&discovery, &peers)).flatten();
+    match relocation.unwrap_or_else(|| rules::bootstrap(&discovery, &peers)) {
         Ok(plan) if plan.bootstrapper.incarnation == id => bootstrap::found(node, &discovery, &plan).await,
         Ok(plan) => {
             Err(Error::refused(format!("waiting for {} to start the log", plan.bootstrapper.address)))
@@ -134,6 +137,10 @@ async fn look_after<M: Machine>(node: &Node<M>, incarnation: &Incarnation<M>) ->
         if incarnation.replica.wants_snapshot(node.config.compact_bytes) {
             let _ = incarnation.raft.trigger().snapshot().await;
         }
+        // Otherwise its next incarnation would wait for peers that were replaced long ago.
+        if votes(&metrics) {
+            node.set_peers(addresses(metrics.committed_membership_config.membership()).into_iter().collect());
+        }
         if !tidied && is_established(&metrics) {
             tidied = true;
             node.forget_earlier_incarnations(incarnation.id).await;
@@ -145,5 +152,5 @@ async fn look_after<M: Machine>(node: &Node<M>, incarnation: &Incarnation<M>) ->
 fn is_established(metrics: &Metrics) -> bool {
     has_leader(metrics)
         && metrics.last_applied.is_some_and(|applied| term_of(&applied) == metrics.current_term)
-        && metrics.committed_membership_config.voter_ids().any(|voter| voter == metrics.id)
+        && votes(metrics)
 }

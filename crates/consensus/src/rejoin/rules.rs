@@ -58,6 +58,28 @@ pub(crate) fn bootstrap<'a>(
     Ok(Plan { bootstrapper, log, vacant: vacant.collect(), voters })
 }
 
+/// The bootstrap of peers that are known to be the only masters, if the best log was written at another address. They become
+/// the voters, however many there were before. A member whose disk none of them has counts as one with an empty disk.
+pub(crate) fn relocation<'a>(
+    discovery: &'a Discovery,
+    peers: &[String],
+) -> Option<Result<Plan<'a>, BTreeSet<String>>> {
+    let voters: Vec<_> = waiting(discovery).filter(|one| peers.contains(&one.address)).collect();
+    let logs = voters.iter().rev().filter_map(|&one| Some((one, one.old_log()?)));
+    let (bootstrapper, log) = logs.max_by_key(|(_, log)| log.rank())?;
+    if log.label.member_slot == bootstrapper.address {
+        return None;
+    }
+    let absent: BTreeSet<_> =
+        peers.iter().filter(|peer| voters.iter().all(|one| one.address != **peer)).cloned().collect();
+    let log = Some(log).filter(|log| is_credible(log, &voters));
+    Some(if absent.is_empty() {
+        Ok(Plan { bootstrapper, log, voters, vacant: BTreeSet::new() })
+    } else {
+        Err(absent)
+    })
+}
+
 /// The bootstrap on the operator's word, by `bootstrapper`. A missing master may hold commits that no other does,
 /// so no log can be trusted.
 pub(crate) fn forced_bootstrap<'a>(

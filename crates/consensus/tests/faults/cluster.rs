@@ -91,7 +91,8 @@ impl Cluster {
 
     pub fn run(&mut self, member: usize) {
         let (address, peers, folder) = (self.address(member), self.peers.clone(), self.disk(member));
-        let config = Config { address, peers, folder, security: Security::Plain, compact_bytes: 16 << 10 };
+        let (security, compact_bytes) = (Security::Plain, 16 << 10);
+        let config = Config { address, peers, are_others_stopped: false, folder, security, compact_bytes };
         let (control, mut orders) = tokio::sync::mpsc::unbounded_channel::<mpsc::Receiver<()>>();
         let book = self.book.clone();
         let thread = std::thread::spawn(move || {

@@ -189,6 +189,42 @@ fn every_member_is_replaced_and_none_comes_back_unasked() {
 }
 
 #[test]
+fn members_that_have_seen_two_replacements_do_not_wait_for_those_who_were_replaced() {
+    let mut cluster = Cluster::start(3);
+    for old in 1..3 {
+        cluster.run(old + 3);
+        block_on(cluster.admin().replace(&cluster.address(old), &cluster.address(old + 3))).unwrap();
+        cluster.kill(old);
+        cluster.await_health(3);
+    }
+    // With their disks put back, the member that was never restarted has the best log.
+    for member in [4, 5] {
+        cluster.kill(member);
+        cluster.back_up(member);
+        cluster.peers = [0, 4, 5].map(|member| cluster.address(member)).into();
+        cluster.run(member);
+        cluster.await_health(3);
+    }
+    [4, 5].into_iter().for_each(|member| cluster.kill(member));
+    for member in [4, 5] {
+        cluster.rewind(member);
+        cluster.run(member);
+    }
+    cluster.await_health(3);
+}
+
+#[test]
+fn a_member_of_another_cluster_is_not_added() {
+    let (cluster, other) = (Cluster::start(1), Cluster::start(1));
+    let admin = cluster.admin();
+    let (old, new) = (cluster.address(0), other.address(0));
+    for refusal in [block_on(admin.add(&new)), block_on(admin.replace(&old, &new))] {
+        assert!(refusal.unwrap_err().to_string().contains("another cluster"));
+    }
+    assert_eq!(cluster.roles(), [Role::Leader]);
+}
+
+#[test]
 fn a_member_that_has_only_just_died_is_not_counted_on() {
     let mut cluster = Cluster::start(3);
     let [dead, live] = others(cluster.leader());

@@ -1,10 +1,12 @@
 //! Takes in what arrives from clients and agents, and passes most of it on to a workspace.
 //!
 //! `access` decides who is let in. `clients` opens sessions and routes their requests, and `status` and `watchers` answer
-//! those that are about the whole cluster. `agents` does the same for machines' reports.
+//! those that are about the whole cluster. `agents` does the same for machines' reports, and `masters` tells both where the
+//! masters are.
 
 mod access;
 mod agents;
 pub mod clients;
+mod masters;
 mod status;
 mod watchers;

@@ -262,6 +262,7 @@ impl Agent {
             | Command::RevokeUpload(_)
             | Command::ShareStore(_)
             | Command::Relax(_)
+            | Command::Masters(_)
             | Command::Shutdown => {}
         }
     }
