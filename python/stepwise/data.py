@@ -203,7 +203,7 @@ def parquet(
             epochs,
         ):
             return same
-    return Dataset(graph, name, folder, files, sample, wanted, order, epochs)
+    return Dataset(graph, name, folder, files, wanted, order, epochs, sample)
 
 
 class _Order(NamedTuple):
@@ -237,10 +237,10 @@ class Dataset:
         name: str,
         folder: str,
         files: list[dict[str, Any]],
-        sample: int,
         columns: dict[str, Column],
         order: _Order,
         epochs: int | None,
+        sample: int = 0,
     ) -> None:
         self.name, self.columns, self.epochs = name, columns, epochs
         self._graph, self._folder, self._files, self._order = graph, folder, files, order

@@ -103,4 +103,7 @@ def test_a_rollback_is_charged_to_the_first_step_after_it():
         (home, _) = next(it for it in session.variables() if it.name == "table").homes
         machine = next(node.machine for node in cluster.nodes() if node.name == home)
         os.kill(next(node.pid for node in cluster.nodes("agent") if node.name == machine), signal.SIGKILL)
+        with pytest.raises(sw.StepsLost, match="from before this loop") as lost:
+            sw.fit(train, 1, save_every=None)
+        session.acknowledge(lost.value)
         blamed(session, "fault", machine, sw.fit(train, 1, final_save=False).last.step)
