@@ -36,9 +36,8 @@ values to see whether it is causal, which only chooses a kernel, so that test is
 ## Tables on the meta device
 
 A meta tensor has no values, and the calls that initialized it have left no trace. So the module's `reset_parameters` is run
-again under a recorder, and a last call of `normal_`, `uniform_` or `fill_` becomes the variable's initializer. An initializer
-cannot zero one row, so the padding row of such a table is masked where it is read, and is zeroed before the weights are
-given back.
+again under a recorder, and a last call of `normal_`, `uniform_` or `fill_` becomes the variable's initializer. The initializer
+also names the padding row, which it [leaves at zero](bug-torch_warm_start_brings_back_a_random_padding_row.md).
 
 ## What the checks found
 

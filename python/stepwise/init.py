@@ -38,6 +38,8 @@ class Initializer:
     distribution: str
     parameters: Callable[[tuple[int, ...]], dict[str, float]]
     seed: int | None
+    zero_row: int | None = None
+    """A row that is zero instead, as an embedding table's padding row is."""
 
     def encode(self, name: str, shape: tuple[int, ...]) -> str:
         """The JSON of the native initializer for one variable."""
@@ -46,7 +48,7 @@ class Initializer:
         parameters = {key: float(value) for key, value in self.parameters(shape).items()}
         if not all(map(math.isfinite, parameters.values())):
             raise ValueError(f"{parameters} are not all finite")
-        return encode({self.distribution: {**parameters, "seed": seed}})
+        return encode({self.distribution: {**parameters, "seed": seed, "zero_row": self.zero_row}})
 
 
 @dataclass(frozen=True)

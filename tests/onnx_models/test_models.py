@@ -137,6 +137,16 @@ def test_weights_can_be_frozen_renamed_and_indexed_from_the_end():
         assert tuned.weights(session)["scale"] == -2 and tuned.weights(session)["shift"] == [1]
 
 
+def test_an_input_is_held_to_the_batch_that_the_model_was_exported_for():
+    model, g = sw.onnx.load(parse("m (float[1, 2] x) => (float[1, 2] y) { y = Neg(x) }")), sw.Graph()
+    with pytest.raises(sw.GraphError, match="marked as dynamic"):
+        model(g.input("four", (4, 2)))
+    step = sw.serial().compile(model(g.input("x", (None, 2))))
+    assert step.run({"x": [[1, 2]]}).value.tolist() == [[-1, -2]]
+    with pytest.raises(sw.StepFailed, match="marked as dynamic"):
+        step.run({"x": np.ones((4, 2))})
+
+
 def test_a_model_with_no_graph_gives_the_weights_that_another_trained(tmp_path):
     proto = parse(
         "m (float[1] x) => (float[1] y) { y = Mul(x, w) }", w=np.ones(1, "float32"), unused=np.ones(2)

@@ -64,3 +64,32 @@ def test_what_would_train_wrongly_is_refused_whatever_the_user_says(name, reason
 def test_batch_norm_can_be_frozen_on_purpose():
     changes = gradients(FIXTURES / "normalized.onnx", "normalized", trainable=True, frozen_batch_norm=True)
     assert changes["norm.weight"].any() and not changes["norm.running_mean"].any()
+
+
+def optimized(calls, parameters):
+    """A file as the exporter's optimizer leaves it, with a weight `w` and a node for each noted call."""
+    helper, values = onnx.helper, ["x", *(f"y{at}" for at in range(len(calls)))]
+    nodes = [helper.make_node("Mul", [values[at], "w"], [values[at + 1]]) for at in range(len(calls))]
+    for node, call in zip(nodes, calls, strict=True):
+        node.metadata_props.add(key="pkg.torch.onnx.fx_node", value=call)
+    x, y = (helper.make_tensor_value_info(name, onnx.TensorProto.FLOAT, ["n"]) for name in ("x", values[-1]))
+    graph = helper.make_graph(nodes, "m", [x], [y], [onnx.numpy_helper.from_array(np.ones(1, "f"), "w")])
+    signature = "".join(f"p_{name}: PARAMETER target='{name}'\n" for name in parameters) + "x: USER_INPUT\n"
+    graph.metadata_props.add(key="pkg.torch.export.ExportedProgram.graph_signature", value=signature)
+    return helper.make_model(graph, opset_imports=[helper.make_opsetid("", 18)])
+
+
+def minimize(proto, **options):
+    sw.optim.SGD(1).minimize(sw.onnx.load(proto, **options)(sw.Graph().input("x", (3,))).sum())
+
+
+def test_a_file_from_which_calls_were_removed_is_trained_only_on_the_users_word():
+    first = "%mul : call_function[target=torch.ops.aten.mul.Tensor](args = (%x, %p_w))"
+    second = "%mul_1 : call_function[target=torch.ops.aten.mul.Tensor](args = (%{}, %p_w))"
+    minimize(optimized([first, second.format("mul")], ["w", "unused"]), trainable=True)
+    with_a_gap = [first, second.format("view")]
+    with pytest.raises(sw.GraphError, match=r"removed the calls \['view'\].*without_detach=True"):
+        minimize(optimized(with_a_gap, ["w"]), trainable=True)
+    with pytest.raises(sw.GraphError, match=r"parameters \['gain'\] are not in the file"):
+        minimize(optimized(with_a_gap, ["w", "gain"]), trainable=True, without_detach=True)
+    minimize(optimized(with_a_gap, ["w", "gain"]), trainable=["w"], without_detach=True)

@@ -43,7 +43,7 @@ def test_losses_weights_and_buffers_are_pytorchs(cluster, name):
             g.variable(
                 key, x.shape, x.dtype, x, shards=1 + (x.shape[:1] == (12,)), trainable=kind == "trained"
             )
-    calls, batches = Calls(g, dict(g.variables), "", 0, ()), list(named("batch").values())
+    calls, batches = Calls(g, dict(g.variables), "", 0), list(named("batch").values())
     x = g.input("x", (None, *batches[0].shape[1:]), batches[0].dtype)
     loss = sw.square(sw.replicate(lambda x: calls.add(program, [x])[0], 3)(x) - 1).mean()
     with cluster.session(name) as session:
@@ -63,7 +63,7 @@ def test_every_operation_without_a_rule_is_listed_with_where_it_is_used():
     ]
     program, g = Program({"x": Type("float32", (2,))}, [], {}, {}, nodes, [Ref("c")], {}), sw.Graph()
     with pytest.raises(sw.torch.UnsupportedModel) as refusal:
-        Calls(g, {}, "", 0, ()).add(program, [g.input("x", (2,))])
+        Calls(g, {}, "", 0).add(program, [g.input("x", (2,))])
     assert refusal.value.missing == [
         "aten.lgamma.default has no translation, in first at model.py:1",
         "aten._to_copy.default gives float16, which is not a type that Stepwise has, in third at model.py:3",

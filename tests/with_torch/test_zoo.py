@@ -9,6 +9,8 @@ from zoo import ZOO, torchfm_model
 import stepwise as sw
 
 REPLICAS = 2
+# One of its ReLUs is given 3e-7, and on some processors PyTorch's float32 rounds that to the wrong side.
+IN_DOUBLE_PRECISION = {"PNN"}
 
 
 @pytest.fixture(scope="module")
@@ -23,7 +25,8 @@ def test_losses_predictions_and_weights_are_pytorchs(cluster, name):
     module, data = fresh(entry), batches(entry, STEPS + 1)
     with cluster.session(name) as session:
         actual = OnStepwise(entry, module, data[0], session, REPLICAS).outcome(data)
-    expected = in_pytorch(entry, module, data, REPLICAS)
+    reference = fresh(entry).double() if name in IN_DOUBLE_PRECISION else module
+    expected = in_pytorch(entry, reference, data, REPLICAS)
     np.testing.assert_allclose(actual.losses, expected.losses, rtol=0, atol=1e-4)
     np.testing.assert_allclose(actual.predictions, expected.predictions, rtol=0, atol=1e-4)
     module.load_state_dict(actual.state, strict=True)

@@ -19,6 +19,8 @@ pub enum Initializer {
         high: f64,
         /// Selects the stream.
         seed: u64,
+        /// A row that is zero instead, as an embedding table's padding row is.
+        zero_row: Option<usize>,
     },
     /// Normally distributed.
     Normal {
@@ -28,6 +30,8 @@ pub enum Initializer {
         std: f64,
         /// Selects the stream.
         seed: u64,
+        /// A row that is zero instead, as an embedding table's padding row is.
+        zero_row: Option<usize>,
     },
     /// Copied from elsewhere. Whoever creates the variable does that, and so no variable that exists has this.
     Import(Box<Import>),
@@ -51,15 +55,28 @@ impl Initializer {
                 return Err(TensorError::Invalid(format!("{} has not been read", import.source)));
             }
             Self::Value(ref value) if value.shape().is_empty() => repeat(value.bytes(), tensor.bytes_mut()),
-            Self::Value(ref value) => tensor.bytes_mut().copy_from_slice(value.slice_rows(rows).bytes()),
-            Self::Uniform { low, high, seed } => {
+            Self::Value(ref value) => {
+                tensor.bytes_mut().copy_from_slice(value.slice_rows(rows.clone()).bytes())
+            }
+            Self::Uniform { low, high, seed, .. } => {
                 Stream::new(seed).fill_uniform(&mut tensor, first as u64, low, high)?
             }
-            Self::Normal { mean, std, seed } => {
+            Self::Normal { mean, std, seed, .. } => {
                 Stream::new(seed).fill_normal(&mut tensor, first as u64, mean, std)?
             }
         }
+        if let Some(row) = self.zero_row().filter(|row| rows.contains(row)) {
+            let width = tensor.bytes().len() / rows.len();
+            tensor.bytes_mut()[(row - rows.start) * width..][..width].fill(0);
+        }
         Ok(tensor)
+    }
+
+    fn zero_row(&self) -> Option<usize> {
+        match *self {
+            Self::Uniform { zero_row, .. } | Self::Normal { zero_row, .. } => zero_row,
+            Self::Value(_) | Self::Import(_) => None,
+        }
     }
 
     /// Whether this asks for other values than a variable `started_as`. Zero, the default, asks for nothing, and

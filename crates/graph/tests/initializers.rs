@@ -17,8 +17,8 @@ fn digest(init: &Initializer, dtype: DType, rows_at_once: usize) -> u64 {
 
 #[test]
 fn initializers_give_their_golden_values_however_the_rows_are_sliced() {
-    let uniform = Initializer::Uniform { low: -0.05, high: 0.05, seed: 1 };
-    let normal = Initializer::Normal { mean: 0.5, std: 2.0, seed: 7 };
+    let uniform = Initializer::Uniform { low: -0.05, high: 0.05, seed: 1, zero_row: None };
+    let normal = Initializer::Normal { mean: 0.5, std: 2.0, seed: 7, zero_row: None };
     for (init, dtype, golden) in [
         (&uniform, DType::F32, 0x0b44_a944_6ce6_9494),
         (&uniform, DType::F64, 0xd41b_84fc_5e88_d77e),
@@ -26,5 +26,17 @@ fn initializers_give_their_golden_values_however_the_rows_are_sliced() {
         (&normal, DType::F64, 0xd4b1_94ad_01cb_56bb),
     ] {
         assert_eq!([ROWS, 999].map(|rows| digest(init, dtype, rows)), [golden; 2], "{init:?} as {dtype}");
+    }
+}
+
+#[test]
+fn a_zero_row_is_zero_in_any_slice_and_changes_no_other_row() {
+    let [plain, padded] =
+        [None, Some(2)].map(|zero_row| Initializer::Normal { mean: 5.0, std: 1.0, seed: 7, zero_row });
+    let mut expected = plain.rows(DType::F32, &[5, 3], 0..5).unwrap().bytes().to_vec();
+    expected[24..36].fill(0);
+    for rows in [0..5, 0..2, 1..3, 2..3, 2..2, 3..5] {
+        let actual = padded.rows(DType::F32, &[5, 3], rows.clone()).unwrap();
+        assert_eq!(actual.bytes(), &expected[12 * rows.start..12 * rows.end]);
     }
 }

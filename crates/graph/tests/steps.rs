@@ -38,7 +38,7 @@ impl Builder {
             dtype: DType::F32,
             shape: vec![6, 2],
             shards: 2,
-            init: Initializer::Uniform { low: 0.0, high: 1.0, seed: 1 },
+            init: Initializer::Uniform { low: 0.0, high: 1.0, seed: 1, zero_row: None },
             constraint: self.context.constraint.clone(),
             origin: Origin::default(),
         };
@@ -154,8 +154,8 @@ fn a_step_that_expands_without_bound_is_refused() {
 fn shards_start_as_the_rows_of_the_whole() {
     let whole = Tensor::from_slice(&[7, 3], &std::array::from_fn::<f32, 21, _>(|at| at as f32)).unwrap();
     let random = [
-        Initializer::Uniform { low: -1.0, high: 1.0, seed: 3 },
-        Initializer::Normal { mean: 0.0, std: 1.0, seed: 3 },
+        Initializer::Uniform { low: -1.0, high: 1.0, seed: 3, zero_row: None },
+        Initializer::Normal { mean: 0.0, std: 1.0, seed: 3, zero_row: None },
     ];
     for init in
         random.into_iter().chain([Initializer::Value(whole), Initializer::Value(Tensor::scalar(0.1f32))])

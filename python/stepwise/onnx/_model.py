@@ -17,7 +17,7 @@ from stepwise._graph.origin import graph_error
 from stepwise.onnx._bags import with_bags_pooled
 from stepwise.onnx._support import UnsupportedModel, survey
 from stepwise.onnx._tracer import Tracer
-from stepwise.onnx._training import NEEDS_WORD, dangers
+from stepwise.onnx._training import NEEDS_WORD, dangers, removals
 from stepwise.onnx._values import DTYPES, Value, as_tensor
 from stepwise.onnx._weights import parameters, shard_tables
 
@@ -34,6 +34,7 @@ def load(
     trainable: bool | Collection[str] | None = None,
     padding_idx: Mapping[str, int] | None = None,
     frozen_batch_norm: bool = False,
+    without_detach: bool = False,
     prefix: str = "",
     dropout_counter: sw.Tensor | None = None,
 ) -> Model:
@@ -53,11 +54,12 @@ def load(
             Whatever is given, an optimizer refuses a model whose file shows that it would train wrongly.
         padding_idx: For tables by name, the row that gets no gradient. Needed only if the file does not say.
         frozen_batch_norm: Allows training around `BatchNormalization` whose statistics stay as they are.
+        without_detach: Says that the source had no `detach`, where the exporter may have removed one.
         prefix: Goes before each variable's name, to keep two models apart in one workspace.
         dropout_counter: An integer scalar that differs in each step. `Dropout` needs it in training mode.
     """
     proto = with_bags_pooled(_read(source))
-    training = _Training(trainable, dict(padding_idx or {}), frozen_batch_norm)
+    training = _Training(trainable, dict(padding_idx or {}), frozen_batch_norm, without_detach)
     return Model(proto, graph, shards, training, prefix, dropout_counter)
 
 
@@ -67,6 +69,7 @@ class _Training(NamedTuple):
     trainable: bool | Collection[str] | None
     padding: dict[str, int]
     frozen_batch_norm: bool
+    without_detach: bool
 
 
 def _read(source: Source) -> ModelProto:
@@ -113,6 +116,7 @@ class Model:
             else set(cast("Collection[str]", trainable or ()))
         )
         found = dangers(proto, self._arrays, training.frozen_batch_norm)
+        found += removals(proto, trainable not in (None, True), training.without_detach)
         self._refusal = "; ".join(found) + _USE_TORCH if found else NEEDS_WORD if trainable is None else None
         self._weights = [
             name
@@ -208,7 +212,7 @@ def _shape(value: onnx.ValueInfoProto) -> list[int | None]:
 
 
 def _conformed(value: onnx.ValueInfoProto, given: Any) -> sw.Tensor:
-    """The first axis is not held to its declared length, since many exports fix a batch size needlessly."""
+    """An input in its declared type. It is held to its declared lengths, which constants may repeat."""
     x, dtype, shape = sw.asarray(given), DTYPES.get(value.type.tensor_type.elem_type), _shape(value)
     pairs = list(zip(shape, x.shape, strict=False))[1:]
     fits = len(shape) == x.ndim and all(None in pair or pair[0] == pair[1] for pair in pairs)
@@ -216,4 +220,13 @@ def _conformed(value: onnx.ValueInfoProto, given: Any) -> sw.Tensor:
         dtype is not None and not np.can_cast(x.dtype, dtype, "same_kind")
     ):
         raise graph_error("ONNX model", f"the input {value.name!r} is {dtype}{shape}, not {x!r}")
+    for axis, length in enumerate(shape):
+        if length is not None and x.shape[axis] != length:
+            message = (
+                f"the input {value.name!r} was exported with a fixed length of {length} on axis {axis}, and "
+                "the model may be wrong for any other: export it with that axis marked as dynamic"
+            )
+            if x.shape[axis] is not None:
+                raise graph_error("ONNX model", f"it was given {x!r}, but {message}")
+            x = sw.check(sw.size(x, axis) == length, message, x)
     return x if dtype is None else x.astype(dtype)

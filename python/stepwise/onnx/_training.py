@@ -66,6 +66,39 @@ def dangers(proto: ModelProto, arrays: Mapping[str, np.ndarray], frozen_batch_no
     return found
 
 
+def removals(proto: ModelProto, lists_weights: bool, without_detach: bool) -> list[str]:
+    """What the calls that the exporter's optimizer has removed may have taken with them."""
+    if not (removed := _removed_calls(proto)):
+        return []
+    marked = set(re.findall(r"PARAMETER target='([^']*)'", note(proto.graph, SIGNATURE)))
+    absent = sorted(marked - {tensor.name for tensor in proto.graph.initializer})
+    found = []
+    if absent and not lists_weights:
+        found.append(
+            f"the parameters {absent} are not in the file, and its optimizer may have removed them: "
+            f"{_UNOPTIMIZED}, or list the weights to train"
+        )
+    if not without_detach:
+        found.append(
+            f"the exporter has removed the calls {removed}, and any detach before them: {_UNOPTIMIZED}, "
+            "or pass without_detach=True if the model has none"
+        )
+    return found
+
+
+def _removed_calls(proto: ModelProto) -> list[str]:
+    """The calls whose results the notes mention, and that have no node, if the file may be optimized."""
+    signature = note(proto.graph, SIGNATURE)
+    # The optimizer turns every constant into an initializer.
+    if not signature or any(node.op_type == "Constant" for node in proto.graph.node):
+        return []
+    calls = [call for node in walk(proto.graph.node) if (call := note(node, _CALL))]
+    mentioned = {*re.findall(r"%(\w+)", " ".join(calls)), *re.findall(r"(detach\w*): USER_OUTPUT", signature)}
+    inputs = re.findall(r"(\w+): (?:PARAMETER|BUFFER|CONSTANT_TENSOR|USER_INPUT)\b", signature)
+    present = {*inputs, *(call.split()[0].removeprefix("%") for call in calls)}
+    return sorted(name for name in mentioned - present if not name.startswith("getitem"))
+
+
 def _stale_state(proto: ModelProto, nodes: list[NodeProto], frozen_batch_norm: bool) -> list[str]:
     """State that training should change, and that nothing here would."""
     mutated = re.findall(r"BUFFER_MUTATION target='([^']*)'", note(proto.graph, SIGNATURE))

@@ -29,15 +29,8 @@ class _Call(NamedTuple):
 class Calls(Implied):
     """A step that uses a call also updates its buffers, makes its checks and advances its random counter."""
 
-    def __init__(
-        self,
-        graph: sw.Graph,
-        variables: Mapping[str, sw.Variable],
-        prefix: str,
-        seed: int,
-        unzeroed: Collection[str],
-    ) -> None:
-        self._graph, self._variables, self._unzeroed = graph, variables, unzeroed
+    def __init__(self, graph: sw.Graph, variables: Mapping[str, sw.Variable], prefix: str, seed: int) -> None:
+        self._graph, self._variables = graph, variables
         self._counter_name, self._seed = f"{prefix}random_counter", seed
         self._calls: list[tuple[_Call, Translated]] = []
         self._spans: list[range] = []
@@ -51,11 +44,16 @@ class Calls(Implied):
     def add(self, program: Program, inputs: Sequence[sw.Tensor]) -> list[Any]:
         """Adds a forward pass to the graph, and gives its outputs."""
         nodes = self._graph._nodes
-        for x in inputs:
-            nodes.value(x)
+        for x in (*inputs, conditions.current.get()):
+            if x is not None:
+                nodes.value(x)
         call = _Call(len(self._calls), program, inputs, contextvars.copy_context(), nodes.scope)
         first = len(nodes.native)
         translated = self._translate(call, {})
+        if call.number in self._random and self._counter()._node >= first:
+            # All calls share the read of the counter, so it must lie in the span of none.
+            first = len(nodes.native)
+            translated = self._translate(call, {})
         has_effects = translated.buffers or call.number in self._random
         is_outlined = conditions.in_loop.get() or watchers.get()
         if is_outlined and has_effects:
@@ -66,6 +64,9 @@ class Calls(Implied):
         outputs = [
             sw.identity(x) if isinstance(x, sw.Tensor) and x._node < first else x for x in translated.outputs
         ]
+        if is_outlined:
+            # No step can run a check that is inside a branch or a loop, unless the results need it.
+            outputs = [_after(translated.checks, x) if isinstance(x, sw.Tensor) else x for x in outputs]
         self._calls.append((call, translated))
         self._spans.append(range(0) if is_outlined else range(first, len(nodes.native)))
         return outputs
@@ -83,15 +84,18 @@ class Calls(Implied):
         buffers: dict[str, sw.Tensor] = {}
         for call, translated in (self._calls[number] for number in used):
             condition = call.context.get(conditions.current)
-            # Under `sw.when`, a check must not fail a step in which the condition is false.
-            effects += translated.checks if condition is None else []
+            effects += translated.checks
             if changed := buffers.keys() & call.program.weights.values():
                 self._refuse_if_read(translated, changed)
                 translated = self._translate(call, buffers)
             for name, value in translated.buffers.items():
                 old = buffers.get(name, self._variables[name])
                 buffers[name] = value if condition is None else sw.where(condition, value, old)
-        effects += [self._variables[name].assign(_of_first_replica(value)) for name, value in buffers.items()]
+        for name, value in buffers.items():
+            variable, kept = self._variables[name], _of_first_replica(value)
+            effects.append(variable.assign(kept))
+            if variable.dtype.kind == "f":
+                effects.append(_gains_no_nan(variable, kept))
         if self._random.intersection(used):
             effects.append(self._counter().add(1))
         self._graph._side_effects.update(
@@ -125,7 +129,7 @@ class Calls(Implied):
         def run() -> Translated:
             nodes = self._graph._nodes
             with nodes.scoped(**(call.scope or Scope())._asdict()), setting(ambient, nodes):
-                context = Context(self._seed, random_keys, self._unzeroed)
+                context = Context(self._seed, random_keys)
                 return translate(call.program, call.inputs, {**self._variables, **buffers}, context)
 
         return call.context.run(run)
@@ -133,6 +137,18 @@ class Calls(Implied):
     def _counter(self) -> sw.Variable:
         with self._graph.place():
             return self._graph.variable(self._counter_name, (), "int64", trainable=False)
+
+
+def _after(checks: Sequence[sw.Tensor], x: sw.Tensor) -> sw.Tensor:
+    for check in checks:
+        x = sw.check(check, "a check of the module failed", x)
+    return x
+
+
+def _gains_no_nan(buffer: sw.Variable, value: sw.Tensor) -> sw.Tensor:
+    """A check of a buffer's new value. Infinities are allowed, since a running minimum starts at one."""
+    gained = sw.where(sw.isnan(value) & ~sw.isnan(buffer), value, 0)
+    return sw.check_finite(gained, f"the new value of the buffer {buffer.name!r} is not finite")
 
 
 def _of_first_replica(value: sw.Tensor) -> sw.Tensor:

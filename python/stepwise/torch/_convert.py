@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import collections
 import operator
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import sympy
@@ -15,9 +16,9 @@ from torch.export.graph_signature import InputKind, OutputKind
 from torch.fx.experimental.symbolic_shapes import statically_known_true
 
 from stepwise._graph import dtypes
-from stepwise.torch._program import Expression, Node, Program, Ref, Type, refs_in
+from stepwise.torch._program import Expression, Node, Program, Ref, Type, UnsupportedModel, evaluate, refs_in
 from stepwise.torch._rules import RULES
-from stepwise.torch._weights import Weight, dtype_name, to_array
+from stepwise.torch._weights import Weight, dtype_name, overlaps, storage_of, to_array
 
 PREFIX = "module."
 """What the names of the user's weights begin with, in the module that is traced."""
@@ -36,9 +37,12 @@ _SYMPY_NAMES = {
 
 
 def to_program(
-    exported: torch.export.ExportedProgram, weights: Mapping[str, Weight]
+    exported: torch.export.ExportedProgram, weights: Mapping[str, Weight], foldable: Collection[str]
 ) -> tuple[Program, list[str]]:
-    """The program, and what is wrong with it besides nodes that have no translation."""
+    """The program, and what is wrong with it besides nodes that have no translation.
+
+    The weights named in `foldable` become constants, unless the program changes them.
+    """
     first_names = {PREFIX + name: first for first, weight in weights.items() for name in weight.names}
     by_name = {node.name: node for node in exported.graph.nodes}
     outputs, mutations, problems = [], {}, []
@@ -53,28 +57,53 @@ def to_program(
             problems.append(
                 f"the parameter {name!r} is changed in place, in {origin_of(by_name[value.name])}"
             )
-    inputs, targets, known = {}, {}, {}
+    inputs, targets, known, folded, others = {}, {}, {}, [], []
     for spec in exported.graph_signature.input_specs:
         name, first = spec.arg.name, first_names.get(spec.target)
         if spec.kind == InputKind.USER_INPUT:
             inputs[name] = _result(by_name[name].meta["val"])
         elif first is None:
             known[by_name[name]] = exported.constants[spec.target]
-        elif weights[first].saved_as or first in mutations or weights[first].tensor.is_meta:
+            others += [exported.constants[spec.target]] if by_name[name].users else []
+        elif first not in foldable or first in mutations:
             targets[name] = first
         else:
             known[by_name[name]] = weights[first].tensor.cpu()
+            folded += [first] if by_name[name].users else []
+    problems += _shared_memory(weights, mutations, others)
     nodes, constants = _live_nodes(exported.graph, _Folder(known), refs_in([outputs, *mutations.values()]))
-    for name, tensor in constants.items():
-        if tensor.is_meta or dtype_name(tensor.dtype) not in dtypes.BY_NAME:
-            problems.append(f"the constant {name!r} is {tensor.dtype} on the device {tensor.device}")
-    arrays = {} if problems else {name: to_array(tensor) for name, tensor in constants.items()}
+    if lacking := [
+        f"the constant {name!r} is {tensor.dtype} on the device {tensor.device}"
+        for name, tensor in constants.items()
+        if tensor.is_meta or dtype_name(tensor.dtype) not in dtypes.BY_NAME
+    ]:
+        raise UnsupportedModel([*problems, *lacking])
+    arrays = {name: to_array(tensor) for name, tensor in constants.items()}
     guards = _guards(exported, [by_name[name] for name in inputs])
     if None in guards:
         problems.append(
             "its path depends on a length in a way that a step cannot check: fix the inputs' lengths"
         )
-    return Program(inputs, guards, targets, arrays, nodes, outputs, mutations), problems
+    return Program(inputs, guards, targets, arrays, nodes, outputs, mutations, (), folded), problems
+
+
+def _shared_memory(
+    weights: Mapping[str, Weight], changed: Collection[str], constants: Sequence[Any]
+) -> list[str]:
+    """The weights that change, and that would come apart from another tensor which PyTorch changes too."""
+    others = [(repr(name), weight.tensor) for name, weight in weights.items()]
+    others += [("a tensor that the module keeps", it) for it in constants if torch.is_tensor(it)]
+    by_storage = collections.defaultdict(list)
+    for label, tensor in others:
+        by_storage[storage_of(tensor)].append((label, tensor))
+    return [
+        f"{name!r} shares its memory with {label}: keep one parameter or buffer, under several names if need "
+        "be, and take any view of it inside forward"
+        for name, (_, tensor, _) in weights.items()
+        if tensor.requires_grad or name in changed
+        for label, other in by_storage[storage_of(tensor)]
+        if label != repr(name) and overlaps(tensor, other)
+    ]
 
 
 def _live_nodes(
@@ -198,6 +227,25 @@ def _guards(exported: torch.export.ExportedProgram, inputs: list[fx.Node]) -> li
     symbols = {symbol for length in lengths for symbol in length.node.expr.free_symbols}
     formulas = dict.fromkeys(environment.replace(guard.expr) for guard in environment.guards)
     return [_expression(it) for it in formulas if it.free_symbols and it.free_symbols <= symbols]
+
+
+def comparisons_of(program: Program, compared: Sequence[tuple[str, Any, Any]]) -> list[Expression]:
+    """Those of the module's comparisons that are about the inputs' lengths, as expressions."""
+    names = {n: 2 for ty in program.inputs.values() for n in ty.shape if isinstance(n, str)}
+    expressions = [
+        (name, *(_expression(it.node.expr) if isinstance(it, torch.SymInt) else it for it in sides))
+        for name, *sides in compared
+    ]
+    return [it for it in dict.fromkeys(expressions) if it[1] != it[2] and evaluate(it, names) is not None]
+
+
+def depends_on_values(program: Program, result: Any, sources: Collection[str]) -> bool:
+    """Whether a result needs more of the named inputs and weights than their shapes."""
+    needed = set(refs_in(result))
+    for node in reversed(program.nodes):
+        if node.name in needed and not node.op.startswith("aten.sym_"):
+            needed.update(refs_in(node.args))
+    return not needed.isdisjoint(sources)
 
 
 def is_torchs_own(filename: str) -> bool:

@@ -9,7 +9,7 @@ import io
 import logging
 import traceback
 import warnings
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import torch
@@ -17,11 +17,24 @@ from torch.export.graph_signature import InputKind
 
 from stepwise._graph.origin import user_line
 from stepwise.torch._arguments import Spec, flatten_results, rebuild
-from stepwise.torch._convert import PREFIX, is_torchs_own, origin_of, to_program
-from stepwise.torch._gradients import custom_gradients, mark_stopped_gradients
-from stepwise.torch._idioms import Attributes, Idioms, plain_attention, symbolic_len
+from stepwise.torch._convert import (
+    PREFIX,
+    comparisons_of,
+    depends_on_values,
+    is_torchs_own,
+    origin_of,
+    to_program,
+)
+from stepwise.torch._gradients import (
+    backward_hooks,
+    custom_gradients,
+    inference_as_no_grad,
+    mark_stopped_gradients,
+)
+from stepwise.torch._idioms import Idioms, noting_comparisons, plain_attention, symbolic_len
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._rules import RULES
+from stepwise.torch._state import Assignments, Attributes, reshaped_buffer
 from stepwise.torch._weights import Weight, on_the_processor
 
 # Export leaves these whole, because backends usually have kernels for them. PyTorch can decompose them too.
@@ -58,33 +71,76 @@ def export(
     weights: Mapping[str, Weight],
     arguments: Mapping[str, Any],
     specs: Sequence[Spec],
+    foldable: Collection[str],
 ) -> Exported:
     """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`."""
-    attributes, signature, results = Attributes(module), inspect.signature(module.forward), None
-
-    def forward(tensors: Sequence[torch.Tensor]) -> list[Any]:
-        nonlocal results
-        bound = inspect.BoundArguments(signature, rebuild(arguments, tensors))
-        outputs: list[Any] = []
-        with symbolic_len(module), Idioms():
-            returned = module(*bound.args, **bound.kwargs)
-        attributes.note_changes()
-        results = flatten_results(returned, outputs)
-        return outputs
-
+    attributes, problems = Attributes(module), backward_hooks(module)
+    forward = _Forward(module, arguments, attributes, problems)
     try:
-        with (
-            on_the_processor(module),
-            _for_tracing(),
-            plain_attention(),
-            custom_gradients(module) as problems,
-        ):
-            decomposed = _decomposed(_Flat(module, forward), specs, problems)
+        with on_the_processor(module), _for_tracing(), plain_attention():
+            decomposed = _decomposed(_Flat(module, forward.run), specs, problems)
     finally:
         attributes.restore()
     _warn_of_frozen_state(attributes, decomposed)
-    program, refused = to_program(decomposed, weights)
-    return Exported(program, results, [*problems, *refused])
+    program, refused = to_program(decomposed, weights, foldable)
+    count = len(program.outputs) - len(forward.unwritten)
+    for name, value in zip(forward.unwritten, program.outputs[count:], strict=True):
+        # A cache, such as a table of positions, can be computed afresh in each step. State cannot.
+        changing = [
+            key for key, it in program.weights.items() if it == name or weights[it].tensor.requires_grad
+        ]
+        if name in program.folded or depends_on_values(program, value, [*program.inputs, *changing]):
+            refused.append(reshaped_buffer(name))
+    program = program._replace(
+        outputs=program.outputs[:count], comparisons=comparisons_of(program, forward.compared)
+    )
+    return Exported(program, forward.results, [*problems, *refused])
+
+
+class _Forward:
+    """The module's forward pass as a function of flat tensors, and what is learned by tracing it."""
+
+    def __init__(
+        self,
+        module: torch.nn.Module,
+        arguments: Mapping[str, Any],
+        attributes: Attributes,
+        problems: list[str],
+    ) -> None:
+        self._module, self._arguments, self._attributes, self._problems = (
+            module,
+            arguments,
+            attributes,
+            problems,
+        )
+        holders = [it for part in module.modules() for it in (part._parameters, part._buffers)]
+        self._places = [
+            (id(x), holder, key) for holder in holders for key, x in holder.items() if x is not None
+        ]
+        self.results: Any = None
+        self.compared: list[tuple[str, Any, Any]] = []
+        self.unwritten: list[str] = []
+        """The buffers whose new values follow the outputs, because they have another shape or type."""
+
+    def run(self, tensors: Sequence[torch.Tensor]) -> list[Any]:
+        module, assignments = self._module, Assignments(self._module)
+        idioms = Idioms({weight: holder[key] for weight, holder, key in self._places}, self.compared)
+        bound = inspect.BoundArguments(inspect.signature(module.forward), rebuild(self._arguments, tensors))
+        with (
+            symbolic_len(module),
+            noting_comparisons(self.compared),
+            inference_as_no_grad(),
+            custom_gradients(lambda: idioms.is_grad_enabled, self._problems),
+            idioms,
+        ):
+            returned = module(*bound.args, **bound.kwargs)
+        self._attributes.note_changes()
+        outputs: list[Any] = []
+        self.results = flatten_results(returned, outputs)
+        outputs = list(map(idioms.traced, outputs))
+        assignments.write(outputs, self._problems)
+        self.unwritten = list(assignments.unwritten)
+        return [*outputs, *assignments.unwritten.values()]
 
 
 def _decomposed(flat: _Flat, specs: Sequence[Spec], problems: list[str]) -> torch.export.ExportedProgram:

@@ -7,18 +7,61 @@ import contextlib
 import functools
 import linecache
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Mapping
+from types import FrameType
 from typing import Any
 from unittest import mock
 
 import torch
 from torch.overrides import TorchFunctionMode
 
+from stepwise.torch._convert import is_torchs_own
+
+_ON_THE_WAY_TO_MAX = ("handle_torch_function", "sym_max", "sym_min", "_tensor_min_max")
+
 
 class Idioms(TorchFunctionMode):
-    """Active while the module's own code runs."""
+    """Active while the module's own code runs.
+
+    `stand_ins` has the tensor that is traced for each weight, by the weight's id. The exporter puts those
+    only where weights are registered, and a list or a closure would still give the weight itself.
+    A `max` or `min` of lengths is added to `compared`, as in `noting_comparisons`.
+    """
+
+    def __init__(self, stand_ins: Mapping[int, torch.Tensor], compared: list[tuple[str, Any, Any]]) -> None:
+        super().__init__()
+        self._stand_ins = stand_ins
+        self._frozen: set[int] = set()
+        """The ids of the traced weights that the module has frozen for now."""
+        self._compared = compared
+        self.is_grad_enabled = True
+        """What the module's code has asked for. Inside an `autograd.Function`, PyTorch's own answer is no."""
+
+    def traced(self, value: Any) -> Any:
+        """What to trace in place of a value that the module uses."""
+        value = self._stand_ins.get(id(value), value)
+        return value.detach() if id(value) in self._frozen else value
+
+    def _set_requires_grad(self, x: torch.Tensor, requires_grad: bool = True) -> torch.Tensor:
+        x = self._stand_ins.get(id(x), x)
+        if all(x is not weight for weight in self._stand_ins.values()):
+            return x.requires_grad_(requires_grad)
+        if requires_grad and not x.requires_grad:
+            raise NotImplementedError("a frozen weight is unfrozen by forward: do that before loading")
+        if requires_grad:
+            self._frozen.discard(id(x))
+        elif x.requires_grad:
+            self._frozen.add(id(x))
+        return x
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if function in (torch.Tensor.requires_grad_, torch.Tensor.requires_grad.__set__):
+            return self._set_requires_grad(*args, **(kwargs or {}))
+        if function in (torch.sym_max, torch.sym_min):
+            _note(self._compared, sys._getframe(1), "ge", *args)
+        if function is torch._C._set_grad_enabled:
+            self.is_grad_enabled = args[0]
+        args, kwargs = _map_tensors(self.traced, (args, kwargs))
         if function == torch.Tensor.data.__get__:
             return args[0].detach()
         if function == torch.Tensor.data.__set__:
@@ -32,7 +75,47 @@ class Idioms(TorchFunctionMode):
             if (required := _validations(file).get(line)) is not None:
                 torch._assert_async(args[0].bool() == required, f"the module's check at {file}:{line} failed")
                 return required
-        return function(*args, **(kwargs or {}))
+        if torch.is_grad_enabled() or _needs_the_tensor_itself(function):
+            return function(*args, **(kwargs or {}))
+        return _call_detached(function, args, kwargs or {})
+
+
+def _call_detached(function: Any, args: Any, kwargs: Any) -> Any:
+    """Makes a call without gradients show as one, since the exporter does not record every such block."""
+    originals: dict[int, torch.Tensor] = {}
+
+    def detached(x: torch.Tensor) -> torch.Tensor:
+        alias = x.detach() if x.is_floating_point() else x
+        originals[id(alias)] = x
+        return alias
+
+    args, kwargs = _map_tensors(detached, (args, kwargs))
+    return _map_tensors(lambda x: originals.get(id(x), x), function(*args, **kwargs))
+
+
+def _needs_the_tensor_itself(function: Any) -> bool:
+    """Whether it uses a tensor's attributes or changes its shape, for which an alias would not do."""
+    name = getattr(function, "__name__", "")
+    if name in ("__get__", "__set__"):
+        return function.__self__.__name__ not in ("T", "mT")
+    return name in (
+        "detach_",
+        "resize_",
+        "squeeze_",
+        "swapaxes_",
+        "swapdims_",
+        "t_",
+        "transpose_",
+        "unsqueeze_",
+    )
+
+
+def _map_tensors(function: Callable[[torch.Tensor], Any], value: Any) -> Any:
+    if type(value) in (list, tuple):
+        return type(value)(_map_tensors(function, item) for item in value)
+    if type(value) is dict:
+        return {key: _map_tensors(function, item) for key, item in value.items()}
+    return function(value) if torch.is_tensor(value) else value
 
 
 @functools.cache
@@ -95,29 +178,34 @@ def _length(value: Any) -> Any:
     return value.size(0) if torch.is_tensor(value) and value.ndim else len(value)
 
 
-class Attributes:
-    """The plain attributes of a module's parts, as they were before it was traced."""
+@contextlib.contextmanager
+def noting_comparisons(found: list[tuple[str, Any, Any]]) -> Iterator[None]:
+    """Adds to `found` each comparison that the module's own code makes of a length that varies.
 
-    def __init__(self, module: torch.nn.Module) -> None:
-        self._before = [(path, part, dict(vars(part))) for path, part in module.named_modules()]
-        containers = (it for *_, own in self._before for it in own.values() if isinstance(it, list | dict))
-        self._contents = [(container, container.copy()) for container in containers]
-        self.changed: dict[str, Any] = {}
-        """The old value of each number or tensor that the forward pass has replaced."""
+    The exporter decides `length == 0` or `length > 1` without a record, as it takes a length to be over 1.
+    """
 
-    def note_changes(self) -> None:
-        for path, part, before in self._before:
-            for name, old in before.items():
-                new = vars(part).get(name)
-                is_number = isinstance(old, int | float) and isinstance(new, int | float)
-                if (is_number and new != old) or (torch.is_tensor(old) and new is not old):
-                    self.changed[f"{path}.{name}".lstrip(".")] = old
+    def noting(method: str, name: str) -> Callable[..., Any]:
+        original = getattr(torch.SymInt, method)
 
-    def restore(self) -> None:
-        """Takes out what tracing has left behind, such as the last attention scores that a layer keeps."""
-        for _, part, before in self._before:
-            vars(part).clear()
-            vars(part).update(before)
-        for container, contents in self._contents:
-            container.clear()
-            (container.extend if isinstance(container, list) else container.update)(contents)
+        def compare(length: torch.SymInt, *other: Any) -> Any:
+            _note(found, sys._getframe(1), name, length, *(other or (0,)))
+            return original(length, *other)
+
+        return compare
+
+    names = {f"__{name}__": name for name in ("eq", "ne", "lt", "le", "gt", "ge")}
+    names |= {"__bool__": "ne"}
+    methods: dict[str, Any] = {method: noting(method, name) for method, name in names.items()}
+    with mock.patch.multiple(torch.SymInt, **methods):
+        yield
+
+
+def _note(found: list[tuple[str, Any, Any]], caller: FrameType, name: str, a: Any, b: Any) -> None:
+    while caller.f_back and caller.f_code.co_name in _ON_THE_WAY_TO_MAX:
+        caller = caller.f_back
+    # The shortcuts that PyTorch and TorchRec take for short tensors change no result.
+    is_torchrecs = caller.f_globals.get("__name__", "").startswith("torchrec.")
+    are_numbers = all(isinstance(x, int | float | torch.SymInt) for x in (a, b))
+    if are_numbers and not is_torchrecs and not is_torchs_own(caller.f_code.co_filename):
+        found.append((name, a, b))

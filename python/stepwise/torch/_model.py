@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-import contextlib
 import inspect
 import os
 import zlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -41,8 +40,8 @@ def load(
 
     Args:
         module: Its parameters and buffers become variables of the same names. It may be on the meta device.
-        example_inputs: Arguments for the module, as a tuple, a dict of keywords, or just one. Only their
-            types and shapes matter.
+        example_inputs: Arguments for the module, as a tuple, a dict of keywords, or just one. If they and
+            the weights have values, the translation is compared with PyTorch on them, and must agree.
         graph: Where the variables go.
         shards: How many shards each embedding table gets, or a count for each weight by name.
         init: Other first values than the module's, for some weights by name. Or a function from a weight's
@@ -83,16 +82,14 @@ class Model:
         from stepwise.torch._tracer import Tracer
 
         self.graph, self._module = graph, module
-        self._tracer = Tracer(module, example_inputs)
+        self._tracer = Tracer(module, example_inputs, () if callable(init) else init)
         self._training: bool | None = None
         """None while it follows the module's own modes."""
-        self._unzeroed: dict[str, int] = {}
-        """For each table whose initializer leaves its padding row random, that row."""
         self.variables: dict[str, sw.Variable] = {}
         """Its parameters and buffers, by their names in the module. Tied ones are one variable."""
         self._declare(shards, init, prefix)
         seed = zlib.crc32(prefix.encode()) << 32 ^ seed
-        self._calls = Calls(graph, self.variables, prefix, seed, {prefix + name for name in self._unzeroed})
+        self._calls = Calls(graph, self.variables, prefix, seed)
 
     def __repr__(self) -> str:
         return f"Model({type(self._module).__name__}, {len(self.parameters())} trainable variables)"
@@ -102,13 +99,20 @@ class Model:
 
         A step that uses a call in training mode also updates the module's buffers, such as BatchNorm's.
         """
+        from stepwise.torch._state import in_mode
+
         is_modules_own = "training" in inspect.signature(self._module.forward).parameters
-        with self._in_mode(self._training if is_modules_own else kwargs.pop("training", self._training)):
+        with in_mode(
+            self._module, self._training if is_modules_own else kwargs.pop("training", self._training)
+        ):
             return self._tracer.call(args, kwargs, self._calls.add)
 
-    def train(self, mode: bool = True) -> Model:
-        """Makes later calls train or evaluate, without changing the module. At first they follow its mode."""
-        self._training = bool(mode)
+    def train(self, mode: bool | None = True) -> Model:
+        """Makes later calls train or evaluate in every part, as in PyTorch, without changing the module.
+
+        At first, and after `train(None)`, they follow the module's own mode, part by part.
+        """
+        self._training = None if mode is None else bool(mode)
         return self
 
     def eval(self) -> Model:
@@ -148,29 +152,20 @@ class Model:
     def _saved(self, session: sw.Session) -> dict[str, sw.Variable]:
         """The variable for each key of the `state_dict`, once the workspace has them all."""
         weights = self._tracer.weights
+        if unsaved := [
+            name for name, it in weights.items() if self.variables[name].trainable and not it.saved_as
+        ]:
+            raise graph_error(
+                "PyTorch module",
+                f"its state_dict has a copy of the parameters {unsaved}, or lacks them, so their training "
+                "would be lost: read model.variables instead",
+            )
         saved = {key: self.variables[name] for name, weight in weights.items() for key in weight.saved_as}
         existing = {info.name for info in session.variables()}
         if missing := [variable for variable in saved.values() if variable.name not in existing]:
             # Compiling anything that uses a variable creates it. This fetches none of their rows.
             session.compile([it[np.zeros(0, np.int64)] if it.ndim else it for it in missing])
-        tables = [(self.variables[name], row) for name, row in self._unzeroed.items()]
-        if zeroing := [
-            table.scatter_assign([row], 0) for table, row in tables if session.read(table, [row]).any()
-        ]:
-            session.compile(updates=zeroing).run()
         return saved
-
-    @contextlib.contextmanager
-    def _in_mode(self, training: bool | None) -> Iterator[None]:
-        before = {part: part.training for part in self._module.modules()}
-        # In a module that is training already, parts that were frozen in evaluation mode stay so.
-        if training is not None and not (training and self._module.training):
-            self._module.train(training)
-        try:
-            yield
-        finally:
-            for part, was_training in before.items():
-                part.training = was_training
 
     def _declare(
         self,
@@ -188,12 +183,11 @@ class Model:
                 "torch.load", f"the module has no weights {sorted(unknown)}, only {list(weights)}"
             )
         for name, (names, tensor, _) in weights.items():
-            own = (
+            default = (
                 first_value(self._module, name, tensor)
                 if dtype_name(tensor.dtype) in dtypes.BY_NAME
                 else None
             )
-            default = None if own is None else own.init
             first = (
                 init(name, default)
                 if callable(init)
@@ -207,8 +201,6 @@ class Model:
                 problems.append(
                     f"{name!r} is on the meta device, and nothing says what it starts as: pass init="
                 )
-            elif first is default and own is not None and own.has_unzeroed_padding:
-                self._unzeroed[name] = self._module.get_submodule(name.rpartition(".")[0]).padding_idx
             count = next((counts[it] for it in names if it in counts), 1)
             declarations.append((names, tensor, first, min(count, max(1, len(tensor) if tensor.ndim else 1))))
         if problems:

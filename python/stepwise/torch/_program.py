@@ -5,7 +5,7 @@ from __future__ import annotations
 import functools
 import math
 import operator
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -58,6 +58,10 @@ class Program(NamedTuple):
     outputs: list[Any]
     mutations: dict[str, Ref]
     """The new value of each buffer that the pass changes."""
+    comparisons: Sequence[Expression] = ()
+    """How the module's own code has compared lengths that vary, which the exporter takes to be at least 2."""
+    folded: Sequence[str] = ()
+    """The buffers whose first values are among the constants, or went into them."""
 
 
 class UnsupportedModel(GraphError):

@@ -6,22 +6,26 @@ that branches on a length, or that can take only one size of batch, is exported 
 
 from __future__ import annotations
 
+import contextlib
+import contextvars
 import inspect
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import torch
 
 import stepwise as sw
-from stepwise._graph import dtypes
+from stepwise._graph import dtypes, replicas
 from stepwise._graph.nodes import ambient, setting
 from stepwise._graph.origin import graph_error
 from stepwise.torch._arguments import Flattener, Spec, bind, rebuild, split_example
+from stepwise.torch._comparison import can_compare, differences
 from stepwise.torch._export import Exported, export
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.embeddings import TABLE_OPERATIONS
+from stepwise.torch._state import in_mode
 from stepwise.torch._translate import accepts, translate
 from stepwise.torch._weights import dtype_name, to_array, weights_of
 
@@ -29,20 +33,36 @@ from stepwise.torch._weights import dtype_name, to_array, weights_of
 class Tracer:
     """The programs of one module. It raises `UnsupportedModel` if the example cannot be translated."""
 
-    def __init__(self, module: torch.nn.Module, example_inputs: Any) -> None:
+    def __init__(self, module: torch.nn.Module, example_inputs: Any, given: Collection[str]) -> None:
+        """`given` names the weights that will not start as the module has them."""
         self._module, self.weights = module, weights_of(module)
         self._exports: list[tuple[Any, list[Spec], Exported]] = []
+        self._foldable = {
+            name
+            for name, (names, tensor, saved_as) in self.weights.items()
+            if not (
+                saved_as
+                or tensor.is_meta
+                or isinstance(tensor, torch.nn.Parameter)
+                or set(names) & set(given)
+            )
+        }
+        """The buffers that are taken for constants: they are not saved, and no program changes them."""
+        self._folded: set[str] = set()
+        """Those that calls have taken for constants."""
+        self._compared: set[tuple[bool, ...]] = set()
+        """The modes in which the translation has been compared with PyTorch."""
         self._example = self._bind_example(example_inputs)
-        flattener = Flattener()
-        arguments, fixed = flattener.flatten(self._example, self._example), flattener.specs()
-        if lacking := {spec.dtype for spec in fixed} - dtypes.BY_NAME.keys():
+        self._flat = Flattener()
+        self._arguments = self._flat.flatten(self._example, self._example)
+        if lacking := {spec.dtype for spec in self._flat.specs()} - dtypes.BY_NAME.keys():
             raise UnsupportedModel([f"an input is {min(lacking)}, which is not a type that Stepwise has"])
-        try:
-            # The first axis is usually the batch, and a program in which it varies serves most calls.
-            program = self._export(arguments, [_with_varying_batch(spec) for spec in fixed]).program
-        except UnsupportedModel:
-            program = self._export(arguments, fixed).program
-        self.example_program = program
+        if self._foldable and not all(self._modes()):
+            # This shows which buffers training changes, as it may have done in another process.
+            with contextlib.suppress(UnsupportedModel), in_mode(module, True):
+                self._export_example()
+        program = self.example_program = self._export_example().program
+        self._compare_example()
         looked_up = {node.args[0].name for node in program.nodes if node.op in TABLE_OPERATIONS}
         self.tables = {program.weights[name] for name in looked_up & program.weights.keys()}
         """The names of the weights that the module looks rows up in."""
@@ -62,14 +82,66 @@ class Tracer:
         flattener = Flattener()
         arguments = flattener.flatten(dict(bind(self._module, args, kwargs).arguments), self._example)
         flattener.tensors = list(map(_conformed, flattener.tensors, flattener.examples))
-        specs, shapes = flattener.specs(), [x.shape for x in flattener.tensors]
-        key = self._key(arguments, specs)
-        for earlier_key, earlier_specs, exported in self._exports:
-            if earlier_key == key and (earlier_specs == specs or accepts(exported.program, shapes)):
-                break
-        else:
-            exported = self._export(arguments, specs)
+        self._refuse_synchronized_norms()
+        self._compare_new_mode()
+        exported = self._find_or_export(arguments, flattener.specs())
+        self._folded.update(exported.program.folded)
         return rebuild(exported.results, add(exported.program, flattener.tensors))
+
+    def _refuse_synchronized_norms(self) -> None:
+        names = [
+            name or "the module"
+            for name, part in self._module.named_modules()
+            if isinstance(part, torch.nn.SyncBatchNorm) and part.training
+        ]
+        if names and (replicas.current.get() or 1) > 1:
+            raise UnsupportedModel(
+                f"{name} is a SyncBatchNorm, which has no translation among replicas: use BatchNorm, which "
+                "normalizes over each replica's share, or call the model outside sw.replicate"
+                for name in names
+            )
+
+    def _compare_new_mode(self) -> None:
+        if self._modes() in self._compared or not can_compare(self.weights, self._flat.tensors):
+            return
+        try:
+            self._export_example()
+        except UnsupportedModel:
+            # A call in this mode may well have other arguments than the example, and is judged by those.
+            self._compared.add(self._modes())
+        else:
+            self._compare_example()
+
+    def _compare_example(self) -> None:
+        """Refuses the present mode if its translation is not what PyTorch computes for the example."""
+        found: list[str] = []
+        # An example of one row is traced anew, and BatchNorm, for one, cannot take it.
+        with contextlib.suppress(UnsupportedModel):
+            if can_compare(self.weights, self._flat.tensors):
+                program = self._find_or_export(self._arguments, self._flat.specs()).program
+                found = differences(self._module, self.weights, program, self._arguments, self._flat.tensors)
+        if found:
+            raise UnsupportedModel(found)
+        self._compared.add(self._modes())
+
+    def _export_example(self) -> Exported:
+        fixed = self._flat.specs()
+        try:
+            # The first axis is usually the batch, and a program in which it varies serves most calls.
+            return self._find_or_export(self._arguments, list(map(_with_varying_batch, fixed)))
+        except UnsupportedModel:
+            return self._find_or_export(self._arguments, fixed)
+
+    def _find_or_export(self, arguments: Any, specs: list[Spec]) -> Exported:
+        key, shapes = self._key(arguments, specs), list(map(_shape_of, specs))
+        for earlier_key, earlier_specs, exported in self._exports:
+            fits = earlier_key == key and (earlier_specs == specs or accepts(exported.program, shapes))
+            if fits and self._foldable.issuperset(exported.program.folded):
+                return exported
+        return self._export(arguments, specs)
+
+    def _modes(self) -> tuple[bool, ...]:
+        return tuple(part.training for part in self._module.modules())
 
     def _bind_example(self, example_inputs: Any) -> dict[str, Any]:
         args, kwargs = split_example(example_inputs)
@@ -80,12 +152,18 @@ class Tracer:
 
     def _key(self, arguments: Any, specs: Sequence[Spec]) -> Any:
         """All that a program depends on, but for the lengths of its inputs."""
-        return [part.training for part in self._module.modules()], arguments, [spec.dtype for spec in specs]
+        return self._modes(), arguments, [spec.dtype for spec in specs]
 
     def _export(self, arguments: Any, specs: list[Spec]) -> Exported:
-        exported = export(self._module, self.weights, arguments, specs)
-        if problems := [*exported.problems, *self._untranslatable(exported.program, specs)]:
+        exported = export(self._module, self.weights, arguments, specs, self._foldable)
+        # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
+        untranslatable = contextvars.Context().run(self._untranslatable, exported.program, specs)
+        if problems := [*exported.problems, *untranslatable]:
             raise UnsupportedModel(problems)
+        if stale := sorted(self._folded.intersection(exported.program.mutations)):
+            reason = f"this call changes the buffers {stale}, which an earlier call took for constants"
+            raise UnsupportedModel([f"{reason}: make them persistent"])
+        self._foldable -= exported.program.mutations.keys()
         self._exports.append((self._key(arguments, specs), specs, exported))
         return exported
 
@@ -99,12 +177,7 @@ class Tracer:
                     f"{name!r} is {tensor.dtype}, which Stepwise lacks: convert it, as module.float() does"
                 ]
             weights[name] = scratch.input(f"weight {name}", tuple(tensor.shape), dtype_name(tensor.dtype))
-        inputs = [
-            scratch.input(
-                str(at), [None if varies else n for n, varies in zip(shape, varying, strict=True)], dtype
-            )
-            for at, (dtype, shape, varying) in enumerate(specs)
-        ]
+        inputs = [scratch.input(str(at), _shape_of(spec), spec.dtype) for at, spec in enumerate(specs)]
         try:
             with setting(ambient, scratch._nodes):
                 translate(program, inputs, weights, Context(0, list))
@@ -119,6 +192,10 @@ def _binds(module: torch.nn.Module, kwargs: Mapping[str, Any]) -> bool:
     except TypeError:
         return False
     return True
+
+
+def _shape_of(spec: Spec) -> list[int | None]:
+    return [None if varies else n for n, varies in zip(spec.shape, spec.varies, strict=True)]
 
 
 def _with_varying_batch(spec: Spec) -> Spec:

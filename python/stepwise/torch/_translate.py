@@ -99,10 +99,12 @@ class _Translator:
         conditions = [
             length == value for e, length in dependent if (value := evaluate(e, lengths)) is not None
         ]
-        if self._program.guards:
-            # Guards assume lengths of 2 and over. Shorter ones take the same path, as in `torch.export`.
+        # Guards assume lengths of 2 and over. A shorter one must take the same path through the module.
+        guards, comparisons = self._program.guards, self._program.comparisons
+        if guards or comparisons:
             at_least_two = {name: OPERATORS["sym_max"](length, 2) for name, length in lengths.items()}
-            conditions += [evaluate(guard, at_least_two) for guard in self._program.guards]
+            conditions += [evaluate(guard, at_least_two) for guard in guards]
+            conditions += [evaluate(it, lengths) == evaluate(it, at_least_two) for it in comparisons]
         for condition in conditions:
             if condition is not None:
                 self._context.require(condition, "the module was not traced for inputs of these lengths")

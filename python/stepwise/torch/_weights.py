@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import contextlib
 import copy
-from collections.abc import Callable, Iterator
+import dataclasses
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves
 
 import stepwise as sw
 
@@ -49,6 +51,28 @@ def _memory(tensor: torch.Tensor) -> tuple[Any, ...]:
     return tensor.untyped_storage()._cdata, tensor.storage_offset(), tuple(tensor.shape)
 
 
+def storage_of(tensor: torch.Tensor) -> int:
+    """Equal for all views of the same memory."""
+    return tensor.untyped_storage()._cdata if tensor.layout == torch.strided else id(tensor)
+
+
+def written_by(op: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> list[torch.Tensor]:
+    """The tensors that a call of an ATen operation changes in place."""
+    declared = op._schema.arguments
+    given = dict(zip((it.name for it in declared), args, strict=False)) | dict(kwargs)
+    written = [given.get(it.name) for it in declared if it.alias_info and it.alias_info.is_write]
+    return [x for x in tree_leaves(written) if torch.is_tensor(x)]
+
+
+def overlaps(a: torch.Tensor, b: torch.Tensor) -> bool:
+    """Whether two views of one storage have an element in common. Slices of one matrix need not."""
+    if a.device.type == "cpu" and torch.bfloat16 not in (a.dtype, b.dtype):
+        return np.shares_memory(to_array(a), to_array(b))
+    first, second = sorted((a, b), key=torch.Tensor.storage_offset)
+    reach = sum((length - 1) * stride for length, stride in zip(first.shape, first.stride(), strict=True))
+    return second.storage_offset() <= first.storage_offset() + reach
+
+
 def dtype_name(dtype: torch.dtype) -> str:
     return str(dtype).removeprefix("torch.")
 
@@ -86,18 +110,10 @@ def _stand_in(tensor: torch.Tensor) -> torch.Tensor:
     )
 
 
-class FirstValue(NamedTuple):
-    """What a variable starts as."""
-
-    init: Any
-    has_unzeroed_padding: bool = False
-    """Whether the module would also have zeroed its padding row, which `init` does not."""
-
-
-def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> FirstValue | None:
+def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Any:
     """The tensor's values; or on the meta device, what its module would initialize it to, if known."""
     if not tensor.is_meta:
-        return FirstValue(to_array(tensor))
+        return to_array(tensor)
     path, _, attribute = name.rpartition(".")
     owner = module.get_submodule(path)
     recorder = _Recorder(_scratch(tensor))
@@ -111,7 +127,7 @@ def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Fir
     if not recorder.writes:
         return None
     if not recorder.tensor.is_meta:
-        return FirstValue(to_array(recorder.tensor))
+        return to_array(recorder.tensor)
     return _distribution(recorder.writes, getattr(owner, "padding_idx", None))
 
 
@@ -167,16 +183,18 @@ class _Recorder(TorchDispatchMode):
         return op(*args, **(kwargs or {}))
 
 
-def _distribution(writes: list[_Write], padding: int | None) -> FirstValue | None:
+def _distribution(writes: list[_Write], padding: int | None) -> Any:
     """What the writes amount to, if they end in a fill or draw of the whole, or then zero a padding row."""
     *earlier, last = writes
     if padding is not None and earlier and last.offset is not None and last.op in (aten.fill_, aten.zero_):
         whole = _distribution(earlier, None)
-        return whole and FirstValue(whole.init, has_unzeroed_padding=True)
+        if isinstance(whole, float):
+            whole = sw.init.uniform(whole, whole)
+        return whole and dataclasses.replace(whole, zero_row=padding)
     makers: dict[Any, Callable[..., Any]] = {
         aten.normal_: lambda mean, std, *_: sw.init.normal(mean, std),
         aten.uniform_: lambda low, high, *_: sw.init.uniform(low, high),
         aten.fill_: float,
         aten.zero_: float,
     }
-    return FirstValue(makers[last.op](*last.arguments)) if last.offset is None and last.op in makers else None
+    return makers[last.op](*last.arguments) if last.offset is None and last.op in makers else None

@@ -222,7 +222,7 @@ mod tests {
         fn a_sparse_table_and_its_snapshots_equal_a_dense_one(
             scatters in vec((any::<bool>(), vec((0..SHAPE[0], -1e3f32..1e3), 0..100)), 1..6),
         ) {
-            let init = Initializer::Normal { mean: 0.0, std: 1.0, seed: 7 };
+            let init = Initializer::Normal { mean: 0.0, std: 1.0, seed: 7, zero_row: None };
             let mut pair = [
                 VariableValue::Dense(initial_tensor(DType::F32, &SHAPE, &init)?),
                 VariableValue::Sparse(SparseTable::new(DType::F32, &SHAPE, &init)),

@@ -48,7 +48,7 @@ fn variable(name: &str, dtype: DType, init: Initializer) -> Variable {
 
 /// Every type, every kind of initializer, and every field away from its default.
 fn declarations() -> Vec<Declaration> {
-    let uniform = Initializer::Uniform { low: -0.1, high: 0.1 + 0.2, seed: u64::MAX };
+    let uniform = Initializer::Uniform { low: -0.1, high: 0.1 + 0.2, seed: u64::MAX, zero_row: None };
     let table = Variable {
         shards: 2,
         cuts: [1].into(),
@@ -59,7 +59,7 @@ fn declarations() -> Vec<Declaration> {
     let whole = Tensor::from_slice(&[6, 2], &(0..12).collect::<Vec<i32>>()).unwrap();
     let inline = [
         table,
-        variable("w", DType::F64, Initializer::Normal { mean: 0.0, std: 1e-300, seed: 1 }),
+        variable("w", DType::F64, Initializer::Normal { mean: 0.0, std: 1e-300, seed: 1, zero_row: None }),
         variable("ids", DType::I32, Initializer::Value(whole)),
         variable("mask", DType::Bool, Initializer::Value(Tensor::zeros(DType::Bool, &[]).unwrap())),
     ];
@@ -170,6 +170,22 @@ fn a_drop_in_a_manifest_of_version_3_stands_if_no_step_has_followed_the_checkpoi
         body.as_object_mut().unwrap().remove("standing_drops").unwrap();
         let decoded = decode_manifest(&encode("manifest", &body)).unwrap();
         assert_eq!(Vec::from_iter(decoded.standing_drops), standing);
+    }
+}
+
+#[test]
+fn an_initializers_zero_row_is_stored() {
+    for init in [
+        Initializer::Uniform { low: 0.0, high: 1.0, seed: 1, zero_row: Some(0) },
+        Initializer::Normal { mean: 0.0, std: 1.0, seed: 1, zero_row: Some(5) },
+    ] {
+        let declaration =
+            Arc::new(Declaration { variable: variable("table", DType::F32, init), first_value: None });
+        let mut all = super::variable::Declarations::default();
+        all.store(VariableId(0), &declaration, &std::iter::empty().collect());
+        let text = serde_json::to_string(&all.finish()[0]).unwrap();
+        let stored: super::variable::StoredDeclaration = serde_json::from_str(&text).unwrap();
+        assert_eq!(stored.load(), Ok(declaration));
     }
 }
 

@@ -75,19 +75,22 @@ enum StoredTaskKind {
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
 enum StoredInitializer {
     /// A scalar or the whole value, as little-endian elements in base64.
-    Value {
-        shape: Vec<usize>,
-        base64: String,
-    },
+    Value { shape: Vec<usize>, base64: String },
     Uniform {
         low: String,
         high: String,
         seed: u64,
+        /// Since version 4.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        zero_row: Option<usize>,
     },
     Normal {
         mean: String,
         std: String,
         seed: u64,
+        /// Since version 4.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        zero_row: Option<usize>,
     },
 }
 
@@ -184,11 +187,11 @@ impl StoredInitializer {
                 Self::Value { shape: value.shape().to_vec(), base64: BASE64.encode(value.bytes()) }
             }
             Initializer::Import(_) => unreachable!("a variable is created only once its import is in parts"),
-            Initializer::Uniform { low, high, seed } => {
-                Self::Uniform { low: real(low), high: real(high), seed }
+            Initializer::Uniform { low, high, seed, zero_row } => {
+                Self::Uniform { low: real(low), high: real(high), seed, zero_row }
             }
-            Initializer::Normal { mean, std, seed } => {
-                Self::Normal { mean: real(mean), std: real(std), seed }
+            Initializer::Normal { mean, std, seed, zero_row } => {
+                Self::Normal { mean: real(mean), std: real(std), seed, zero_row }
             }
         }
     }
@@ -202,11 +205,11 @@ impl StoredInitializer {
                     Tensor::from_bytes(dtype, &shape, &bytes).map_err(|error| error.to_string())?,
                 )
             }
-            Self::Uniform { low, high, seed } => {
-                Initializer::Uniform { low: real(low)?, high: real(high)?, seed }
+            Self::Uniform { low, high, seed, zero_row } => {
+                Initializer::Uniform { low: real(low)?, high: real(high)?, seed, zero_row }
             }
-            Self::Normal { mean, std, seed } => {
-                Initializer::Normal { mean: real(mean)?, std: real(std)?, seed }
+            Self::Normal { mean, std, seed, zero_row } => {
+                Initializer::Normal { mean: real(mean)?, std: real(std)?, seed, zero_row }
             }
         })
     }

@@ -72,7 +72,13 @@ impl Sketch {
     /// A float32 variable with small positive values.
     pub fn variable(&mut self, name: &str, shape: &[usize], shards: u32) -> VariableRef {
         let seed = self.graph.variables().len() as u64;
-        self.declare(name, DType::F32, shape, shards, Initializer::Uniform { low: 0.01, high: 0.1, seed })
+        self.declare(
+            name,
+            DType::F32,
+            shape,
+            shards,
+            Initializer::Uniform { low: 0.01, high: 0.1, seed, zero_row: None },
+        )
     }
 
     pub fn read(&mut self, variable: VariableRef) -> Value {

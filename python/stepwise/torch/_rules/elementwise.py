@@ -104,8 +104,8 @@ for _name, _short in (("left_shift", "lshift"), ("right_shift", "rshift")):
         f"bitwise_{_name}.Tensor bitwise_{_name}.Tensor_Scalar __{_short}__.Tensor __{_short}__.Scalar"
     )
     _in_result_type(_overloads, getattr(sw, _name), 2)
-_in_result_type("fmax", lambda a, b: sw.where((a >= b) | sw.isnan(b), a, b), 2)
-_in_result_type("fmin", lambda a, b: sw.where((a <= b) | sw.isnan(b), a, b), 2)
+_in_result_type("fmax", _extreme(lambda a, b: sw.where((a >= b) | sw.isnan(b), a, b)), 2)
+_in_result_type("fmin", _extreme(lambda a, b: sw.where((a <= b) | sw.isnan(b), a, b)), 2)
 _in_result_type("hypot", lambda a, b: sw.sqrt(sw.square(a) + sw.square(b)), 2)
 _in_result_type("copysign.Tensor copysign.Scalar", lambda a, b: sw.where(_is_negative(b), -abs(a), abs(a)), 2)
 rule("signbit")(_is_negative)
@@ -191,21 +191,38 @@ def where(condition: Tensor, a: Any, b: Any, *, call: Call) -> Tensor:
     return sw.where(condition, *call.cast(a, b))
 
 
-@rule("clamp", "clamp.Tensor")
+@rule("clamp", "hardtanh")
 def clamp(x: Tensor, low: Any, high: Any, *, call: Call) -> Tensor:
-    return sw.clip(*(None if it is None else as_tensor(it, call.dtype) for it in (x, low, high)))
-
-
-@rule("hardtanh")
-def hardtanh(x: Tensor, low: Any, high: Any, *, call: Call) -> Tensor:
     # The bound comes first, so that it takes the gradient at a tie.
+    (x,) = call.cast(x)
+    x = x if low is None else sw.maximum(as_tensor(low, call.dtype), x)
+    return x if high is None else sw.minimum(as_tensor(high, call.dtype), x)
+
+
+@rule("clamp.Tensor")
+def clamp_between_tensors(x: Tensor, low: Tensor | None, high: Tensor | None, *, call: Call) -> Tensor:
+    if low is None:
+        return _extreme(sw.minimum)(*call.cast(x, high))
+    if high is None:
+        return _extreme(sw.maximum)(*call.cast(x, low))
     x, low, high = call.cast(x, low, high)
-    return sw.minimum(high, sw.maximum(low, x))
+    # A bound shares the gradient at a tie, unless the two bounds are equal.
+    shared = _extreme(sw.minimum)(_extreme(sw.maximum)(x, low), high)
+    return sw.where(low == high, sw.clip(x, low, high), shared)
+
+
+@rule("logit")
+def logit(x: Tensor, epsilon: float | None, *, call: Call) -> Tensor:
+    # Unlike that of `clamp`, its gradient passes at the bounds.
+    (x,) = call.cast(x)
+    if epsilon is not None and epsilon >= 0:
+        x = sw.where(x < epsilon, epsilon, sw.where(x > 1 - epsilon, 1 - epsilon, x))
+    return sw.log(x / (1 - x))
 
 
 @rule("hardsigmoid")
 def hardsigmoid(x: Tensor, *, call: Call) -> Tensor:
-    return hardtanh(x + 3, 0, 6, call=call) / 6
+    return clamp(x + 3, 0, 6, call=call) / 6
 
 
 @rule("hardswish")

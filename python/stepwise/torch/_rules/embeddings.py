@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import stepwise as sw
 from stepwise.torch._rules.indexing import first_greatest
-from stepwise.torch._rules.table import Call, Tensor, Unsupported, rule, with_gradient_of
+from stepwise.torch._rules.table import Call, Tensor, Unsupported, rows_of, rule, with_gradient_of
 
 TABLE_OPERATIONS = (
     "aten.embedding.default",
@@ -18,14 +18,13 @@ _SUM, _MEAN, _MAX = range(3)
 
 @rule("embedding")
 def embedding(table: Tensor, ids: Tensor, padding: int, scales_by_frequency: bool, *, call: Call) -> Tensor:
-    rows = sw.gather(table, ids)
+    rows = rows_of(table, ids)
     if scales_by_frequency:
         _, inverse, counts = sw.unique(ids.ravel(), return_inverse=True, return_counts=True)
         rows = with_gradient_of(rows, rows / counts[inverse].reshape([*sw.shape(ids), 1]).astype(rows.dtype))
     if padding < 0:
         return rows
-    is_unzeroed = isinstance(table, sw.Variable) and table.name in call.context.unzeroed
-    return sw.where((ids == padding)[..., None], 0 if is_unzeroed else sw.stop_gradient(rows), rows)
+    return sw.where((ids == padding)[..., None], sw.stop_gradient(rows), rows)
 
 
 @rule("_embedding_bag", "_embedding_bag_forward_only")
@@ -43,7 +42,7 @@ def embedding_bag(
         kept = sw.flatnonzero(ids != padding)
         ids, bags, weights = ids[kept], bags[kept], None if weights is None else weights[kept]
         lengths = sw.segment_sum(sw.ones_like(bags), bags, count)
-    rows = sw.gather(table, ids)
+    rows = rows_of(table, ids)
     if mode == _MAX:
         width = sw.size(rows, 1)
         cells = (bags[:, None] * width + sw.arange(width)).ravel()

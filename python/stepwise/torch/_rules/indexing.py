@@ -11,7 +11,10 @@ from stepwise.torch._rules.table import (
     along,
     as_tensor,
     axis_of,
+    checked,
     is_number,
+    not_negative,
+    rows_of,
     rule,
     with_gradient_of,
 )
@@ -45,7 +48,9 @@ def index(x: Tensor, indices: list[Tensor | None]) -> Tensor:
 
 @rule("index_select")
 def index_select(x: Tensor, dim: int, ids: Tensor) -> Tensor:
-    return sw.gather(x, ids.ravel(), dim) if x.ndim else x
+    if not x.ndim:
+        return x
+    return sw.gather(x, not_negative(ids.ravel()), dim) if axis_of(x, dim) else rows_of(x, ids.ravel())
 
 
 @rule("index_put", "_unsafe_index_put")
@@ -84,7 +89,7 @@ def _with_an_axis(x: Tensor) -> Tensor:
 def gather(x: Tensor, dim: int, ids: Tensor) -> Tensor:
     if 0 in ids.shape:
         return sw.zeros_like(ids, x.dtype)
-    axis, places = axis_of(x, dim), _with_an_axis(ids)
+    axis, places = axis_of(x, dim), not_negative(_with_an_axis(ids))
     taken = sw.take_along_axis(_cut_to(_with_an_axis(x), places, axis), places, axis)
     return taken if ids.ndim else taken.reshape(())
 
@@ -142,13 +147,20 @@ def scatter_reduce(x: Tensor, dim: int, ids: Tensor, source: Tensor, how: str, i
 @rule("index_add")
 def index_add(x: Tensor, dim: int, ids: Tensor, source: Tensor, alpha: Any) -> Tensor:
     source = source if is_number(alpha, 1) else source * as_tensor(alpha, x.dtype)
-    return sw.scatter_add(x, ids.ravel(), source, dim) if x.ndim else x + source.reshape(())
+    return sw.scatter_add(x, not_negative(ids.ravel()), source, dim) if x.ndim else x + source.reshape(())
 
 
 @rule("index_fill.int_Scalar", "index_fill.int_Tensor")
 def index_fill(x: Tensor, dim: int, ids: Tensor, value: Any) -> Tensor:
     filled = sw.scatter(_with_an_axis(x), ids.ravel(), as_tensor(value, x.dtype), dim)
     return filled if x.ndim else filled.reshape(())
+
+
+@rule("one_hot")
+def one_hot(labels: Tensor, classes: Any) -> Tensor:
+    classes = labels.max() + 1 if is_number(classes, -1) else classes
+    labels = checked(labels < classes, "a label is not less than the number of classes", not_negative(labels))
+    return labels[..., None] == sw.arange(classes)
 
 
 @rule("nonzero")

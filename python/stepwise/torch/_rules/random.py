@@ -7,12 +7,18 @@ from typing import Any
 import stepwise as sw
 from stepwise.torch._rules.table import Call, Length, Tensor, as_tensor, fixed, is_number, rule
 
+STEADY_DRAW = 0.625
+"""What a uniform or a standard normal draw gives in a steady context, where dropout keeps everything."""
+
 
 def dropped(x: Tensor, rate: float, call: Call, draw: int = 0) -> list[Tensor]:
     """`x` after dropout, and which elements were kept."""
     if is_number(rate, 0):
         return [x, sw.ones_like(x, "bool")]
-    kept = sw.random.uniform(sw.shape(x), **call.random(draw)) >= rate
+    if call.context.is_steady:
+        kept = sw.ones_like(x, "bool")
+    else:
+        kept = sw.random.uniform(sw.shape(x), **call.random(draw)) >= rate
     scale = 0 if is_number(rate, 1) else 1 / (1 - rate)
     return [x * (kept.astype(x.dtype) * as_tensor(scale, x.dtype)), kept]
 
@@ -24,11 +30,15 @@ def dropout(x: Tensor, rate: float, is_training: bool | None, *, call: Call) -> 
 
 @rule("rand")
 def rand(shape: list[Length], *, call: Call) -> Tensor:
+    if call.context.is_steady:
+        return sw.full(shape, STEADY_DRAW, call.dtype)
     return sw.random.uniform(shape, dtype=call.dtype, **call.random())
 
 
 @rule("randn")
 def randn(shape: list[Length], *, call: Call) -> Tensor:
+    if call.context.is_steady:
+        return sw.full(shape, STEADY_DRAW, call.dtype)
     return sw.random.normal(shape, dtype=call.dtype, **call.random())
 
 
@@ -67,6 +77,8 @@ def exponential(x: Tensor, rate: float, *, call: Call) -> Tensor:
 
 @rule("bernoulli.p", "bernoulli.Tensor")
 def bernoulli(x: Tensor, probability: Any, *, call: Call) -> Tensor:
+    if call.context.is_steady:
+        return sw.ones_like(x)
     return sw.random.bernoulli(sw.shape(x), probability, **call.random())
 
 

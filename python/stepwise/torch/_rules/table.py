@@ -5,12 +5,13 @@ from __future__ import annotations
 import functools
 import inspect
 import operator
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
 import stepwise as sw
+from stepwise._graph import conditions
 
 Tensor = sw.Tensor
 Length = Any
@@ -24,12 +25,10 @@ class Unsupported(Exception):
 class Context:
     """What the rules of one forward pass share."""
 
-    def __init__(
-        self, seed: int, random_keys: Callable[[], Sequence[Any]], unzeroed: Collection[str] = ()
-    ) -> None:
+    def __init__(self, seed: int, random_keys: Callable[[], Sequence[Any]], is_steady: bool = False) -> None:
         self.seed, self.random_keys = seed, random_keys
-        self.unzeroed = unzeroed
-        """The tables whose padding row stands for zeroes, although their initializer did not make it so."""
+        self.is_steady = is_steady
+        """Whether the common random operations give fixed values, so that PyTorch's can be compared."""
         self.transposes: dict[Tensor, Tensor] = {}
         """For a tensor that is another with its last two axes swapped, that other."""
         self._conditions: dict[str, list[Tensor]] = {}
@@ -43,10 +42,8 @@ class Context:
 
     def take_checks(self) -> list[Tensor]:
         """One check for each message that has been required."""
-        conditions, self._conditions = self._conditions, {}
-        return [
-            sw.check(functools.reduce(operator.and_, all), message) for message, all in conditions.items()
-        ]
+        required, self._conditions = self._conditions, {}
+        return [checked(functools.reduce(operator.and_, all), message) for message, all in required.items()]
 
 
 class Call(NamedTuple):
@@ -97,6 +94,22 @@ def rule(*names: str) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
         return function
 
     return register
+
+
+def checked(holds: Tensor, message: str, value: Tensor | None = None) -> Tensor:
+    """`sw.check`, except that under `sw.when` it fails no step in which the condition is false."""
+    condition = conditions.current.get()
+    return sw.check(holds if condition is None else holds | ~condition, message, value)
+
+
+def not_negative(ids: Tensor) -> Tensor:
+    """The ids of an operation that, unlike indexing, does not count from the end."""
+    return checked(ids >= 0, "an index or a label is negative, which PyTorch does not allow here", ids)
+
+
+def rows_of(table: Tensor, ids: Tensor) -> Tensor:
+    """Some rows, by ids that may not be negative. A lookup in a variable sees to that by itself."""
+    return sw.gather(table, ids if isinstance(table, sw.Variable) else not_negative(ids))
 
 
 def as_tensor(x: Any, dtype: np.dtype | str) -> Tensor:

@@ -104,7 +104,7 @@ impl Workspace {
         };
         let (zero, small) =
             (Initializer::Value(Tensor::scalar(0i64)), Initializer::Value(Tensor::scalar(0.1f32)));
-        let uniform = |seed| Initializer::Uniform { low: -1.0, high: 1.0, seed };
+        let uniform = |seed| Initializer::Uniform { low: -1.0, high: 1.0, seed, zero_row: None };
         let numbered = |rows: usize| {
             let values = Tensor::from_slice(&[rows, WIDTH], &Vec::from_iter(0..(rows * WIDTH) as i64));
             Initializer::Value(values.expect("it is small"))

@@ -1,0 +1,335 @@
+"""Compares a translation with PyTorch itself, since no list of the idioms that tracing gets wrong is whole.
+
+Both sides make two passes over the example, the second with the buffers that the first left. Their outputs,
+gradients and buffers must agree, as closely as rounding lets PyTorch agree with itself.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import contextvars
+import inspect
+import random
+import warnings
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves
+
+import stepwise as sw
+from stepwise._graph.nodes import ambient, setting
+from stepwise.torch._arguments import flatten_results, rebuild
+from stepwise.torch._idioms import plain_attention
+from stepwise.torch._program import Program, Ref
+from stepwise.torch._rules import Context
+from stepwise.torch._rules.random import STEADY_DRAW
+from stepwise.torch._state import Attributes
+from stepwise.torch._translate import translate
+from stepwise.torch._weights import Weight, storage_of, to_array, written_by
+
+aten = torch.ops.aten
+
+# A comparison takes several times the memory of the weights, so a module with more elements is not compared.
+_MOST_ELEMENTS = 1 << 27
+# How far a result may be from PyTorch's, as a share of its largest element.
+_TOLERANCE = 1e-3
+# A nudge of this relative size stands for rounding, and a result may differ by many times its effect.
+_NUDGE, _MARGIN = 1e-6, 30
+# A shake of this size takes values off the ties and kinks at which either of two answers is right.
+_SHAKE = 1e-2
+_MOST_LISTED = 8
+
+Results = dict[str, np.ndarray]
+"""What the passes gave, by the words that name each result in a refusal."""
+
+
+class _Point(NamedTuple):
+    """The values that both sides start from."""
+
+    weights: dict[str, np.ndarray]
+    inputs: list[np.ndarray]
+
+
+class _Incomparable(Exception):
+    """One side fails on the example, or draws random numbers that the other cannot repeat."""
+
+
+def can_compare(weights: Mapping[str, Weight], inputs: Sequence[Any]) -> bool:
+    """Whether the weights and the example have values in this process, and not too many."""
+    tensors = [*(it.tensor for it in weights.values()), *inputs]
+    has_values = all(torch.is_tensor(x) and x.device.type == "cpu" for x in tensors)
+    return has_values and sum(x.numel() for x in tensors) <= _MOST_ELEMENTS
+
+
+def differences(
+    module: torch.nn.Module,
+    weights: Mapping[str, Weight],
+    program: Program,
+    arguments: Mapping[str, Any],
+    inputs: Sequence[torch.Tensor],
+) -> list[str]:
+    """How the program differs from the module on these inputs. The module is left as it was."""
+    comparison = _Comparison(module, weights, program, arguments)
+    try:
+        with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
+            found = contextvars.Context().run(comparison.run, inputs)
+    except _Incomparable:
+        return []
+    advice = (
+        "so its forward pass does something that tracing does not see. Look for state outside its buffers, "
+        "for a tensor that is changed behind autograd's back, or for ties in the example"
+    )
+    return [f"on the example, {'; '.join(found[:_MOST_LISTED])}, {advice}"] if found else []
+
+
+class _Comparison:
+    def __init__(
+        self,
+        module: torch.nn.Module,
+        weights: Mapping[str, Weight],
+        program: Program,
+        arguments: Mapping[str, Any],
+    ) -> None:
+        self._module, self._program, self._arguments = module, program, arguments
+        used = set(program.weights.values())
+        self._tensors = {name: it.tensor for name, it in weights.items() if name in used}
+        self._trained = [name for name, it in self._tensors.items() if it.requires_grad]
+        self._buffers = [name for name, it in self._tensors.items() if not isinstance(it, torch.nn.Parameter)]
+        self._random = np.random.default_rng(0)
+        self._passes = 2
+        types = program.inputs | {node.name: node.result for node in program.nodes}
+        self._tensor_outputs = [
+            at for at, it in enumerate(program.outputs) if isinstance(it, Ref) and types.get(it.name, True)
+        ]
+        """The positions of the outputs that are not lengths, which PyTorch gives as plain numbers."""
+
+    def run(self, inputs: Sequence[torch.Tensor]) -> list[str]:
+        point = _Point({name: to_array(x) for name, x in self._tensors.items()}, list(map(to_array, inputs)))
+        # An example of zeroes or ones is full of ties, so a difference counts only if it outlasts a shake.
+        return self._differences_at(point) and self._differences_at(self._moved(point, _SHAKE))
+
+    def _differences_at(self, point: _Point) -> list[str]:
+        theirs, tracked = self._in_pytorch(point)
+        ours = self._in_stepwise(point, tracked)
+        gaps = {key: _gap(ours.get(key), value) for key, value in theirs.items()}
+        excess = {key: gap for key, gap in gaps.items() if gap > _TOLERANCE * _size(theirs[key])}
+        for _ in range(3 if excess else 0):
+            nudged, _ = self._in_pytorch(self._moved(point, _NUDGE))
+            rounding = {key: _MARGIN * _gap(nudged.get(key), theirs[key]) for key in excess}
+            excess = {key: gap for key, gap in excess.items() if gap > rounding[key] + _floor(key, theirs)}
+        return [f"{key} differs from PyTorch's by {gap:.2g}" for key, gap in excess.items()]
+
+    def _moved(self, point: _Point, size: float) -> _Point:
+        """Nearby values. Inputs only grow, since one may hold ids, or have to be positive."""
+
+        def move(x: np.ndarray, scale: Any) -> np.ndarray:
+            if x.dtype.kind != "f":
+                return x
+            return np.asarray(x + size * scale * self._random.random(x.shape, x.dtype), x.dtype)
+
+        weights = {
+            name: move(x - size * (abs(x) + 0.1) / 2, abs(x) + 0.1) if name in self._trained else x
+            for name, x in point.weights.items()
+        }
+        return _Point(weights, [move(x, 1) for x in point.inputs])
+
+    def _in_pytorch(self, point: _Point) -> tuple[Results, list[tuple[int, ...] | None]]:
+        """The results, and the shape of each output that is a tensor of floats."""
+        results: Results = {}
+        attributes = Attributes(self._module)
+        try:
+            with _sandbox(self._module, attributes), torch.inference_mode(False), plain_attention():
+                for name, tensor in self._tensors.items():
+                    tensor.data = torch.from_numpy(point.weights[name].copy())
+                steady = _Steady()
+                with steady.undoing(), steady:
+                    shapes = self._pass_in_pytorch(point, results, 0)
+                    attributes.note_changes()
+                    # There is a warning that plain attributes do not advance.
+                    self._passes = 1 if attributes.changed else self._passes
+                    if self._passes > 1:
+                        self._pass_in_pytorch(point, results, 1)
+        except Exception as error:
+            # An example has always been allowed values that the module cannot take, such as unknown ids.
+            raise _Incomparable from error
+        return results, shapes
+
+    def _pass_in_pytorch(self, point: _Point, results: Results, turn: int) -> list[tuple[int, ...] | None]:
+        module, inputs = self._module, [torch.from_numpy(x.copy()) for x in point.inputs]
+        bound = inspect.BoundArguments(inspect.signature(module.forward), rebuild(self._arguments, inputs))
+        outputs: list[Any] = []
+        flatten_results(module(*bound.args, **bound.kwargs), outputs)
+        buffers = dict(module.named_buffers(remove_duplicate=False))
+        results |= {_output(at, turn): _copy(x) for at, x in enumerate(outputs)}
+        results |= {_buffer(name, turn): _copy(buffers[name]) for name in self._buffers if name in buffers}
+        if not turn:
+            if terms := [
+                (x * torch.from_numpy(_direction(x.shape))).sum() for x in outputs if x.requires_grad
+            ]:
+                torch.autograd.backward(terms)
+            for name in self._trained:
+                tensor = self._tensors[name]
+                gradient = torch.zeros_like(tensor) if tensor.grad is None else tensor.grad.to_dense()
+                results[_gradient(name)] = to_array(gradient)
+        return [tuple(x.shape) if x.is_floating_point() else None for x in outputs]
+
+    def _in_stepwise(self, point: _Point, shapes: Sequence[tuple[int, ...] | None]) -> Results:
+        g = sw.Graph()
+        weights = {name: g.input(f"weight {name}", x.shape, x.dtype) for name, x in point.weights.items()}
+        inputs = [g.input(str(at), x.shape, x.dtype) for at, x in enumerate(point.inputs)]
+        feeds = dict(zip([*weights.values(), *inputs], [*point.weights.values(), *point.inputs], strict=True))
+        try:
+            with setting(ambient, g._nodes), sw.serial("a comparison with PyTorch") as session:
+                fetches = self._fetches(weights, inputs, shapes)
+                return session.compile(fetches).run(feeds).value if fetches else {}
+        except sw.Error as error:
+            # A step of the user's would raise this too, so nothing is wrong in silence.
+            raise _Incomparable from error
+
+    def _fetches(
+        self, weights: dict[str, sw.Tensor], inputs: list[sw.Tensor], shapes: Sequence[tuple[int, ...] | None]
+    ) -> dict[str, sw.Tensor]:
+        fetches: dict[str, sw.Tensor] = {}
+        for turn in range(self._passes):
+            translated = translate(self._program, inputs, weights, Context(0, _no_draws, is_steady=True))
+            outputs = [translated.outputs[at] for at in self._tensor_outputs]
+            if not turn:
+                fetches |= self._gradients(outputs, shapes, weights)
+            weights = weights | translated.buffers
+            fetches |= {_output(at, turn): x for at, x in enumerate(outputs)}
+            fetches |= {_buffer(name, turn): weights[name] for name in self._buffers}
+        return fetches
+
+    def _gradients(
+        self,
+        outputs: list[sw.Tensor],
+        shapes: Sequence[tuple[int, ...] | None],
+        weights: Mapping[str, sw.Tensor],
+    ) -> dict[str, sw.Tensor]:
+        pairs = zip(outputs, shapes, strict=False)
+        terms = [(x * _direction(shape)).sum() for x, shape in pairs if shape is not None]
+        if not terms or not self._trained:
+            return {}
+        return sw.grad(sum(terms[1:], terms[0]), {_gradient(name): weights[name] for name in self._trained})
+
+
+def _no_draws() -> list[Any]:
+    raise _Incomparable
+
+
+def _output(position: int, turn: int) -> str:
+    return f"output {position}{' of a second call' * turn}"
+
+
+def _buffer(name: str, turn: int) -> str:
+    return f"the buffer {name!r}{' after a second call' * turn}"
+
+
+def _gradient(name: str) -> str:
+    return f"the gradient of {name!r}"
+
+
+def _direction(shape: Sequence[int]) -> np.ndarray:
+    """What an output is weighted by, in the sum whose gradients are compared."""
+    return np.asarray(np.random.default_rng(1).standard_normal(tuple(shape), np.float32))
+
+
+def _copy(x: torch.Tensor) -> np.ndarray:
+    return to_array(x).copy()
+
+
+def _size(x: np.ndarray) -> float:
+    return float(np.abs(x[np.isfinite(x)].astype(np.float64)).max(initial=0))
+
+
+def _floor(key: str, results: Results) -> float:
+    """The rounding of terms that cancel, as in the gradient of a bias that a normalization takes out."""
+    kind = key.split()[:2]
+    return _NUDGE * max(1, *(_size(x) for other, x in results.items() if other.split()[:2] == kind))
+
+
+def _gap(actual: np.ndarray | None, expected: np.ndarray) -> float:
+    """The largest difference, among the elements for which PyTorch has a finite answer."""
+    if actual is None or np.shape(actual) != expected.shape:
+        return np.inf
+    gaps = np.abs(np.subtract(actual, expected, dtype=np.float64))[np.isfinite(expected)]
+    return float(np.nan_to_num(gaps, nan=np.inf).max(initial=0))
+
+
+@contextlib.contextmanager
+def _sandbox(module: torch.nn.Module, attributes: Attributes) -> Iterator[None]:
+    """Puts back the module's attributes and weights, and every global random state."""
+    weights = [(x, x.data) for x in (*module.parameters(), *module.buffers())]
+    python, numpy, pytorch = random.getstate(), np.random.get_state(), torch.get_rng_state()
+    try:
+        yield
+        if random.getstate() != python or not all(map(np.array_equal, np.random.get_state(), numpy)):
+            raise _Incomparable
+    finally:
+        random.setstate(python)
+        np.random.set_state(numpy)
+        torch.set_rng_state(pytorch)
+        attributes.restore()
+        for tensor, data in weights:
+            tensor.data = data
+
+
+class _Steady(TorchDispatchMode):
+    """Draws as a steady `Context` does, and notes what is done to tensors that existed before."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._known: set[int] = set()
+        """The storages that were made in the block, or whose old contents are noted."""
+        self._contents: list[tuple[torch.UntypedStorage, torch.UntypedStorage]] = []
+        self._gradients: dict[int, tuple[torch.Tensor, torch.Tensor | None]] = {}
+
+    @contextlib.contextmanager
+    def undoing(self) -> Iterator[None]:
+        """Gives those tensors their old values and gradients back, wherever the module keeps them."""
+        try:
+            yield
+        finally:
+            for tensor, gradient in self._gradients.values():
+                tensor.grad = gradient
+            for storage, old in self._contents:
+                storage.copy_(old)
+
+    def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        for x in tree_leaves((args, kwargs)):
+            if torch.is_tensor(x) and x.requires_grad and x.is_leaf and id(x) not in self._gradients:
+                self._gradients[id(x)] = (x, x.grad)
+                x.grad = None
+        # BatchNorm's schema does not admit that it writes to its running statistics.
+        statistics = args[3:5] if op.overloadpacket is aten.native_batch_norm else ()
+        for x in [*written_by(op, args, kwargs), *statistics]:
+            if x is not None and x.layout == torch.strided and storage_of(x) not in self._known:
+                self._known.add(storage_of(x))
+                self._contents.append((x.untyped_storage(), x.untyped_storage().clone()))
+        result = (
+            _steady(op, args, kwargs) if torch.Tag.nondeterministic_seeded in op.tags else op(*args, **kwargs)
+        )
+        if not any(it.alias_info for it in op._schema.returns):
+            given = {storage_of(x) for x in tree_leaves(args) if torch.is_tensor(x)}
+            self._known |= {storage_of(x) for x in tree_leaves(result) if torch.is_tensor(x)} - given
+        return result
+
+
+def _steady(op: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
+    """An operation that may draw. It draws from the global generator, whose state is put back."""
+    kind, before = op.overloadpacket, torch.get_rng_state()
+    result = op(*args, **{key: it for key, it in kwargs.items() if key != "generator"})
+    if kind in (aten.bernoulli, aten.bernoulli_):
+        return result.fill_(1)
+    if kind in (aten.rand, aten.rand_like, aten.randn, aten.randn_like):
+        return result.fill_(STEADY_DRAW)
+    if kind in (aten.uniform_, aten.normal_):
+        first, second = (args[1] if len(args) > 1 else 0), (args[2] if len(args) > 2 else 1)
+        return result.fill_(first + STEADY_DRAW * (second - first if kind is aten.uniform_ else second))
+    if not torch.equal(before, torch.get_rng_state()):
+        raise _Incomparable
+    return result

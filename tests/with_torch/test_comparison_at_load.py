@@ -1,0 +1,119 @@
+"""`load` compares a translation with PyTorch, refuses one that differs, and leaves no trace of that."""
+
+import random
+
+import numpy as np
+import pytest
+import torch
+from test_idioms import STOPS, Around, assert_trains_as_in_pytorch, running_mean, with_cache
+from torch import nn
+from torch.nn import functional as F
+from torch.utils.checkpoint import checkpoint
+
+import stepwise as sw
+from stepwise.torch._rules import RULES
+
+
+def load(module, example=None):
+    return sw.torch.load(module, torch.ones(5, 4) if example is None else example, sw.Graph())
+
+
+def differs_when_traced(_, h):
+    return h + torch.compiler.is_compiling()
+
+
+def changes_what_autograd_saved(self, h):
+    gated = h * self.gate
+    h.data.zero_()
+    return gated
+
+
+def counts_from_nothing(self, h):
+    self.cache = torch.ones(()) if self.cache is None else self.cache + 1
+    return h * self.cache
+
+
+def updates_only_when_run(self, h):
+    self.state += 0 if torch.compiler.is_compiling() else 1
+    return h
+
+
+@pytest.mark.parametrize(
+    "noise",
+    [lambda h: h, F.dropout, lambda h: F.dropout1d(h[None])[0], lambda h: h + torch.randn_like(h)],
+    ids=["plain", "dropout", "channels", "normal"],
+)
+@pytest.mark.parametrize(
+    ("middle", "named"),
+    [
+        (differs_when_traced, "output 0 differs"),
+        (changes_what_autograd_saved, "the gradient of 'gate' differs"),
+        (counts_from_nothing, "output 0 of a second call differs"),
+        (updates_only_when_run, "the buffer 'state' differs"),
+    ],
+)
+def test_a_difference_is_refused_by_name(middle, named, noise):
+    g = sw.Graph()
+    with pytest.raises(sw.torch.UnsupportedModel, match=named):
+        sw.torch.load(Around(lambda self, h: noise(middle(self, h)), with_cache), torch.ones(5, 4), g)
+    assert not g.variables
+
+
+def test_a_wrong_rule_is_caught(monkeypatch):
+    monkeypatch.setitem(RULES, "aten.sin.default", lambda call, args: sw.sin(sw.stop_gradient(args[0])))
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"gradient of 'below\.weight'"):
+        load(Around(running_mean))
+
+
+def test_a_checkpoint_that_pytorch_would_not_train_is_refused():
+    with pytest.raises(sw.torch.UnsupportedModel, match="gradient of 'gate'"):
+        load(Around(lambda self, h: h + checkpoint(lambda x: x * self.gate, h.detach(), use_reentrant=True)))
+
+
+def test_the_other_mode_is_compared_when_it_is_first_called():
+    model = load(Around(lambda self, h: h if self.training else differs_when_traced(self, h)))
+    with pytest.raises(sw.torch.UnsupportedModel, match="output 0 differs"):
+        model(model.graph.input("x", (7, 4)), training=False)
+
+
+@pytest.mark.parametrize("middle", [running_mean, *STOPS])
+def test_what_is_translated_rightly_is_not_refused(middle):
+    assert_trains_as_in_pytorch(lambda: Around(middle), torch.randn(5, 4))
+
+
+@pytest.mark.parametrize("rows", [1, 2, 3, 7])
+@pytest.mark.parametrize("value", [0, 1])
+def test_an_example_that_is_all_ties_and_rounding_is_not_refused(rows, value):
+    torch.manual_seed(rows)
+    blocks = [(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.ReLU(), nn.Dropout()) for _ in range(4)]
+    layers = [layer for block in blocks for layer in block]
+    load(nn.Sequential(*layers), torch.full((rows, 8), float(value)))
+    load(nn.Sequential(nn.EmbeddingBag(9, 8, padding_idx=0), *layers), torch.full((rows, 3), value))
+
+
+@pytest.mark.parametrize(
+    "draw", [lambda h: torch.randint(9, h.shape), lambda _: random.random(), lambda _: np.random.rand()]
+)
+def test_draws_that_cannot_be_repeated_are_not_taken_for_a_difference(draw):
+    load(Around(lambda _, h: h * draw(h)))
+
+
+def test_the_module_the_example_and_the_random_state_are_left_as_they_were():
+    outside = nn.Linear(4, 4)
+
+    def busy(self, h):
+        self.record = h
+        return F.dropout(self.norm(outside(running_mean(self, h))))
+
+    module, example = Around(busy, lambda self: setattr(self, "norm", nn.BatchNorm1d(4))), torch.randn(5, 4)
+    module.register_forward_pre_hook(lambda _, inputs: inputs[0].relu_())
+    module.below.weight.grad = gradient = torch.ones(4, 4)
+
+    def everything():
+        tensors = [*module.state_dict(keep_vars=True).values(), example, gradient]
+        return [(id(x), x.data_ptr(), x.tolist()) for x in tensors], torch.get_rng_state().tolist()
+
+    before = everything()
+    load(module, example)
+    assert everything() == before and not hasattr(module, "record")
+    assert module.below.weight.grad is gradient and module.above.weight.grad is outside.weight.grad is None
