@@ -12,20 +12,17 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+    BackoffConfig, ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload,
+    RetryConfig,
 };
 use stepwise_tensor::Tensor;
-use tokio::time::{sleep, timeout};
 use url::Url;
 
 use crate::hedge::Hedge;
+use crate::progress::{PIECE_BYTES, Progress};
 use crate::skew;
 use crate::store::{Created, Fetched, Mode, buffer};
 
-/// A request may take long on a busy link, so a slow one is not failed until the server ignores a ping too.
-const PING_AFTER: Duration = Duration::from_secs(3);
-/// How long the server has to answer a ping, before the slow request that it was sent for is failed.
-const PING_TIMEOUT: Duration = Duration::from_secs(12);
 /// How long the S3 client goes on retrying a request that fails.
 const RETRY_FOR: Duration = Duration::from_secs(10);
 /// Writes of this size and up have their usual time measured apart from other requests', since they take longer.
@@ -90,20 +87,14 @@ impl Bucket {
         Ok(self.clients.get_or_init(|| Clients { under_prefix, whole_bucket }))
     }
 
-    /// Runs a request for as long as the server shows signs of life.
-    pub async fn watched<T>(&self, request: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        let (client, absent) = (self.client()?, Path::from("probe"));
-        let ask = || async { Ok(client.head(&absent).await.is_ok()) };
-        let silence = async {
-            sleep(PING_AFTER).await;
-            while timeout(PING_TIMEOUT, self.brief_requests.run(ask)).await.is_ok() {
-                sleep(PING_AFTER).await;
-            }
-        };
-        tokio::select! {
-            outcome = request => outcome,
-            () = silence => Err(no_answer()),
-        }
+    /// Runs a request that has little to send, and may be repeated. It fails if no try has been answered in time.
+    pub async fn ask<T, F: Future<Output = io::Result<T>>>(&self, request: impl Fn() -> F) -> io::Result<T> {
+        Self::promptly(self.brief_requests.run(request)).await?
+    }
+
+    /// Waits for the next sign of life from one request, such as more of its answer.
+    pub async fn promptly<T>(news: impl Future<Output = T>) -> io::Result<T> {
+        Progress::default().watch(news).await.ok_or_else(no_answer)
     }
 
     pub(crate) async fn put(
@@ -122,8 +113,12 @@ impl Bucket {
         let conditional = mode == PutMode::Create;
         let hedge =
             if payload.content_length() < LARGE_BYTES { &self.brief_requests } else { &self.large_writes };
-        self.watched(hedge.run(|| async {
-            match self.client()?.put_opts(name, payload.clone(), mode.clone().into()).await {
+        let (mut options, progress) = (PutOptions::from(mode), Progress::default());
+        if payload.content_length() > PIECE_BYTES {
+            options.extensions.insert(progress.clone());
+        }
+        let write = hedge.run(|| async {
+            match self.client()?.put_opts(name, payload.clone(), options.clone()).await {
                 Ok(_) => Ok(Created::New),
                 // A conflict that outlasts the retries looks the same, though nothing may have been written.
                 Err(Error::AlreadyExists { .. }) if conditional => {
@@ -131,11 +126,10 @@ impl Bucket {
                 }
                 Err(error) => Err(error.into()),
             }
-        }))
-        .await
+        });
+        progress.watch(write).await.ok_or_else(no_answer)?
     }
 
-    /// Its own bytes are its sign of life. A ping might queue behind them, or be answered though this connection is dead.
     pub(crate) async fn fetch(&self, name: &Path, sizes: RangeInclusive<u64>) -> io::Result<Fetched> {
         let request = || async {
             match self.client()?.get(name).await {
@@ -143,7 +137,7 @@ impl Bucket {
                 object => Ok(Some(object?)),
             }
         };
-        let Some(object) = promptly(self.brief_requests.run(request)).await?? else {
+        let Some(object) = self.ask(request).await? else {
             return Ok(Fetched::Missing);
         };
         if !sizes.contains(&object.meta.size) {
@@ -151,7 +145,7 @@ impl Bucket {
         }
         let mut contents = buffer(object.meta.size)?;
         let (mut chunks, mut room) = (object.into_stream(), contents.bytes_mut());
-        while let Some(chunk) = promptly(chunks.try_next()).await?? {
+        while let Some(chunk) = Self::promptly(chunks.try_next()).await?? {
             io::Write::write_all(&mut room, &chunk)?;
         }
         if room.is_empty() { Ok(Fetched::Whole(contents)) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
@@ -167,7 +161,7 @@ impl Bucket {
                 let options = PaginatedListOptions { page_token: page_token.clone(), ..Default::default() };
                 Ok(self.clients()?.whole_bucket.list_paginated(Some(&folder), options).await?)
             };
-            let page = self.watched(self.listings.run(request)).await?;
+            let page = Self::promptly(self.listings.run(request)).await??;
             let found =
                 page.result.objects.iter().filter_map(|object| object.location.as_ref().strip_prefix(&root));
             names.extend(found.filter(|name| name.starts_with(prefix)).map(String::from));
@@ -179,18 +173,14 @@ impl Bucket {
     }
 
     pub(crate) async fn delete(&self, name: &Path) -> io::Result<()> {
-        self.watched(self.brief_requests.run(|| async {
+        self.ask(|| async {
             match self.client()?.delete(name).await {
                 Err(error) if !is_missing_object(&error) => Err(error.into()),
                 _ => Ok(()),
             }
-        }))
+        })
         .await
     }
-}
-
-async fn promptly<T>(news: impl Future<Output = T>) -> io::Result<T> {
-    timeout(PING_AFTER + PING_TIMEOUT, news).await.map_err(|_| no_answer())
 }
 
 fn no_answer() -> io::Error {

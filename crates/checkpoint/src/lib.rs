@@ -12,6 +12,7 @@ mod folder;
 mod format;
 mod hedge;
 mod identity;
+mod progress;
 mod skew;
 mod store;
 mod stride;

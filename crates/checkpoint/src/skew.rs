@@ -18,6 +18,8 @@ use object_store::client::{
 };
 use object_store::{ClientOptions, CredentialProvider};
 
+use crate::progress::{Progress, Uploader};
+
 /// A smaller difference is not why a request was refused.
 const TOLERANCE: Duration = Duration::from_secs(4 * 60);
 const SIGNATURE_HEADERS: [&str; 3] = ["authorization", "x-amz-date", "x-amz-security-token"];
@@ -76,29 +78,50 @@ struct Connector(Arc<Signer>);
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(Service { client, signer: self.0.clone() }))
+        let (options, uploader) = (options.clone(), OnceLock::new());
+        Ok(HttpClient::new(Service { client, options, uploader, signer: self.0.clone() }))
     }
 }
 
 #[derive(Debug)]
 struct Service {
     client: HttpClient,
+    options: ClientOptions,
+    /// Built for the first large write, since that loads the system's certificates again.
+    uploader: OnceLock<Uploader>,
     signer: Arc<Signer>,
+}
+
+impl Service {
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let Some(progress) = request.extensions().get::<Progress>().cloned() else {
+            return self.client.execute(request).await;
+        };
+        let uploader = match self.uploader.get() {
+            Some(uploader) => uploader,
+            None => {
+                let built =
+                    Uploader::new(&self.options).map_err(|it| HttpError::new(HttpErrorKind::Unknown, it))?;
+                self.uploader.get_or_init(|| built)
+            }
+        };
+        uploader.send(request, progress).await
+    }
 }
 
 #[async_trait::async_trait]
 impl HttpService for Service {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let Some(region) = signed_region(&request) else { return self.client.execute(request).await };
+        let Some(region) = signed_region(&request) else { return self.send(request).await };
         let known = self.signer.server_time();
         if let Some(time) = known {
             self.signer.redate(&mut request, &region, time).await?;
         }
         let signed_at = known.unwrap_or_else(SystemTime::now);
-        let response = self.client.execute(request.clone()).await?;
+        let response = self.send(request.clone()).await?;
         let Some(time) = self.signer.learn(&response, signed_at) else { return Ok(response) };
         self.signer.redate(&mut request, &region, time).await?;
-        self.client.execute(request).await
+        self.send(request).await
     }
 }
 

@@ -4,30 +4,39 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
-/// As long as a bucket may be silent. It leaves time to tell a client within its bound.
-const SILENCE: Duration = Duration::from_secs(15);
-/// How many times the watchdog looks for progress within [`SILENCE`].
-const CHECKS: u32 = 15;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::progress::Progress;
+
 /// With this many threads left behind, calls fail at once, so that the process does not run out of threads.
 const MOST_STUCK: usize = 128;
+/// One call to the store is still let through this often, since a file system that is mounted afresh frees no thread.
+const PROBE_EVERY: Duration = Duration::from_secs(20);
 
 thread_local! {
-    /// The count of progress for the operation that this thread is running.
-    static PROGRESS: RefCell<Arc<AtomicU64>> = RefCell::default();
+    /// That of the operation that this thread is running.
+    static PROGRESS: RefCell<Progress> = RefCell::default();
 }
 
 /// Says that the operation on this thread has got further.
 pub(crate) fn note_progress() {
-    PROGRESS.with_borrow(|progress| progress.fetch_add(1, Relaxed));
+    PROGRESS.with_borrow(Progress::advance);
 }
 
 #[derive(Default)]
-pub(crate) struct Watchdog {
-    stuck: Arc<AtomicUsize>,
+pub(crate) struct Watchdog(Mutex<Stuck>);
+
+/// The threads that have been left behind since a probe last succeeded.
+#[derive(Default)]
+struct Stuck {
+    /// Each is held by its thread alone.
+    threads: Vec<Weak<()>>,
+    /// When one was last left behind, or a probe began.
+    tried_at: Option<Instant>,
 }
 
 impl Watchdog {
@@ -35,34 +44,85 @@ impl Watchdog {
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        if self.stuck.load(Relaxed) >= MOST_STUCK {
+        let is_probe = self.admit()?;
+        let (progress, life, (sender, outcome)) = (Progress::default(), Arc::new(()), oneshot::channel());
+        let (own, thread) = (progress.clone(), Arc::downgrade(&life));
+        // A pool would run out of threads after a few outages.
+        std::thread::Builder::new().name("store".into()).spawn(move || {
+            PROGRESS.set(own);
+            // Nobody is listening if the call has been given up.
+            let _ = sender.send(work());
+            drop(life);
+        })?;
+        let Some(outcome) = progress.watch(outcome).await else {
+            let mut stuck = self.lock();
+            stuck.threads.push(thread);
+            stuck.tried_at = Some(Instant::now());
+            return Err(hung());
+        };
+        if is_probe {
+            self.lock().threads.clear();
+        }
+        outcome.map_err(|_| io::Error::other("a call to the file system panicked"))?
+    }
+
+    /// Checks that another thread may be risked, and says whether that is only as a probe.
+    fn admit(&self) -> io::Result<bool> {
+        let mut stuck = self.lock();
+        stuck.threads.retain(|thread| thread.strong_count() > 0);
+        if stuck.threads.len() < MOST_STUCK {
+            return Ok(false);
+        }
+        if stuck.tried_at.is_some_and(|at| at.elapsed() < PROBE_EVERY) {
             return Err(hung());
         }
-        let progress = Arc::new(AtomicU64::new(0));
-        let own = progress.clone();
-        let mut thread = tokio::task::spawn_blocking(move || {
-            PROGRESS.set(own);
-            work()
-        });
-        // Silence is counted in checks and not by the clock, so a process that was paused blames no one.
-        let (mut seen, mut silent_checks) = (0, 0);
-        while silent_checks < CHECKS {
-            if let Ok(outcome) = tokio::time::timeout(SILENCE / CHECKS, &mut thread).await {
-                return outcome?;
-            }
-            let now = progress.load(Relaxed);
-            silent_checks = if std::mem::replace(&mut seen, now) == now { silent_checks + 1 } else { 0 };
-        }
-        let stuck = self.stuck.clone();
-        stuck.fetch_add(1, Relaxed);
-        tokio::spawn(async move {
-            let _ = thread.await;
-            stuck.fetch_sub(1, Relaxed);
-        });
-        Err(hung())
+        stuck.tried_at = Some(Instant::now());
+        Ok(true)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Stuck> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 fn hung() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, "the file system does not answer")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::RwLock;
+
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_system_that_is_mounted_afresh_is_used_again_though_its_threads_stay_stuck() {
+        let (watchdog, lock) = (Watchdog::default(), Arc::new(RwLock::new(())));
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let (held, is_held) = std::sync::mpsc::channel();
+        let own = lock.clone();
+        std::thread::spawn(move || {
+            let _hang = own.write();
+            held.send(()).unwrap();
+            released.recv()
+        });
+        is_held.recv().unwrap();
+        let stuck_call = || {
+            let lock = lock.clone();
+            watchdog.run(move || Ok(lock.read().is_ok()))
+        };
+        assert!(join_all((0..MOST_STUCK).map(|_| stuck_call())).await.iter().all(Result::is_err));
+        assert!(stuck_call().await.is_err());
+        assert_eq!(Arc::strong_count(&lock) - 2, MOST_STUCK, "no further thread is risked at once");
+
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(60)).await;
+        tokio::time::resume();
+        for _ in 0..3 {
+            watchdog.run(|| Ok(())).await.unwrap();
+        }
+        drop(release);
+    }
 }

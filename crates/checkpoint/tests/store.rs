@@ -1,6 +1,7 @@
 //! Parts and records in a real folder, and a bucket that is not there.
 
 use std::fs;
+use std::time::Duration;
 
 use proptest::prelude::*;
 use stepwise_checkpoint::{Created, Store, StoreError};
@@ -266,7 +267,7 @@ async fn read_a_trickle(bytes: usize, answers_others: bool) -> Result<Option<Vec
     let serve = async {
         let mut socket = answer().await;
         for _ in 0..bytes {
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
             socket.write_all(b"x").await.unwrap();
         }
         loop {
@@ -295,4 +296,70 @@ async fn a_record_that_could_not_be_read_back_is_not_written() {
     assert_eq!(store.get("manifest").await, Ok(None));
     fs::File::create(root.path().join("manifest")).unwrap().set_len(too_large as u64).unwrap();
     assert!(matches!(store.get("manifest").await, Err(StoreError::Damaged { .. })));
+}
+
+/// A store whose server answers every HEAD at once. Of any other request it takes so many bytes a second, and it answers once it
+/// has had `wanted`.
+async fn store_that_takes(bytes_a_second: usize, wanted: usize) -> Store {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let listener = tokio::net::TcpSocket::new_v4().unwrap();
+    listener.set_recv_buffer_size(64 << 10).unwrap();
+    listener.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let server = listener.listen(64).unwrap();
+    let query =
+        format!("endpoint=http://{}&access_key_id=a&secret_access_key=b", server.local_addr().unwrap());
+    let serve = move |mut socket: tokio::net::TcpStream| async move {
+        let mut verb = [0; 4];
+        socket.read_exact(&mut verb).await?;
+        if &verb == b"HEAD" {
+            socket.read(&mut [0; 4096]).await.map(drop)?;
+            return socket.write_all(b"HTTP/1.1 404 Not Found\r\nconnection: close\r\n\r\n").await;
+        }
+        let mut taken = 0;
+        while taken < wanted {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            taken += socket.read_exact(&mut vec![0; bytes_a_second.min(wanted - taken)]).await?;
+        }
+        socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\netag: a\r\n\r\n").await?;
+        socket.read_to_end(&mut Vec::new()).await.map(drop)
+    };
+    tokio::spawn(async move {
+        loop {
+            tokio::spawn(serve(server.accept().await.unwrap().0));
+        }
+    });
+    Store::open(&format!("s3://bucket/run?{query}")).unwrap()
+}
+
+#[tokio::test]
+async fn a_write_or_a_listing_goes_on_for_just_as_long_as_its_own_bytes_move() {
+    const MEGABYTE: usize = 1 << 20;
+    let piece = |bytes| Piece {
+        rows: Rows::Range(0..bytes),
+        values: Tensor::private(DType::Bool, &[bytes]).unwrap(),
+    };
+    let (large, small) = (piece(24 * MEGABYTE), piece(100));
+    let slow = store_that_takes(MEGABYTE, 24 * MEGABYTE).await;
+    let stuck = store_that_takes(0, usize::MAX).await;
+    let swallowing = store_that_takes(24 * MEGABYTE, usize::MAX).await;
+    let calls = async {
+        tokio::join!(
+            slow.write_part("part", &large),
+            stuck.write_part("part", &large),
+            stuck.write_part("part", &small),
+            swallowing.write_part("part", &large),
+            stuck.list("parts/"),
+            stuck.delete(vec!["part".into()]),
+        )
+    };
+    // The client's own limit on a request is 120 s.
+    let (written, a, b, c, listed, deleted) =
+        tokio::time::timeout(Duration::from_secs(100), calls).await.unwrap();
+    written.unwrap();
+    for error in [a.err(), b.err(), c.err(), listed.err(), deleted.err()] {
+        assert!(
+            error.as_ref().is_some_and(|error| error.to_string().contains("does not answer")),
+            "{error:?}"
+        );
+    }
 }

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parquet::basic::ConvertedType;
 use parquet::column::reader::get_column_reader;
-use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::metadata::{
+    ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, RowGroupMetaData,
+};
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::Type;
@@ -18,7 +20,9 @@ use twox_hash::XxHash3_64;
 
 use crate::column::Values;
 use crate::object::{self, Object};
-use crate::{DataError, Result, Roots, roots};
+use crate::pages::FullPages;
+use crate::watchdog::blocking;
+use crate::{DataError, Result, Roots, roots, schema};
 
 const MAGIC: &[u8] = b"PAR1";
 /// A column's chunk up to this size is fetched at once. Of a larger one, only the pages that are needed are.
@@ -47,56 +51,60 @@ pub(crate) struct ParquetFile {
 ///
 /// If any name ends in `.parquet`, only those count. Names that start with `_` or `.` never do.
 pub fn survey(location: &str) -> Result<(String, Vec<DataFile>)> {
-    let is_bucket = location.starts_with("s3://");
-    let mut folder = if is_bucket { roots::public(location) } else { location.trim_end_matches('/') };
-    let roots = Roots::default().allow(&["/".into(), location.into()])?;
-    let names = if is_bucket {
-        object::list_bucket(&roots.bucket_of(&format!("{folder}/"))?.0)
-    } else if let Some((above, name)) =
-        folder.rsplit_once('/').filter(|_| std::path::Path::new(folder).is_file())
-    {
-        folder = above;
-        Ok(vec![name.into()])
-    } else {
-        object::list_folder(folder)
-    };
-    let mut names = names.map_err(|error| DataError::file(folder, error))?;
+    let roots = Arc::new(Roots::default().allow(&["/".into(), location.into()])?);
+    let named =
+        if location.starts_with("s3://") { roots::public(location) } else { location.trim_end_matches('/') };
+    let own = named.to_string();
+    let (folder, mut names) = roots.watch(named, move |roots| list(roots, own))?;
     if names.iter().any(|name| name.ends_with(".parquet")) {
         names.retain(|name| name.ends_with(".parquet"));
     }
     if names.is_empty() {
-        return Err(DataError::file(folder, "there are no files in it"));
+        return Err(DataError::file(&folder, "there are no files in it"));
     }
     names.sort_unstable();
     let describe = |name: &String| {
-        let file = ParquetFile::open(&roots, format!("{folder}/{name}"))?;
-        Ok(DataFile {
-            name: name.clone(),
-            rows: file.rows,
-            footer: file.footer,
-            stamp: Some(file.object.stamp),
+        let (name, place) = (name.clone(), format!("{folder}/{name}"));
+        roots.watch(&folder, move |roots| {
+            let file = ParquetFile::open(roots, place)?;
+            Ok(DataFile { name, rows: file.rows, footer: file.footer, stamp: Some(file.object.stamp) })
         })
     };
-    let files = std::thread::scope(|scope| {
+    let shares: Vec<Vec<_>> = std::thread::scope(|scope| {
         let shares = names.chunks(names.len().div_ceil(SURVEY_THREADS));
         let threads: Vec<_> =
-            shares.map(|names| scope.spawn(|| Vec::from_iter(names.iter().map(describe)))).collect();
-        threads
-            .into_iter()
-            .flat_map(|thread| thread.join().expect("decoding is guarded"))
-            .collect::<Result<_>>()
-    });
-    Ok((folder.into(), files?))
+            shares.map(|names| scope.spawn(|| names.iter().map(describe).collect())).collect();
+        threads.into_iter().map(|thread| thread.join().expect("decoding is guarded")).collect::<Result<_>>()
+    })?;
+    Ok((folder, shares.concat()))
+}
+
+/// A folder and the names in it, or just those of one file.
+fn list(roots: &Roots, named: String) -> Result<(String, Vec<String>)> {
+    let names = if named.starts_with("s3://") {
+        object::list_bucket(&roots.bucket_of(&format!("{named}/"))?.0)
+    } else if let Some((above, name)) =
+        named.rsplit_once('/').filter(|_| blocking(|| std::path::Path::new(&named).is_file()))
+    {
+        return Ok((above.into(), vec![name.into()]));
+    } else {
+        object::list_folder(&named)
+    };
+    let names = names.map_err(|error| DataError::file(&named, error))?;
+    Ok((named, names))
 }
 
 /// A hash of some of the data in the files that [`survey`] found. Footers alone can be equal, as when only labels differ.
 ///
 /// Workspaces keep this hash, so a change to what is sampled would make their files seem new.
 pub fn sample(location: &str, folder: &str, files: &[DataFile]) -> Result<u64> {
-    let roots = Roots::default().allow(&["/".into(), location.into()])?;
+    let roots = Arc::new(Roots::default().allow(&["/".into(), location.into()])?);
     let sample_of = |file: &DataFile| {
-        let file = ParquetFile::open(&roots, format!("{folder}/{}", file.name))?;
-        guarded(|| file.sample()).map_err(|error| DataError::file(&file.place, error))
+        let place = format!("{folder}/{}", file.name);
+        roots.watch(folder, move |roots| {
+            let file = ParquetFile::open(roots, place)?;
+            guarded(|| file.sample()).map_err(|error| DataError::file(&file.place, error))
+        })
     };
     std::thread::scope(|scope| {
         let chosen = files.iter().step_by(files.len().div_ceil(SAMPLED_FILES).max(1));
@@ -179,7 +187,8 @@ impl ParquetFile {
             let wanted = rows.start.max(first)..rows.end.min(next);
             if !wanted.is_empty() {
                 let descriptor = group.column(leaf).column_descr_ptr();
-                let reader = get_column_reader(descriptor.clone(), Box::new(self.pages(group, leaf)?));
+                let reader =
+                    get_column_reader(descriptor.clone(), Box::new(FullPages(self.pages(group, leaf)?)));
                 values.decode(column, &descriptor, reader, (wanted.start - first) as usize, wanted)?;
             }
             first = next;
@@ -252,8 +261,11 @@ fn read_footer(object: &Object) -> io::Result<(ParquetMetaData, u64)> {
     let start = length.and_then(|(length, _)| end.checked_sub(u32::from_le_bytes(*length).into()));
     let start = start.ok_or_else(|| io::Error::other("it is not a Parquet file, or is cut short"))?;
     let footer = object.read(start..end)?;
+    schema::check(&footer)?;
+    // With a schema in hand, the decoder passes over any further one, which has not been checked.
+    let options = ParquetMetaDataOptions::new().with_schema(ParquetMetaDataReader::decode_schema(&footer)?);
     Ok((
-        ParquetMetaDataReader::decode_metadata(&footer)?,
+        ParquetMetaDataReader::decode_metadata_with_options(&footer, Some(&options))?,
         XxHash3_64::oneshot_with_seed(object.bytes, &footer),
     ))
 }

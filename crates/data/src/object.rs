@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 use stepwise_checkpoint::Bucket;
@@ -43,16 +44,38 @@ enum Backend {
     },
 }
 
-/// Runs a request. It fails as `TimedOut` if the server gave no answer, or none but errors of its own.
-fn wait<T>(bucket: &Bucket, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+/// Runs requests to a bucket to their end.
+fn wait<T>(requests: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     static RUNTIME: LazyLock<io::Result<Runtime>> =
         LazyLock::new(|| Builder::new_current_thread().enable_all().build());
-    let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
-    let classify = |error| match error {
+    RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?.block_on(requests)
+}
+
+/// An error is `TimedOut` if the server gave no answer, or none but errors of its own.
+fn classify(error: object_store::Error) -> io::Error {
+    match error {
         object_store::Error::Generic { .. } => io::Error::new(io::ErrorKind::TimedOut, error),
         refusal => refusal.into(),
-    };
-    runtime.block_on(bucket.watched(async { request.await.map_err(classify) }))
+    }
+}
+
+/// Gathers an answer for as long as more of it keeps coming.
+async fn gather<T>(
+    mut answer: BoxStream<'_, object_store::Result<T>>,
+    mut take: impl FnMut(T),
+) -> io::Result<()> {
+    while let Some(piece) = Bucket::promptly(answer.try_next()).await?.map_err(classify)? {
+        take(piece);
+    }
+    Ok(())
+}
+
+async fn fetch(bucket: &Bucket, name: &Path, range: Range<u64>, tag: Option<String>) -> io::Result<Bytes> {
+    let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+    let options = GetOptions { range: Some(range.into()), if_match: tag, ..Default::default() };
+    let request = || async { bucket.client()?.get_opts(name, options.clone()).await.map_err(classify) };
+    gather(bucket.ask(request).await?.into_stream(), |piece| bytes.extend_from_slice(&piece)).await?;
+    Ok(bytes.into())
 }
 
 impl Object {
@@ -62,7 +85,7 @@ impl Object {
     }
 
     pub fn in_bucket(bucket: Arc<Bucket>, name: Path) -> io::Result<Self> {
-        let found = wait(&bucket, bucket.client()?.head(&name))?;
+        let found = wait(bucket.ask(|| async { bucket.client()?.head(&name).await.map_err(classify) }))?;
         let stamp = XxHash3_64::oneshot(found.e_tag.as_deref().unwrap_or_default().as_bytes());
         Ok(Self {
             backend: Backend::Bucket { bucket, name, tag: found.e_tag },
@@ -86,18 +109,12 @@ impl Object {
                 Ok(bytes.into())
             }
             Backend::Closed => unreachable!("nothing reads an object that is being dropped"),
-            Backend::Bucket { bucket, name, tag } => {
-                let options =
-                    GetOptions { range: Some(range.into()), if_match: tag.clone(), ..Default::default() };
-                let client = bucket.client()?;
-                wait(bucket, async { client.get_opts(name, options).await?.bytes().await }).inspect_err(
-                    |error| {
-                        if error.kind() == io::ErrorKind::TimedOut {
-                            self.outage.get_or_init(|| error.to_string());
-                        }
-                    },
-                )
-            }
+            Backend::Bucket { bucket, name, tag } => wait(fetch(bucket, name, range, tag.clone()))
+                .inspect_err(|error| {
+                    if error.kind() == io::ErrorKind::TimedOut {
+                        self.outage.get_or_init(|| error.to_string());
+                    }
+                }),
         }
     }
 
@@ -128,7 +145,8 @@ fn is_hidden(name: &str) -> bool {
 
 /// The names of the objects under a bucket's root.
 pub(crate) fn list_bucket(bucket: &Bucket) -> io::Result<Vec<String>> {
-    let found: Vec<_> = wait(bucket, bucket.client()?.list(None).try_collect())?;
+    let mut found = Vec::new();
+    wait(gather(bucket.client()?.list(None), |object| found.push(object)))?;
     // An empty object stands for a folder.
     let names = found.into_iter().filter(|object| object.size > 0).map(|object| object.location.to_string());
     Ok(names.filter(|name| !is_hidden(name)).collect())
@@ -138,11 +156,12 @@ pub(crate) fn list_bucket(bucket: &Bucket) -> io::Result<Vec<String>> {
 pub(crate) fn list_folder(root: &str) -> io::Result<Vec<String>> {
     let (mut names, mut folders) = (Vec::new(), vec![String::new()]);
     while let Some(folder) = folders.pop() {
-        for entry in fs::read_dir(format!("{root}/{folder}"))? {
+        let mut entries = blocking(|| fs::read_dir(format!("{root}/{folder}")))?;
+        while let Some(entry) = blocking(|| entries.next()) {
             let entry = entry?;
             let name = format!("{folder}{}", entry.file_name().to_string_lossy());
             if is_hidden(&name) {
-            } else if !entry.path().is_dir() {
+            } else if !blocking(|| entry.path().is_dir()) {
                 names.push(name);
             } else if name.matches('/').count() < DEEPEST {
                 folders.push(name + "/");
@@ -150,6 +169,7 @@ pub(crate) fn list_folder(root: &str) -> io::Result<Vec<String>> {
                 return Err(io::Error::other(format!("its folders go too deep, at {name}")));
             }
         }
+        blocking(|| drop(entries));
     }
     Ok(names)
 }

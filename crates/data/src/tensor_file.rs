@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use serde::Deserialize;
+use serde::de::{self, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
 use stepwise_graph::Import;
 use stepwise_tensor::{DType, Tensor};
 
@@ -14,8 +16,12 @@ use crate::{DataError, Result, Roots};
 
 /// The size of the number that begins a safetensors file, and gives the length of its header.
 const LENGTH_BYTES: u64 = size_of::<u64>() as u64;
-/// The format's own limit.
-const MOST_HEADER_BYTES: u64 = 100_000_000;
+/// The longest header of a safetensors file that is read. A task holds it twice, for a moment.
+const MOST_HEADER_BYTES: u64 = 32 << 20;
+/// The most tensors that a safetensors file may have.
+const MOST_TENSORS: usize = 1 << 18;
+/// No tensor takes this much of a safetensors file's header.
+const MOST_ENTRY_BYTES: usize = 4096;
 /// A tensor is read from a safetensors file in pieces of this size.
 const READ_BYTES: usize = 64 << 20;
 /// How many of a file's tensors an error names.
@@ -53,9 +59,39 @@ pub struct HeaderCache(Mutex<Option<Arc<Header>>>);
 struct Header {
     /// That of the file which it was read from.
     stamp: u64,
-    entries: BTreeMap<String, serde_json::Value>,
+    entries: Entries,
     /// Where the data that the entries refer to starts.
     data_start: u64,
+}
+
+/// The text of each tensor's entry. A tree of a header's values could take a hundred times the header.
+#[derive(Default)]
+struct Entries(BTreeMap<String, Box<RawValue>>);
+
+impl<'de> Deserialize<'de> for Entries {
+    fn deserialize<D: Deserializer<'de>>(header: D) -> std::result::Result<Self, D::Error> {
+        header.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Entries {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "at most {MOST_TENSORS} tensors")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> std::result::Result<Self, A::Error> {
+        while let Some((name, entry)) = map.next_entry::<String, &RawValue>()? {
+            if name != "__metadata__" && entry.get().len() <= MOST_ENTRY_BYTES {
+                self.0.insert(name, entry.to_owned());
+            }
+            if self.0.len() > MOST_TENSORS {
+                return Err(de::Error::invalid_length(self.0.len(), &self));
+            }
+        }
+        Ok(self)
+    }
 }
 
 #[derive(Deserialize)]
@@ -140,22 +176,27 @@ impl Header {
             return Err(FOREIGN.into());
         }
         let length = u64::from_le_bytes(read(0..LENGTH_BYTES)?[..].try_into().map_err(|_| FOREIGN)?);
-        if length > MOST_HEADER_BYTES.min(object.bytes - LENGTH_BYTES) {
+        if length > object.bytes - LENGTH_BYTES {
             return Err(FOREIGN.into());
         }
+        if length > MOST_HEADER_BYTES {
+            return Err(format!("its header has {length} bytes, and at most {MOST_HEADER_BYTES} are read"));
+        }
         let data_start = LENGTH_BYTES + length;
-        let mut entries: BTreeMap<String, serde_json::Value> =
-            serde_json::from_slice(&read(LENGTH_BYTES..data_start)?).map_err(|_| FOREIGN)?;
-        entries.remove("__metadata__");
+        let entries = serde_json::from_slice(&read(LENGTH_BYTES..data_start)?)
+            .map_err(|error| format!("{FOREIGN}: {:.200}", error.to_string()))?;
         Ok(Self { stamp: stamp_of(object), entries, data_start })
     }
 
     fn find(&self, tensor: &str) -> std::result::Result<Entry, String> {
-        let Some(entry) = self.entries.get(tensor) else {
-            let (count, shown) = (self.entries.len(), Vec::from_iter(self.entries.keys().take(NAMES_SHOWN)));
+        let Some(entry) = self.entries.0.get(tensor) else {
+            let (count, shown) = (
+                self.entries.0.len(),
+                Vec::from_iter(self.entries.0.keys().take(NAMES_SHOWN).map(|name| format!("{name:.200}"))),
+            );
             return Err(format!("it has no tensor '{tensor}'. Among its {count} are {shown:?}"));
         };
-        Entry::deserialize(entry).map_err(|_| FOREIGN.into())
+        serde_json::from_str(entry.get()).map_err(|_| FOREIGN.into())
     }
 }
 

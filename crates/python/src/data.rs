@@ -1,6 +1,7 @@
 //! Finding a dataset's files, and reading them for the serial interpreter.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 use pyo3::exceptions::PyOSError;
@@ -9,6 +10,8 @@ use stepwise_data::{Lanes, Roots, TensorRead, Waker};
 use stepwise_graph::Variable;
 use stepwise_graph::serial::BatchReader;
 use stepwise_tensor::Tensor;
+
+use crate::session::SIGNAL_POLL;
 
 /// The user's own process may read any file, and any bucket that it has been told how to reach.
 static ROOTS: LazyLock<Mutex<Arc<Roots>>> =
@@ -25,8 +28,9 @@ pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
 
 /// The folder, its files as JSON, and a hash of some of their data. See [`stepwise_data::survey`].
 #[pyfunction]
-fn survey(py: Python<'_>, location: &str) -> PyResult<(String, String, u64)> {
-    let survey = || {
+fn survey(py: Python<'_>, location: String) -> PyResult<(String, String, u64)> {
+    let survey = move || {
+        let location = location.as_str();
         let (folder, files) = stepwise_data::survey(location)?;
         if location.starts_with("s3://") {
             let mut roots = lock(&ROOTS);
@@ -35,7 +39,25 @@ fn survey(py: Python<'_>, location: &str) -> PyResult<(String, String, u64)> {
         let sample = stepwise_data::sample(location, &folder, &files)?;
         Ok((folder, serde_json::to_string(&files).expect("it is plain data"), sample))
     };
-    py.detach(survey).map_err(|error: stepwise_data::DataError| PyOSError::new_err(error.to_string()))
+    interruptibly(py, survey)?
+        .map_err(|error: stepwise_data::DataError| PyOSError::new_err(error.to_string()))
+}
+
+/// Waits for work on a thread of its own, which is left behind at Ctrl-C.
+fn interruptibly<T: Send + 'static>(
+    py: Python<'_>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> PyResult<T> {
+    let (sender, outcome) = mpsc::channel();
+    std::thread::Builder::new().spawn(move || drop(sender.send(work())))?;
+    let outcome = Mutex::new(outcome);
+    loop {
+        match py.detach(|| lock(&outcome).recv_timeout(SIGNAL_POLL)) {
+            Ok(outcome) => return Ok(outcome),
+            Err(RecvTimeoutError::Timeout) => py.check_signals()?,
+            Err(RecvTimeoutError::Disconnected) => return Err(PyOSError::new_err("its reader panicked")),
+        }
+    }
 }
 
 /// See [`stepwise_data::bucket_of`].

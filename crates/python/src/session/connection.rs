@@ -24,7 +24,7 @@ use crate::convert::to_tensor;
 use crate::graph::PyStep;
 
 /// How often a wait looks for Ctrl-C.
-const SIGNAL_POLL: Duration = Duration::from_millis(50);
+pub(crate) const SIGNAL_POLL: Duration = Duration::from_millis(50);
 
 type Finished = (Py<PyAny>, CallId, Outcome);
 /// The caller's token, the call's id, and its value or else its exception.

@@ -8,6 +8,8 @@ mod upload;
 
 use pyo3::prelude::*;
 
+pub(crate) use self::connection::SIGNAL_POLL;
+
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<connection::Connection>()?;
     module.add_class::<feeds::Feeds>()?;

@@ -1,0 +1,145 @@
+"""Data files that are unusual, crafted or silent fail at most the steps that read them, and do so in time."""
+
+import fcntl
+import json
+import signal
+import struct
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from probes import pids
+from waiting import eventually
+
+import stepwise as sw
+
+
+@pytest.mark.parametrize("window", [50, 7])
+def test_pages_with_no_values_are_passed_over(tmp_path, window):
+    with sw.serial() as session:
+        for seed in range(20):
+            random, path = np.random.default_rng(seed), tmp_path / f"{seed}.parquet"
+            bags = [random.integers(10**5, size=length) for length in random.integers(3000, size=50)]
+            pq.write_table(pa.table({"ids": bags}), path, data_page_size=1024, data_page_version="1.0")
+            columns = {"ids": sw.data.bag("int64")}
+            data = sw.data.parquet(sw.Graph(), f"data{seed}", path, columns, batch_size=1, window=window)
+            step = session.compile(data.batch()["ids"].values)
+            assert all(np.array_equal(step.run().value, bag) for bag in bags)
+
+
+def varint(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def file_with_schema(elements: list[tuple[bytes, int]]) -> bytes:
+    """A file with no rows. Each element is a name and a count of children. Those with none hold integers."""
+
+    def encode(name: bytes, children: int) -> bytes:
+        named = b"\x18" + varint(len(name)) + name
+        is_group = children > 0
+        return (
+            b"\x35\x00" + named + b"\x15" + varint(2 * children) if is_group else b"\x15\x02\x25\x00" + named
+        )
+
+    schema = b"\x19\xfc" + varint(len(elements)) + b"".join(encode(*it) + b"\x00" for it in elements)
+    footer = b"\x15\x02" + schema + b"\x16\x00\x19\x0c\x00"
+    return b"PAR1" + footer + struct.pack("<I", len(footer)) + b"PAR1"
+
+
+@pytest.mark.parametrize(
+    ("elements", "why"),
+    [
+        ([(b"g", 1)] * 20_000 + [(b"x", 0)], "nested too deeply"),
+        ([(b"root", 1), (b"g" * 100_000, 2_000)] + [(b"x", 0)] * 2_000, "too many columns"),
+    ],
+    ids=["deep", "long names"],
+)
+def test_a_crafted_schema_is_refused_before_it_is_decoded(tmp_path, elements, why):
+    path = tmp_path / "0.parquet"
+    pq.write_table(pa.table({"x": [1]}), path)
+    data = sw.data.parquet(sw.Graph(), "data", path, {"x": "int64"}, 1)
+    path.write_bytes(file_with_schema(elements))
+    with sw.local(1, 1, read_roots=tmp_path) as cluster, cluster.session("crafted") as session:
+        processes = pids(cluster)
+        with pytest.raises(sw.StepFailed, match=why):
+            session.compile(data.batch()["x"]).run()
+        assert pids(cluster) == processes
+
+
+def test_a_header_of_tensors_takes_little_more_memory_than_its_text(tmp_path):
+    wanted = {"dtype": "F32", "shape": [1], "data_offsets": [0, 4]}
+    header = json.dumps({"w": wanted, "junk": [{"a": 0}] * 2_000_000}, separators=(",", ":")).encode()
+    (tmp_path / "w.safetensors").write_bytes(struct.pack("<Q", len(header)) + header + struct.pack("<f", 7))
+    with sw.local(1, 0, read_roots=tmp_path) as cluster, cluster.session("crafted") as session:
+        w = sw.Graph().variable("w", (1,), init=sw.init.from_file(tmp_path / "w.safetensors", "w"))
+        assert session.read(w).tolist() == [7]
+        (task,) = cluster.nodes("parameter")
+        with open(f"/proc/{task.pid}/status") as status:
+            peak_bytes = next(int(line.split()[1]) << 10 for line in status if line.startswith("VmHWM"))
+    assert peak_bytes < 20 * len(header)
+
+
+class SilentObject(BaseHTTPRequestHandler):
+    """A bucket with one object, which it lists and describes, and never gives."""
+
+    def do_HEAD(self):
+        self.answer(b"x" * 100)
+
+    def do_GET(self):
+        if "list-type" not in self.path:
+            return self.server.is_closing.wait()
+        entry = "<Key>data/0.parquet</Key><Size>100</Size><LastModified>2026-01-01T00:00:00Z</LastModified>"
+        listing = f"<ListBucketResult><Contents>{entry}</Contents></ListBucketResult>".encode()
+        self.answer(listing)
+        return self.wfile.write(listing)
+
+    def answer(self, body: bytes) -> None:
+        self.send_response(200)
+        self.send_header("content-length", str(len(body)))
+        self.send_header("last-modified", "Thu, 01 Jan 2026 00:00:00 GMT")
+        self.send_header("etag", "a")
+        self.end_headers()
+
+    def log_message(self, *_):
+        pass
+
+
+def test_a_silent_object_is_an_error_though_its_server_answers_all_else():
+    with ThreadingHTTPServer(("127.0.0.1", 0), SilentObject) as server, ThreadPoolExecutor() as pool:
+        server.is_closing = threading.Event()
+        pool.submit(server.serve_forever)
+        url = f"s3://bucket/data?endpoint=http://127.0.0.1:{server.server_port}&skip_signature=true"
+        try:
+            # The HTTP client's own limit on a request is 120 s.
+            error = pool.submit(sw.data.parquet, sw.Graph(), "data", url, {"x": "int64"}, 1).exception(60)
+        finally:
+            server.is_closing.set()
+            server.shutdown()
+    assert "the server does not answer" in str(error)
+
+
+def test_listing_a_folder_that_hangs_ends_with_an_error_or_at_ctrl_c(tmp_path):
+    pq.write_table(pa.table({"x": [1]}), tmp_path / "0.parquet")
+    program = (
+        f"import stepwise as sw; sw.data.parquet(sw.Graph(), 'data', {str(tmp_path)!r}, {{'x': 'int64'}}, 1)"
+    )
+    # Opening a file blocks while another process has a lease on it, for 45 s at most.
+    with open(tmp_path / "0.parquet", "rb") as leased:
+        try:
+            fcntl.fcntl(leased, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        except OSError as error:
+            pytest.skip(f"this file system gives no leases: {error}")
+        with subprocess.Popen([sys.executable, "-c", program], stderr=subprocess.PIPE, text=True) as child:
+            eventually(lambda: fcntl.fcntl(leased, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+            child.send_signal(signal.SIGINT)
+            complaint = child.communicate()[1]
+        assert "KeyboardInterrupt" in complaint and "does not answer" not in complaint
+        with pytest.raises(sw.GraphError, match="the file system does not answer"):
+            sw.data.parquet(sw.Graph(), "data", tmp_path, {"x": "int64"}, 1)
