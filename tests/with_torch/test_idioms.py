@@ -465,3 +465,21 @@ def test_the_padding_row_of_a_large_table_is_zero_in_its_checkpoint_and_in_a_war
         warm = rows(lambda name, own: sw.init.from_checkpoint("monday", name))
         assert before[0].all() and not monday.read("weight", [299_998]).any()
         np.testing.assert_array_equal(cluster.session("tuesday").compile(warm).run().value, before)
+
+
+@pytest.mark.parametrize("is_warm_start", [False, True])
+@pytest.mark.filterwarnings("ignore:.*initializer")
+def test_a_random_padding_row_from_the_last_release_fails_the_step_until_it_is_zeroed(is_warm_start):
+    g, module = sw.Graph(), nn.Embedding(300_000, 4, padding_idx=3, device="meta")
+    init = {"weight": sw.init.from_checkpoint("old")} if is_warm_start else None
+    model = sw.torch.load(module, torch.zeros(2, dtype=torch.long), g, init=init)
+    rows, table = model(g.constant([2, 3])), model.variables["weight"]
+    assert isinstance(sw.grad(rows.sum(), table), sw.SparseRows)
+    with sw.serial("old") as old, sw.serial("new") as new:
+        old.read(sw.Graph().variable("weight", table.shape, init=sw.init.normal()), [0])
+        old.save()
+        session = new if is_warm_start else old
+        with pytest.raises(sw.StepFailed, match=r"scatter_assign\(\[3\], 0\)"):
+            session.compile(rows).run()
+        session.compile(updates=table.scatter_assign([3], 0)).run()
+        assert session.compile(rows).run().value.any(1).tolist() == [True, False]

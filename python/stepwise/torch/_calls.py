@@ -32,6 +32,8 @@ class Calls(Implied):
     def __init__(self, graph: sw.Graph, variables: Mapping[str, sw.Variable], prefix: str, seed: int) -> None:
         self._graph, self._variables = graph, variables
         self._counter_name, self._seed = f"{prefix}random_counter", seed
+        self.old_padding: dict[str, float] = {}
+        """As in `Context`."""
         self._calls: list[tuple[_Call, Translated]] = []
         self._spans: list[range] = []
         self._random: set[int] = set()
@@ -130,6 +132,7 @@ class Calls(Implied):
             nodes = self._graph._nodes
             with nodes.scoped(**(call.scope or Scope())._asdict()), setting(ambient, nodes):
                 context = Context(self._seed, random_keys)
+                context.old_padding = self.old_padding
                 return translate(call.program, call.inputs, {**self._variables, **buffers}, context)
 
         return call.context.run(run)

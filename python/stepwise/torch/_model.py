@@ -87,9 +87,11 @@ class Model:
         """None while it follows the module's own modes."""
         self.variables: dict[str, sw.Variable] = {}
         """Its parameters and buffers, by their names in the module. Tied ones are one variable."""
+        self._old_padding: dict[str, float] = {}
         self._declare(shards, init, prefix)
         seed = zlib.crc32(prefix.encode()) << 32 ^ seed
         self._calls = Calls(graph, self.variables, prefix, seed)
+        self._calls.old_padding = self._old_padding
 
     def __repr__(self) -> str:
         return f"Model({type(self._module).__name__}, {len(self.parameters())} trainable variables)"
@@ -173,7 +175,7 @@ class Model:
         init: Mapping[str, Any] | Callable[[str, Any], Any],
         prefix: str,
     ) -> None:
-        from stepwise.torch._weights import dtype_name, first_value
+        from stepwise.torch._weights import dtype_name, first_value, old_padding
 
         weights, problems, declarations = self._tracer.weights, [], []
         counts = shards if isinstance(shards, Mapping) else dict.fromkeys(self._tracer.tables, shards)
@@ -201,6 +203,10 @@ class Model:
                 problems.append(
                     f"{name!r} is on the meta device, and nothing says what it starts as: pass init="
                 )
+            elif getattr(default, "zero_row", None) is not None and (
+                first is default or isinstance(first, sw.init.Import)
+            ):
+                self._old_padding[prefix + name] = old_padding(prefix + name, tensor, default)
             count = next((counts[it] for it in names if it in counts), 1)
             declarations.append((names, tensor, first, min(count, max(1, len(tensor) if tensor.ndim else 1))))
         if problems:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import contextvars
 import copy
 import dataclasses
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -131,6 +132,18 @@ def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Any
     return _distribution(recorder.writes, getattr(owner, "padding_idx", None))
 
 
+def old_padding(name: str, table: torch.Tensor, init: Any) -> float:
+    """The first element that release 0.2, whose initializers zeroed no row, gave a table's padding row."""
+    shape, whole = (init.zero_row + 1, *table.shape[1:]), dataclasses.replace(init, zero_row=None)
+
+    def read() -> float:
+        variable = sw.Graph().variable(name, shape, dtype_name(table.dtype), whole)
+        with sw.serial("an old padding row") as session:
+            return float(session.read(variable, [init.zero_row]).flat[0])
+
+    return contextvars.Context().run(read)
+
+
 def _scratch(tensor: torch.Tensor) -> torch.Tensor:
     device = "cpu" if tensor.numel() <= _MOST_MATERIALIZED else "meta"
     return torch.zeros(tensor.shape, dtype=tensor.dtype, device=device)
@@ -188,7 +201,7 @@ def _distribution(writes: list[_Write], padding: int | None) -> Any:
     *earlier, last = writes
     if padding is not None and earlier and last.offset is not None and last.op in (aten.fill_, aten.zero_):
         whole = _distribution(earlier, None)
-        if isinstance(whole, float):
+        if whole and isinstance(whole, float):
             whole = sw.init.uniform(whole, whole)
         return whole and dataclasses.replace(whole, zero_row=padding)
     makers: dict[Any, Callable[..., Any]] = {

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import stepwise as sw
 from stepwise.torch._rules.indexing import first_greatest
-from stepwise.torch._rules.table import Call, Tensor, Unsupported, rows_of, rule, with_gradient_of
+from stepwise.torch._rules.table import Call, Tensor, Unsupported, checked, rows_of, rule, with_gradient_of
 
 TABLE_OPERATIONS = (
     "aten.embedding.default",
@@ -24,6 +24,13 @@ def embedding(table: Tensor, ids: Tensor, padding: int, scales_by_frequency: boo
         rows = with_gradient_of(rows, rows / counts[inverse].reshape([*sw.shape(ids), 1]).astype(rows.dtype))
     if padding < 0:
         return rows
+    if isinstance(table, sw.Variable) and call.context.old_padding.get(table.name):
+        message = (
+            f"the padding row of {table.name!r} still has the random values that release 0.2 left there and "
+            f"hid: zero it with the update model.variables[...].scatter_assign([{padding}], 0), and save"
+        )
+        is_old = (ids == padding) & (rows[..., 0] == call.context.old_padding[table.name])
+        rows = checked(~is_old, message, rows)
     return sw.where((ids == padding)[..., None], sw.stop_gradient(rows), rows)
 
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import functools
 import inspect
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -29,6 +29,8 @@ class Context:
         self.seed, self.random_keys = seed, random_keys
         self.is_steady = is_steady
         """Whether the common random operations give fixed values, so that PyTorch's can be compared."""
+        self.old_padding: Mapping[str, float] = {}
+        """For some tables by name, how the random padding row would begin if release 0.2 had made them."""
         self.transposes: dict[Tensor, Tensor] = {}
         """For a tensor that is another with its last two axes swapped, that other."""
         self._conditions: dict[str, list[Tensor]] = {}
