@@ -10,7 +10,8 @@ ever.
 **Fix.** `ledger::fragments` splits a workspace into an outline and small fragments, with each layer and declaration once. Snapshots have that form,
 and recovery sends it in records of about 1 MiB. Followers now share a declaration among their checkpoints too. A save is refused if its manifest
 would pass an estimated 512 MiB, unless it makes the manifest no larger. `Store::create` writes nothing that could not be read back. A file that is
-too large marks only its own workspace as damaged.
+too large marks only its own workspace as damaged, until the next election. So does one whose reads keep failing while the store gives the leader's
+fence after each (`durability/failed_reads`).
 
 **Test.** The coordinator's `tests/large_workspaces.rs`, in which the checkpoint is loaded from the store after each case, and
 `a_record_that_could_not_be_read_back_is_not_written`. Without the fix, 3 MB of first values took 35 MB in a record and in a snapshot.

@@ -18,6 +18,7 @@ mod audit;
 mod claim;
 mod cluster;
 mod compaction;
+mod failed_reads;
 mod fence;
 mod gate;
 mod identity;

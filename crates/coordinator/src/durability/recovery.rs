@@ -23,6 +23,7 @@ use super::allowances::adopt_allowances;
 use super::audit::{self, Gaps};
 use super::claim::{Claim, Outcome, leave_lineage};
 use super::compaction::RangeTombstone;
+use super::failed_reads::FailedReads;
 use super::fence::resign;
 use super::memos::Memos;
 use super::{STORE_RETRY, StoreResult};
@@ -44,6 +45,7 @@ pub(super) struct Recovery {
     due_at: Duration,
     /// The path of each call that is outstanding.
     calls: BTreeMap<StoreCallId, String>,
+    failed_reads: FailedReads,
     /// What the store was found to have forgotten. Once this leader has written manifests, that would no longer show.
     gaps: Gaps,
     /// It is read before any manifest.
@@ -108,7 +110,13 @@ impl Recovery {
             self.claim.on_answer(cx, answer);
             return self.advance(cx, memos);
         }
+        if self.failed_reads.awaits(call) {
+            return self.failed_reads.on_probe_answer(answer);
+        }
         let Some(path) = self.calls.remove(&call) else { return };
+        let is_read = matches!(self.stage, Stage::ReadManifests(_) | Stage::ReadHistory { .. });
+        let reviewed = if is_read { self.failed_reads.review(cx, &path, answer) } else { None };
+        let answer = reviewed.as_ref().unwrap_or(answer);
         self.stage = match (std::mem::take(&mut self.stage), answer) {
             (Stage::ListManifests(lineage), Ok(StoreOutput::Listed(paths))) => {
                 self.gaps = audit::find_gaps(&cx.ledger, &audit::expected_manifests(&cx.ledger), paths);

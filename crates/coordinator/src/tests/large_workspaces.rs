@@ -9,7 +9,7 @@ use stepwise_tensor::{DType, Tensor};
 
 use super::backups::lose_log_and_agents;
 use super::sharing::{adding_to, client_of};
-use super::world::{Client, World, adding};
+use super::world::{Client, World, adding, seconds};
 
 const VARIABLES: usize = 48;
 /// Each first value is as large as one that goes in the log can be.
@@ -95,22 +95,47 @@ fn the_estimate_of_a_manifests_size_is_not_too_low() {
     assert!(stored.max().unwrap() as u64 <= estimate);
 }
 
-#[test]
-fn a_file_that_can_never_be_read_stops_no_other_workspace() {
-    for within in ["manifests/other-", "workspaces/other-"] {
-        let mut world = World::new();
-        let mut other = client_of(&mut world, "other", None, adding_to("u"));
-        world.run(&mut other, "a").unwrap();
-        world.call(&mut other, Request::Save).unwrap();
-        let mut client = world.client("run");
-        world.run(&mut client, "a").unwrap();
-        world.call(&mut client, Request::Save).unwrap();
-        world.unreadable = Some(within);
-        lose_log_and_agents(&mut world);
-        expect_recovery(&mut world, 1);
-        let outcome = world.open(&mut other);
-        assert!(matches!(&outcome, Err(Error::Checkpoint(why)) if why.contains("too large")), "{outcome:?}");
+/// Gives the client of "other", which is saved beside "w".
+fn two_saved() -> (World, Client) {
+    let mut world = World::new();
+    let mut clients = [client_of(&mut world, "other", None, adding_to("u")), world.client("run")];
+    for client in &mut clients {
+        world.run(client, "a").unwrap();
+        world.call(client, Request::Save).unwrap();
     }
+    let [other, _] = clients;
+    (world, other)
+}
+
+#[test]
+fn a_file_that_cannot_be_read_stops_no_other_workspace() {
+    for within in ["manifests/other-", "workspaces/other-"] {
+        for words in ["too large", "input/output error"] {
+            let (mut world, mut other) = two_saved();
+            *(if words == "too large" { &mut world.unreadable } else { &mut world.failing }) = Some(within);
+            lose_log_and_agents(&mut world);
+            expect_recovery(&mut world, 1);
+            let outcome = world.open(&mut other);
+            assert!(matches!(&outcome, Err(Error::Checkpoint(why)) if why.contains(words)), "{outcome:?}");
+
+            (world.unreadable, world.failing) = (None, None);
+            world.elect();
+            world.open(&mut other).unwrap();
+        }
+    }
+}
+
+#[test]
+fn no_file_is_given_up_while_the_store_gives_no_other() {
+    let (mut world, mut other) = two_saved();
+    world.listings = Some(Vec::new());
+    lose_log_and_agents(&mut world);
+    world.failing = Some("");
+    world.release_listings();
+    world.pass(seconds(120));
+    world.failing = None;
+    world.open(&mut other).unwrap();
+    assert!(world.ledger.damaged.is_empty());
 }
 
 #[test]

@@ -38,6 +38,9 @@ impl World {
                     StoreCall::Create(path, _) if self.store_is_full && !path.starts_with(FENCES) => {
                         Err("it is full".into())
                     }
+                    StoreCall::Get(path) if self.failing.is_some_and(|prefix| path.starts_with(prefix)) => {
+                        Err("input/output error".into())
+                    }
                     call => Ok(self.call_store(call)),
                 };
                 match &mut self.listings {

@@ -71,6 +71,8 @@ pub struct World {
     pub store_is_full: bool,
     /// The objects whose paths start with this are too large to read.
     pub unreadable: Option<&'static str>,
+    /// Every read of those whose paths start with this fails, as on a bad sector.
+    pub failing: Option<&'static str>,
     /// While the log is stalled, records wait here and leadership is not confirmed.
     pub stalled: Option<Vec<Record>>,
     /// Leadership is not confirmed, though records commit.
@@ -156,6 +158,7 @@ impl World {
             store_is_hung: false,
             store_is_full: false,
             unreadable: None,
+            failing: None,
             stalled: None,
             is_slow_to_confirm: false,
             launches: None,
