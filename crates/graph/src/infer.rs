@@ -60,7 +60,7 @@ impl Graph {
             }
             (Op::Input { name, ty }, []) => input_type(name, ty)?,
             (Op::Read(variable), []) => self.variable(*variable).ty(),
-            (Op::Lookup(variable), [ids]) => rows_type(self.variable(*variable), ids)?,
+            (Op::Lookup(variable), [ids]) => rows_type(table_of(self.variable(*variable)), ids)?,
             (Op::Update(variable, kind), _) => {
                 return check_update(self.variable(*variable), *kind, &types).map(|()| Vec::new());
             }
@@ -161,20 +161,25 @@ fn input_type(name: &str, ty: &TensorType) -> Result<TensorType> {
     Ok(ty.clone())
 }
 
-/// The type of the variable's rows at some ids.
-fn rows_type(variable: &Variable, ids: &TensorType) -> Result<TensorType> {
-    if variable.shape.is_empty() {
-        return Err("a scalar has no rows".into());
-    }
+/// All of a variable that its rows' type depends on. The rest of it may be large.
+type Table<'a> = (DType, &'a [usize]);
+
+fn table_of(variable: &Variable) -> Table<'_> {
+    (variable.dtype, &variable.shape)
+}
+
+/// The type of a table's rows at some ids.
+fn rows_type((dtype, shape): Table, ids: &TensorType) -> Result<TensorType> {
+    let Some((_, row_shape)) = shape.split_first() else { return Err("a scalar has no rows".into()) };
     if !ids.dtype.is_integer() {
         return Err(format!("row ids must be integers, not {ids}"));
     }
-    let row = variable.row_shape().iter().map(|&length| Dim::Known(length));
-    Ok(TensorType { dtype: variable.dtype, dims: ids.dims.iter().copied().chain(row).collect() })
+    let row = row_shape.iter().map(|&length| Dim::Known(length));
+    Ok(TensorType { dtype, dims: ids.dims.iter().copied().chain(row).collect() })
 }
 
-fn check_rows(variable: &Variable, ids: &TensorType, values: &TensorType) -> Result<()> {
-    let expected = rows_type(variable, ids)?;
+fn check_rows(table: Table, ids: &TensorType, values: &TensorType) -> Result<()> {
+    let expected = rows_type(table, ids)?;
     if expected.may_equal(values) {
         Ok(())
     } else {
@@ -197,9 +202,11 @@ fn check_update(variable: &Variable, kind: UpdateKind, types: &[&TensorType]) ->
         }
         // A scalar is its own row 0, so that an assignment to one can depend on a condition.
         (UpdateKind::ScatterAssign, [ids, x]) if variable.shape.is_empty() => {
-            check_rows(&Variable { shape: vec![1], ..variable.clone() }, ids, x)
+            check_rows((variable.dtype, &[1]), ids, x)
         }
-        (UpdateKind::ScatterAssign | UpdateKind::ScatterAdd, [ids, x]) => check_rows(variable, ids, x),
+        (UpdateKind::ScatterAssign | UpdateKind::ScatterAdd, [ids, x]) => {
+            check_rows(table_of(variable), ids, x)
+        }
         (UpdateKind::AssignUpload | UpdateKind::ScatterUpload, []) if variable.upload().is_some() => Ok(()),
         _ => Err(format!("it cannot take {} inputs", types.len())),
     }
@@ -207,8 +214,8 @@ fn check_update(variable: &Variable, kind: UpdateKind, types: &[&TensorType]) ->
 
 fn sum_rows_types(variable: &Variable, ids: &TensorType, values: &TensorType) -> Result<Vec<TensorType>> {
     check_summable(variable.dtype)?;
-    check_rows(variable, ids, values)?;
+    check_rows(table_of(variable), ids, values)?;
     let distinct = TensorType { dtype: DType::I64, dims: vec![Dim::Unknown] };
-    let sums = rows_type(variable, &distinct)?;
+    let sums = rows_type(table_of(variable), &distinct)?;
     Ok(vec![distinct, sums])
 }

@@ -134,8 +134,10 @@ impl Body {
             origin: Origin::default(),
         };
         let (parameters, results, types) = (parameters.clone(), results.clone(), types.clone());
-        Self::new(Source { parameters, lines: lines.iter().map(bare).collect(), results, types })
-            .expect("it was valid")
+        let source = Source { parameters, lines: lines.iter().map(bare).collect(), results, types };
+        // The leader's own thread does this, and checking the body again would take it far longer.
+        let (first_slots, reads) = (self.0.first_slots.clone(), self.0.reads.clone());
+        Self(Arc::new(Checked { source, first_slots, reads, ..*self.0 }))
     }
 
     pub(super) fn check_arguments(&self, arguments: &[&TensorType]) -> Result<()> {
