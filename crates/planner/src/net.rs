@@ -3,8 +3,15 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
-use stepwise_graph::NodeId;
+use stepwise_graph::{NodeId, Part};
 use stepwise_program::{Action, MachineId, Place};
+
+use crate::MemoryLimit;
+
+/// What an instruction takes, and each of its outputs, in all the forms that planning gives them.
+const INSTRUCTION_BYTES: usize = 300;
+/// The same for each of its inputs.
+const INPUT_BYTES: usize = 32;
 
 stepwise_tensor::id! {
     /// One tensor in one place.
@@ -109,6 +116,15 @@ impl Work {
         )
     }
 
+    fn planned_bytes(&self) -> usize {
+        let parts = if let Some(Action::ReadUpload(read)) = &self.action { &read.parts[..] } else { &[] };
+        // The plan has a second copy of the list.
+        let listed: usize = parts.iter().map(|part| 2 * (size_of::<Part>() + part.path.len())).sum();
+        INSTRUCTION_BYTES * (1 + self.outputs.len())
+            + INPUT_BYTES * (self.inputs.len() + self.after.len())
+            + listed
+    }
+
     /// Everything that it waits for.
     pub fn needs(&self) -> impl Iterator<Item = WireId> {
         self.inputs.iter().chain(&self.after).copied()
@@ -120,13 +136,19 @@ impl Work {
 }
 
 /// Work in an order in which it could run. Until transfers are inserted, work may read wires from any place.
-#[derive(Default)]
 pub(crate) struct Net {
     pub work: Vec<Work>,
     pub wires: Vec<Wire>,
+    /// About the memory that it and the plan which is made of it will take.
+    planned_bytes: u64,
+    limit: MemoryLimit,
 }
 
 impl Net {
+    pub fn new(limit: MemoryLimit) -> Self {
+        Self { work: Vec::new(), wires: Vec::new(), planned_bytes: 0, limit }
+    }
+
     pub fn wire(&self, id: WireId) -> &Wire {
         &self.wires[id.index()]
     }
@@ -166,6 +188,8 @@ impl Net {
             dispatch,
         }));
         work.outputs = first..self.wires.len() as u32;
+        self.planned_bytes += work.planned_bytes() as u64;
+        self.limit.check(self.planned_bytes);
         let outputs = work.outputs().collect();
         self.work.push(work);
         outputs

@@ -3,7 +3,7 @@
 use stepwise_graph::Step;
 use stepwise_program::{Homes, Placer, Standbys};
 
-use crate::{Cluster, Costs};
+use crate::{Cluster, Costs, MemoryLimit};
 
 /// A step to plan, and everything that its plan depends on.
 #[derive(Clone, Copy, Debug)]
@@ -21,4 +21,6 @@ pub struct Request<'a> {
     pub placer: Placer,
     /// What things cost.
     pub costs: &'a Costs,
+    /// What the planner itself may take.
+    pub memory_limit: &'a MemoryLimit,
 }

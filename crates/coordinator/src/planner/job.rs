@@ -7,7 +7,7 @@ use std::sync::Arc;
 use stepwise_graph::{Cuts, GraphError, Origin, Step, TaskKind, VariableRef};
 use stepwise_ledger::shard_versions::ShardSubset;
 use stepwise_planner::{
-    Calibration, Cluster, Costs, Forecast, Model, Observation, Plan, Precedent, Request, Spent,
+    Calibration, Cluster, Costs, Forecast, MemoryLimit, Model, Observation, Plan, Precedent, Request, Spent,
 };
 use stepwise_program::{Homes, MachineId, Placer, Standbys};
 use stepwise_protocol::client::Priority;
@@ -69,6 +69,7 @@ pub(crate) struct Search {
     pub job: u64,
     pub step: Arc<Step>,
     pub limits: PlanLimits,
+    pub memory_limit: MemoryLimit,
     /// Those that each of its variables really has.
     pub cuts: Vec<Cuts>,
     /// Links that work, but so badly that a plan should go round them if it can.
@@ -244,14 +245,32 @@ impl Search {
         if cluster.tasks.is_empty() {
             return Err(refusal("no machine with any tasks is up"));
         }
-        let (step, homes, costs) = (&*self.step, &self.homes, &self.costs);
-        let request = Request { step, cluster, homes, standbys: &self.standbys, placer: self.placer, costs };
+        let (step, homes, costs, memory_limit) = (&*self.step, &self.homes, &self.costs, &self.memory_limit);
+        let check_memory = || match memory_limit.is_exceeded() {
+            true => Err(refusal(&format!(
+                "its plan would take over {} bytes in the leader, which is all that the limit 'compiled_bytes' leaves. An operation \
+                 on a whole sharded variable counts once for each shard",
+                memory_limit.most_bytes()
+            ))),
+            false => Ok(()),
+        };
+        check_memory()?;
+        let request = Request {
+            step,
+            cluster,
+            homes,
+            standbys: &self.standbys,
+            placer: self.placer,
+            costs,
+            memory_limit,
+        };
         let planned = guarded(|| {
             let repaired =
                 self.precedent.as_ref().and_then(|precedent| stepwise_planner::repair(&request, precedent));
             Probe::PlanWasRepaired.hit_if(repaired.is_some());
             repaired.map_or_else(|| stepwise_planner::plan(&request), Ok)
         });
+        check_memory()?;
         let (plan, homes) =
             planned.unwrap_or_else(|| Err(refusal("the planner failed on it, which is a bug")))?;
         let crosses = |(one, other): &(MachineId, MachineId)| {
@@ -325,6 +344,7 @@ mod tests {
         Search {
             job: 0,
             limits: PlanLimits::new(|limit| limit.for_operators()),
+            memory_limit: MemoryLimit::default(),
             precedent: None,
             step,
             cuts,

@@ -14,6 +14,7 @@ use stepwise_protocol::{PlanId, VariableId, WorkspaceId};
 
 use super::Plans;
 use super::compiled::Compiled;
+use super::footprint::Footprint;
 use super::patching::Base;
 use super::planning::Refusal;
 use super::readiness::Blocker;
@@ -39,6 +40,7 @@ const SINGLY_FOR: Duration = Duration::from_secs(60);
 pub(super) struct PlanEntry {
     /// Sessions and their steps hold the other references.
     pub compiled: Arc<Compiled>,
+    pub(super) footprint: Footprint,
     pub layout: Option<Layout>,
     /// Its last layout, if it has none because its shards have other holders. That cannot run until it has been patched.
     pub(super) outdated: Option<Layout>,
@@ -115,6 +117,7 @@ impl PlanEntry {
     pub fn new(compiled: Compiled, now: Duration) -> Self {
         let tuning = Tuning::default();
         Self {
+            footprint: Footprint::new(compiled.bytes),
             compiled: Arc::new(compiled),
             tuning,
             layout: None,
@@ -262,7 +265,7 @@ impl Plans {
     }
 
     pub fn compiled_bytes(&self) -> u64 {
-        self.entries.values().map(|entry| entry.compiled.bytes).sum()
+        self.entries.values().map(|entry| entry.footprint.bytes()).sum()
     }
 
     /// Has a plan run one step at a time for a while. False if it already does.

@@ -11,6 +11,7 @@ mod compiled;
 mod compiles;
 mod feeds;
 mod first_values;
+mod footprint;
 mod inheritance;
 mod installs;
 mod new_variables;

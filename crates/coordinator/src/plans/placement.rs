@@ -24,7 +24,7 @@ impl Plans {
         let viewed = installed.take_while(|entry| {
             let has_room = viewed_bytes < MOST_VIEWED_BYTES;
             let operations = entry.compiled.step.graph.nodes().len() as u64;
-            viewed_bytes += entry.compiled.bytes.max(operations * VIEWED_OPERATION_BYTES);
+            viewed_bytes += entry.footprint.bytes().max(operations * VIEWED_OPERATION_BYTES);
             has_room
         });
         viewed.filter_map(|entry| view(cx, entry)).collect()

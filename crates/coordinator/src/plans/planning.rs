@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
-use stepwise_planner::{Forecast, Plan, Task};
+use stepwise_planner::{Forecast, MemoryLimit, Plan, Task};
 use stepwise_program::{Homes, TaskId};
 use stepwise_protocol::PlanId;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::limits::Limit;
 
 use super::Plans;
 use super::compiled::Compiled;
@@ -59,6 +60,7 @@ pub(super) struct Planning {
     pub(super) used: BTreeMap<TaskId, u64>,
     /// What other plans wanted of each task.
     contention: BTreeMap<TaskId, f64>,
+    memory_limit: MemoryLimit,
     _cancel: CancelOnDrop,
 }
 
@@ -204,6 +206,9 @@ impl Plans {
             (planning.compiled.clone(), planning.searched_growth, planning.is_needed);
         let is_inherited = planning.is_inherited;
         let entry = self.entry(compiled.fingerprint);
+        if entry.footprint.end_search(&planning.memory_limit, outcome.is_ok()) {
+            return None;
+        }
         let (mut plan, homes) = match outcome {
             Ok(planned) => planned,
             Err(why) => {
@@ -312,7 +317,9 @@ impl Plans {
         let new_bytes = declarations.iter().map(Declaration::bytes).fold(0, u64::saturating_add);
         let (id, is_awaited) = (self.id, budget.queued_steps > 0);
         let earlier_tasks = self.earlier_tasks.clone();
+        let room_bytes = self.room_for_plan(cx, fingerprint);
         let entry = self.entry(fingerprint);
+        let (bytes, memory_limit) = (entry.footprint.bytes(), entry.footprint.begin_search(room_bytes));
         entry.tuning.begin_search(cx);
         let mut costs = entry.tuning.costs(cx, own.as_ref().map(|route| route.plan));
         if cx.ledger.workspaces.len() > 1 {
@@ -334,6 +341,7 @@ impl Plans {
             |cluster| if new_bytes == 0 { cluster } else { cx.leaving_room(cluster, id, new_bytes) };
         let search = Search {
             limits: PlanLimits::new(|limit| cx.limit_in(id, limit)),
+            memory_limit: memory_limit.clone(),
             precedent: precedent.map(|(precedent, _)| precedent),
             job,
             costs,
@@ -355,7 +363,7 @@ impl Plans {
             cluster: cx.loaded(offered(cx.cluster()), is_own),
             whole: cx.loaded(offered(cx.whole_cluster()), is_own),
         };
-        let work = PlanJob::search(cx, self.id, search, compiled.bytes, is_needed, is_awaited);
+        let work = PlanJob::search(cx, self.id, search, bytes, is_needed, is_awaited);
         let _cancel = work.cancel_on_drop();
         cx.out.at_once(Effect::Plan(Box::new(work)));
         let (growth, used) = (cx.members.growth, cx.shard_bytes());
@@ -372,9 +380,17 @@ impl Plans {
             searched_growth,
             used,
             contention,
+            memory_limit,
             _cancel,
         });
         Ok(())
+    }
+
+    /// What the owner's other compiled steps leave of `compiled_bytes`.
+    fn room_for_plan(&self, cx: &Context, fingerprint: Fingerprint) -> u64 {
+        let beside = self.compiled_bytes() - self.entries[&fingerprint].footprint.bytes();
+        let elsewhere = cx.used_elsewhere(self.id, |it| it.compiled_bytes);
+        cx.limit_in(self.id, Limit::CompiledBytes).saturating_sub(beside + elsewhere)
     }
 
     /// Stops the planner if no session, compile or step holds what it is working on any more.

@@ -10,6 +10,7 @@ mod faults;
 mod fence;
 mod first_values;
 mod health;
+mod large_requests;
 mod large_workspaces;
 mod loads;
 mod long_steps;

@@ -20,6 +20,7 @@ use stepwise_program::{Action, ExchangeForm, MachineId, Place, TaskId};
 use stepwise_tensor::Tensor;
 use variables::Writes;
 
+use crate::MemoryLimit;
 use crate::flow::{Flow, Layout};
 use crate::net::{Net, Size, WireId, Wires, Work};
 use crate::place::Placement;
@@ -27,11 +28,17 @@ use crate::place::Placement;
 /// A tensor up to this size may wait for others to share a message, whatever made it.
 const SMALL_BYTES: u64 = 16 << 10;
 
-pub(crate) fn lower(flow: &Flow, placement: &Placement, ownable: &Ownable, form: ExchangeForm) -> Net {
+pub(crate) fn lower(
+    flow: &Flow,
+    placement: &Placement,
+    ownable: &Ownable,
+    form: ExchangeForm,
+    limit: &MemoryLimit,
+) -> Net {
     let mut lowering = Lowering {
         flow,
         placement,
-        net: Net::default(),
+        net: Net::new(limit.clone()),
         node: NodeId(0),
         gate: Wires::new(),
         pieces: vec![Vec::new(); flow.id_limit()],

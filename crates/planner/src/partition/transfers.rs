@@ -16,15 +16,16 @@ use crate::net::{Dispatch, Net, Wire, WireId, Wires, Work, stripes_of};
 type Multicast = (MachineId, SmallVec<[MachineId; 2]>, bool);
 
 /// Gives a net in which work reads only its own place's wires, apart from moves.
-pub(crate) fn insert_transfers(Net { work, wires }: Net, links: &Links, costs: &Costs) -> Net {
-    let mut readers = Readers::find(&work, &wires);
+pub(crate) fn insert_transfers(mut net: Net, links: &Links, costs: &Costs) -> Net {
+    let work = std::mem::take(&mut net.work);
+    let mut readers = Readers::find(&work, &net.wires);
     let mut multicast_bytes: FxHashMap<Multicast, u64> = FxHashMap::default();
-    for (wire, id) in wires.iter().zip((0..).map(WireId)) {
+    for (wire, id) in net.wires.iter().zip((0..).map(WireId)) {
         if wire.bundled && wire.dispatch == Dispatch::Early && readers.of(id).len() > 1 {
             *multicast_bytes.entry(multicast(wire, readers.of(id))).or_default() += wire.size.bytes;
         }
     }
-    let net = Net { work: Vec::with_capacity(work.len() + 2 * readers.places.len()), wires };
+    net.work.reserve(work.len() + 2 * readers.places.len());
     let mut mover = Mover { net, copies: FxHashMap::default(), multicast_bytes, links, costs };
     let mut copies = vec![WireId(0); readers.places.len()];
     for mut work in work {

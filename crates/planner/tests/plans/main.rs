@@ -48,8 +48,15 @@ fn plan_with(
     costs: &Costs,
 ) -> Result<(Plan, Vec<Homes>), GraphError> {
     let homes = vec![None; step.graph.variables().len()];
-    let (plan, homes) =
-        stepwise_planner::plan(&Request { step, cluster, homes: &homes, standbys: &[], placer, costs })?;
+    let (plan, homes) = stepwise_planner::plan(&Request {
+        step,
+        cluster,
+        homes: &homes,
+        standbys: &[],
+        placer,
+        costs,
+        memory_limit: &Default::default(),
+    })?;
     validate::validate(&plan, step, cluster, &homes);
     Ok((plan, homes))
 }

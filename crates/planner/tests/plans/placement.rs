@@ -112,6 +112,7 @@ fn clients_land_on_different_tasks_and_leave_spares_alone() {
     let (mut homes, mut used) = (vec![None; step.graph.variables().len()], BTreeSet::new());
     for _ in 0..16 {
         let request = Request {
+            memory_limit: &Default::default(),
             step: &step,
             cluster: &cluster,
             homes: &homes,
@@ -450,6 +451,7 @@ fn report_planning_times() {
             let (homes, costs) = (vec![None; step.graph.variables().len()], Costs::default());
             let started = std::time::Instant::now();
             let request = Request {
+                memory_limit: &Default::default(),
                 step: &step,
                 cluster: &cluster,
                 homes: &homes,

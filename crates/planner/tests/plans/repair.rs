@@ -30,6 +30,7 @@ fn without(
     };
     let (homes, costs): (Vec<_>, _) = (homes.iter().map(rehome).collect(), Costs::default());
     let request = Request {
+        memory_limit: &Default::default(),
         step,
         cluster: &cluster,
         homes: &homes,
@@ -111,8 +112,15 @@ fn a_repair_among_owners_sends_hardly_more_than_the_plan_before_it() {
     let placer = Placer::CostWith(stepwise_program::ExchangeForm::Nested);
     let homes = vec![None; step.graph.variables().len()];
     let whole = machines.clone();
-    let request =
-        Request { step: &step, cluster: &whole, homes: &homes, standbys: &[], placer, costs: &costs };
+    let request = Request {
+        step: &step,
+        cluster: &whole,
+        homes: &homes,
+        standbys: &[],
+        placer,
+        costs: &costs,
+        memory_limit: &Default::default(),
+    };
     let (plan, homes) = stepwise_planner::plan(&request).unwrap();
 
     machines.tasks.retain(|task| task.id.machine != MachineId(60));

@@ -63,7 +63,15 @@ fn report_growth() {
         let (cluster, costs) = (cluster(shards as usize, towers as usize, per_machine), &between_hosts());
         println!("{tasks} tasks on {} machines", cluster.tasks[cluster.tasks.len() - 1].id.machine.0 + 1);
         let (homes, placer) = (&vec![None; step.graph.variables().len()], Placer::Cost);
-        let request = Request { step: &step, cluster: &cluster, homes, standbys: &[], placer, costs };
+        let request = Request {
+            step: &step,
+            cluster: &cluster,
+            homes,
+            standbys: &[],
+            placer,
+            costs,
+            memory_limit: &Default::default(),
+        };
         let (plan, homes) = timed("the first plan", || stepwise_planner::plan(&request).unwrap());
         let known: Vec<_> = homes.iter().cloned().map(Some).collect();
         let request = Request { homes: &known, standbys: &plan.standbys, ..request };

@@ -60,7 +60,15 @@ fn a_machines_standbys_are_on_the_next_and_are_sent_only_ids_and_gradients() {
     sketch.is_copied = true;
     let (step, cluster, costs) = (&Ranker::FULL.step_in(sketch), &cluster(80, 400, 8), &Costs::default());
     let homes = &vec![None; step.graph.variables().len()];
-    let request = Request { step, cluster, homes, standbys: &[], placer: Placer::Cost, costs };
+    let request = Request {
+        step,
+        cluster,
+        homes,
+        standbys: &[],
+        placer: Placer::Cost,
+        costs,
+        memory_limit: &Default::default(),
+    };
     let (plan, homes) = stepwise_planner::plan(&request).unwrap();
     for (homes, standbys) in homes.iter().zip(&plan.standbys) {
         let next = homes.iter().map(|home| vec![MachineId((home.machine.0 + 1) % 10)]);
@@ -99,7 +107,15 @@ fn a_standby_is_sent_the_data_and_does_not_read_it() {
     let batch = sketch.op(ReadBatch { dataset: dataset.into() }, &[position, lane]);
     sketch.update(total, UpdateKind::Add, &[batch]);
     let (step, cluster, costs) = (&sketch.step(&[]), &cluster(2, 0, 1), &Costs::default());
-    let request = Request { step, cluster, homes: &[None], standbys: &[], placer: Placer::Cost, costs };
+    let request = Request {
+        step,
+        cluster,
+        homes: &[None],
+        standbys: &[],
+        placer: Placer::Cost,
+        costs,
+        memory_limit: &Default::default(),
+    };
     let (plan, _) = stepwise_planner::plan(&request).unwrap();
     assert_eq!(plan.standbys[0][0].len(), 1);
     let programs = programs(&plan);

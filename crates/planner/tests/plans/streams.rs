@@ -20,7 +20,15 @@ fn two_plans(step: &Step, cluster: &Cluster, placers: [Placer; 2], rng: &mut Rng
     let (first, homes) = plan_with(step, cluster, placers[0], &odd_costs(rng)).unwrap();
     let known: Vec<_> = homes.iter().cloned().map(Some).collect();
     let (standbys, costs) = (&first.standbys, &odd_costs(rng));
-    let request = Request { step, cluster, homes: &known, standbys, placer: placers[1], costs };
+    let request = Request {
+        step,
+        cluster,
+        homes: &known,
+        standbys,
+        placer: placers[1],
+        costs,
+        memory_limit: &Default::default(),
+    };
     let (second, _) = stepwise_planner::plan(&request).unwrap();
     validate(&second, step, cluster, &homes);
     ([first, second], homes)
