@@ -128,6 +128,7 @@ class Loss:
     def from_wire(cls, fields: dict[str, Any]) -> Loss:
         """Makes one from the leader's record of it."""
         steps, keys = [step for step, _ in fields["steps"]], [key for _, key in fields["steps"]]
+        fields = {name: value for name, value in fields.items() if name != "packed"}
         return cls(**{**fields, "steps": steps, "keys": keys})
 
 

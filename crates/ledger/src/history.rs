@@ -129,15 +129,22 @@ impl<'a> Span<'a> {
         numbers.zip(requests).inspect(|_| count_work(1))
     }
 
-    fn packed(&self) -> Cow<'a, Packed> {
+    /// Its steps in a packed stretch, and their offsets there.
+    fn packed(&self) -> (Cow<'a, Packed>, Range<usize>) {
         match self.form {
-            Form::Packed(packed) => Cow::Borrowed(packed),
-            Form::Open(open) => Cow::Owned(Packed::new(open)),
+            Form::Packed(packed) => (Cow::Borrowed(packed), self.offsets.clone()),
+            Form::Open(open) => {
+                let (first, requests) =
+                    (StepNumber(self.numbers().start), open.requests[self.offsets.clone()].to_vec());
+                let previous = if first == self.first { self.previous } else { StepNumber(first.0 - 1) };
+                (Cow::Owned(Packed::new(&Stretch { first, previous, requests })), 0..self.offsets.len())
+            }
         }
     }
 
     fn series(&self, unfilled: &BTreeSet<StepNumber>) -> Vec<Series> {
-        let series = self.packed().series(self.offsets.clone(), unfilled).into_owned();
+        let (packed, offsets) = self.packed();
+        let series = packed.series(offsets, unfilled).into_owned();
         count_work(series.len());
         series
     }
@@ -214,9 +221,13 @@ impl History {
         }
     }
 
-    /// The steps that lead to `from` but not to `to`, in order.
-    pub fn undone(&self, from: StepNumber, to: StepNumber) -> impl Iterator<Item = (StepNumber, Request)> {
-        self.undone_spans(from, to).into_iter().flat_map(Span::steps)
+    /// The steps that lead to `from` but not to `to`, in order, as the stretches that hold them and their offsets there.
+    pub fn undone(
+        &self,
+        from: StepNumber,
+        to: StepNumber,
+    ) -> impl Iterator<Item = (Cow<'_, Packed>, Range<usize>)> {
+        self.undone_spans(from, to).into_iter().map(|span| span.packed())
     }
 
     /// Their numbers, without the work of unpacking them.
@@ -297,10 +308,13 @@ mod tests {
             let walk = |head| history.steps(StepNumber(0), head);
 
             let undone = walk(from).filter(|step| walk(to).all(|kept| kept != *step));
-            prop_assert!(history.undone(from, to).eq(undone));
+            let undone: Vec<_> = undone.collect();
+            prop_assert!(history.undone_numbers(from, to).flatten().eq(undone.iter().map(|it| it.0.0)));
+            let requests = history.undone(from, to).flat_map(|(packed, offsets)| Vec::from_iter(packed.requests(offsets)));
+            prop_assert!(requests.eq(undone.into_iter().map(|it| it.1)));
 
             let split = |Request { run, key, .. }| {
-                let (stem, number) = crate::packed::split_key(&key);
+                let (stem, number) = stepwise_protocol::lost_steps::split_key(&key);
                 (crate::packed::hash_stem(run, &stem), number)
             };
             let mut wanted = Vec::from_iter(walk(from).filter(|it| !unfilled.contains(&it.0)).map(|it| split(it.1)));

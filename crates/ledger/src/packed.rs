@@ -12,12 +12,10 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::StepNumber;
 use stepwise_protocol::coverage::count_work;
+use stepwise_protocol::lost_steps::{LostSeries, LostStretch, join_key, split_key};
 use twox_hash::XxHash3_128;
 
 use super::history::{Request, RunId, Stretch};
-
-/// Any number of this many digits fits in a `u64`.
-const MOST_DIGITS: usize = 19;
 
 /// A [`Stretch`] in a compact form, in which keys that count upwards take little room.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,30 +82,16 @@ struct Parts<'a> {
     work: [u8; 16],
 }
 
-/// A key's stem, and the last number in it, or 0 if it has none.
-pub fn split_key(key: &str) -> (String, u64) {
-    let (digits, mut stem) = (last_digits(key), key.to_string());
-    stem.replace_range(digits.clone(), &"0000000000000000000"[..digits.len()]);
-    (stem, key[digits].parse().unwrap_or(0))
-}
-
 /// Stands for a stem within a run.
 pub fn hash_stem(run: RunId, stem: &str) -> [u8; 16] {
     XxHash3_128::oneshot(&[&run.0.to_le_bytes(), stem.as_bytes()].concat()).to_le_bytes()
 }
 
-fn join_key(stem: &str, number: u64) -> String {
-    match last_digits(stem) {
-        Range { start, end } if start < end => {
-            format!("{}{number:0width$}{}", &stem[..start], &stem[end..], width = end - start)
-        }
-        _ => stem.into(),
+impl Series {
+    /// The numbers in its keys.
+    pub fn numbers(&self) -> Range<u64> {
+        self.first_number..self.first_number + u64::from(self.keys)
     }
-}
-
-fn last_digits(key: &str) -> Range<usize> {
-    let end = key.bytes().rposition(|byte| byte.is_ascii_digit()).map_or(0, |last| last + 1);
-    end - key[..end].bytes().rev().take_while(u8::is_ascii_digit).take(MOST_DIGITS).count()..end
 }
 
 impl From<Unindexed> for Packed {
@@ -162,14 +146,50 @@ impl Packed {
         Cow::Owned(self.find_series(offsets, unfilled))
     }
 
+    /// The steps at these offsets as a client is told of them, with what `to_redo` picks from each series of a run.
+    pub fn describe(
+        &self,
+        offsets: Range<usize>,
+        unfilled: &BTreeSet<StepNumber>,
+        to_redo: impl Fn(RunId, &Series) -> Vec<Range<u64>>,
+    ) -> LostStretch {
+        let (first, mut order, mut stems) = (self.step_at(offsets.start), vec![0; offsets.len()], Vec::new());
+        let all = self.walk_series(offsets, unfilled, |step, position, Parts { run, stem, .. }| {
+            order[(step.0 - first.0) as usize] = u16::try_from(position + 1).expect("a stretch is short");
+            stems.extend((position == stems.len()).then_some((run, stem)));
+        });
+        let describe = |(series, (run, stem)): (&Series, (RunId, &str))| LostSeries {
+            stem: stem.into(),
+            numbers: series.numbers(),
+            to_redo: to_redo(run, series),
+        };
+        LostStretch { first, order, series: all.iter().zip(stems).map(describe).collect() }
+    }
+
+    /// No less than the length of one key from each series that has a step at these offsets.
+    pub fn key_bytes(&self, offsets: Range<usize>) -> u64 {
+        let (start, end) = (self.step_at(offsets.start), self.step_at(offsets.end));
+        let around = self.series.iter().filter(|series| series.first_step < end && start <= series.last_step);
+        around.map(|series| u64::from(series.key_bytes)).sum()
+    }
+
     fn find_series(&self, offsets: Range<usize>, unfilled: &BTreeSet<StepNumber>) -> Vec<Series> {
+        self.walk_series(offsets, unfilled, |_, _, _| {})
+    }
+
+    /// Finds the series, and shows `visit` each step with the position of its series.
+    fn walk_series<'a>(
+        &'a self,
+        offsets: Range<usize>,
+        unfilled: &BTreeSet<StepNumber>,
+        mut visit: impl FnMut(StepNumber, usize, Parts<'a>),
+    ) -> Vec<Series> {
         // Each series is found by its stem's position and its next number.
         let (mut all, mut ends, mut hashes) =
             (Vec::<Series>::new(), FxHashMap::default(), FxHashMap::default());
         let steps = offsets.clone().map(|offset| self.step_at(offset)).zip(self.parts(offsets));
-        for (step, (index, Parts { run, stem, number, .. })) in
-            steps.filter(|(step, _)| !unfilled.contains(step))
-        {
+        for (step, (index, parts)) in steps.filter(|(step, _)| !unfilled.contains(step)) {
+            let Parts { run, stem, number, .. } = parts;
             let position = ends.remove(&(index, number)).unwrap_or_else(|| {
                 let (key_bytes, stem) =
                     (stem.len() as u32, *hashes.entry(index).or_insert_with(|| hash_stem(run, stem)));
@@ -186,6 +206,7 @@ impl Packed {
             all[position].last_step = step;
             all[position].keys += 1;
             ends.insert((index, number + 1), position);
+            visit(step, position, parts);
         }
         all
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Loss, SessionId, UNNAMED_RUN};
+use stepwise_protocol::lost_steps::LostStretch;
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{
     ChangeCount, Epoch, Generation, Incarnation, StepNumber, Ticket, VariableId, Version,
@@ -352,6 +353,12 @@ impl WorkspaceState {
         undone.map(|numbers| numbers.end - numbers.start - unfilled(numbers) as u64).sum()
     }
 
+    /// About what the keys of those steps take in a list of all the losses, where a key that follows the one before takes nothing.
+    pub fn lost_key_bytes(&self) -> u64 {
+        let undone = self.metadata.losses.iter().flat_map(|loss| self.history.undone(loss.from, loss.to));
+        undone.map(|(stretch, offsets)| stretch.key_bytes(offsets)).sum()
+    }
+
     /// The series that the keys of the steps which stand make.
     pub fn series(&self) -> impl Iterator<Item = Series> {
         self.history.series(self.metadata.head, &self.metadata.unfilled_numbers)
@@ -372,22 +379,33 @@ impl WorkspaceState {
         !self.filled_late.is_empty()
     }
 
-    /// The losses after a generation. `is_to_redo` picks the undone requests that the caller should run again.
-    pub fn losses_since(&self, acknowledged: Generation, is_to_redo: impl Fn(&Request) -> bool) -> Vec<Loss> {
+    /// The losses after a generation. `to_redo` picks the numbers in a run's series of keys that the caller should run again.
+    pub fn losses_since(
+        &self,
+        acknowledged: Generation,
+        to_redo: impl Fn(RunId, &Series) -> Vec<Range<u64>>,
+    ) -> Vec<Loss> {
         let losses = self.metadata.losses.iter().filter(|loss| loss.generation > acknowledged);
         let stands = self.history.leads_to(self.metadata.head);
         let describe = |loss: &LossEntry| {
-            let undone = self.history.undone(loss.from, loss.to).filter(|(step, _)| self.is_step(*step));
-            let undone: Vec<_> = undone.collect();
-            let to_redo = undone.iter().filter(|(_, request)| is_to_redo(request));
+            let undone = self.history.undone(loss.from, loss.to);
+            let packed = undone.map(|(stretch, offsets)| {
+                stretch.describe(offsets, &self.metadata.unfilled_numbers, &to_redo)
+            });
+            let packed: Vec<_> = packed.collect();
             Loss {
                 workspace: self.metadata.name.clone(),
                 folder: self.metadata.folder.clone(),
-                brought_back: undone.partition_point(|(step, _)| stands(*step)),
+                brought_back: packed
+                    .iter()
+                    .flat_map(LostStretch::steps)
+                    .take_while(|&step| stands(step))
+                    .count(),
                 generation: loss.generation,
                 restored_step: loss.to,
-                keys_to_redo: to_redo.map(|(_, request)| request.key.to_string()).collect(),
-                steps: undone.into_iter().map(|(step, request)| (step, request.key.into())).collect(),
+                steps: Vec::new(),
+                keys_to_redo: Vec::new(),
+                packed,
                 exact: loss.exact,
                 reason: loss.reason.clone(),
                 undone_drops: loss.undone_drops.clone(),

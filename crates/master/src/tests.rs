@@ -72,11 +72,12 @@ async fn a_busy_coordinator_costs_no_election() {
     // A disk that stalls may cause an election too, but not every time.
     for _ in 0..5 {
         let leader = masters.leader(|_| true).await;
-        let _hold = hold_up(&leader).await;
+        let hold = hold_up(&leader).await;
         // That is twice as long as followers wait for a heartbeat.
         for _ in 0..45 {
             sleep(Duration::from_millis(100)).await;
         }
+        assert!(hold.send(()).is_ok(), "Raft waited for the coordinator");
         if masters.all.iter().all(|master| master.node.leader().as_ref() == Some(&leader.address)) {
             return;
         }

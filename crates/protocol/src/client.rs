@@ -524,6 +524,8 @@ pub struct Loss {
     pub brought_back: usize,
     /// Those of the keys that belong to the caller's run, and that no step holds at the time of the answer.
     pub keys_to_redo: Vec<String>,
+    /// The leader sends this in place of `steps` and `keys_to_redo`, and the session [spells it out](crate::lost_steps::spell_out).
+    pub packed: Vec<crate::lost_steps::LostStretch>,
     /// False if the masters' log was lost too, so that `steps` may lack some of those after `restored_step`.
     pub exact: bool,
     /// What happened.

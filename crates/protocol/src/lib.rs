@@ -5,6 +5,7 @@ pub mod control;
 pub mod coverage;
 mod ids;
 pub mod limits;
+pub mod lost_steps;
 mod part;
 pub mod ranges;
 mod slack;

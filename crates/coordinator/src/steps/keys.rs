@@ -4,11 +4,13 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use stepwise_ledger::history::Request;
-use stepwise_ledger::packed::{self, hash_stem, split_key};
+use stepwise_ledger::packed::{self, hash_stem};
 use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_protocol::StepNumber;
+use stepwise_protocol::lost_steps::split_key;
 
 use crate::sharing::budget::RECORD_COPIES;
 
@@ -73,7 +75,8 @@ impl Keys {
         self.committed = state.series().map(entry).collect();
         // Steps that were undone stay in the history.
         let whole_history = RECORD_COPIES * state.history.irregular_bytes() as u64;
-        self.record_bytes = self.record_bytes.max(whole_history) + ENTRY_BYTES * state.lost_steps();
+        self.record_bytes =
+            self.record_bytes.max(whole_history) + ENTRY_BYTES * state.lost_steps() + state.lost_key_bytes();
     }
 
     pub fn record_bytes(&self) -> u64 {
@@ -85,9 +88,18 @@ impl Keys {
         self.record_bytes += RECORD_COPIES * bytes as u64;
     }
 
-    /// Whether a step that stands has used up a key.
-    pub fn is_used(&self, key: KeyHash) -> bool {
-        self.series_of(key).is_some()
+    /// The numbers in a series whose keys no step that stands has used up.
+    pub fn unused(&self, series: &packed::Series) -> Vec<Range<u64>> {
+        let (Range { start: mut next, end }, mut unused) = (series.numbers(), Vec::new());
+        let key = |number| KeyHash { stem: series.stem, number };
+        for (first, used) in
+            self.series_of(key(next)).into_iter().chain(self.committed.range(key(next)..key(end)))
+        {
+            unused.extend((next < first.number).then_some(next..first.number));
+            next = next.max(used.last_number + 1);
+        }
+        unused.extend((next < end).then_some(next..end));
+        unused
     }
 
     fn series_of(&self, key: KeyHash) -> Option<(&KeyHash, &Series)> {

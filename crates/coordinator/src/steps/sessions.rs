@@ -228,8 +228,8 @@ impl Steps {
 
     /// Checks that a session knows of every loss.
     ///
-    /// The error lists every lost key, and thousands of calls may want it at once. A leader that listed a long loss for them all
-    /// would be deposed before it had finished, and the next would begin again. So a user's calls are told only so much at a time.
+    /// The error lists every lost key, and thousands of calls may want it at once. Listing a long loss for them all would
+    /// hold up the leader, and take the client's memory. So a user's calls are told only so much at a time.
     pub fn check_losses(&self, cx: &mut Context, id: SessionId) -> Result<(), Error> {
         /// What a listed key costs beside its text.
         const KEY_OVERHEAD_BYTES: usize = 64;
@@ -243,9 +243,8 @@ impl Steps {
             ));
         }
         let losses = self.losses_for(cx, id, acknowledged);
-        let keys =
-            losses.iter().flat_map(|loss| loss.steps.iter().map(|(_, key)| key).chain(&loss.keys_to_redo));
-        cx.charge_loss_bytes(self.id, keys.map(|key| KEY_OVERHEAD_BYTES + key.len()).sum());
+        let listed = losses.iter().map(|loss| loss.listed_bytes(KEY_OVERHEAD_BYTES));
+        cx.charge_loss_bytes(self.id, listed.map(|(steps, to_redo)| steps + to_redo).sum());
         Err(Error::StepsLost(losses))
     }
 
@@ -253,7 +252,10 @@ impl Steps {
     pub fn losses_for(&self, cx: &Context, id: SessionId, after: Generation) -> Vec<Loss> {
         let state = cx.state(self.id);
         let run = state.metadata.run_id(&self.sessions[&id].run);
-        state.losses_since(after, |request| request.run == run && !self.keys.is_used(KeyHash::of(request)))
+        state.losses_since(
+            after,
+            |owner, series| if owner == run { self.keys.unused(series) } else { Vec::new() },
+        )
     }
 
     /// Notes that a session has heard of the losses up to a generation. Says whether that is new for its run.

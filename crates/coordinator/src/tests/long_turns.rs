@@ -167,6 +167,56 @@ fn counting_lost_steps_goes_through_each_loss_once() {
 }
 
 #[test]
+fn the_leader_does_not_spell_out_the_keys_of_losses() {
+    const STEPS: u64 = 5000;
+    const LOSSES: usize = 3;
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "first").unwrap();
+    let early = save(&mut world, &mut client);
+    let key = |step: u64| format!("{}-{}/{}", "k".repeat(1000), step % 2, step / 2);
+    add_history(&mut world, (2..=STEPS).map(key));
+    world.elect();
+    world.reconnect(&mut client);
+    world.run(&mut client, "last").unwrap();
+    let late = save(&mut world, &mut client);
+    for checkpoint in [&early, &late].into_iter().cycle().take(2 * LOSSES - 1) {
+        restore(&mut world, &mut client, checkpoint);
+    }
+    let redone = [10, 12, 13, 4097];
+    redone.iter().for_each(|&step| _ = world.run(&mut client, &key(step)).unwrap());
+
+    let Ok(Reply::Losses(losses)) = world.call(&mut client, Request::Losses) else { panic!() };
+    assert!(world.largest_reply_bytes < 100_000, "{}", world.largest_reply_bytes);
+    let steps = || {
+        (2..=STEPS).map(|step| (StepNumber(step), key(step))).chain([(StepNumber(STEPS + 1), "last".into())])
+    };
+    assert_eq!(losses.len(), 2 * LOSSES - 1);
+    for loss in losses.into_iter().step_by(2) {
+        assert!(loss.steps.into_iter().eq(steps()));
+        let to_redo = steps().filter(|(step, _)| !redone.contains(&step.0)).map(|(_, key)| key);
+        assert!(loss.keys_to_redo.into_iter().eq(to_redo));
+    }
+}
+
+#[test]
+fn each_loss_is_charged_for_its_keys_that_do_not_count() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    let early = save(&mut world, &mut client);
+    for number in 0..100 {
+        world.run(&mut client, &format!("{number}-{}-0", "k".repeat(1000))).unwrap();
+    }
+    let late = save(&mut world, &mut client);
+    for checkpoint in [&early, &late].into_iter().cycle().take(41) {
+        restore(&mut world, &mut client, checkpoint);
+    }
+    world.call(&mut client, Request::Losses).unwrap();
+    let charged = world.coordinator.workspaces.values().next().unwrap().steps().record_bytes();
+    assert!(charged > world.largest_reply_bytes as u64, "{charged} for {}", world.largest_reply_bytes);
+}
+
+#[test]
 fn finding_new_homes_does_not_go_through_all_shards_for_each_variable_or_workspace() {
     const VARIABLES: usize = 40;
     const WORKSPACES: u32 = 100;

@@ -51,7 +51,10 @@ impl Workspace {
         cx.charge_work(self.id, 1 + shards);
         let outcome = self.outcome_of(cx, session, caller, request);
         if let Ok(Some(Reply::Losses(losses))) | Err(Error::StepsLost(losses)) = &outcome {
-            cx.charge_work(self.id, losses.iter().map(|loss| 1 + work_of_listing(&loss.steps)).sum());
+            cx.charge_work(
+                self.id,
+                losses.iter().map(|loss| 1 + loss.listed_bytes(STEP_BYTES).0 / BYTES_A_UNIT_OF_WORK).sum(),
+            );
         }
         if let Some(reply) = outcome.transpose() {
             cx.out.reply(caller, reply);

@@ -7,7 +7,10 @@ impl World {
         let machine_on =
             |connection| self.agents.iter().position(|agent| agent.connection == Some(connection));
         match effect {
-            Effect::Reply(connection, call, outcome) => {
+            Effect::Reply(connection, call, mut outcome) => {
+                self.largest_reply_bytes =
+                    self.largest_reply_bytes.max(postcard::to_stdvec(&outcome).unwrap().len());
+                stepwise_protocol::lost_steps::spell_out(&mut outcome);
                 assert!(self.replies.insert((connection, call), outcome).is_none(), "answered twice");
             }
             Effect::Command(connection, command) => {

@@ -92,6 +92,7 @@ pub struct World {
     pub records: Vec<Record>,
     /// The connections that the leader has hung up on, which ends their calls.
     pub closed: Vec<ConnectionId>,
+    pub largest_reply_bytes: usize,
     replies: BTreeMap<(ConnectionId, CallId), Outcome>,
     inputs: VecDeque<Input>,
 }
@@ -169,6 +170,7 @@ impl World {
             chores: Vec::new(),
             records: Vec::new(),
             closed: Vec::new(),
+            largest_reply_bytes: 0,
             replies: BTreeMap::new(),
             inputs: VecDeque::new(),
         };
