@@ -1,0 +1,171 @@
+"""Long steps under a fault that repeats, and long histories."""
+
+import contextlib
+import multiprocessing
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, wait
+from pathlib import Path
+
+import numpy as np
+
+import stepwise as sw
+from harness import inject
+
+from .checker import BOUND_SECONDS
+from .site import BOTH, Site, acknowledging, hold, outcome, succeeded
+
+USER = "grace"
+FILLERS, STEPS_EACH, BURST = 3, 900_000, 2000
+PADDING = "x" * 1000
+
+
+class LongStep:
+    """It spins beside its one shard for about as long as it is told, and then counts itself there."""
+
+    def __init__(self, site: Site, workspace: str) -> None:
+        self.site, self.session, g = site, site.cluster.session(workspace, user=USER), sw.Graph()
+        count, turns = g.variable("count", (), "int64"), g.input("turns", (), "int64")
+        with g.place(near=count):
+            first = (count * 0, np.ones(4096, "float32"))
+            spun, values = sw.while_loop(
+                lambda it: it[0] < turns, lambda it: (it[0] + 1, it[1] * 0.5 + 1), first
+            )
+        self.step = self.session.compile(values.sum(), count.add(spun - turns + 1))
+        self.turns_a_second = 100_000 / min(self.step.run({"turns": 100_000}).seconds for _ in range(4))
+        self.count, self.holder = 4, site.holder_of(self.session, "count")
+
+    def submit(self, seconds: float) -> Future:
+        return self.step.submit({"turns": int(seconds * self.turns_a_second)})
+
+    def close(self, future: Future) -> None:
+        """Sees that the step was applied as often as its outcome says."""
+        future.cancel()
+        error = future.exception(60)
+        with contextlib.suppress(sw.StepsLost), self.session:
+            applied = self.session.read("count") - self.count
+            allowed = (0, 1) if isinstance(error, sw.OutcomeUnknown) else (int(error is None),)
+            self.site.expect("once", applied in allowed, f"applied {applied} times after {error!r}")
+
+
+@contextlib.contextmanager
+def long_step(site: Site, name: str, seconds: float, **phase: object) -> Iterator[tuple[LongStep, Future]]:
+    with site.phase(name, **phase):
+        step = LongStep(site, name)
+        future = step.submit(seconds)
+        yield step, future
+        print(f"    {outcome(future)}", flush=True)
+        site.settle()
+        step.close(future)
+
+
+def repeat(site: Site, rule: str, future: Future, fault: Callable[[], object], seconds: float) -> None:
+    """Repeats the fault until the step ends, which it must within `seconds`."""
+    start, ends = time.monotonic(), []
+    future.add_done_callback(lambda _: ends.append(time.monotonic()))
+    while not ends and time.monotonic() < start + seconds:
+        fault()
+    site.expect(rule, ends and ends[0] <= start + seconds, outcome(future), start=start)
+
+
+def repeated_faults(site: Site) -> None:
+    """A long step may finish or fail, but it may not start again for ever."""
+    with site.training() as cluster:
+        with long_step(site, "elections", 60) as (_, future):
+            elect = lambda: (wait([future], 13), inject.kill([site.leader()])())  # noqa: E731
+            repeat(site, "long_step_ends", future, elect, 200)
+        with long_step(site, "freezes", 4, may_lose=BOTH) as (step, future):
+            freeze = lambda: (hold(inject.freeze([step.holder]), 0.9), time.sleep(0.005))  # noqa: E731
+            repeat(site, "bounded", future, freeze, BOUND_SECONDS)
+        with long_step(site, "long-freezes", 10, may_lose=BOTH) as (step, future):
+            freeze = lambda: (hold(inject.freeze([step.holder]), site.rng.choice([1, 4])), time.sleep(0.02))  # noqa: E731
+            repeat(site, "bounded", future, freeze, BOUND_SECONDS)
+        with site.phase("a crash loop during a rollback", may_lose=["one"]):
+            inject.kill([site.holder_of(site.trainers[0].session, "chain")])()
+            since = time.monotonic()
+            while site.trainers[0].committed_since < since and time.monotonic() < since + 60:
+                inject.kill(cluster.machines[-1:])()
+                time.sleep(0.7)
+            site.expect("goes_on", site.trainers[0].committed_since > since, "a rollback ends", start=since)
+
+
+def long_steps(site: Site) -> None:
+    """A long step that lacks nothing succeeds, and holds up no error that another step is due."""
+    with site.training() as cluster:
+        with long_step(site, "calm", 45, errors=()) as (_, future):
+            wait([future], 300)
+            site.expect("long_step_succeeds", succeeded(future), outcome(future))
+        with (
+            long_step(site, "drops", 15, errors=()) as (_, future),
+            cluster.session("drops", user=USER) as other,
+        ):
+
+            def drop() -> None:
+                other.compile(sw.Graph().variable("scratch", (4,)))
+                other.drop("scratch")
+                time.sleep(2)
+
+            repeat(site, "long_step_ends", future, drop, 200)
+            site.expect("long_step_succeeds", succeeded(future), outcome(future))
+        beside_a_dead_shard(site)
+
+
+def beside_a_dead_shard(site: Site) -> None:
+    with site.phase("a dead shard beside a long step", may_lose=["one"]):
+        step, other = LongStep(site, "beside"), site.cluster.session("beside", user=USER)
+        victim = next(it for it in site.cluster.machines if it.parameter_tasks and it is not step.holder)
+        needy = other.compile(updates=sw.Graph().variable("far", (), "int64").add(1))
+        other.move("far", to=f"{victim.name}-parameter-0")
+        needy.run()
+        future = step.submit(20)
+        time.sleep(1)
+        wake, start, waiting = inject.freeze([victim]), time.monotonic(), needy.submit()
+        wait([waiting], BOUND_SECONDS)
+        site.expect("bounded", waiting.done(), outcome(waiting), start=start)
+        wait([future], max(0, start + 36 - time.monotonic()))
+        wake()
+        wait([future], 200)
+        site.expect("long_step_succeeds", succeeded(future), outcome(future), start=start)
+
+
+def counter(session: sw.Session, name: str) -> sw.CompiledStep:
+    return session.compile(updates=sw.Graph().variable(name, (), "int64").add(1))
+
+
+def fill(address: str, credentials: Path, name: str) -> None:
+    with sw.connect(address, "long", name, credentials=credentials) as session:
+        step = counter(session, name)
+        for first in range(0, STEPS_EACH, BURST):
+            futures = [step.submit(key=f"batch-{index}{PADDING}") for index in range(first, first + BURST)]
+            futures[-1].result()
+
+
+def long_history(site: Site) -> None:
+    """Millions of steps under long keys, and then everything that makes a leader look at them all."""
+    with site.training() as cluster:
+        names = [f"filler-{index}" for index in range(FILLERS)]
+        with site.phase("filling", errors=()), multiprocessing.get_context("spawn").Pool(FILLERS) as pool:
+            pool.starmap(fill, [(cluster.address, cluster.credentials_of(USER), name) for name in names])
+        session = cluster.session("long", names[0], USER)
+        step, checkpoint = counter(session, names[0]), session.save(progress=False)
+
+        def repeat_a_key() -> None:
+            with contextlib.suppress(sw.ResultExpired):
+                acknowledging(
+                    session, lambda: step.run(key=f"batch-{site.rng.randrange(STEPS_EACH)}{PADDING}")
+                )
+            counts = [int(session.read(name)) for name in names]
+            site.expect("once", counts == [STEPS_EACH] * FILLERS, f"the counts are {counts}")
+
+        for _ in range(3):
+            site.elect()
+            repeat_a_key()
+        with site.phase("a restore", errors=()):
+            step.run(key="undone")
+            session.restore(checkpoint, progress=False)
+            repeat_a_key()
+        site.start_from_store()
+        repeat_a_key()
+
+
+SCENARIOS = [repeated_faults, long_steps, long_history]
