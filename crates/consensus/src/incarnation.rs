@@ -11,13 +11,15 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftStateMachine;
 use stepwise_transport::Security;
 
-use crate::Machine;
 use crate::disk::{Change, Writer};
 use crate::raft::{self, Group, IncarnationId, Log, Metrics, Network, Raft, Replica, Types, Vote};
 use crate::rpc::{Bootstrap, Running};
+use crate::{Machine, failover};
 
 /// Word from a leader, or from a quorum, counts as recent for this long.
 const RECENT: Duration = Duration::from_millis(1200);
+/// A master no longer counts as a voter once it has heard from no leader for this long, or one write of its log has taken as long.
+const OUT_OF_TOUCH: Duration = Duration::from_secs(10);
 
 pub(crate) struct Incarnation<M: Machine> {
     pub id: IncarnationId,
@@ -74,6 +76,13 @@ impl<M: Machine> Incarnation<M> {
 
     pub fn metrics(&self) -> Metrics {
         self.raft.metrics().borrow_watched().clone()
+    }
+
+    /// Whether it votes, and could acknowledge an entry now.
+    pub fn is_working_voter(&self) -> bool {
+        let metrics = self.metrics();
+        let is_led = leads(&metrics) || failover::silence(&metrics).is_some_and(|it| it < OUT_OF_TOUCH);
+        votes(&metrics) && is_led && self.writer.delay() < OUT_OF_TOUCH
     }
 
     pub fn peer_status(&self) -> Running {

@@ -6,7 +6,7 @@ use stepwise_transport::{Connection, Security};
 use tokio::sync::{Mutex, watch};
 
 use crate::disk::{Disk, Label, OldLog, off_thread};
-use crate::incarnation::{Incarnation, JoinMode, leads, votes};
+use crate::incarnation::{Incarnation, JoinMode, leads};
 use crate::raft::{IncarnationId, random_id};
 use crate::rpc::{PeerStatus, Stage};
 use crate::{Error, Leadership, Machine, Result, failover, member_slots, rejoin, server};
@@ -88,9 +88,9 @@ impl<M: Machine> Node<M> {
         self.peers.borrow().clone()
     }
 
-    /// Whether it has caught up with a cluster, and counts towards its quorum.
+    /// Whether it has caught up with a cluster, and counts towards its quorum. It does not if its disk hangs, or no leader reaches it.
     pub fn is_voter(&self) -> bool {
-        self.incarnation().is_ok_and(|incarnation| votes(&incarnation.metrics()))
+        self.incarnation().is_ok_and(|incarnation| incarnation.is_working_voter())
     }
 
     /// Gets this member into its cluster and keeps it there. Never returns.

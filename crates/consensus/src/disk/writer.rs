@@ -6,11 +6,12 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::time::{Duration, Instant};
 
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use stepwise_transport::frame;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use super::{Label, off_thread, snapshot, sync_folder};
 use crate::raft::{Entry, Snapshot};
@@ -43,6 +44,8 @@ enum Job {
 pub(crate) struct Writer {
     jobs: mpsc::Sender<Job>,
     snapshots: Arc<Snapshots>,
+    /// When the thread began what it is doing, unless it is idle.
+    busy_since: watch::Receiver<Option<Instant>>,
 }
 
 struct Snapshots {
@@ -55,9 +58,18 @@ struct Snapshots {
 impl Writer {
     pub(super) fn start(folder: PathBuf, label: Label) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel();
-        let segments = Segments::new(&folder)?;
-        std::thread::Builder::new().name("log-writer".into()).spawn(move || segments.serve(&queue))?;
-        Ok(Self { jobs, snapshots: Arc::new(Snapshots { folder, label, covered: Mutex::new(0) }) })
+        let (segments, (tell, busy_since)) = (Segments::new(&folder)?, watch::channel(None));
+        std::thread::Builder::new().name("log-writer".into()).spawn(move || segments.serve(&queue, &tell))?;
+        Ok(Self {
+            jobs,
+            snapshots: Arc::new(Snapshots { folder, label, covered: Mutex::new(0) }),
+            busy_since,
+        })
+    }
+
+    /// How long the write that is under way has taken so far.
+    pub fn delay(&self) -> Duration {
+        self.busy_since.borrow().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Calls `done` once the change, and every one before it, is durable.
@@ -124,8 +136,9 @@ impl Segments {
     }
 
     /// Ends at the first failure, since after a failed sync no one knows what the file holds.
-    fn serve(mut self, queue: &mpsc::Receiver<Job>) {
+    fn serve(mut self, queue: &mpsc::Receiver<Job>, busy_since: &watch::Sender<Option<Instant>>) {
         while let Ok(first) = queue.recv() {
+            busy_since.send_replace(Some(Instant::now()));
             let (mut changes, mut callbacks, mut compact, mut stop) = (Vec::new(), Vec::new(), None, None);
             for job in std::iter::once(first).chain(queue.try_iter()) {
                 match job {
@@ -144,6 +157,7 @@ impl Segments {
             if let Err(error) = written.and_then(|()| compact.map_or(Ok(()), |end| self.compact(end))) {
                 return tracing::error!(folder = %self.folder.display(), %error, "cannot write the log");
             }
+            busy_since.send_replace(None);
             if stop.is_some() {
                 return;
             }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -37,6 +37,7 @@ pub struct Book {
     /// The members that think that they lead.
     pub leading: Vec<usize>,
     acknowledgements: usize,
+    nodes: BTreeMap<usize, Weak<Node<Numbers>>>,
 }
 
 impl Book {
@@ -150,6 +151,11 @@ impl Cluster {
         block_on(self.admin().members()).unwrap_or_default().iter().map(|member| member.role).collect()
     }
 
+    /// What the member itself says.
+    pub fn is_voter(&self, member: usize) -> bool {
+        self.book.lock().unwrap().nodes[&member].upgrade().is_some_and(|node| node.is_voter())
+    }
+
     pub fn leader(&self) -> usize {
         await_some("one leader", || match self.book.lock().unwrap().leading[..] {
             [leader] => Some(leader),
@@ -204,6 +210,7 @@ impl Drop for Cluster {
 async fn live(member: usize, config: Config, book: &Mutex<Book>) {
     let mut listener = Listener::bind(&config.address, Security::Plain, false).await.unwrap();
     let node = Node::<Numbers>::open(config).await.unwrap();
+    book.lock().unwrap().nodes.insert(member, Arc::downgrade(&node));
     let serve = async {
         loop {
             let (connection, node) = (listener.accept().await, node.clone());

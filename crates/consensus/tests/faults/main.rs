@@ -234,6 +234,29 @@ fn a_member_that_has_only_just_died_is_not_counted_on() {
 }
 
 #[test]
+fn a_member_whose_disk_hangs_does_not_call_itself_a_voter() {
+    let cluster = Cluster::start(3);
+    let [member, _] = others(cluster.leader());
+    await_some("the member to vote", || cluster.is_voter(member).then_some(()));
+    // To create a segment hangs if a pipe has its name.
+    let segment = await_some("a segment", || files(&cluster, member, "log-").pop());
+    let number: u64 = segment.file_name().unwrap().to_str().unwrap()["log-".len()..].parse().unwrap();
+    let pipes = (number + 1..number + 500).map(|later| segment.with_file_name(format!("log-{later}")));
+    std::process::Command::new("mkfifo").args(pipes).output().unwrap();
+    await_some("the member to notice", || (!cluster.is_voter(member)).then_some(()));
+    cluster.await_progress();
+}
+
+#[test]
+fn a_member_that_no_leader_reaches_does_not_call_itself_a_voter() {
+    let mut cluster = Cluster::start(3);
+    let [member, _] = others(cluster.leader());
+    await_some("the member to vote", || cluster.is_voter(member).then_some(()));
+    others(member).into_iter().for_each(|other| cluster.kill(other));
+    await_some("the member to notice", || (!cluster.is_voter(member)).then_some(()));
+}
+
+#[test]
 fn a_torn_tail_is_harmless_and_a_damaged_snapshot_is_never_used() {
     let mut cluster = Cluster::start(1);
     cluster.kill(0);
