@@ -63,13 +63,6 @@ def newcomer_to(tmp_path: Path) -> Iterator:
         yield make
 
 
-def roles(address: str) -> dict[str, str]:
-    with contextlib.suppress(sw.LaunchError):
-        listed = json.loads(run_command("masters", f"--connect={address}", "--json"))["masters"]
-        return {master["address"]: master["role"] for master in listed}
-    return {}
-
-
 def replace(old: str, new: Newcomer) -> None:
     run_command("masters", f"--connect={old}", "replace", old, new.address)
 
@@ -88,6 +81,8 @@ def test_agents_and_sessions_follow_a_lone_master_to_its_new_address(newcomer_to
         with Load(cluster) as load:
             new.start(f"--peers={old.address}")
             replace(old.address, new)
+            eventually(lambda: machines_up(new.address) == 2)
+            load.await_progress()
             kill(cluster, old.name)
             load.await_progress()
             new.start()
@@ -128,6 +123,7 @@ def test_an_agent_keeps_an_address_that_it_was_given_before_a_master_was_there(n
                 eventually(lambda: machines_up(old.address) == 1)
                 new.start(f"--peers={old.address}")
                 replace(old.address, new)
+                eventually(lambda: machines_up(new.address) == 1)
                 kill(cluster, old.name)
                 signals.send(agent.pid, signal.SIGCONT)
                 eventually(lambda: machines_up(new.address) == 2)
@@ -144,6 +140,7 @@ def test_a_master_with_no_peers_and_no_log_waits_for_the_cluster_that_has_its_st
         eventually(lambda: "stepwise_has_leader 1" in new.get("/metrics")[1])
         assert "stepwise_is_leader 0" in new.get("/metrics")[1]
         replace(old.address, new)
+        eventually(lambda: machines_up(new.address) == 2)
         kill(cluster, old.name)
         counter.run(5)
         counter.session.save()

@@ -16,6 +16,8 @@ use crate::context::Context;
 
 /// An agent that is still heard this long after another asked for its name runs beside that one, and has not been restarted.
 const OVERLAP: Duration = Duration::from_secs(1);
+/// How long a machine that has no copy of any shard must be away before a namesake gets its name, unless the grace is shorter.
+const GRACE_WITHOUT_SHARDS: Duration = Duration::from_secs(10);
 
 impl Context {
     /// Whether an agent must not have a machine's name now. It will ask again.
@@ -44,18 +46,21 @@ impl Context {
         }
     }
 
-    /// Whether the agent that has the name is away, and either has no copy of any shard or has had its grace.
+    /// Whether the agent that has the name has been away for its whole grace.
     fn is_holder_given_up(&mut self, id: MachineId) -> bool {
         let entry = &self.ledger.machines[id.index()];
         if entry.presence == Presence::Present {
             return false;
         }
         let absences = (0..entry.tasks.len() as u16).map(|index| self.absence(TaskId { machine: id, index }));
-        let has_had_grace = absences.max().flatten() >= Some(self.settings.shard_grace);
-        has_had_grace
-            || !Vec::from_iter(self.ledger.workspaces.keys().copied()).into_iter().any(|workspace| {
-                self.state(workspace).lagging.iter().any(|(_, copy)| copy.task.machine == id)
-                    || self.live_copies(workspace).machines.contains(&id)
-            })
+        let absence = absences.max().flatten().unwrap_or_default();
+        absence >= self.settings.shard_grace || (absence >= GRACE_WITHOUT_SHARDS && !self.has_any_copy(id))
+    }
+
+    fn has_any_copy(&mut self, machine: MachineId) -> bool {
+        Vec::from_iter(self.ledger.workspaces.keys().copied()).into_iter().any(|workspace| {
+            self.state(workspace).lagging.iter().any(|(_, copy)| copy.task.machine == machine)
+                || self.live_copies(workspace).machines.contains(&machine)
+        })
     }
 }

@@ -54,6 +54,8 @@ fn a_machine_without_shards_passes_to_it_once_the_other_is_given_up() {
     elect_without(&mut world, COMPUTE);
     assert!(!world.admits_namesake(COMPUTE, FIRST));
     world.pass(seconds(5));
+    assert!(!world.admits_namesake(COMPUTE, FIRST));
+    world.pass(seconds(6));
     assert!(world.admits_namesake(COMPUTE, FIRST));
 }
 
