@@ -9,6 +9,7 @@ use stepwise_program::Placer;
 use stepwise_protocol::client::{
     Allowance, CallId, CompiledId, Error, Move, Reply, Request, SessionId, SnapshotId, Subject,
 };
+use stepwise_protocol::stalls::{Headway, Stalls, Work};
 use stepwise_protocol::{Generation, Rows, StepNumber};
 use stepwise_tensor::Tensor;
 
@@ -23,6 +24,8 @@ struct World {
     holds_opens: bool,
     /// While calls wait for the store: when they last got anywhere, if they have.
     store_progress: Option<Option<Duration>>,
+    /// What the leader says has held the calls up, on the test's own clock.
+    stalls: Stalls,
     links: BTreeMap<LinkId, String>,
     /// What leaders have been sent, pings aside.
     seen: Vec<(LinkId, CallId, Request)>,
@@ -51,6 +54,7 @@ impl World {
             open_refusal: None,
             holds_opens: false,
             store_progress: None,
+            stalls: Stalls::default(),
             links: BTreeMap::new(),
             seen: vec![],
             outcomes: BTreeMap::new(),
@@ -80,10 +84,11 @@ impl World {
         }
         let outcome = match &request {
             _ if master != self.leader => Some(Err(Error::NotLeader(Some(self.leader.into())))),
-            Request::Ping => Some(Ok(match self.store_progress {
-                Some(progress) => Reply::AwaitsStore(progress.map(|at| self.now - at)),
-                None => Reply::Done,
-            })),
+            Request::Ping => {
+                let on_store = |progress: Option<Duration>| Work::Store(progress.map(|at| self.now - at));
+                let work = self.store_progress.map_or(Work::Machines, on_store);
+                Some(Ok(Reply::Headway(Headway { work, stalls: self.stalls.clone(), now: self.now })))
+            }
             Request::Compile(..) => Some(self.compile_outcome.clone()),
             Request::Recompile(..) => Some(self.compile_outcome.clone().map(|_| Reply::Done)),
             Request::Open(_) if self.holds_opens => None,
@@ -133,6 +138,21 @@ impl World {
         self.frozen.push(std::mem::replace(&mut self.leader, "c"));
         self.seen.clear();
         self.pass(3);
+    }
+
+    fn reset_link(&mut self) {
+        let link = *self.links.keys().next().expect("it has a link");
+        self.stalls = Stalls::default();
+        self.session.link_failed(self.now, link, "it was reset", false);
+        self.settle();
+    }
+
+    /// Lets seconds pass in which the leader says that a call is stalled.
+    fn stall(&mut self, call: CallId, seconds: u64) {
+        for _ in 0..seconds {
+            self.stalls.note_stall(call, self.now..self.now + Duration::from_secs(1));
+            self.pass(1);
+        }
     }
 
     fn transcript(&self) -> Vec<String> {
@@ -469,4 +489,88 @@ fn a_resent_step_that_is_turned_away_unread_may_have_committed() {
     world.fail_over();
     world.answer(step, Err(Error::Denied("it is no longer shared with you".into())));
     assert_eq!(world.outcomes[&step], unknown("first"));
+}
+
+#[test]
+fn stalls_add_up_across_lulls_and_links() {
+    let mut world = World::new();
+    let step = world.submit("x");
+    world.stall(step, 9);
+    world.pass(30);
+    world.reset_link();
+    world.pass(30);
+    world.stall(step, 7);
+    assert!(world.outcomes.is_empty());
+    world.stall(step, 3);
+    assert_eq!(world.outcomes[&step], unknown("x"));
+}
+
+#[test]
+fn a_later_calls_stalls_are_not_charged_to_a_long_step() {
+    let mut world = World::new();
+    let step = world.submit("long");
+    for _ in 0..10 {
+        let pin = world.call(Request::Pin);
+        world.stall(pin, 12);
+        world.answer(pin, unavailable());
+    }
+    assert!(!world.outcomes.contains_key(&step));
+}
+
+#[test]
+fn a_backlog_outlasts_any_number_of_faults_while_its_steps_commit() {
+    let mut world = World::new();
+    let steps: Vec<_> = (0..30).map(|key| world.submit(&key.to_string())).collect();
+    for step in steps {
+        world.pass(8);
+        world.reset_link();
+        world.stall(step, 5);
+        world.answer(step, committed());
+        world.stalls.note_commit(step, world.now);
+        assert_eq!(world.outcomes[&step], committed());
+    }
+}
+
+#[test]
+fn a_long_step_whose_link_keeps_being_reset_ends() {
+    for (period, most_resets) in [(5, 5), (13, 10), (600, 10)] {
+        let mut world = World::new();
+        let step = world.submit("long");
+        for resets in 0..most_resets {
+            assert!(resets > 3 || world.outcomes.is_empty(), "a few resets are only a pause");
+            world.pass(period);
+            if world.outcomes.is_empty() {
+                world.reset_link();
+            }
+        }
+        world.pass(1);
+        assert_eq!(world.outcomes.get(&step), Some(&unknown("long")), "every {period} s");
+    }
+}
+
+#[test]
+fn a_read_that_keeps_starting_again_has_one_patience_for_all_its_attempts() {
+    let mut world = World::new();
+    let began = world.now;
+    let outcome = loop {
+        assert!(world.now - began <= Duration::from_secs(30), "it starts again for ever");
+        let pin = world.call(Request::Pin);
+        world.answer(pin, Ok(Reply::Pinned(SnapshotId(7), vec![])));
+        let Ok(Reply::Pinned(snapshot, _)) = world.outcomes[&pin] else { break world.outcomes[&pin].clone() };
+        let read = world.call(Request::Read(snapshot, "v".into(), Rows::Range(0..1)));
+        world.pass(4);
+        if !world.outcomes.contains_key(&read) {
+            world.reset_link();
+            world.pass(1);
+        }
+        world.session.unpin(snapshot);
+        if world.outcomes[&read] != Err(Error::NotLeader(None)) {
+            break world.outcomes[&read].clone();
+        }
+    };
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+
+    let next = world.call(Request::Pin);
+    world.pass(20);
+    assert!(!world.outcomes.contains_key(&next), "the next read starts afresh");
 }

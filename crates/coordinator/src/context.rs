@@ -64,8 +64,8 @@ pub(super) struct Context {
     pub incoming: BTreeMap<StreamId, (TaskId, u64)>,
     /// How many plans have been installed in this term.
     pub plans_installed: u64,
-    /// The workspace that is running a step alone, to see whether it kills its task.
-    pub isolating: Option<WorkspaceId>,
+    /// The workspaces that are running a step alone, to see whether it kills its task, and that step's tasks.
+    pub isolated: BTreeMap<WorkspaceId, Vec<TaskId>>,
     /// The change counts that are not yet durable, each with its record's position.
     raised: VecDeque<(u64, WorkspaceId, ChangeCount)>,
     last_id: u64,
@@ -101,7 +101,7 @@ impl Context {
             demand: Demand::default(),
             incoming: BTreeMap::new(),
             plans_installed: 0,
-            isolating: None,
+            isolated: BTreeMap::new(),
             raised: VecDeque::new(),
             last_id: 0,
         }

@@ -5,6 +5,10 @@ use std::time::Duration;
 use stepwise_protocol::client::Error;
 
 use crate::context::Context;
+use crate::outbox::Caller;
+
+/// A call that is getting nowhere, since when, and why.
+pub(super) type Stall = (Caller, Duration, String);
 
 #[derive(Clone, Debug)]
 pub(super) enum Wait {
@@ -41,6 +45,10 @@ impl Patience {
         Self { arrived: now, troubled: None }
     }
 
+    pub fn arrived(&self) -> Duration {
+        self.arrived
+    }
+
     pub fn waited(&self, now: Duration) -> Duration {
         now - self.arrived
     }
@@ -51,13 +59,9 @@ impl Patience {
             Wait::Busy => None,
             Wait::Hopeless(error) => Some(error),
             Wait::Trouble(since, why) => {
-                (self.troubled_for(since, cx.now) >= cx.settings.patience).then_some(Error::Unavailable(why))
+                let troubled = *self.troubled.get_or_insert(since.max(self.arrived));
+                (cx.now - troubled >= cx.settings.patience).then_some(Error::Unavailable(why))
             }
         }
-    }
-
-    /// Notes trouble that began at `since`, and says how long there has been any.
-    pub fn troubled_for(&mut self, since: Duration, now: Duration) -> Duration {
-        now - *self.troubled.get_or_insert(since.max(self.arrived))
     }
 }

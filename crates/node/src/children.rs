@@ -162,7 +162,7 @@ impl Children {
         Some(index)
     }
 
-    /// Reads each task's heartbeat and buries the dead. True if a task's liveness has changed.
+    /// Reads each task's heartbeat and buries the dead. True if the leader should hear of a change at once.
     pub(super) fn tick(&mut self, slack: Slack) -> bool {
         let segment = self.pool.segment();
         let mut changed = false;
@@ -170,7 +170,9 @@ impl Children {
             let Some(child) = child else { continue };
             let beats = segment.heartbeat(child.region).beats.load(Relaxed);
             let has_beaten = std::mem::replace(&mut child.beats, beats) != beats;
+            let was_overdue = watchdog.is_overdue();
             changed |= watchdog.tick(has_beaten, || host::activity(child.process.id()), slack);
+            changed |= watchdog.is_overdue() != was_overdue;
             child.flush();
         }
         self.dead.retain_mut(|child| {
@@ -198,6 +200,7 @@ impl Children {
             incarnation: child.incarnation,
             pid: child.process.id(),
             liveness: watchdog.liveness(),
+            is_overdue: watchdog.is_overdue(),
             busy_seconds: self.pool.segment().heartbeat(child.region).busy_nanoseconds.load(Relaxed) as f64
                 / 1e9,
         };

@@ -36,7 +36,7 @@ id! {
     SnapshotId(u64)
 }
 
-/// A call that has waited this long on one connection, with no fault in that time, is waiting for honest work.
+/// For this long after a fault or a wait for the store, a call's wait is not yet taken for honest work.
 pub const STEADY: Duration = Duration::from_secs(10);
 
 /// Starts the name of a run that the user did not name, and so will not resume. Nothing is kept of it but the keys
@@ -49,7 +49,7 @@ pub const UNNAMED_RUN: &str = "unnamed-";
 pub enum Request {
     /// Binds the connection to a session. Answered by [`Reply::Opened`].
     Open(Open),
-    /// Answered by [`Reply::Done`], [`Reply::Troubled`] or [`Reply::AwaitsStore`], and only while this master still leads a quorum.
+    /// Answered by [`Reply::Headway`], or by [`Reply::Done`] if there is no session, and only while this master still leads a quorum.
     Ping,
     /// Creates any variables that are new, and plans the step. Answered by [`Reply::Compiled`].
     Compile(CompiledId, Box<Step>, Placer),
@@ -349,10 +349,8 @@ pub enum Reply {
     Traced(Box<stepwise_trace::Trace>),
     /// The cluster.
     Status(Status),
-    /// The session's workspace has met a fault within the last [`STEADY`].
-    Troubled,
-    /// The session has waited for the store within the last [`STEADY`]. It last got anywhere this long ago, if it has.
-    AwaitsStore(Option<Duration>),
+    /// What the session's calls are waiting for.
+    Headway(crate::stalls::Headway),
     /// How the workspaces are doing.
     VitalsReport(VitalsReport),
     /// A workspace's installed plans.

@@ -383,6 +383,8 @@ pub struct TaskHealth {
     pub pid: u32,
     /// Whether it shows signs of life. A long computation does show them.
     pub liveness: Liveness,
+    /// Whether it has missed a beat just now, though it was not waiting for a core.
+    pub is_overdue: bool,
     /// The time that it has spent running instructions in this life.
     pub busy_seconds: f64,
 }

@@ -9,6 +9,7 @@ pub mod lost_steps;
 mod part;
 pub mod ranges;
 mod slack;
+pub mod stalls;
 pub mod step;
 pub mod succession;
 pub mod upload;

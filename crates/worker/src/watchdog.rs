@@ -36,6 +36,7 @@ pub struct Watchdog {
     quiet_ticks: u32,
     /// For how many ticks running it has been seen halted.
     halted_ticks: u32,
+    is_overdue: bool,
     liveness: Liveness,
 }
 
@@ -46,6 +47,7 @@ impl Default for Watchdog {
             has_started: false,
             quiet_ticks: 0,
             halted_ticks: 0,
+            is_overdue: false,
             liveness: Liveness::Alive,
         }
     }
@@ -55,6 +57,12 @@ impl Watchdog {
     /// How the task is.
     pub fn liveness(&self) -> Liveness {
         self.liveness
+    }
+
+    /// Whether it has missed a beat, though it was not waiting for a core. That is too little to give it up for, but a task that
+    /// does so again and again gets no work done.
+    pub fn is_overdue(&self) -> bool {
+        self.is_overdue
     }
 
     /// Counts a tick, and says whether the task's liveness has changed. `look` is called only when a beat is overdue.
@@ -72,6 +80,7 @@ impl Watchdog {
             // It is only waiting for a core, as when thousands of tasks start or make their shards on one host.
             self.quiet_ticks = 0;
         }
+        self.is_overdue = self.has_started && self.quiet_ticks >= OVERDUE_TICKS;
         self.halted_ticks = if activity == Some(Activity::Halted) { self.halted_ticks + 1 } else { 0 };
         let is_halted = self.halted_ticks >= SILENT_TICKS;
         let (is_silent, is_frozen) = if self.has_started {
@@ -113,6 +122,19 @@ mod tests {
         let mut watchdog = Watchdog::default();
         watchdog.tick(true, || unreachable!("its beat is not overdue"), Slack::NONE);
         watchdog
+    }
+
+    #[test]
+    fn a_task_that_stops_briefly_is_overdue_unless_it_was_waiting_for_a_core() {
+        for (activity, is_overdue) in
+            [(Activity::Halted, true), (Activity::Blocked, true), (Activity::Runnable, false)]
+        {
+            let mut watchdog = started();
+            (0..OVERDUE_TICKS).for_each(|_| assert!(!watchdog.tick(false, || activity, Slack::NONE)));
+            assert_eq!(watchdog.is_overdue(), is_overdue);
+            watchdog.tick(true, || activity, Slack::NONE);
+            assert!(!watchdog.is_overdue());
+        }
     }
 
     #[test]

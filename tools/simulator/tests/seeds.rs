@@ -219,6 +219,12 @@ fn the_promises_hold_when_plans_are_patched_for_new_holders() {
 }
 
 #[test]
+fn every_call_ends_while_one_fault_keeps_coming_back() {
+    let summary = kept_promises(Relapses.cases(0..24));
+    assert!(summary.steps > 1_000 && summary.faults > 2_000, "{summary:?}");
+}
+
+#[test]
 fn the_promises_hold_when_links_are_slow_or_keep_stalling() {
     let summary = kept_promises(Links.cases(0..120));
     for probe in [

@@ -1,10 +1,11 @@
 //! The calls that have no outcome yet, and the order among them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stepwise_protocol::client::{CallId, CompiledId, Consequence, Error, Reply, Request, SnapshotId, Submit};
 use stepwise_protocol::limits::Limit;
+use stepwise_protocol::stalls::Waiter;
 use stepwise_tensor::Tensor;
 
 use super::{LinkId, OPEN, Outcome, Output};
@@ -12,7 +13,9 @@ use super::{LinkId, OPEN, Outcome, Output};
 #[derive(Debug)]
 struct Call {
     request: Request,
+    /// When its caller began to wait. For a read that has had to start again, that was at its first attempt.
     began: Duration,
+    is_restart: bool,
     /// How many links it has gone out on. A leader may have acted on each.
     attempts: u32,
     /// For a step that joined a broken streak, the error that broke it.
@@ -87,6 +90,10 @@ pub(super) struct Calls {
     /// The leader's name for each snapshot on the current link. Callers know it by the call that pinned it,
     /// since a new leader may use an old name again.
     snapshots: BTreeMap<SnapshotId, SnapshotId>,
+    /// When the reader of each snapshot began, and whether it has started again since. This outlasts the link.
+    readers: BTreeMap<SnapshotId, (Duration, bool)>,
+    /// When a reader began who has just been told to start again.
+    interrupted: Option<Duration>,
     /// Requests that concern only the current link, and whose answers do not matter.
     tidying: Vec<Request>,
     streak: Streak,
@@ -106,6 +113,8 @@ impl Calls {
             cursor: OPEN,
             compiled: BTreeMap::new(),
             snapshots: BTreeMap::new(),
+            readers: BTreeMap::new(),
+            interrupted: None,
             tidying: Vec::new(),
             streak: Streak::default(),
             feed_bytes: 0,
@@ -127,7 +136,22 @@ impl Calls {
 
     /// When the oldest was made.
     pub(super) fn waiting_since(&self) -> Option<Duration> {
-        self.pending.values().next().map(|call| call.began)
+        self.pending.values().map(|call| call.began).min()
+    }
+
+    /// The calls that may have the most against them, given those at which a charge begins.
+    pub(super) fn most_charged(
+        &self,
+        firsts: impl Iterator<Item = CallId>,
+    ) -> impl Iterator<Item = (Waiter, &Request)> {
+        let mut ids: BTreeSet<_> =
+            firsts.filter_map(|first| Some(*self.pending.range(first..).next()?.0)).collect();
+        ids.extend(self.pending.iter().find(|(_, call)| call.step().is_some()).map(|(&id, _)| id));
+        ids.extend(self.pending.iter().filter(|(_, call)| call.step().is_none()).map(|(&id, _)| id));
+        ids.into_iter().map(|id| {
+            let call = &self.pending[&id];
+            (Waiter { call: id, began: call.began, is_step: call.step().is_some() }, &call.request)
+        })
     }
 
     pub(super) fn next_id(&self) -> CallId {
@@ -140,7 +164,15 @@ impl Calls {
 
     pub(super) fn add(&mut self, now: Duration, request: Request) -> CallId {
         self.last = self.last.next();
-        self.pending.insert(self.last, Call { request, began: now, attempts: 0, streak_error: None });
+        let earlier = match &request {
+            Request::Pin => self.interrupted.take(),
+            Request::Read(snapshot, ..) => {
+                self.readers.get(snapshot).and_then(|&(began, is_restart)| is_restart.then_some(began))
+            }
+            _ => None,
+        };
+        let (began, is_restart) = (earlier.unwrap_or(now), earlier.is_some());
+        self.pending.insert(self.last, Call { request, began, is_restart, attempts: 0, streak_error: None });
         self.last
     }
 
@@ -188,6 +220,7 @@ impl Calls {
     }
 
     pub(super) fn unpin(&mut self, snapshot: SnapshotId) {
+        self.readers.remove(&snapshot);
         self.tidying.extend(self.snapshots.remove(&snapshot).map(Request::Unpin));
     }
 
@@ -216,6 +249,8 @@ impl Calls {
                 }
             } else if let Request::Read(snapshot, ..) = &mut request {
                 let Some(&leaders) = self.snapshots.get(snapshot) else {
+                    let began = self.readers.get(snapshot).map(|&(began, _)| began);
+                    self.interrupted = self.interrupted.into_iter().chain(began).min();
                     self.abandon(id, &Error::NotLeader(None));
                     continue;
                 };
@@ -241,6 +276,7 @@ impl Calls {
             (_, Err(error)) => *error = call.refused(error.clone()),
             (Request::Pin, Ok(Reply::Pinned(snapshot, _))) => {
                 self.snapshots.insert(SnapshotId(id.0), std::mem::replace(snapshot, SnapshotId(id.0)));
+                self.readers.insert(SnapshotId(id.0), (call.began, call.is_restart));
             }
             _ => {}
         }
@@ -259,6 +295,7 @@ impl Calls {
     pub(super) fn link_lost(&mut self) {
         self.cursor = OPEN;
         self.snapshots.clear();
+        self.interrupted = None;
         self.compiled.values_mut().for_each(|compiled| compiled.on_link = false);
         self.tidying.clear();
     }

@@ -42,7 +42,7 @@ pub struct Identity {
 /// Limits and patience. No decision about safety depends on any of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// How long a call waits with no sign of honest work. The promise is an answer within 30 seconds.
+    /// How long a call waits, unless most of that is honest work. The promise is an answer within 30 seconds.
     pub patience: Duration,
     /// The most calls that may be unanswered before steps are held back.
     pub calls: usize,

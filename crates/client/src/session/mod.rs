@@ -4,6 +4,7 @@
 //! A session keeps each call until it is answered. When its leader goes, it finds the next and sends them all
 //! again, in order and under the same keys, so a caller sees only a pause.
 
+mod account;
 mod calls;
 mod io;
 mod search;
@@ -11,14 +12,16 @@ mod search;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use account::Account;
 use calls::Calls;
 pub use io::{Identity, Limits, LinkId, Outcome, Output};
 use search::Search;
 use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{
-    CallId, CompiledId, Error, Open, Reply, Request, STEADY, SnapshotId, WorkspaceIdentity,
+    CallId, CompiledId, Error, Open, Reply, Request, SnapshotId, WorkspaceIdentity,
 };
+use stepwise_protocol::stalls::{Headway, Work};
 use stepwise_protocol::{Generation, StepNumber};
 use stepwise_tensor::Tensor;
 
@@ -30,15 +33,17 @@ const OPEN: CallId = CallId(1);
 
 /// After this much silence the leader is asked whether it still leads. A step may honestly take minutes.
 const PING_AFTER: Duration = Duration::from_millis(400);
-/// After this much the other masters are asked too. The link is kept, in case it is only slow.
+/// Once a call has waited this long, the leader is asked about it even while other answers keep coming.
+const NEWS_AFTER: Duration = Duration::from_secs(2);
+/// After this much silence the other masters are asked too. The link is kept, in case it is only slow.
 const SEARCH_AFTER: Duration = Duration::from_millis(600);
 /// A leader that has been silent for this long does not count as answering.
 const PROMPT: Duration = Duration::from_millis(1500);
 /// After this much, plus the time that feeds take to send, a new link to the same master is tried as well.
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
-/// A leader reports honest work until it notices a fault, which takes it 3 s, or up to 9 s in the largest clusters. So its
-/// word counts as this old, and what patience is left still ends within 30 s of the fault.
-const UNNOTICED: Duration = Duration::from_secs(5);
+/// A leader vouches for a call until it notices a fault, which takes it 0.5 s, or up to 9 s in the largest clusters. So only this
+/// share of a call's patience may go on known stalls, and the call still ends within 30 s of the fault.
+const SHARE_FOR_STALLS: f64 = 0.8;
 /// The slowest link that feeds are assumed to cross. A silent leader is trusted for as much longer as they would take on it.
 const SLOWEST_BYTES_PER_SECOND: f64 = 10e6;
 
@@ -48,8 +53,6 @@ struct Link {
     id: LinkId,
     address: String,
     open: bool,
-    /// Since when it has been open, and answered promptly.
-    prompt_since: Duration,
     /// When the last ping was sent, and whether it is still unanswered.
     pinged_at: Duration,
     pinged: bool,
@@ -72,9 +75,7 @@ pub struct Session {
     search: Search,
     link: Option<Link>,
     calls: Calls,
-    /// When, by a leader's word, the calls were last waiting for honest work. No other word from it
-    /// renews their patience, since one leader after another might each keep them waiting afresh.
-    progress_at: Duration,
+    account: Account,
     /// The latest thing that went wrong, to explain giving up.
     trouble: String,
     /// Why a leader last would not open the session. That explains more than the followers' redirects after it.
@@ -95,7 +96,7 @@ impl Session {
             search: Search::new(masters),
             link: None,
             calls: Calls::new(),
-            progress_at: Duration::ZERO,
+            account: Account::default(),
             trouble: String::new(),
             refusal: None,
             outputs: VecDeque::new(),
@@ -103,7 +104,8 @@ impl Session {
     }
 
     /// Makes any call that has no method of its own here. A [`Request::Read`] whose snapshot went with its
-    /// link ends in [`Error::NotLeader`], and the reader should start again; no other call ever does.
+    /// link ends in [`Error::NotLeader`], and the reader should start again; no other call ever does. The next
+    /// [`Request::Pin`] is taken for that, and goes on with what is left of the reader's patience.
     pub fn call(&mut self, now: Duration, request: Request) -> CallId {
         if matches!(request, Request::Acknowledge(_)) {
             self.calls.notice(self.calls.next_id());
@@ -177,8 +179,8 @@ impl Session {
     /// Lets time pass.
     pub fn tick(&mut self, now: Duration) {
         let Some(oldest) = self.calls.waiting_since() else { return self.search.stop(&mut self.outputs) };
-        let waited = now.saturating_sub(oldest.max(self.progress_at));
-        if waited >= self.limits.patience {
+        if self.has_run_out(oldest, now) {
+            let waited = self.limits.patience;
             if let Some(link) =
                 self.link.as_ref().filter(|link| link.open && now < link.silent_since + PROMPT)
             {
@@ -197,7 +199,7 @@ impl Session {
         }
         let Some(link) = &mut self.link else { return self.search.poll(now, None, &mut self.outputs) };
         let silence = now.saturating_sub(link.silent_since);
-        let needs_news = now >= oldest + STEADY && now >= link.pinged_at + PING_AFTER;
+        let needs_news = now >= oldest + NEWS_AFTER && now >= link.pinged_at + PING_AFTER;
         if (silence >= PING_AFTER || needs_news) && !std::mem::replace(&mut link.pinged, true) {
             link.pinged_at = now;
             self.outputs.push_back(Output::Send(link.id, PING, Request::Ping));
@@ -222,30 +224,23 @@ impl Session {
         let Some(link) = self.link.as_mut().filter(|link| link.id == from) else {
             return self.adopt(now, from);
         };
-        if now >= std::mem::replace(&mut link.silent_since, now) + PROMPT {
-            link.prompt_since = now;
+        let silent_since = std::mem::replace(&mut link.silent_since, now);
+        if now >= silent_since + PROMPT && self.calls.len() > 0 {
+            self.account.note_silence(silent_since, now);
         }
         self.search.stop(&mut self.outputs);
         match call {
             PING => {
                 link.pinged = false;
-                let since = self.calls.waiting_since().unwrap_or(now).max(link.prompt_since);
-                link.awaits_store = matches!(outcome, Ok(Reply::AwaitsStore(_)));
-                let age = match outcome {
-                    Ok(Reply::Done) => Some(Duration::ZERO),
-                    Ok(Reply::AwaitsStore(age)) => age,
-                    _ => None,
+                let headway = match outcome {
+                    Ok(Reply::Headway(headway)) => headway,
+                    Ok(_) => Headway::default(),
+                    Err(_) => return,
                 };
-                if let Some(age) = age.filter(|_| link.open && link.pinged_at >= since + STEADY) {
-                    let progress_at = link.pinged_at.saturating_sub(age).saturating_sub(UNNOTICED);
-                    self.progress_at = self.progress_at.max(progress_at);
-                }
+                link.awaits_store = matches!(headway.work, Work::Store(_));
+                self.account.note_headway(&headway, link.pinged_at);
             }
-            OPEN => {
-                // The leader could not see the calls until now, and what kept the session shut was no honest work.
-                link.prompt_since = now;
-                self.opened(outcome)
-            }
+            OPEN => self.opened(now, outcome),
             _ => {
                 if let (Some(&Request::Acknowledge(generation)), Ok(_)) = (self.calls.request(call), &outcome)
                 {
@@ -253,6 +248,7 @@ impl Session {
                 }
                 if let Ok(Reply::Committed(step, _)) | Err(Error::ResultExpired(step)) = outcome {
                     self.seen = self.seen.max(step);
+                    self.account.note_commit(call, now);
                 }
                 self.calls.answer(call, outcome);
             }
@@ -294,9 +290,25 @@ impl Session {
         self.outputs.pop_front().or_else(finished)
     }
 
+    /// Whether some call has been stalled for too long, or set back too often. A save keeps its work, so nothing sets it back.
+    fn has_run_out(&self, oldest: Duration, now: Duration) -> bool {
+        let patience = self.limits.patience;
+        if now < oldest + patience {
+            return false;
+        }
+        let charges = self.account.charges(now);
+        self.calls.most_charged(charges.firsts()).any(|(waiter, request)| {
+            let keeps_its_work = matches!(request, Request::Save | Request::SaveFull);
+            now >= waiter.began + patience
+                && (charges.stalled_for(waiter, now) >= patience.mul_f64(SHARE_FOR_STALLS)
+                    || !keeps_its_work && charges.is_worn_out(waiter))
+        })
+    }
+
     fn begin(&mut self, now: Duration, add: impl FnOnce(&mut Calls) -> CallId) -> CallId {
         if self.is_idle() {
             self.link.iter_mut().for_each(|link| link.silent_since = now);
+            self.account.note_idle(now);
         }
         let call = add(&mut self.calls);
         if self.link.is_none() {
@@ -311,11 +323,13 @@ impl Session {
         self.search.stop(&mut self.outputs);
         self.drop_link();
         let open = self.identity.is_none();
+        if open {
+            self.account.note_opened(now);
+        }
         self.link = Some(Link {
             id: inquiry,
             address,
             open,
-            prompt_since: now,
             pinged_at: now,
             pinged: false,
             awaits_store: false,
@@ -338,13 +352,14 @@ impl Session {
         }
     }
 
-    fn opened(&mut self, outcome: Outcome) {
+    fn opened(&mut self, now: Duration, outcome: Outcome) {
         match outcome {
             Ok(Reply::Opened { generation, identity, masters }) => {
                 self.workspace = Some(identity);
                 self.generation.get_or_insert(generation);
                 masters.into_iter().for_each(|address| self.search.learn(address));
                 self.link.iter_mut().for_each(|link| link.open = true);
+                self.account.note_opened(now);
                 self.trouble.clear();
                 self.refusal = None;
             }
@@ -369,6 +384,7 @@ impl Session {
         if let Some(link) = self.link.take() {
             self.outputs.push_back(Output::Close(link.id));
             self.calls.link_lost();
+            self.account.note_link_lost(link.silent_since);
         }
     }
 }

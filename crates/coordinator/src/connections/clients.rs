@@ -8,6 +8,7 @@ use stepwise_ledger::manifest::{new_folder, stem_of_folder, stem_of_name};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{Allowance, CallId, Error, Open, Reply, Request, SessionId, Subject};
+use stepwise_protocol::stalls::{Headway, Work};
 
 use crate::Coordinator;
 use crate::connections::access::Access;
@@ -71,14 +72,10 @@ impl Coordinator {
             (Request::Stranger, _) => {
                 self.cx.out.reply(caller, Ok(Reply::Stranger(client.access.stranger())))
             }
-            (Request::Ping, _) if self.durability.holds_request(&self.cx, caller.connection) => {
-                self.cx.out.reply(caller, Ok(Reply::AwaitsStore(None)))
-            }
-            (Request::Ping, Binding::Session(id, _)) if self.workspaces.contains_key(id) => {
-                let answer = self.workspaces[id].answer_ping(&self.cx, caller.connection);
+            (Request::Ping, _) => {
+                let answer = self.answer_ping(caller.connection);
                 self.cx.out.reply(caller, Ok(answer))
             }
-            (Request::Ping, _) => self.cx.out.reply(caller, Ok(Reply::Done)),
             (Request::Status, _) => {
                 let user = client.user.clone();
                 let status = self.cx.check_may_watch(user.as_deref()).map(|()| self.status(user.as_deref()));
@@ -127,6 +124,18 @@ impl Coordinator {
             }
             _ => self.refuse_as_invalid(caller, "a session must be open first"),
         }
+    }
+
+    fn answer_ping(&self, connection: ConnectionId) -> Reply {
+        let workspace = match &self.clients[&connection].binding {
+            Binding::Session(id, _) => self.workspaces.get(id),
+            Binding::None | Binding::Opening(..) | Binding::Unshared(_) => None,
+        };
+        let headway = workspace.map(|workspace| workspace.headway(&self.cx, connection));
+        if self.durability.holds_request(&self.cx, connection) {
+            return Reply::Headway(Headway { work: Work::Store(None), ..headway.unwrap_or_default() });
+        }
+        headway.map_or(Reply::Done, Reply::Headway)
     }
 
     pub(crate) fn backlogged(&mut self, connection: ConnectionId, is_behind: bool) {

@@ -130,9 +130,10 @@ impl WorkspaceDurability {
             && cx.gate.awaits_witnesses_since(self.id).is_none()
     }
 
-    /// Whether a reply has waited for longer than a healthy witness would take.
-    pub fn are_witnesses_late(&self, cx: &Context) -> bool {
-        self.witnesses.late_since(cx).is_some()
+    /// Checks that answers are not piling up for want of a witness.
+    pub fn check_answers(&self, cx: &Context) -> Result<(), Wait> {
+        let Some(since) = self.witnesses.late_since(cx) else { return Ok(()) };
+        Err(Wait::Trouble(since, format!("a machine cannot be reached, and {}", cx.store_trouble())))
     }
 
     /// Those who wait for a manifest.
@@ -189,8 +190,7 @@ impl WorkspaceDurability {
             let is_late = cx.now - since >= STORE_RETRY;
             return Err(if is_late { Wait::Trouble(since, cx.store_trouble()) } else { Wait::Busy });
         }
-        let Some(since) = self.witnesses.late_since(cx) else { return Ok(()) };
-        Err(Wait::Trouble(since, format!("a machine cannot be reached, and {}", cx.store_trouble())))
+        self.check_answers(cx)
     }
 
     /// Who should be the witnesses, if that is not who they are.

@@ -60,6 +60,10 @@ pub(super) struct Health {
     trials: Trials,
     /// What traces have shown since the last review.
     traced: Vec<Finding>,
+    /// The machines and tasks that were silent at the last tick, whether or not they are suspected, and since when.
+    silent: Vec<(Suspect, Duration)>,
+    /// The times of the tick before the last, and of the last.
+    ticked_at: (Duration, Duration),
     /// When all the false alarms so far will have worn off.
     wary_until: Duration,
 }
@@ -153,7 +157,11 @@ impl Health {
     fn patience(&self, now: Duration) -> Duration {
         let for_alarms =
             PATIENCE_FOR_AN_ALARM.mul_f64(self.wary_until.saturating_sub(now).div_duration_f64(CALM));
-        for_alarms + if self.congestion.is_widespread(now) { PATIENCE_IN_CONGESTION } else { PATIENCE }
+        for_alarms + self.congestion_patience(now)
+    }
+
+    fn congestion_patience(&self, now: Duration) -> Duration {
+        if self.congestion.is_widespread(now) { PATIENCE_IN_CONGESTION } else { PATIENCE }
     }
 }
 
@@ -187,9 +195,54 @@ impl Context {
         is_held_up_by: impl Fn(&Self, Suspect, Duration) -> bool,
     ) {
         self.send_pings(at_work);
+        self.health.ticked_at = (self.health.ticked_at.1, self.now);
+        self.health.silent = self.find_silences();
         self.suspect_silent_machines(&is_held_up_by);
         self.suspect_silent_tasks(&is_held_up_by);
         self.review_stragglers();
+    }
+
+    /// Since when one of the machines and tasks that `is_needed` has been silent, if one is, and what to tell a client of it.
+    pub(super) fn silence_among(&self, is_needed: impl Fn(Suspect) -> bool) -> Option<(Duration, String)> {
+        let needed = self.health.silent.iter().filter(|(suspect, _)| is_needed(*suspect));
+        let &(suspect, since) = needed.min_by_key(|(_, since)| *since)?;
+        let name = match suspect {
+            Suspect::Machine(machine) => &self.ledger.machines[machine.index()].name,
+            Suspect::Task(task) => self.task_name(task),
+        };
+        Some((since, format!("{name} keeps falling silent")))
+    }
+
+    /// The same for the links between the machines that are `needed`. A link's silence is known only once it has just ended.
+    pub(super) fn silent_link_among(
+        &self,
+        is_needed: impl Fn(MachineId) -> bool,
+    ) -> Option<(Duration, String)> {
+        let mut links =
+            self.health.outages.silent_links().filter(|(_, silence)| silence.end >= self.health.ticked_at.0);
+        let (&(one, other), silence) =
+            links.find(|&(&(one, other), _)| is_needed(one) && is_needed(other))?;
+        let name = |machine: MachineId| &self.ledger.machines[machine.index()].name;
+        Some((silence.start, format!("the link between {} and {} keeps stalling", name(one), name(other))))
+    }
+
+    /// A machine is silent once it has missed a ping or its heartbeats, and has then been so since it was last heard. One that
+    /// has said anything since the ping may only have a long command ahead of that.
+    fn find_silences(&self) -> Vec<(Suspect, Duration)> {
+        let patience = self.health.congestion_patience(self.now);
+        let mut silences = Vec::new();
+        for &id in self.members.by_connection.values() {
+            let machine = &self.members.machines[id.index()];
+            let heard = machine.heard.unwrap_or_default();
+            let has_missed = |pinged_at: Duration| heard <= pinged_at && self.now - pinged_at >= patience;
+            if self.health.pings.unanswered_since(id).is_some_and(has_missed) || self.is_overdue(id) {
+                silences.push((Suspect::Machine(id), heard));
+            }
+            let overdue = (0..).zip(&machine.health.tasks).filter(|(_, task)| task.is_overdue);
+            let since = self.now.saturating_sub(PATIENCE);
+            silences.extend(overdue.map(|(index, _)| (Suspect::Task(TaskId { machine: id, index }), since)));
+        }
+        silences
     }
 
     /// Notes that a machine's connection has ended.

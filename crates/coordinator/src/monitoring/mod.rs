@@ -8,7 +8,6 @@ mod vitals;
 use std::time::Duration;
 
 use stepwise_graph::{GraphError, Step};
-use stepwise_protocol::client::STEADY;
 use stepwise_protocol::watch::SlowStep;
 use stepwise_protocol::{ChangeCount, WorkspaceId};
 use stepwise_tensor::Tensor;
@@ -28,19 +27,11 @@ pub struct Monitor {
     meter: Meter,
     slow_steps: SlowSteps,
     tracing: Option<Tracing>,
-    /// When a fault last ended an epoch or held a request up.
-    troubled_at: Option<Duration>,
 }
 
 impl Monitor {
     pub fn new(id: WorkspaceId) -> Self {
-        Self {
-            id,
-            meter: Meter::default(),
-            slow_steps: SlowSteps::default(),
-            tracing: None,
-            troubled_at: None,
-        }
+        Self { id, meter: Meter::default(), slow_steps: SlowSteps::default(), tracing: None }
     }
 
     pub fn tick(&mut self, cx: &Context, has_pending_steps: bool) {
@@ -48,21 +39,9 @@ impl Monitor {
         self.slow_steps.tick(cx, &cx.metadata(self.id).name, has_pending_steps);
     }
 
-    pub fn note_trouble(&mut self, now: Duration) {
-        self.troubled_at = Some(now);
-    }
-
-    /// Whether there has been trouble so lately that a client's wait should count against its patience.
-    pub fn is_troubled(&self, now: Duration) -> bool {
-        self.troubled_at.is_some_and(|at| now - at < STEADY)
-    }
-
     /// Notes why a request cannot go on yet, and whether any shard is loading meanwhile.
     pub fn note_wait(&mut self, wait: &Wait, is_loading: bool, now: Duration) {
         self.slow_steps.note_wait(wait, is_loading, now);
-        if matches!(wait, Wait::Trouble(..)) {
-            self.note_trouble(now);
-        }
     }
 
     /// Notes a call that has just been handled.

@@ -124,7 +124,7 @@ impl Plans {
         shards: &mut Shards,
         durability: &mut WorkspaceDurability,
         budget: Budget,
-    ) -> Vec<Wait> {
+    ) -> Vec<(Caller, Wait)> {
         let (mut waits, mut examined_size) = (Vec::new(), 0);
         for (position, mut compiling) in std::mem::take(&mut self.compiles).into_iter().enumerate() {
             if position >= LEAST_EXAMINED && examined_size >= MOST_EXAMINED_SIZE {
@@ -136,7 +136,7 @@ impl Plans {
                 graph.nodes().len() + graph.variables().iter().map(|it| it.shards as usize).sum::<usize>();
             let fingerprint = compiling.compiled.fingerprint;
             let progress = self.lay_out(cx, shards, budget, fingerprint);
-            waits.extend(progress.clone().err());
+            waits.extend(progress.clone().err().map(|wait| (compiling.caller, wait)));
             match progress.map_err(|wait| compiling.patience.wait_or_fail(wait, cx)) {
                 Ok(()) => {
                     // Installing starts now, and its outcome is the first step's business.

@@ -45,6 +45,10 @@ impl Route {
         self.tasks.binary_search(&task).is_ok()
     }
 
+    pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
+        self.tasks.iter().copied()
+    }
+
     pub fn depends_on(&self, suspect: Suspect) -> bool {
         match suspect {
             Suspect::Machine(machine) => self.has(machine),
@@ -54,6 +58,13 @@ impl Route {
 
     pub fn writes_to(&self, variable: &VariableId) -> bool {
         self.writes.binary_search(variable).is_ok()
+    }
+
+    /// Whether a step of this plan cannot commit before an `earlier` one has. One that only reads can always be overtaken.
+    pub fn must_follow(&self, earlier: &Self) -> bool {
+        !earlier.writes.is_empty()
+            && (earlier.writes.iter().any(|variable| self.used.contains(variable))
+                || self.writes.iter().any(|variable| earlier.used.contains(variable)))
     }
 
     pub fn uses_shard(&self, ShardId { variable, index }: ShardId) -> bool {

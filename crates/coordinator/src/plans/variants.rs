@@ -6,6 +6,7 @@
 //! to be used again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use stepwise_graph::Sharding;
@@ -62,6 +63,12 @@ impl TouchedRows {
     /// The memory that the list takes.
     pub fn weight(&self) -> usize {
         size_of_val(&self.ids[..]) + self.ids.iter().flatten().map(|ids| size_of_val(&ids[..])).sum::<usize>()
+    }
+
+    /// Whether it may touch any of these rows of the step's variable at this position.
+    pub fn may_touch(&self, variable: usize, rows: &Range<usize>) -> bool {
+        let ids = self.ids.get(variable).and_then(Option::as_ref);
+        ids.is_none_or(|ids| ids.iter().any(|&id| usize::try_from(id).is_ok_and(|row| rows.contains(&row))))
     }
 
     fn bytes(&self, entries: &[&Entry]) -> u64 {

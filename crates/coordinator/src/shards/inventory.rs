@@ -79,6 +79,7 @@ impl Shards {
     }
 
     pub fn announce_epoch(&mut self, cx: &mut Context) {
+        self.release_dropped(cx);
         let metadata = cx.metadata(self.id);
         self.states.follow(metadata);
         self.holders.clear();

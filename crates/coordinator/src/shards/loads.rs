@@ -1,6 +1,7 @@
 //! Loads the shards that are missing, and says when a step or a chore can use them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_ledger::shard_versions::ShardSubset;
@@ -27,7 +28,32 @@ const SILENCE_COUNTED: Duration = Duration::from_secs(4);
 /// A task's queue of chores, and its pipe, are shared with other workspaces, so the rest of its loads wait in the leader.
 pub(super) const LOADS_A_TASK: usize = 512;
 
+/// A shard whose home is out of reach or silent.
+#[derive(Debug)]
+pub struct AbsentShard {
+    pub rows: Range<usize>,
+    pub since: Duration,
+    pub why: String,
+}
+
 impl Shards {
+    /// The absent shards of each variable that has any, by its name.
+    pub fn out_of_reach<'a>(&self, cx: &'a Context) -> BTreeMap<&'a str, Vec<AbsentShard>> {
+        let mut absent = BTreeMap::<_, Vec<_>>::new();
+        for entry in cx.metadata(self.id).catalog.values() {
+            for (shard, home) in entry.shards() {
+                let trouble = match cx.reach(entry.name(), shard, home) {
+                    Err(Wait::Trouble(since, why)) => Some((since, why)),
+                    _ => cx.silence_among(|suspect| suspect.includes(home)),
+                };
+                let Some((since, why)) = trouble else { continue };
+                let rows = entry.sharding().range(shard);
+                absent.entry(entry.name()).or_default().push(AbsentShard { rows, since, why });
+            }
+        }
+        absent
+    }
+
     pub fn is_loading(&self) -> bool {
         !self.states.loads.is_empty()
     }

@@ -24,11 +24,12 @@ use std::time::Duration;
 
 use stepwise_program::MachineId;
 use stepwise_protocol::control::ChoreError;
-use stepwise_protocol::{ChoreId, WorkspaceId};
+use stepwise_protocol::{ChoreId, StreamId, VariableId, WorkspaceId};
 
 use self::copies::Copies;
 pub use self::copies::Needs;
 use self::heat::Heat;
+pub use self::loads::AbsentShard;
 use self::moves::Moves;
 pub use self::rehoming::{HomeFinder, Rehoming};
 pub use self::reshard::ReshardStage;
@@ -54,6 +55,8 @@ pub struct Shards {
     heat: Heat,
     /// The new shards that are loading from the first save, if it is for a reshard.
     successors: Option<Successors>,
+    /// The entries in [`Context::incoming`] for the dropped shards that tasks hold until the next epoch.
+    dropped: Vec<StreamId>,
 }
 
 /// Why the shards need the epoch to end at once.
@@ -81,6 +84,7 @@ impl Shards {
             moves: Moves::default(),
             heat: Heat::default(),
             successors: None,
+            dropped: Vec::new(),
         }
     }
 
@@ -130,6 +134,23 @@ impl Shards {
         }
     }
 
+    /// Forgets a variable that is about to be dropped. Its memory counts as taken until the next epoch.
+    pub fn forget_variable(&mut self, cx: &mut Context, variable: VariableId) {
+        self.states.renumber(variable);
+        self.states.loads.retain(|_, (shard, _)| shard.variable != variable);
+        let entry = &cx.metadata(self.id).catalog[&variable];
+        let held = entry.holdings().map(|(shard, task)| (task, entry.declaration.shard_bytes(shard)));
+        for copy in held.collect::<Vec<_>>() {
+            let id = StreamId(cx.leadership.seed.wrapping_add(cx.fresh_id()));
+            cx.incoming.insert(id, copy);
+            self.dropped.push(id);
+        }
+    }
+
+    fn release_dropped(&mut self, cx: &mut Context) {
+        self.dropped.drain(..).for_each(|id| _ = cx.incoming.remove(&id));
+    }
+
     /// Forgets all that was known of the copies, whose versions a rollback has changed.
     pub fn note_rollback(&mut self) {
         self.states.start_over();
@@ -139,6 +160,7 @@ impl Shards {
     pub fn abandon_new_copies(&mut self, cx: &mut Context) {
         self.close_streams(cx);
         self.dismiss_successors(cx);
+        self.release_dropped(cx);
     }
 
     /// Those who are waiting for shards to move.

@@ -1,6 +1,7 @@
 //! Requests to move shards. A move is a new copy, a hand-over to it, and the end of the old one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use stepwise_graph::TaskKind;
 use stepwise_ledger::catalog::Entry;
@@ -9,13 +10,15 @@ use stepwise_planner::{Task, place_copies};
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{Error, Move, Reply};
 use stepwise_protocol::limits::Limit;
+use stepwise_protocol::stalls::Waiter;
 use stepwise_protocol::{ShardId, WorkspaceId};
 
 use super::Shards;
 use super::copies::missing_copy;
 use crate::context::Context;
+use crate::io::ConnectionId;
 use crate::outbox::Caller;
-use crate::wait::{Patience, Wait};
+use crate::wait::{Patience, Stall, Wait};
 
 /// The most moves of shards that may be under way in a workspace, beyond one for each of its shards.
 const MOVES_WAITING: usize = 1024;
@@ -27,6 +30,8 @@ pub(super) struct Moves {
     /// The task that is to become each shard's standby. A move of its home cancels that.
     pub standbys: BTreeMap<ShardId, TaskId>,
     waiting: Vec<Waiting>,
+    /// The moves that have lost a stream since they were last asked about, and when that stream began.
+    undone: Vec<(Caller, Duration)>,
 }
 
 #[derive(Debug)]
@@ -61,6 +66,12 @@ impl Moves {
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
         self.waiting.iter().map(|waiting| waiting.caller)
+    }
+
+    /// Notes that all that has been copied to a task since this time must be copied again.
+    pub fn note_failed_stream(&mut self, shard: ShardId, to: TaskId, since: Duration) {
+        let served = self.waiting.iter().filter(|waiting| waiting.shards.contains(&(shard, to)));
+        self.undone.extend(served.map(|waiting| (waiting.caller, since)));
     }
 }
 
@@ -155,8 +166,28 @@ impl Shards {
         });
     }
 
-    /// Answers the moves that are over, and says what the others are waiting for.
-    pub fn answer_moves(&mut self, cx: &mut Context) -> Vec<Wait> {
+    /// The moves whose work has been undone since the last call, and when that work began.
+    pub fn take_undone_moves(&mut self) -> Vec<(Caller, Duration)> {
+        std::mem::take(&mut self.moves.undone)
+    }
+
+    /// The moves that are waiting for a task that is silent.
+    pub fn stalled_moves(&self, cx: &Context) -> Vec<Stall> {
+        let stall = |Waiting { caller, shards, .. }: &Waiting| {
+            let ends = || shards.iter().filter_map(|&(shard, _)| self.streams.ends(shard)).flatten();
+            let (since, why) = cx.silence_among(|suspect| ends().any(|task| suspect.includes(task)))?;
+            Some((*caller, since, why))
+        };
+        self.moves.waiting.iter().filter_map(stall).collect()
+    }
+
+    /// Answers the moves that are over, and says what the others are waiting for. `verdict` gives an error for one that
+    /// has got nowhere for too long.
+    pub fn answer_moves(
+        &mut self,
+        cx: &mut Context,
+        verdict: impl Fn(ConnectionId, Waiter) -> Option<Error>,
+    ) -> Vec<(Caller, Wait)> {
         let mut waits = Vec::new();
         for mut waiting in std::mem::take(&mut self.moves.waiting) {
             let progress = match waiting.lost_room.take() {
@@ -165,8 +196,11 @@ impl Shards {
                     Wait::gravest(waiting.shards.iter().map(|&(shard, to)| self.check_move(cx, shard, to)))
                 }
             };
-            waits.extend(progress.clone().err());
-            match progress.map_err(|wait| waiting.patience.wait_or_fail(wait, cx)) {
+            waits.extend(progress.clone().err().map(|wait| (waiting.caller, wait)));
+            let Caller { connection, call } = waiting.caller;
+            let spent =
+                verdict(connection, Waiter { call, began: waiting.patience.arrived(), is_step: false });
+            match progress.map_err(|wait| waiting.patience.wait_or_fail(wait, cx).or(spent)) {
                 Ok(()) => cx.out.reply(waiting.caller, Ok(Reply::Done)),
                 Err(None) => self.moves.waiting.push(waiting),
                 Err(Some(error)) => {

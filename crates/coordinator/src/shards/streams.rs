@@ -40,6 +40,7 @@ struct Stream {
     to: TaskId,
     /// A plan with no instructions, for which the two agents keep a link and watch over it.
     link: PlanId,
+    opened_at: Duration,
     pass: Option<ChoreId>,
     failure: Option<ChoreError>,
 }
@@ -76,6 +77,11 @@ impl Streams {
 
     pub fn has(&self, shard: ShardId) -> bool {
         self.open.contains_key(&shard)
+    }
+
+    /// The two tasks of a shard's stream, if it has one.
+    pub fn ends(&self, shard: ShardId) -> Option<[TaskId; 2]> {
+        self.open.get(&shard).map(|stream| [stream.from, stream.to])
     }
 
     /// Gives up a shard's stream if it goes to any other task than this.
@@ -141,7 +147,9 @@ impl Shards {
             }
         }
         cx.incoming.insert(id, (to, bytes));
-        self.streams.open.insert(shard, Stream { id, from, to, link, pass: None, failure: None });
+        self.streams
+            .open
+            .insert(shard, Stream { id, from, to, link, opened_at: cx.now, pass: None, failure: None });
         self.streams.phase = Phase::Copying(cx.now, None);
         self.begin_pass(cx, shard);
     }
@@ -201,6 +209,7 @@ impl Shards {
         for (shard, stream) in self.streams.open.extract_if(.., has_failed).collect::<Vec<_>>() {
             self.streams.retry_at = cx.now + RETRY_AFTER;
             self.close_stream(cx, shard, &stream);
+            self.moves.note_failed_stream(shard, stream.to, stream.opened_at);
             if let Some(ChoreError::Invalid(why)) = stream.failure {
                 tracing::warn!(task = cx.task_name(stream.to), why, "a task cannot take a copy");
                 self.moves.destinations.remove(&shard);

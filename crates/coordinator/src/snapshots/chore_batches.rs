@@ -62,7 +62,7 @@ pub(super) struct ChoreBatches {
     chore_batches: BTreeMap<ChoreBatchId, ChoreBatch>,
     chores: BTreeMap<ChoreId, (TaskId, ChoreBatchId, usize)>,
     /// What chore batches have been found waiting for, since [`Self::take_waits`] was last called.
-    waits: Vec<Wait>,
+    waits: Vec<(ChoreBatchId, Wait)>,
 }
 
 /// The positions of the shard chores, taking one from each machine in turn. Neighbouring shards share a machine, so in their own order
@@ -188,7 +188,15 @@ impl ChoreBatches {
         }
     }
 
-    pub fn take_waits(&mut self) -> Vec<Wait> {
+    /// The chore batches that have a chore on something silent, with since when and why.
+    pub fn stalled(&self, cx: &Context) -> BTreeMap<ChoreBatchId, (Duration, String)> {
+        let stall = |&(task, id, _): &(TaskId, ChoreBatchId, usize)| {
+            Some((id, cx.silence_among(|suspect| suspect.includes(task))?))
+        };
+        self.chores.values().filter_map(stall).collect()
+    }
+
+    pub fn take_waits(&mut self) -> Vec<(ChoreBatchId, Wait)> {
         std::mem::take(&mut self.waits)
     }
 
@@ -250,7 +258,7 @@ impl ChoreBatches {
             Some((ChoreError::Invalid(why), _)) => Err(Wait::Hopeless(Error::Invalid(why.clone()))),
             Some((error, _)) => Err(Wait::Hopeless(Error::Checkpoint(error.to_string()))),
         };
-        self.waits.extend(progress.clone().err());
+        self.waits.extend(progress.clone().err().map(|wait| (id, wait)));
         if let Some(error) = progress.err().and_then(|wait| chore_batch.patience.wait_or_fail(wait, cx)) {
             self.cancel(cx, id);
             Some(Err(error))

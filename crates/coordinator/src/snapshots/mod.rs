@@ -18,11 +18,11 @@ use stepwise_protocol::client::{Error, SaveProgress, SessionId};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
 use stepwise_protocol::{ChoreId, Ticket, VariableId, Version, WorkspaceId};
 
-use self::chore_batches::ChoreBatches;
+use self::chore_batches::{ChoreBatchId, ChoreBatches};
 use self::reads::Reads;
 pub use self::reads::describe_variables;
 pub use self::save_queue::Purpose;
-use self::save_queue::Saves;
+use self::save_queue::{Save, Saves, Stage};
 pub use self::saves::WrittenReshard;
 use self::scrub::Scrubber;
 use crate::cluster::faults::Fault;
@@ -30,7 +30,7 @@ use crate::context::Context;
 use crate::durability::WorkspaceDurability;
 use crate::io::{StoreCallId, StoreOutput};
 use crate::outbox::Caller;
-use crate::wait::Wait;
+use crate::wait::{Stall, Wait};
 
 /// One workspace's snapshots, reads, saves and scrubs, for one term. It knows nothing of steps, sessions or plans.
 #[derive(Debug)]
@@ -84,8 +84,26 @@ impl Snapshots {
     }
 
     /// What saves and reads have been found waiting for since the last call.
-    pub fn take_waits(&mut self) -> Vec<Wait> {
-        self.chore_batches.take_waits()
+    pub fn take_waits(&mut self) -> Vec<(Caller, Wait)> {
+        let waits = self.chore_batches.take_waits();
+        let for_callers =
+            |(id, wait): (_, Wait)| self.callers_of(id).map(move |caller| (caller, wait.clone()));
+        waits.into_iter().flat_map(for_callers).collect()
+    }
+
+    /// The saves and reads that are waiting for a task that is silent.
+    pub fn stalled_chores(&self, cx: &Context) -> Vec<Stall> {
+        let for_callers = |(id, (since, why)): (_, (Duration, String))| {
+            self.callers_of(id).map(move |caller| (caller, since, why.clone()))
+        };
+        self.chore_batches.stalled(cx).into_iter().flat_map(for_callers).collect()
+    }
+
+    /// Those who wait for a chore batch. Every save waits for the first.
+    fn callers_of(&self, id: ChoreBatchId) -> impl Iterator<Item = Caller> {
+        let is_save =
+            matches!(self.saves.queue.front(), Some(Save { stage: Stage::Writing(_, it), .. }) if *it == id);
+        self.saves.callers().filter(move |_| is_save).chain(self.reads.caller_of(id))
     }
 
     /// Everyone who is waiting for a save, a scrub or a read.

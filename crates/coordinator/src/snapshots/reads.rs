@@ -62,6 +62,10 @@ impl Reads {
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
         self.under_way.iter().map(|read| read.caller)
     }
+
+    pub fn caller_of(&self, chore_batch: ChoreBatchId) -> Option<Caller> {
+        self.under_way.iter().find(|read| read.chore_batch == Some(chore_batch)).map(|read| read.caller)
+    }
 }
 
 impl Snapshots {

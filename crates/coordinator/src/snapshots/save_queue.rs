@@ -1,7 +1,7 @@
 //! The saves that a workspace has been asked for. They go one at a time, so the base checkpoint is a save's parent from
 //! its start to its end.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub(super) struct Save {
     /// Whether shards may forget each row of the cut as soon as they have copied it.
     pub spends_its_cut: bool,
     pub patience: Patience,
+    /// When its session first asked for it. That may have been for an earlier save, which it has since given up.
+    pub asked_at: Duration,
     pub stage: Stage,
     /// When the stage began to be written.
     pub began_at: Duration,
@@ -94,6 +96,7 @@ impl Save {
             purpose,
             cut,
             patience: Patience::new(now),
+            asked_at: now,
             stage: Stage::Waiting,
             began_at: now,
             repairs: 0,
@@ -138,6 +141,14 @@ impl Saves {
     /// Forgets the next saves if their clients have hung up. Otherwise clients that give up on a long queue and ask again
     /// would only make it longer.
     pub(super) fn skip_orphans(&mut self, is_connected: impl Fn(SessionId, Caller) -> bool) {
+        let mut given_up = BTreeMap::new();
+        for save in &mut self.queue {
+            let Some((session, caller)) = save.caller else { continue };
+            if !is_connected(session, caller) {
+                given_up.entry(session).or_insert(save.asked_at);
+            }
+            save.asked_at = given_up.get(&session).map_or(save.asked_at, |&first| save.asked_at.min(first));
+        }
         let is_orphan = |save: &mut Save| {
             matches!((&save.purpose, &save.stage), (Purpose::Checkpoint, Stage::Waiting))
                 && save.caller.is_some_and(|(session, caller)| !is_connected(session, caller))
@@ -148,8 +159,7 @@ impl Saves {
     /// Gives the waiting saves the latest of their cuts, if the first has waited long and has not begun. The others then find
     /// nothing left to write. Otherwise saves that are asked for faster than they are written would fail on a store that is well.
     pub(super) fn catch_up(&mut self, now: Duration) {
-        let is_late =
-            |save: &Save| matches!(save.stage, Stage::Waiting) && save.patience.waited(now) >= LONG_WAIT;
+        let is_late = |save: &Save| matches!(save.stage, Stage::Waiting) && now - save.asked_at >= LONG_WAIT;
         if !self.queue.front().is_some_and(is_late) {
             return;
         }

@@ -5,11 +5,10 @@
 //! that has been restarted again and again is running ahead of the aborted slot.
 //!
 //! That step may never end. Its *protection* therefore lasts only twice as long as its longest attempt, and aborted slots are
-//! then cleared at once for as long as they were kept waiting. No fault ever waits for it. The drop of a variable does, for a while.
+//! then cleared at once for as long as they were kept waiting. No fault ever waits for it. The end of the epoch that follows
+//! the drop of a variable is put off in the same way.
 
 use std::time::Duration;
-
-use stepwise_protocol::client::Request;
 
 use super::Steps;
 use super::order::Slot;
@@ -19,10 +18,6 @@ use crate::wait::Patience;
 
 /// A step that has been restarted this often is protected.
 const RESTARTS_TO_PROTECT: u32 = 2;
-/// A step fails once this many faults have each undone a long attempt at it, since it may well outlast every lull between them.
-const MOST_LATE_FAULTS: u32 = 10;
-/// The longest that the drop of a variable, which also ends the epoch, waits for a protected step.
-const LONGEST_WAIT_OF_A_DROP: Duration = Duration::from_secs(10);
 /// How long other sessions wait for it to be launched first, since an aborted slot ahead of it cannot wait for it.
 const HEAD_START: Duration = Duration::from_secs(1);
 
@@ -30,8 +25,6 @@ const HEAD_START: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RestartCosts {
     restarts: u32,
-    /// How many of them were for faults that came after it had run for long.
-    late_faults: u32,
     longest_attempt: Duration,
     restarted_at: Duration,
 }
@@ -42,6 +35,8 @@ pub struct AbortedSlots {
     since: Option<Duration>,
     /// No step is protected before this.
     rested_at: Duration,
+    /// Whether tasks still hold a variable that was dropped in this epoch.
+    has_dropped: bool,
 }
 
 impl RestartCosts {
@@ -51,10 +46,12 @@ impl RestartCosts {
         (self.longest_attempt, self.restarted_at) = (self.longest_attempt.max(ran_for), now);
     }
 
-    /// Counts a fault that has undone a long attempt, and says whether the step should be given up.
-    pub fn note_late_fault(&mut self) -> bool {
-        self.late_faults += 1;
-        self.late_faults >= MOST_LATE_FAULTS
+    pub fn is_first_attempt(&self) -> bool {
+        self.restarts == 0
+    }
+
+    pub fn restarted_at(&self) -> Duration {
+        self.restarted_at
     }
 
     pub fn has_head_start(&self, now: Duration) -> bool {
@@ -68,6 +65,7 @@ impl RestartCosts {
 
 impl AbortedSlots {
     pub fn note_cleared(&mut self, now: Duration) {
+        self.has_dropped = false;
         if let Some(since) = self.since.take() {
             self.rested_at = self.rested_at.max(now + (now - since));
         }
@@ -75,6 +73,11 @@ impl AbortedSlots {
 }
 
 impl Steps {
+    /// Has the epoch end as soon as that would starve no step.
+    pub fn note_dropped_variable(&mut self) {
+        self.aborted_slots.has_dropped = true;
+    }
+
     /// Takes the step out of a slot, so that its attempt can never commit.
     pub(super) fn abort_slot(&mut self, cx: &Context, at: usize) -> PendingRequest {
         self.aborted_slots.since.get_or_insert(cx.now);
@@ -86,25 +89,17 @@ impl Steps {
         )
     }
 
-    /// Whether the epoch should end now, because it has aborted slots that need not wait for a protected step.
+    /// Whether the epoch should end now, because it has aborted slots or dropped variables that need not wait for a protected step.
     pub fn must_clear_aborted_slots(&self, cx: &Context) -> bool {
-        let AbortedSlots { since: Some(_), rested_at } = self.aborted_slots else { return false };
-        let ahead = || self.order.slots.iter().take_while(|slot| !slot.pending.is_aborted_slot());
-        cx.now < rested_at || !ahead().any(|slot| is_protected(slot, cx.now, Duration::MAX))
-    }
-
-    /// Whether the first drop of a variable in the order should wait, because a protected step is running ahead of it.
-    pub fn must_delay_drop(&self, now: Duration) -> bool {
-        let is_drop =
-            |slot: &Slot| matches!(&slot.pending.kind, RequestKind::Barrier(Request::DropVariable(_)));
-        let mut ahead = self.order.slots.iter().take_while(|slot| !is_drop(slot));
-        ahead.any(|slot| is_protected(slot, now, LONGEST_WAIT_OF_A_DROP))
+        let AbortedSlots { since, rested_at, has_dropped } = self.aborted_slots;
+        let mut ahead = self.order.slots.iter().take_while(|slot| !slot.pending.is_aborted_slot());
+        since.is_some() && cx.now < rested_at
+            || (since.is_some() || has_dropped) && !ahead.any(|slot| is_protected(slot, cx.now))
     }
 }
 
-/// Whether a slot has a step that is within its protection, and has run for less than `longest`.
-fn is_protected(Slot { pending, attempt }: &Slot, now: Duration, longest: Duration) -> bool {
+/// Whether a slot has a step that is within its protection.
+fn is_protected(Slot { pending, attempt }: &Slot, now: Duration) -> bool {
     let attempt = pending.step().zip(attempt.as_ref());
-    attempt
-        .is_some_and(|(step, attempt)| now - attempt.launched < step.restart_costs.protection().min(longest))
+    attempt.is_some_and(|(step, attempt)| now - attempt.launched < step.restart_costs.protection())
 }

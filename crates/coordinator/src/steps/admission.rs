@@ -1,5 +1,6 @@
 //! Lets steps in, and turns them away without ever saying "not applied" of one that may be.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use stepwise_ledger::change::{Edit, SessionEdit};
@@ -102,14 +103,25 @@ impl Steps {
         }
     }
 
-    /// Fails all of a session's queued steps for the cluster's reasons, and any still on their way.
-    pub fn fail_queued_steps(&mut self, cx: &mut Context, id: SessionId, error: &Error) {
-        let Some(session) = self.sessions.get_mut(&id) else { return };
-        let (steps, barriers) = session.queue.drain(..).partition(|pending| pending.step().is_some());
-        session.queue = barriers;
+    /// Fails a session's steps from `first` on for the cluster's reasons, and any still on their way. Those that are running
+    /// leave aborted slots.
+    pub fn give_up(&mut self, cx: &mut Context, id: SessionId, first: CallId, error: &Error) {
+        let is_due = |pending: &PendingRequest| {
+            pending.session == id && pending.caller.call >= first && pending.step().is_some()
+        };
+        let running: Vec<_> =
+            (0..self.order.slots.len()).filter(|&at| is_due(&self.order.slots[at].pending)).collect();
+        let mut steps: VecDeque<_> = running.into_iter().map(|at| self.abort_slot(cx, at)).collect();
+        let session = self.sessions.get_mut(&id).expect("only an open session has steps");
+        let (mut queued, rest) = session.queue.drain(..).partition(is_due);
+        session.queue = rest;
+        if session.queue.is_empty() {
+            self.turns.retain(|&other| other != id);
+        }
+        steps.append(&mut queued);
         steps.iter().for_each(|pending| self.stop_counting(pending));
         for pending in &steps {
-            let step = pending.step().expect("the barriers stayed");
+            let step = pending.step().expect("only steps are given up");
             self.break_streak(cx, id, pending.caller.call, step.streak);
             let answer = self.answer_rejected(cx, step, error.clone());
             cx.out.reply(pending.caller, answer);

@@ -71,7 +71,7 @@ impl Steps {
         Some(pending)
     }
 
-    fn unqueue(&mut self, is_it: impl Fn(&PendingRequest) -> bool) -> Option<PendingRequest> {
+    pub(super) fn unqueue(&mut self, is_it: impl Fn(&PendingRequest) -> bool) -> Option<PendingRequest> {
         self.sessions.iter_mut().find_map(|(id, session)| {
             let pending = session.queue.remove(session.queue.iter().position(&is_it)?);
             if session.queue.is_empty() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stepwise_graph::GraphError;
 use stepwise_ledger::change::{Commit, Edit, SessionEdit};
 use stepwise_ledger::workspace::{KEPT_BYTES_A_STEP, weight};
-use stepwise_protocol::client::{Error, Request, SessionId};
+use stepwise_protocol::client::{Error, Request};
 use stepwise_protocol::step::Failure;
 use stepwise_protocol::{PlanId, StepKey, StepNumber};
 use stepwise_tensor::Tensor;
@@ -24,7 +24,7 @@ const FAILURE_BYTES: usize = 4096;
 /// What has become of a slot that was due.
 pub enum Settled {
     Committed(CommittedStep),
-    /// The step is still in its slot. The caller fails it, puts it back, or ends the epoch.
+    /// The step is still in its slot. The caller fails it, or ends the epoch.
     Failed(FailedAttempt),
     /// The caller performs it now.
     Barrier(Barrier),
@@ -87,7 +87,7 @@ impl Steps {
             return self.awaited_barrier(pending).map(Settled::Barrier);
         };
         cx.precedence.note_finished(attempt.key, cx.now);
-        cx.isolating.take_if(|workspace| *workspace == self.id);
+        cx.isolated.remove(&self.id);
         Some(match attempt.outcome.take().expect("it is due") {
             Ok(fetches) => {
                 let Slot { pending, attempt: Some(attempt) } = self.order.remove(at) else {
@@ -110,14 +110,11 @@ impl Steps {
         error
     }
 
-    /// Puts a step that has failed for the cluster's reasons at the front of the order, so that the end of the epoch queues
-    /// it again. Gives its session, and the error for that session's queued steps.
-    pub fn put_back(&mut self, FailedAttempt { at, failure, .. }: FailedAttempt) -> (SessionId, Error) {
-        let pending = self.order.remove(at).pending;
+    /// Fails a step for the cluster's reasons, and so its session's later steps too.
+    pub fn fail_for_now(&mut self, cx: &mut Context, FailedAttempt { at, failure, .. }: FailedAttempt) {
+        let pending = &self.order.slots[at].pending;
         let why = blame(&pending.step().expect("only steps fail").compiled.step, failure);
-        let session = pending.session;
-        self.order.slots.push_front(Slot { pending, attempt: None });
-        (session, Error::Unavailable(why.to_string()))
+        self.give_up(cx, pending.session, pending.caller.call, &Error::Unavailable(why.to_string()));
     }
 
     /// Records that a step has failed by its own fault, and answers its client. The caller must then end the epoch, or

@@ -12,7 +12,9 @@ use super::Steps;
 use super::commits::blame;
 use super::keys::KeyHash;
 use super::order::Slot;
+use super::sessions::SubmittedStep;
 use crate::context::Context;
+use crate::plans::Route;
 
 /// A step that was running during this many crashes is run alone.
 const CRASHES_TO_ISOLATE: u8 = 2;
@@ -91,6 +93,18 @@ impl Steps {
             && self.order.attempts().all(|attempt| cx.now - attempt.launched < cx.settings.patience)
     }
 
+    /// Whether another workspace's isolated step uses one of the same tasks, so that a crash could be blamed on neither. That
+    /// step may never end, so it is waited for only for a while.
+    pub(super) fn must_await_other_isolation(
+        &self,
+        cx: &Context,
+        step: &SubmittedStep,
+        route: &Route,
+    ) -> bool {
+        cx.now - step.arrived.max(step.restart_costs.restarted_at()) < cx.settings.patience
+            && cx.isolated.values().flatten().any(|&task| route.uses(task))
+    }
+
     /// Lets other steps run beside an isolated one that has been alone for long enough, since it may never end.
     pub fn end_overdue_isolation(&self, cx: &mut Context) {
         let is_overdue = |Slot { pending, attempt }: &Slot| {
@@ -98,8 +112,8 @@ impl Steps {
                 cx.now - attempt.launched >= self.crashes.longest_isolation(step.key, cx.settings.patience)
             })
         };
-        if cx.isolating == Some(self.id) && self.order.slots.iter().any(is_overdue) {
-            cx.isolating = None;
+        if cx.isolated.contains_key(&self.id) && self.order.slots.iter().any(is_overdue) {
+            cx.isolated.remove(&self.id);
         }
     }
 
@@ -112,7 +126,7 @@ impl Steps {
             if let (Some(step), Some(attempt)) = (pending.step(), attempt)
                 && attempt.route.uses(task)
                 && self.crashes.count_crash(step.key) >= CRASHES_TO_FAIL
-                && cx.isolating == Some(self.id)
+                && cx.isolated.contains_key(&self.id)
                 && self.crashes.was_task_fresh
                 && !self.crashes.was_task_shared
             {

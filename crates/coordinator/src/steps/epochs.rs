@@ -1,14 +1,17 @@
 //! What a fault and the end of an epoch do to the steps: all that has not committed goes back to its queue.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stepwise_protocol::client::SessionId;
+use stepwise_protocol::VariableId;
+use stepwise_protocol::stalls::LONG_ATTEMPT;
 
 use super::Steps;
 use super::order::{Attempt, Slot};
 use super::sessions::{PendingRequest, RequestKind};
 use crate::cluster::faults::Fault;
 use crate::context::Context;
+use crate::outbox::Caller;
 use crate::wait::Patience;
 
 impl Steps {
@@ -39,26 +42,21 @@ impl Steps {
         self.is_epoch_broken
     }
 
-    /// Counts an interruption against each running step. Gives the sessions of those that have had nothing else for too long,
-    /// or too often.
-    pub fn charge_interruption(&mut self, cx: &Context) -> Vec<SessionId> {
-        let mut worn_out = Vec::new();
-        for Slot { pending, attempt } in &mut self.order.slots {
-            let Some(attempt) = attempt else { continue };
-            if cx.now - attempt.launched >= cx.settings.patience {
-                // Whatever troubled it before was over long ago.
-                pending.patience = Patience::new(cx.now);
-                if let RequestKind::Step(step) = &mut pending.kind
-                    && step.restart_costs.note_late_fault()
-                {
-                    worn_out.push(pending.session);
-                }
-            }
-            if pending.patience.troubled_for(cx.now, cx.now) >= 2 * cx.settings.patience {
-                worn_out.push(pending.session);
-            }
-        }
-        worn_out
+    /// The first running step of each session: its caller, when it was launched, and whether that was for the first time.
+    pub fn first_attempts_of_sessions(&self) -> impl Iterator<Item = (Caller, Duration, bool)> {
+        let mut sessions = BTreeSet::new();
+        self.order.slots.iter().filter_map(move |Slot { pending, attempt }| {
+            let (step, attempt) = pending.step().zip(attempt.as_ref())?;
+            let is_first_attempt = step.restart_costs.is_first_attempt();
+            sessions.insert(pending.session).then_some((pending.caller, attempt.launched, is_first_attempt))
+        })
+    }
+
+    /// Whether a step that may yet commit is using a variable.
+    pub fn is_using(&self, variable: VariableId) -> bool {
+        let live = self.order.slots.iter().filter(|slot| !slot.pending.is_aborted_slot());
+        live.filter_map(|slot| slot.attempt.as_ref())
+            .any(|attempt| attempt.route.variables.contains(&variable))
     }
 
     /// Takes back what is in the order. The caller records the end of the epoch.
@@ -73,6 +71,10 @@ impl Steps {
                 cx.precedence.note_finished(attempt.key, cx.now);
                 let RequestKind::Step(step) = &mut pending.kind else { continue };
                 step.restart_costs.note_restart(cx.now - attempt.launched, cx.now);
+                if cx.now - attempt.launched >= LONG_ATTEMPT {
+                    // Its shards have been within reach for long, so their next outage is a new one.
+                    pending.patience = Patience::new(cx.now);
+                }
             }
             match self.sessions.get_mut(&pending.session) {
                 Some(session) if session.connection == pending.caller.connection => {
@@ -86,7 +88,7 @@ impl Steps {
         self.is_epoch_broken = false;
         self.crashes.note_epoch_ended();
         self.aborted_slots.note_cleared(cx.now);
-        cx.isolating.take_if(|workspace| *workspace == self.id);
+        cx.isolated.remove(&self.id);
     }
 
     /// Follows the rollback that is the latest change to the ledger.

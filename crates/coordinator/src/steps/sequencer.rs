@@ -183,10 +183,10 @@ impl Steps {
             return Err(Turn::Passed);
         }
         if self.needs_isolation(cx, key) {
-            if self.order.running > 0 || cx.isolating.is_some() {
+            if self.order.running > 0 || self.must_await_other_isolation(cx, self.front_step(id), route) {
                 return Err(Turn::Held);
             }
-            cx.isolating = Some(self.id);
+            cx.isolated.insert(self.id, route.tasks().collect());
         }
         let pending = self.next_of(id);
         let (attempt, has_predecessor) =
@@ -211,7 +211,7 @@ impl Steps {
             Some(
                 error
                 @ (Error::Unavailable(_) | Error::Checkpoint(_) | Error::Placement(_) | Error::Limit(_)),
-            ) => self.fail_queued_steps(cx, id, &error),
+            ) => self.give_up(cx, id, self.next_caller(id).call, &error),
             Some(error) => {
                 let pending = self.next_of(id);
                 self.stop_counting(&pending);
@@ -220,6 +220,11 @@ impl Steps {
             }
         }
         Turn::Taken
+    }
+
+    /// Whose request is at the front of a session's queue.
+    pub fn next_caller(&self, id: SessionId) -> Caller {
+        self.sessions[&id].queue.front().expect("it has its turn").caller
     }
 
     fn front_step(&self, id: SessionId) -> &SubmittedStep {
@@ -248,7 +253,7 @@ impl Steps {
         let share = (2 * window / (order.sessions_running() + usize::from(own == 0))).max(1);
         // A full window is refilled a quarter at a time, so that those steps' launches and ids share their wake-ups.
         let slack = if order.filling { 1 } else { window.div_ceil(4) };
-        cx.isolating != Some(self.id)
+        !cx.isolated.contains_key(&self.id)
             // It waits for the answers to all that has committed, and would never catch up with a busy session.
             && !order.is_waiting(|request| matches!(request, Request::DropWorkspace))
             && own + slack <= window

@@ -1,13 +1,23 @@
-//! Says which machines the steps are waiting for, and whether they would do better to go on without one.
+//! Says which machines the steps are waiting for, whether they would do better to go on without one, and which steps are stalled.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
+use stepwise_protocol::client::{CallId, Error, Request, SessionId};
+use stepwise_protocol::stalls::Waiter;
 
 use super::Steps;
+use super::order::{Attempt, Slot};
+use super::sessions::PendingRequest;
 use crate::cluster::faults::Suspect;
 use crate::context::Context;
-use crate::plans::{InstalledPlan, Plans};
+use crate::io::ConnectionId;
+use crate::outbox::Caller;
+use crate::plans::{InstalledPlan, Plans, Route};
+use crate::shards::AbsentShard;
+use crate::wait::Stall;
 
 /// A step is overdue once none of its plan has committed for this many times as long as is usual, and `LEAST_OVERDUE` more.
 const OVERDUE_FACTOR: f64 = 2.0;
@@ -25,11 +35,18 @@ impl Steps {
         now: Duration,
     ) -> impl Iterator<Item = (MachineId, Option<Duration>)> {
         let waiting = plans.installed().filter_map(move |plan| Some((plan, self.waiting_since(plan, now)?)));
-        waiting.flat_map(move |(plan, since)| {
+        // A plan that has been retired still runs the steps that it had.
+        let is_retired = move |attempt: &&Attempt| {
+            now - attempt.launched >= LEAST_OVERDUE
+                && plans.installed().all(|it| it.route.plan != attempt.route.plan)
+        };
+        let retired = self.order.attempts().filter(is_retired).flat_map(|attempt| attempt.route.machines());
+        let installed = waiting.flat_map(move |(plan, since)| {
             let usual = Duration::from_secs_f64(OVERDUE_FACTOR * plan.step_seconds.unwrap_or(0.0));
             let overdue_since = Some(since + usual + LEAST_OVERDUE).filter(|&overdue| overdue <= now);
             plan.route.machines().map(move |machine| (machine, overdue_since))
-        })
+        });
+        installed.chain(retired.map(|machine| (machine, None)))
     }
 
     /// Whether steps are waiting for something that has been silent for this long, and would do better to go on without it.
@@ -48,6 +65,109 @@ impl Steps {
         is_stalled && is_cheap
     }
 
+    /// The running steps that need something silent, or that must follow such a step.
+    pub fn stalled_attempts(&self, cx: &Context) -> Vec<Stall> {
+        let (mut stalls, mut ahead) = (Vec::new(), Vec::<(&Route, Duration, String)>::new());
+        for Slot { pending, attempt } in self.order.slots.iter().filter(|slot| slot.pending.step().is_some())
+        {
+            let Some(Attempt { route, launched, outcome, .. }) = attempt else { continue };
+            let own = match outcome {
+                None => cx
+                    .silence_among(|suspect| route.depends_on(suspect))
+                    .or_else(|| cx.silent_link_among(|machine| route.has(machine))),
+                Some(Err(failure)) if failure.is_transient => Some((*launched, failure.message.clone())),
+                Some(_) => None,
+            };
+            let inherited = || {
+                let (_, since, why) = ahead.iter().find(|(earlier, ..)| route.must_follow(earlier))?;
+                Some((*since, why.clone()))
+            };
+            let Some((since, why)) = own.or_else(inherited) else { continue };
+            stalls.push((pending.caller, since.max(*launched), why.clone()));
+            if ahead.iter().all(|(earlier, ..)| earlier.plan != route.plan) {
+                ahead.push((route, since, why));
+            }
+        }
+        stalls
+    }
+
+    /// Whether any call is waiting for its turn, in a queue or in the order.
+    pub fn has_waiting_calls(&self) -> bool {
+        !self.turns.is_empty() || self.order.slots.len() > self.order.running
+    }
+
+    /// Each session's first queued step that needs one of these shards.
+    pub fn queued_out_of_reach(&self, absent: &BTreeMap<&str, Vec<AbsentShard>>) -> Vec<Stall> {
+        let stall = |pending: &PendingRequest| {
+            let step = pending.step()?;
+            let mut variables = step.compiled.step.graph.variables().iter().enumerate();
+            let shard = variables.find_map(|(at, variable)| {
+                absent.get(variable.name.as_str())?.iter().find(|shard| step.rows.may_touch(at, &shard.rows))
+            })?;
+            Some((pending.caller, step.arrived.max(shard.since), shard.why.clone()))
+        };
+        self.sessions.values().filter_map(|session| session.queue.iter().find_map(stall)).collect()
+    }
+
+    /// Those who wait for their turn to save or to read the workspace, which takes all of its shards.
+    pub fn waiting_for_snapshots(&self) -> impl Iterator<Item = Caller> {
+        let queued = self.sessions.values().flat_map(|session| &session.queue);
+        let all = self.order.slots.iter().map(|slot| &slot.pending).chain(queued);
+        all.filter(|pending| takes_snapshot(pending)).map(|pending| pending.caller)
+    }
+
+    /// The steps, saves and pins for which `verdict` gives an error, as far as each session's first such step. It asks about a step
+    /// only if `firsts` says that a charge begins there.
+    pub fn spent_calls<I: Iterator<Item = CallId>>(
+        &self,
+        firsts: impl Fn(ConnectionId) -> I,
+        verdict: impl Fn(ConnectionId, Waiter) -> Option<Error>,
+    ) -> Vec<(SessionId, CallId, Error)> {
+        let mut spent = Vec::new();
+        for (&id, session) in &self.sessions {
+            let mut firsts = BTreeSet::from_iter(firsts(session.connection)).into_iter().peekable();
+            if firsts.peek().is_none() {
+                continue;
+            }
+            let placed = self.order.slots.iter().map(|slot| &slot.pending).filter(|it| it.session == id);
+            for pending in
+                placed.chain(&session.queue).filter(|it| it.caller.connection == session.connection)
+            {
+                let call = pending.caller.call;
+                let began = match pending.step() {
+                    Some(step) if iter::from_fn(|| firsts.next_if(|&it| it <= call)).count() > 0 => {
+                        step.arrived
+                    }
+                    None if takes_snapshot(pending) => pending.patience.arrived(),
+                    _ => continue,
+                };
+                let is_step = pending.step().is_some();
+                let Some(error) = verdict(session.connection, Waiter { call, began, is_step }) else {
+                    continue;
+                };
+                spent.push((id, call, error));
+                if is_step {
+                    break;
+                }
+            }
+        }
+        spent
+    }
+
+    /// Fails one of the [`Self::spent_calls`].
+    pub fn refuse_spent(&mut self, cx: &mut Context, id: SessionId, call: CallId, error: Error) {
+        let is_barrier =
+            |it: &PendingRequest| it.session == id && it.caller.call == call && takes_snapshot(it);
+        let barrier = match self.order.slots.iter().position(|slot| is_barrier(&slot.pending)) {
+            Some(at) => Some(self.order.remove(at).pending),
+            None => self.unqueue(is_barrier),
+        };
+        match barrier {
+            Some(barrier) => cx.out.reply(barrier.caller, Err(error)),
+            None => self.give_up(cx, id, call, &error),
+        }
+    }
+
     /// Since when a plan's steps have made no progress, if it has any that are running or waiting for its installation.
     fn waiting_since(&self, plan: InstalledPlan, now: Duration) -> Option<Duration> {
         match self
@@ -59,4 +179,8 @@ impl Steps {
             None => (!plan.is_ready && self.pending_steps > self.order.running).then_some(now),
         }
     }
+}
+
+fn takes_snapshot(pending: &PendingRequest) -> bool {
+    matches!(pending.barrier(), Some(Request::Pin | Request::Save | Request::SaveFull))
 }

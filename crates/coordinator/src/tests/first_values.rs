@@ -5,6 +5,7 @@ use stepwise_program::Placer;
 use stepwise_protocol::Part;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, Submit};
 use stepwise_protocol::control::{Chore, ChoreError, ImportFrom, Liveness, Report};
+use stepwise_protocol::stalls::Work;
 use stepwise_protocol::upload::UploadId;
 use stepwise_tensor::Tensor;
 
@@ -195,8 +196,8 @@ fn many_tiny_ranges_are_copied_together_and_their_progress_renews_patience() {
     let (machine, order) = world.loads.as_mut().unwrap().remove(0);
     world.chore(machine, order);
     world.pass(seconds(1));
-    let ping = world.call(&mut client, Request::Ping);
-    assert!(matches!(ping, Ok(Reply::AwaitsStore(Some(age))) if age <= seconds(1)), "{ping:?}");
+    let ping = world.headway(&mut client).work;
+    assert!(matches!(ping, Work::Store(Some(age)) if age <= seconds(1)), "{ping:?}");
     world.release_loads();
     assert!(world.wait(&client, call).is_ok());
 }
@@ -362,7 +363,7 @@ fn a_step_that_reads_an_upload_is_waiting_for_the_store() {
     world.send(&mut client, Request::Submit(Submit { feeds: Vec::new(), ..submit }));
     world.pass(seconds(14));
     assert_eq!(world.take_launches().len(), 1);
-    assert_eq!(world.call(&mut client, Request::Ping), Ok(Reply::AwaitsStore(None)));
+    assert_eq!(world.headway(&mut client).work, Work::Store(None));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use stepwise_protocol::client::{Error, Reply, Request};
 use stepwise_protocol::control::{ChoreError, Report};
+use stepwise_protocol::stalls::Work;
 
 use super::world::{Client, PARAMETER, World, seconds};
 
@@ -70,10 +71,10 @@ fn a_load_is_honest_work_again_once_it_gets_further() {
     world.pass(seconds(15));
     fail_a_load(&mut world);
     world.pass(seconds(2));
-    let answer = world.call(&mut client, Request::Ping);
-    assert_eq!(answer, Ok(Reply::AwaitsStore(None)), "one failure is taken for a fault");
+    assert_eq!(world.headway(&mut client).work, Work::Store(None));
+    assert!(!world.dump().contains("cannot be loaded"), "one failure is taken for a fault");
     world.pass(seconds(5));
-    assert_eq!(world.call(&mut client, Request::Ping), Ok(Reply::Troubled));
+    assert!(world.dump().contains("cannot be loaded") && world.stalled_for(&mut client, call) >= seconds(20));
     let (machine, order) = world.loads.as_ref().unwrap()[0].clone();
     world.report(machine, Report::Loading(order.id, 1));
     world.pass(seconds(60));

@@ -27,6 +27,7 @@ mod rivals;
 mod room;
 mod sharing;
 mod slow_steps;
+mod stalls;
 mod starvation;
 mod store_shares;
 mod store_waits;

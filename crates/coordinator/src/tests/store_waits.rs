@@ -5,17 +5,18 @@ use std::time::Duration;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CompiledId, Reply, Request, STEADY, SaveProgress};
 use stepwise_protocol::control::{ChoreError, Report};
+use stepwise_protocol::stalls::Work;
 use stepwise_tensor::Tensor;
 
 use super::old_disks::busy;
 use super::world::{Client, PARAMETER, World, adding, seconds};
 use crate::Input;
 
-const NO_PROGRESS: Reply = Reply::AwaitsStore(None);
+const NO_PROGRESS: Work = Work::Store(None);
 
-fn ping_after(world: &mut World, client: &mut Client, time: Duration) -> Reply {
+fn ping_after(world: &mut World, client: &mut Client, time: Duration) -> Work {
     world.pass(time);
-    world.call(client, Request::Ping).unwrap()
+    world.headway(client).work
 }
 
 /// A busy world, long after any fault, whose workspace also has a variable of so many rows.
@@ -23,7 +24,7 @@ fn with_rows(rows: usize) -> (World, Client) {
     let (mut world, mut client) = busy();
     let step = Box::new(adding("table", Tensor::scalar(0i64), rows));
     world.call(&mut client, Request::Compile(CompiledId(1), step, Placer::Cost)).unwrap();
-    assert_eq!(ping_after(&mut world, &mut client, 2 * STEADY), Reply::Done);
+    assert_eq!(ping_after(&mut world, &mut client, 2 * STEADY), Work::Machines);
     (world, client)
 }
 
@@ -49,7 +50,7 @@ fn nor_does_a_wait_for_a_load_or_the_moments_after_it() {
     assert_eq!(ping_after(&mut world, &mut client, seconds(14)), NO_PROGRESS);
     world.release_loads();
     assert_eq!(ping_after(&mut world, &mut client, STEADY / 2), NO_PROGRESS);
-    assert_eq!(ping_after(&mut world, &mut client, STEADY), Reply::Done);
+    assert_eq!(ping_after(&mut world, &mut client, STEADY), Work::Machines);
 }
 
 #[test]
@@ -57,14 +58,14 @@ fn a_large_save_may_be_silent_until_a_request_fails_and_then_only_progress_count
     let (mut world, mut client) = with_rows(1 << 20);
     world.saves = Some(Vec::new());
     world.send(&mut client, Request::Save);
-    assert_eq!(ping_after(&mut world, &mut client, seconds(60)), Reply::AwaitsStore(Some(seconds(10))));
+    assert_eq!(ping_after(&mut world, &mut client, seconds(60)), Work::Store(Some(seconds(10))));
 
     let (machine, order) = world.saves.as_mut().unwrap().remove(0);
     let progress = SaveProgress { written_bytes: 1 << 20, left_bytes: 1 << 20 };
     world.report(machine, Report::Saving(order.id, progress));
-    assert_eq!(ping_after(&mut world, &mut client, seconds(2)), Reply::AwaitsStore(Some(seconds(2))));
+    assert_eq!(ping_after(&mut world, &mut client, seconds(2)), Work::Store(Some(seconds(2))));
     world.report(machine, Report::Chore(order.id, Err(ChoreError::Store("it is silent".into()))));
-    assert_eq!(ping_after(&mut world, &mut client, seconds(9)), Reply::AwaitsStore(Some(seconds(11))));
+    assert_eq!(ping_after(&mut world, &mut client, seconds(9)), Work::Store(Some(seconds(11))));
 }
 
 #[test]
@@ -74,7 +75,7 @@ fn brief_waits_are_ordinary_work_however_many_there_are() {
         world.run(&mut client, &format!("step {round}")).unwrap();
         world.saves = Some(Vec::new());
         world.send(&mut client, Request::Save);
-        assert_eq!(ping_after(&mut world, &mut client, seconds(2)), Reply::Done);
+        assert_eq!(ping_after(&mut world, &mut client, seconds(2)), Work::Machines);
         world.release_saves();
     }
 }
@@ -100,7 +101,7 @@ fn a_long_step_is_honest_work_while_another_session_waits_for_the_store() {
     world.store_is_down = true;
     world.send(&mut other, Request::Save);
     assert_eq!(ping_after(&mut world, &mut other, seconds(11)), NO_PROGRESS);
-    assert_eq!(ping_after(&mut world, &mut client, seconds(60)), Reply::Done);
+    assert_eq!(ping_after(&mut world, &mut client, seconds(60)), Work::Machines);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_protocol::client::{Error, Reply, Request, SessionId};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{Generation, StepNumber};
+use stepwise_protocol::{Generation, StepNumber, VariableId};
 
 use super::Workspace;
 use crate::context::Context;
@@ -35,7 +35,6 @@ impl Workspace {
             _ if !cx.may_work(self.id) => false,
             Request::DropVariable(name) => {
                 !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| self.snapshots.is_saving(id))
-                    && !self.steps.must_delay_drop(cx.now)
             }
             Request::Save | Request::SaveFull | Request::Reshard(_) => {
                 !self.steps.is_barrier_waiting(|request| matches!(request, Request::DropVariable(_)))
@@ -197,12 +196,13 @@ impl Workspace {
             };
             let present = self.steps.pins_of_present(cx);
             self.snapshots.release_variable(cx, &mut self.durability, variable, &present);
+            self.shards.forget_variable(cx, variable);
             cx.edit(self.id, Edit::DropVariable(variable));
             cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
             self.plans.check_variables(cx);
             self.durability.note_change();
             self.durability.note_garbage();
-            self.end_epoch(cx);
+            self.end_epoch_after_drop(cx, variable);
         }
         // Rule: the store hears first of the drop of a saved variable, or recovery would bring that back without a word.
         let state = cx.state(self.id);
@@ -211,6 +211,17 @@ impl Workspace {
             return Ok(None);
         }
         Ok(Some(Reply::Done))
+    }
+
+    /// Tasks let a dropped variable go when they enter the next epoch. That waits for a protected step that does not use it.
+    fn end_epoch_after_drop(&mut self, cx: &mut Context, variable: VariableId) {
+        if self.steps.is_using(variable) {
+            return self.end_epoch(cx);
+        }
+        self.steps.note_dropped_variable();
+        if self.steps.must_clear_aborted_slots(cx) {
+            self.end_epoch_for_free(cx);
+        }
     }
 
     /// The store hears first, so that recovery from it lets no one back in.

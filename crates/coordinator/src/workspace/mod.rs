@@ -4,9 +4,10 @@
 //! Each part owns its state. Whatever one decides that concerns a part above it comes back as a value, and is passed on
 //! here. `inputs` hands out what arrives, and [`Workspace::advance`] then gives each part its turn. `turns` is a step's way
 //! from its queue to its answer, `barriers` are the requests that happen between two commits, and `recovery` ends epochs and
-//! rolls back. `store_waits` tells clients whether a wait is getting anywhere.
+//! rolls back. `headway` and `store_waits` tell clients whether a wait is getting anywhere.
 
 mod barriers;
+mod headway;
 mod inputs;
 mod recovery;
 mod store_waits;
@@ -20,6 +21,7 @@ use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::control::{Command, NewEpoch};
 use stepwise_protocol::{Epoch, WorkspaceId};
 
+use self::headway::Accounts;
 use self::store_waits::StoreWaits;
 use crate::context::Context;
 use crate::durability::{Unrecorded, WorkspaceDurability};
@@ -40,6 +42,7 @@ pub(super) struct Workspace {
     snapshots: Snapshots,
     shards: Shards,
     monitor: Monitor,
+    accounts: Accounts,
     store_waits: StoreWaits,
     /// The coordinator asks it directly about sessions, witnesses and replies.
     pub durability: WorkspaceDurability,
@@ -63,6 +66,7 @@ impl Workspace {
             snapshots: Snapshots::new(cx, id),
             shards: Shards::new(cx, id),
             monitor: Monitor::new(id),
+            accounts: Accounts::default(),
             store_waits: StoreWaits::default(),
             durability: WorkspaceDurability::new(cx, id),
             metadata_bytes: 0,
@@ -105,10 +109,10 @@ impl Workspace {
         self.advance_shards(cx);
         let budget = self.budget();
         let waits = self.plans.advance_compiles(cx, &mut self.shards, &mut self.durability, budget);
-        self.note_waits(cx, &waits);
+        self.note_waits(cx, waits);
         let is_open = |session| self.steps.connection_of(session).is_some();
-        let wait = self.plans.first_values_mut().answer_upload_requests(cx, is_open);
-        self.note_waits(cx, &wait);
+        let waits = self.plans.first_values_mut().answer_upload_requests(cx, is_open);
+        self.note_waits(cx, waits);
         self.steps.claim_precedence(cx);
         self.settle_due_slots(cx);
         let interruption = self.shards.advance_streams(cx, self.steps.has_writers());
@@ -118,8 +122,7 @@ impl Workspace {
         }
         self.steps.stop_filling();
         if self.dropped_by.is_none() {
-            let waits = self.shards.answer_moves(cx);
-            self.note_waits(cx, &waits);
+            self.advance_moves(cx);
             self.advance_snapshots(cx);
             self.advance_durability(cx);
             self.advance_trace(cx);
@@ -149,6 +152,8 @@ impl Workspace {
         self.steps.spread_watermark(cx, &self.shards, &self.snapshots);
         self.appoint_witnesses(cx);
         self.note_store_waits(cx);
+        self.watch_for_stalls(cx);
+        self.give_up_spent_calls(cx);
     }
 
     fn advance_shards(&mut self, cx: &mut Context) {
@@ -164,6 +169,16 @@ impl Workspace {
         let interruption = self.shards.review_copies(cx, &needs);
         self.interrupt_for_shards(cx, interruption);
         self.shards.load_shards(cx);
+    }
+
+    fn advance_moves(&mut self, cx: &mut Context) {
+        for (caller, since) in self.shards.take_undone_moves() {
+            self.accounts.note_undone(caller, since, cx.now);
+        }
+        let now = cx.now;
+        let waits =
+            self.shards.answer_moves(cx, |connection, waiter| self.accounts.verdict(connection, waiter, now));
+        self.note_waits(cx, waits);
     }
 
     fn advance_snapshots(&mut self, cx: &mut Context) {
@@ -182,7 +197,7 @@ impl Workspace {
             self.snapshots.finish_first_save(cx, &mut self.durability, outcome);
         }
         let waits = self.snapshots.take_waits();
-        self.note_waits(cx, &waits);
+        self.note_waits(cx, waits);
         self.snapshots.watch_store(cx, &mut self.durability);
         self.snapshots.advance_scrub(cx, &mut self.durability);
     }
@@ -201,7 +216,8 @@ impl Workspace {
             progress
         });
         if let Err(wait) = progress {
-            self.note_waits(cx, [&wait]);
+            let waits: Vec<_> = self.snapshots.save_callers().map(|caller| (caller, wait.clone())).collect();
+            self.note_waits(cx, waits);
             let error = self.snapshots.charge_wait_to_first_save(cx, wait)?;
             if self.shards.dismiss_successors(cx) {
                 self.end_epoch(cx);
@@ -224,9 +240,6 @@ impl Workspace {
             imports: self.plans.first_values().import_serials().collect(),
         };
         self.durability.advance(cx, self.steps.pending_steps() > 0, unrecorded);
-        if self.durability.are_witnesses_late(cx) {
-            self.monitor.note_trouble(cx.now);
-        }
     }
 
     fn advance_trace(&mut self, cx: &mut Context) {
@@ -244,10 +257,6 @@ impl Workspace {
         chosen.iter().for_each(|witness| self.enter(cx, witness.machine));
         cx.edit(self.id, Edit::Witnesses(chosen));
         self.durability.note_change();
-    }
-
-    fn note_waits<'a>(&mut self, cx: &Context, waits: impl IntoIterator<Item = &'a Wait>) {
-        waits.into_iter().for_each(|wait| self.monitor.note_wait(wait, self.shards.is_loading(), cx.now));
     }
 
     /// Fails whatever is still waiting, and frees all that the workers hold.

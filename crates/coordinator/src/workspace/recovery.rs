@@ -21,7 +21,7 @@ impl Workspace {
     /// Tells every part of a fault. `is_shared` says whether it hit several workspaces.
     pub fn note_fault(&mut self, cx: &mut Context, fault: Fault, is_shared: bool) {
         if fault.machine().is_some_and(|machine| self.shards.was_told(machine)) {
-            self.monitor.note_trouble(cx.now);
+            self.accounts.note_fault(cx.now);
         }
         // What held no shard and ran no step takes nothing with it. So of many such losses, only the first costs an epoch.
         if self.shards.note_fault(cx, fault) {
@@ -56,18 +56,22 @@ impl Workspace {
         if !self.steps.is_epoch_broken() {
             return;
         }
-        self.monitor.note_trouble(cx.now);
+        self.accounts.note_fault(cx.now);
         if let Some(error) = self.steps.charge_crash(cx) {
             self.monitor.note_failure(&error);
         }
-        let worn_out = self.steps.charge_interruption(cx);
         self.end_epoch(cx);
-        let error = Error::Unavailable("the step was interrupted by one failure after another".into());
-        worn_out.into_iter().for_each(|session| self.steps.fail_queued_steps(cx, session, &error));
+        self.give_up_spent_calls(cx);
     }
 
-    /// Drops all uncommitted work. The steps go back to their queues, and their clients notice nothing.
+    /// Drops all uncommitted work, and charges the running steps with that. They go back to their queues.
     pub(super) fn end_epoch(&mut self, cx: &mut Context) {
+        self.note_restarts(cx);
+        self.end_epoch_for_free(cx);
+    }
+
+    /// The same, for a cause from which a step is protected in the end, and which therefore must not wear it out.
+    pub(super) fn end_epoch_for_free(&mut self, cx: &mut Context) {
         self.abort_steps(cx);
         cx.edit(self.id, Edit::Epoch);
         log_in!(info, cx.state(self.id), "began an epoch");

@@ -1,14 +1,15 @@
 //! Says when a client that waits for the store last got anywhere.
 //!
-//! A wait for workers is honest work until the leader notices a fault, because machines are pinged. Nothing watches the
+//! A wait for workers is honest work for as long as they answer the leader's pings. Nothing watches the
 //! store in that way, so here the burden of proof is reversed: the wait renews a client's patience only by progress, and
 //! only from when that happened. A store that hangs, or fails now and then, needs no rule of its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_protocol::client::{CallId, Reply, Request, STEADY};
+use stepwise_protocol::client::{CallId, Request, STEADY};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
+use stepwise_protocol::stalls::{EVERY_CALL, Work};
 
 use super::Workspace;
 use crate::context::Context;
@@ -47,7 +48,7 @@ impl StoreWaits {
     fn note_waits(&mut self, waits: impl Iterator<Item = StoreWait>, now: Duration) {
         self.waits = waits.map(|wait| (wait, self.waits.get(&wait).copied().unwrap_or(now))).collect();
         self.delayed_at.retain(|_, at| now - *at < STEADY);
-        let long = self.waits.iter().filter(|(_, since)| now - **since >= BRIEF);
+        let long = self.waits.iter().filter(|(_, since)| is_long(**since, now));
         self.delayed_at.extend(long.map(|(&(connection, _), _)| (connection, now)));
     }
 
@@ -96,16 +97,13 @@ impl StoreWaits {
 }
 
 impl Workspace {
-    /// Tells a client whether its calls are waiting for honest work.
-    pub fn answer_ping(&self, cx: &Context, connection: ConnectionId) -> Reply {
-        if self.monitor.is_troubled(cx.now) {
-            Reply::Troubled
-        } else if self.store_waits.delayed_at.contains_key(&connection) {
-            let bytes = self.store_work_bytes(cx);
-            Reply::AwaitsStore(self.store_waits.progress_age(bytes, self.steps.is_reading_upload(), cx.now))
-        } else {
-            Reply::Done
+    /// Whether a client is waiting for the store, and if so when that last got anywhere.
+    pub(super) fn work_of(&self, cx: &Context, connection: ConnectionId) -> Work {
+        if !self.store_waits.delayed_at.contains_key(&connection) {
+            return Work::Machines;
         }
+        let bytes = self.store_work_bytes(cx);
+        Work::Store(self.store_waits.progress_age(bytes, self.steps.is_reading_upload(), cx.now))
     }
 
     /// The most work that any wait for the store could be for: all the variables, and those that are being made.
@@ -135,5 +133,27 @@ impl Workspace {
             .chain(self.durability.callers(cx));
         let own = callers.map(|caller| (caller.connection, Some(caller.call)));
         self.store_waits.note_waits(own.chain(held), cx.now);
+        self.charge_store_waits(cx);
     }
+
+    /// A wait that cannot be getting anywhere is a stall. So is the start of any long one, which passed for ordinary work.
+    fn charge_store_waits(&mut self, cx: &Context) {
+        let mut long = self.store_waits.waits.iter().filter(|(_, since)| is_long(**since, cx.now)).peekable();
+        if long.peek().is_none() {
+            return;
+        }
+        let is_small = self.store_work_bytes(cx) < BULK_BYTES;
+        for (&(connection, call), &since) in long {
+            let until = if is_small { cx.now } else { since + BRIEF };
+            let stalls = self.accounts.store_stalls_of(connection);
+            match call {
+                Some(call) => stalls.note_lone_stall(call, since..until),
+                None => stalls.note_stall(EVERY_CALL, since..until),
+            }
+        }
+    }
+}
+
+fn is_long(since: Duration, now: Duration) -> bool {
+    now - since >= BRIEF
 }

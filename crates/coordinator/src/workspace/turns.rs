@@ -51,10 +51,12 @@ impl Workspace {
         match self.prepare_step(cx, session) {
             Ok(_) if self.shards.holds_steps_back() => Turn::Passed,
             Ok((step, route)) => self.launch_step(cx, session, step, &route),
-            Err(Wait::Busy) if self.steps.goes_first(session, cx.now) => Turn::Held,
             Err(wait) => {
-                self.note_waits(cx, [&wait]);
-                self.steps.wait_or_fail(cx, session, wait)
+                self.note_waits(cx, [(self.steps.next_caller(session), wait.clone())]);
+                match wait {
+                    Wait::Busy if self.steps.goes_first(session, cx.now) => Turn::Held,
+                    wait => self.steps.wait_or_fail(cx, session, wait),
+                }
             }
         }
     }
@@ -109,7 +111,7 @@ impl Workspace {
             }
         }
         if self.steps.must_clear_aborted_slots(cx) {
-            self.end_epoch(cx);
+            self.end_epoch_for_free(cx);
         }
         self.steps.note_durable(cx);
         self.monitor.note_durable(cx, self.durability.proven_change_count(cx.state(self.id)));
@@ -118,6 +120,7 @@ impl Workspace {
     fn answer_commit(&mut self, cx: &mut Context, committed: CommittedStep) {
         let CommittedStep { key, number, caller, request_key, planned, route, arrived, launched, fetches } =
             committed;
+        self.accounts.note_commit(caller, cx.now);
         let times = StepTimes { number, root: route.root, arrived, launched, recorded: cx.now };
         self.monitor.note_traced_outcome(key, Ok(()));
         self.monitor.note_commit(cx, times, &request_key, &planned.step, &fetches);
@@ -138,11 +141,7 @@ impl Workspace {
 
     fn fail_step(&mut self, cx: &mut Context, failed: FailedAttempt) {
         if failed.failure.is_transient {
-            // It failed for the cluster's reasons, and so its session's later steps fail too.
-            let (session, error) = self.steps.put_back(failed);
-            self.monitor.note_trouble(cx.now);
-            self.end_epoch(cx);
-            self.steps.fail_queued_steps(cx, session, &error);
+            self.steps.fail_for_now(cx, failed);
         } else if failed.failure.is_out_of_memory && self.plans.run_singly(failed.plan, cx.now) {
             // It may have run out only because of the steps in flight behind it.
             self.end_epoch(cx);

@@ -30,7 +30,7 @@ pub(super) fn value(py: Python<'_>, outcome: Outcome) -> PyResult<Bound<'_, PyAn
             trace.align_clocks();
             py.detach(|| (trace.summary(), trace.to_perfetto())).into_bound_py_any(py)
         }
-        Reply::Done | Reply::Troubled | Reply::AwaitsStore(_) => Ok(py.None().into_bound(py)),
+        Reply::Done | Reply::Headway(_) => Ok(py.None().into_bound(py)),
         other => Ok(plain(py, &other)?.call_method0("popitem")?.get_item(1)?),
     }
 }

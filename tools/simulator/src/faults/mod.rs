@@ -141,6 +141,21 @@ pub const LINKS: &[Fault] = &[
     tasks::FREEZE,
 ];
 
+/// Those that may keep coming back.
+pub const RELAPSES: &[Fault] = &[
+    machines::FREEZE,
+    machines::FREEZE,
+    machines::FREEZE,
+    machines::CRASH,
+    tasks::FREEZE,
+    tasks::CRASH_COMPUTE,
+    masters::DEPOSE,
+    masters::FREEZE,
+    network::BREAK,
+    network::CUT,
+    network::CUT_WORKERS,
+];
+
 /// Those that destroy parts for good.
 pub const STORE_LOSSES: &[Fault] = &[store::UNSHARED, store::PUT_BACK, store::CORRUPT];
 
@@ -266,6 +281,7 @@ pub struct Nemesis {
     storm: Duration,
     longest_gap_ms: u64,
     longest_fault_ms: u64,
+    relapses: bool,
     random: Random,
     /// Latest first.
     repairs: Vec<(Duration, Fault, Injection)>,
@@ -273,7 +289,7 @@ pub struct Nemesis {
 
 impl Nemesis {
     pub fn new(scenario: &Scenario, random: Random) -> Self {
-        let &Scenario { cue, copies, storm, longest_gap_ms, longest_fault_ms, .. } = scenario;
+        let &Scenario { cue, copies, storm, longest_gap_ms, longest_fault_ms, relapses, .. } = scenario;
         let (faults, struck, repairs) = (scenario.faults.clone(), Vec::new(), Vec::new());
         Self {
             struck,
@@ -284,6 +300,7 @@ impl Nemesis {
             storm,
             longest_gap_ms,
             longest_fault_ms,
+            relapses,
             random,
             repairs,
         }
@@ -294,6 +311,9 @@ impl Nemesis {
     /// Most of the time nothing is in flight, so most faults wait for a cue. One that comes hard on the heels
     /// of another lands in the middle of its recovery.
     pub fn rage(&mut self, world: &mut World) -> Result<(), Violation> {
+        if self.relapses {
+            return self.relapse(world);
+        }
         while world.env.now() < self.storm {
             if self.struck.is_empty() || self.random.chance(0.7) {
                 let gap = self.random.span(self.longest_gap_ms / 16, self.longest_gap_ms);
@@ -324,6 +344,31 @@ impl Nemesis {
         Ok(())
     }
 
+    /// Strikes, repairs and strikes again. Each strike makes the same random choices, and so finds the same place.
+    fn relapse(&mut self, world: &mut World) -> Result<(), Violation> {
+        let (fault, choices) = (self.faults[0], self.random.fork());
+        let calm = self.random.span(1_000, 60_000);
+        self.wait(world, calm, None)?;
+        while world.env.now() < self.storm {
+            if let Some(injection) = (fault.strike)(world, &mut choices.clone()) {
+                self.note_strike(fault, &injection, world);
+                self.repairs.push((Duration::MAX, fault, injection));
+            }
+            let length = self.random.span(self.longest_fault_ms / 2, self.longest_fault_ms);
+            self.wait(world, length, None)?;
+            self.repair(world);
+            let lull = self.random.span(self.longest_gap_ms / 2, self.longest_gap_ms);
+            self.wait(world, lull, None)?;
+        }
+        Ok(())
+    }
+
+    fn note_strike(&mut self, fault: Fault, injection: &Injection, world: &mut World) {
+        world.env.trace(format_args!("FAULT {}: {}", fault.name, injection.target));
+        self.struck.push(fault);
+        world.env.timesheet.iter_mut().for_each(|timesheet| timesheet.faults += 1);
+    }
+
     fn strike(&mut self, world: &mut World) {
         let Some(mut fault) = self.random.pick(&self.faults) else { return };
         let must_be_survived = self.copies == Copies::Enough && fault.harm > Harm::Time;
@@ -334,9 +379,7 @@ impl Nemesis {
             fault.harm = Harm::Time;
         }
         let Some(injection) = (fault.strike)(world, &mut self.random) else { return };
-        world.env.trace(format_args!("FAULT {}: {}", fault.name, injection.target));
-        self.struck.push(fault);
-        world.env.timesheet.iter_mut().for_each(|timesheet| timesheet.faults += 1);
+        self.note_strike(fault, &injection, world);
         let until = world.env.now() + self.random.span(self.longest_fault_ms / 128, self.longest_fault_ms);
         if must_be_survived {
             self.harmed_until = until + AFTERMATH;

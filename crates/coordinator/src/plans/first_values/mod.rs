@@ -157,7 +157,7 @@ impl FirstValues {
         &mut self,
         cx: &mut Context,
         is_open: impl Fn(SessionId) -> bool,
-    ) -> Option<Wait> {
+    ) -> Vec<(Caller, Wait)> {
         self.uploads.answer_requests(cx, self.id, is_open)
     }
 

@@ -74,9 +74,11 @@ impl Uploads {
         cx: &mut Context,
         workspace: WorkspaceId,
         is_open: impl Fn(SessionId) -> bool,
-    ) -> Option<Wait> {
+    ) -> Vec<(Caller, Wait)> {
         self.waiting.retain(|(request, _)| is_open(request.session));
-        self.waiting.first()?;
+        if self.waiting.is_empty() {
+            return Vec::new();
+        }
         let machines = machines_for_uploads(cx);
         let wait = Wait::Trouble(cx.now, "no machine is up that could take the values".into());
         for (request, mut patience) in std::mem::take(&mut self.waiting) {
@@ -89,7 +91,7 @@ impl Uploads {
                 self.waiting.push((request, patience));
             }
         }
-        machines.is_empty().then_some(wait)
+        self.waiting.iter().map(|(request, _)| (request.caller, wait.clone())).collect()
     }
 
     fn grant(

@@ -143,6 +143,7 @@ impl World {
                 | (_, Some(held), Chore::Load(_) | Chore::LoadSuccessor(_) | Chore::Import(_)) => {
                     held.push((machine, order))
                 }
+                (.., Chore::Copy(_)) if self.holds_copies => {}
                 _ => self.chore(machine, order),
             },
             _ => {}

@@ -16,6 +16,7 @@ use stepwise_protocol::control::{
     Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, InstalledPart, Join, Liveness, Memo,
     NewEpoch, Recipe, Report, SaveOrder, SlowLink, TaskHealth,
 };
+use stepwise_protocol::stalls::{Headway, Waiter};
 use stepwise_protocol::step::Launch;
 use stepwise_protocol::{
     ChangeCount, ClusterId, Generation, Incarnation, Part, Rows, ShardId, StepNumber, Term, Version,
@@ -41,6 +42,7 @@ pub struct Agent {
     pub unreachable: Vec<MachineId>,
     /// What it says of its task.
     pub liveness: Liveness,
+    pub is_overdue: bool,
     pub slow_link: Option<SlowLink>,
     /// Those of its newest plan.
     pub peers: Vec<MachineId>,
@@ -87,6 +89,8 @@ pub struct World {
     pub listings: Option<Vec<Input>>,
     /// While the planner is slow, its answers wait here.
     pub plans: Option<Vec<Input>>,
+    /// No pass of a stream ever ends.
+    pub holds_copies: bool,
     pub chores: Vec<ChoreOrder>,
     /// Every record that the log has taken at once.
     pub records: Vec<Record>,
@@ -167,6 +171,7 @@ impl World {
             loads: None,
             listings: None,
             plans: None,
+            holds_copies: false,
             chores: Vec::new(),
             records: Vec::new(),
             closed: Vec::new(),
@@ -415,6 +420,19 @@ impl World {
         self.wait(client, call)
     }
 
+    pub fn headway(&mut self, client: &mut Client) -> Headway {
+        let Ok(Reply::Headway(headway)) = self.call(client, Request::Ping) else {
+            panic!("it has no session")
+        };
+        headway
+    }
+
+    /// How long the leader says that a call has been stalled, or would have been if it had been made at the start.
+    pub fn stalled_for(&mut self, client: &mut Client, call: CallId) -> Duration {
+        let Headway { stalls, now, .. } = self.headway(client);
+        stalls.stalled_for(Waiter { call, began: Duration::ZERO, is_step: true }, now)
+    }
+
     /// Runs a step, and gives its number.
     pub fn run(&mut self, client: &mut Client, key: &str) -> Result<u64, Error> {
         let step = number(self.call(client, step(key, 1, client.streak)))?;
@@ -443,8 +461,9 @@ impl World {
     }
 
     pub fn health(&self, machine: usize) -> Health {
-        let Agent { life, liveness, .. } = self.agents[machine];
-        let task = TaskHealth { incarnation: Incarnation(life), liveness, ..TaskHealth::default() };
+        let Agent { life, liveness, is_overdue, .. } = self.agents[machine];
+        let task =
+            TaskHealth { incarnation: Incarnation(life), liveness, is_overdue, ..TaskHealth::default() };
         Health {
             tasks: vec![task],
             slow_link: self.agents[machine].slow_link,

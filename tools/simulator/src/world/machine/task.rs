@@ -85,8 +85,8 @@ impl TaskProcess {
     }
 
     pub fn health(&self) -> TaskHealth {
-        let liveness = self.watchdog.liveness();
-        TaskHealth { incarnation: self.incarnation, liveness, ..TaskHealth::default() }
+        let (liveness, is_overdue) = (self.watchdog.liveness(), self.watchdog.is_overdue());
+        TaskHealth { incarnation: self.incarnation, liveness, is_overdue, ..TaskHealth::default() }
     }
 
     pub fn queue(&mut self, message: ToTask) {
@@ -103,10 +103,12 @@ impl TaskProcess {
         std::mem::take(&mut self.said)
     }
 
-    /// Reads its heartbeat. True if its liveness has changed.
+    /// Reads its heartbeat. True if the leader should hear of a change at once.
     pub fn tick(&mut self, env: &mut Env) -> bool {
         self.flush(env);
+        let was_overdue = self.watchdog.is_overdue();
         self.watchdog.tick(self.is_running(), || Activity::Halted, Slack::NONE)
+            || self.watchdog.is_overdue() != was_overdue
     }
 
     /// It may die in the middle of a write.

@@ -1,0 +1,93 @@
+//! Says when a call has waited too long, across all the connections and leaders that it has been sent to.
+//!
+//! Time counts against a call unless a leader vouches for it, and so do the stalls that the leader reports.
+
+use std::time::Duration;
+
+use stepwise_protocol::client::CallId;
+use stepwise_protocol::stalls::{EVERY_CALL, Headway, LONG_ATTEMPT, Stalls, UNNOTICED, Work};
+
+/// This much of each link after the first goes on taking up the calls again, whatever its leader says.
+const RESUMING: Duration = Duration::from_millis(2500);
+
+/// What one session's calls have been charged with.
+#[derive(Debug, Default)]
+pub(super) struct Account {
+    /// What the client has seen for itself, and what the leaders of earlier links reported.
+    own: Stalls,
+    /// What this link's leader last reported.
+    reported: Stalls,
+    /// All the time since this counts, until a leader vouches for it.
+    vouched_at: Duration,
+    /// When the session was opened on its link, if it is open.
+    opened_at: Option<Duration>,
+    has_lost_link: bool,
+    /// When a step last committed.
+    committed_at: Option<Duration>,
+}
+
+impl Account {
+    /// The leader could not see the calls until now, and what kept the session shut was no honest work.
+    pub fn note_opened(&mut self, now: Duration) {
+        self.note_silence(self.vouched_at, now);
+        if self.has_lost_link {
+            self.own.note_stall(EVERY_CALL, now..now + RESUMING);
+        }
+        self.vouched_at = now;
+        self.opened_at = Some(now);
+    }
+
+    /// What was under way on a link begins again on the next.
+    pub fn note_link_lost(&mut self, heard_at: Duration) {
+        let Some(opened_at) = self.opened_at.take() else { return };
+        self.has_lost_link = true;
+        self.own.add(&std::mem::take(&mut self.reported), |time| time);
+        self.own.note_undone(EVERY_CALL, opened_at..heard_at);
+        // The step after that one has had only a short attempt, and is charged as the leader would charge it.
+        if let Some(committed_at) = self.committed_at.filter(|&at| heard_at < at + LONG_ATTEMPT) {
+            self.own.note_stall(EVERY_CALL, committed_at.max(heard_at.saturating_sub(UNNOTICED))..heard_at);
+        }
+    }
+
+    pub fn note_silence(&mut self, since: Duration, now: Duration) {
+        self.own.forget_old(now);
+        self.own.note_stall(EVERY_CALL, since..now);
+    }
+
+    /// Notes that no call has been waiting until now.
+    pub fn note_idle(&mut self, now: Duration) {
+        if self.opened_at.is_some() {
+            self.vouched_at = now;
+        }
+    }
+
+    pub fn note_commit(&mut self, step: CallId, now: Duration) {
+        self.committed_at = Some(now);
+        self.own.note_commit(step, now);
+        self.reported.note_commit(step, now);
+    }
+
+    /// Takes in the answer to a ping that was sent at `pinged_at`.
+    pub fn note_headway(&mut self, Headway { work, stalls, now }: &Headway, pinged_at: Duration) {
+        if self.opened_at.is_none() {
+            return;
+        }
+        self.reported = Stalls::default();
+        self.reported.add(stalls, |time| pinged_at.saturating_sub(now.saturating_sub(time)));
+        let age = match *work {
+            Work::Machines => Some(Duration::ZERO),
+            Work::Store(age) => age,
+        };
+        if let Some(age) = age {
+            self.vouched_at = self.vouched_at.max(pinged_at.saturating_sub(age));
+        }
+    }
+
+    /// All that counts against the calls now.
+    pub fn charges(&self, now: Duration) -> Stalls {
+        let mut charges = self.own.clone();
+        charges.add(&self.reported, |time| time);
+        charges.note_stall(EVERY_CALL, self.vouched_at..now);
+        charges
+    }
+}

@@ -1,0 +1,274 @@
+//! A call that gets nowhere ends in time, and trouble is charged only to the calls that it touches.
+
+use std::time::Duration;
+
+use stepwise_graph::NodeId;
+use stepwise_program::{MachineId, Placer};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Move, Reply, Request, Submit};
+use stepwise_protocol::control::{Health, Report};
+use stepwise_protocol::stalls::Work;
+use stepwise_protocol::step::{Failure, Launch};
+use stepwise_tensor::Tensor;
+
+use super::sharing::{adding_to, client_of, reading_v};
+use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, number, seconds};
+
+/// A world in which "v" has been written, and launches are held.
+fn started() -> (World, Client) {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "first").unwrap();
+    world.pass(seconds(20));
+    world.take_launches();
+    (world, client)
+}
+
+fn freeze(world: &mut World, machine: usize, millis: u64) {
+    world.agents[machine].stalled = Some(Vec::new());
+    world.pass(Duration::from_millis(millis));
+    world.wake(machine);
+}
+
+/// Repeats `trouble` until a call has its answer, which must be within 30 seconds.
+fn answer_under(world: &mut World, client: &Client, call: CallId, trouble: impl Fn(&mut World)) -> Outcome {
+    let began = world.now;
+    loop {
+        trouble(world);
+        assert!(world.now - began <= seconds(30), "the call has no answer in time");
+        if let Some(outcome) = world.reply(client, call) {
+            return outcome;
+        }
+    }
+}
+
+/// Puts both shards of a variable on one machine.
+fn gather(world: &mut World, client: &mut Client, name: &str, machine: usize) {
+    let (shards, to) = (vec![(name.into(), 0), (name.into(), 1)], Some(format!("task-{machine}")));
+    assert_eq!(world.call(client, Request::Move(Move { shards, to })), Ok(Reply::Done));
+}
+
+/// Two sessions whose steps add to "v" and to "far", which is alone on the second machine.
+fn apart() -> (World, Client, Client) {
+    let mut world = World::new();
+    let (mut near, mut far) = (world.client("near"), client_of(&mut world, "w", None, adding_to("far")));
+    gather(&mut world, &mut near, "v", PARAMETER);
+    gather(&mut world, &mut far, "far", 1);
+    world.run(&mut near, "first").unwrap();
+    world.run(&mut far, "first").unwrap();
+    world.take_launches();
+    (world, near, far)
+}
+
+#[test]
+fn a_step_fails_in_time_on_a_machine_that_keeps_freezing() {
+    for freezes in
+        [&[800][..], &[2500], &[1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 4000]]
+    {
+        let (mut world, mut client) = started();
+        let (calls, turn) =
+            ([world.submit(&mut client, "a"), world.submit(&mut client, "b")], std::cell::Cell::new(0));
+        let outcome = answer_under(&mut world, &client, calls[0], |world| {
+            freeze(world, PARAMETER, freezes[turn.replace(turn.get() + 1) % freezes.len()]);
+            if world.agents[PARAMETER].connection.is_none() {
+                world.join(PARAMETER);
+            }
+        });
+        assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+        assert!(matches!(world.reply(&client, calls[1]), Some(Err(Error::Unavailable(_)))));
+        // It was told that nothing was applied, so a report that comes now must change nothing.
+        world.take_launches().iter().for_each(|launch| world.stage(launch));
+        assert_eq!(world.history(&mut client), ["first"]);
+    }
+}
+
+#[test]
+fn a_step_fails_in_time_on_a_task_that_keeps_freezing() {
+    let (mut world, mut client) = started();
+    let call = world.submit(&mut client, "a");
+    let outcome = answer_under(&mut world, &client, call, |world| {
+        world.pass(Duration::from_millis(500));
+        world.agents[PARAMETER].is_overdue = true;
+        world.pass(Duration::from_millis(300));
+        world.agents[PARAMETER].is_overdue = false;
+    });
+    assert!(matches!(outcome, Err(Error::Unavailable(why)) if why.contains("task-0")));
+}
+
+#[test]
+fn a_link_that_keeps_stalling_is_charged_to_the_steps_that_cross_it() {
+    let (mut world, mut client) = started();
+    let call = world.submit(&mut client, "a");
+    let before = world.stalled_for(&mut client, call);
+    for _ in 0..2 {
+        world.pass(seconds(3));
+        for (machine, peer) in [(0, 1), (1, 0)] {
+            let health = Health { stalled: vec![MachineId(peer)], ..world.health(machine) };
+            world.report(machine, Report::Heartbeat(health));
+        }
+    }
+    world.pass(seconds(1));
+    assert!((seconds(3)..seconds(5)).contains(&(world.stalled_for(&mut client, call) - before)));
+}
+
+#[test]
+fn a_step_of_an_hour_outlasts_a_freeze_now_and_then() {
+    let (mut world, mut client) = started();
+    let call = world.submit(&mut client, "long");
+    let launch = world.take_launches().remove(0);
+    for _ in 0..120 {
+        world.pass(seconds(29));
+        freeze(&mut world, PARAMETER, 1000);
+    }
+    world.stage(&launch);
+    assert_eq!(number(world.wait(&client, call)), Ok(2));
+}
+
+#[test]
+fn a_step_or_a_save_whose_shard_is_gone_fails_in_time_however_far_back_it_is() {
+    let (mut world, mut near, _) = apart();
+    world.call(&mut near, Request::Compile(CompiledId(1), Box::new(adding_to("far")), Placer::Cost)).unwrap();
+    world.disconnect(1);
+    let ahead: Vec<_> = (0..20).map(|key| world.submit(&mut near, &key.to_string())).collect();
+    let (compiled, feeds) = (CompiledId(1), vec![Tensor::scalar(1i64)]);
+    let step = Submit { compiled, key: "far".into(), feeds, streak: 0, resent: false, doomed: false };
+    let [save, innocent] = [world.send(&mut near, Request::Save), world.submit(&mut near, "innocent")];
+    let step = world.send(&mut near, Request::Submit(step));
+    assert!(matches!(world.wait(&near, step), Err(Error::Unavailable(why)) if why.contains("'far'")));
+    assert!(matches!(world.reply(&near, save), Some(Err(Error::Unavailable(_)))));
+
+    for call in ahead.into_iter().chain([innocent]) {
+        world.take_launches().iter().for_each(|launch| world.stage(launch));
+        assert!(world.wait(&near, call).is_ok());
+    }
+}
+
+#[test]
+fn a_long_step_is_charged_nothing_for_a_shard_that_it_does_not_use() {
+    let (mut world, mut near, mut far) = apart();
+    world.disconnect(1);
+    world.pass(seconds(10));
+    let long = world.submit(&mut near, "long");
+    for _ in 0..2 {
+        assert!(matches!(world.run(&mut far, "b"), Err(Error::Unavailable(_))));
+        far.streak += 1;
+    }
+    assert!(world.stalled_for(&mut far, CallId(u64::MAX)) > seconds(20));
+    assert!(world.stalled_for(&mut near, long) < seconds(1));
+    assert_eq!(world.headway(&mut near).work, Work::Machines);
+}
+
+/// Lets `pester` have a turn each second, until an attempt at the step that is running has been left alone for 30 seconds.
+fn finish_beside(world: &mut World, mut pester: impl FnMut(&mut World, Vec<Launch>)) {
+    let (mut attempt, began) = ((world.take_launches().remove(0), world.now), world.now);
+    while world.now - attempt.1 < seconds(30) {
+        assert!(world.now - began < seconds(150), "the long step is starved");
+        world.pass(seconds(1));
+        let (own, others): (Vec<_>, _) =
+            world.take_launches().into_iter().partition(|launch| launch.plan == attempt.0.plan);
+        own.into_iter().for_each(|launch| attempt = (launch, world.now));
+        pester(world, others);
+        let held = world.launches.as_ref().unwrap();
+        if held.iter().any(|launch| launch.plan == attempt.0.plan) {
+            attempt.1 = world.now;
+        }
+    }
+    world.stage(&attempt.0);
+}
+
+#[test]
+fn a_long_step_finishes_beside_a_session_whose_data_keeps_failing() {
+    let mut world = World::new();
+    let mut evaluator = client_of(&mut world, "w", None, reading_v());
+    let mut trainer = client_of(&mut world, "w", None, adding_to("other"));
+    world.take_launches();
+    let (long, mut call) = (world.submit(&mut evaluator, "long"), world.submit(&mut trainer, "batch"));
+    let (mut failures, mut asked_at) = (0, world.now);
+    let first = world.launches.as_mut().unwrap().pop_back();
+    let mut running = Vec::from_iter(first);
+    finish_beside(&mut world, |world, launches| {
+        for launch in running.drain(..).chain(launches) {
+            let failure = Failure { is_transient: true, ..Failure::new(NodeId(0), "the bucket is away") };
+            world.report(PARAMETER, Report::Failed(launch.key, failure));
+        }
+        assert!(world.now - asked_at < seconds(30), "the trainer has no answer in time");
+        if let Some(outcome) = world.reply(&trainer, call) {
+            assert!(matches!(outcome, Err(Error::Unavailable(why)) if why.contains("bucket")));
+            (failures, asked_at, trainer.streak) = (failures + 1, world.now, trainer.streak + 1);
+            call = world.submit(&mut trainer, "batch");
+        }
+    });
+    assert!(world.wait(&evaluator, long).is_ok() && failures > 3);
+}
+
+#[test]
+fn a_long_step_finishes_beside_drops_which_do_not_wait_for_it() {
+    let mut world = World::new();
+    let mut evaluator = client_of(&mut world, "w", None, reading_v());
+    let mut other = world.client("other");
+    world.take_launches();
+    let long = world.submit(&mut evaluator, "long");
+    let (mut turns, mut longest_drop) = (0, Duration::ZERO);
+    finish_beside(&mut world, |world, _| {
+        turns += 1;
+        let scratch = Request::Compile(CompiledId(turns), Box::new(adding_to("scratch")), Placer::Cost);
+        world.call(&mut other, scratch).unwrap();
+        let began = world.now;
+        assert_eq!(world.call(&mut other, Request::DropVariable("scratch".into())), Ok(Reply::Done));
+        longest_drop = longest_drop.max(world.now - began);
+        world.send(&mut other, Request::Release(CompiledId(turns)));
+    });
+    assert!(world.wait(&evaluator, long).is_ok() && longest_drop < seconds(1));
+    assert!(world.dump().contains("incoming: {}"), "the dropped shards are let go once it has finished");
+}
+
+#[test]
+fn a_move_whose_link_keeps_breaking_fails_in_time() {
+    let (mut world, mut client) = started();
+    gather(&mut world, &mut client, "v", PARAMETER);
+    world.holds_copies = true;
+    let to = Some(format!("task-{COMPUTE}"));
+    let call = world.send(&mut client, Request::Move(Move { shards: vec![("v".into(), 0)], to }));
+    let outcome = answer_under(&mut world, &client, call, |world| {
+        world.pass(seconds(6));
+        world.report(PARAMETER, Report::LinkBroke(MachineId(COMPUTE as u32)));
+    });
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+}
+
+#[test]
+fn an_isolated_step_waits_little_for_another_workspaces() {
+    let mut world = World::new();
+    let [mut ada, mut bob] = ["ada", "bob"].map(|name| client_of(&mut world, name, None, adding_to("v")));
+    world.take_launches();
+    world.submit(&mut ada, "endless");
+    let crash = |world: &mut World| {
+        world.pass(seconds(1));
+        world.restart_task(PARAMETER);
+    };
+    (0..3).for_each(|_| crash(&mut world));
+    let call = world.submit(&mut bob, "short");
+    (0..2).for_each(|_| crash(&mut world));
+    let outcome = answer_under(&mut world, &bob, call, |world| {
+        world.pass(seconds(1));
+        let launches = world.take_launches();
+        launches.iter().filter(|it| it.key.workspace.0 > 0).for_each(|launch| world.stage(launch));
+    });
+    assert!(outcome.is_ok(), "{outcome:?}");
+}
+
+#[test]
+fn saves_that_are_tried_again_share_one_checkpoint() {
+    let mut world = World::new();
+    let (mut first, mut second) = (world.client("first"), world.client("second"));
+    world.run(&mut first, "a").unwrap();
+    world.saves = Some(Vec::new());
+    world.send(&mut first, Request::Save);
+    world.pass(seconds(11));
+    world.reconnect(&mut first);
+    world.run(&mut first, "b").unwrap();
+    let retry = world.send(&mut first, Request::Save);
+    world.run(&mut second, "c").unwrap();
+    let behind = world.send(&mut second, Request::Save);
+    world.release_saves();
+    assert_eq!(world.wait(&first, retry).unwrap(), world.wait(&second, behind).unwrap());
+}

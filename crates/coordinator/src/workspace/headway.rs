@@ -1,0 +1,183 @@
+//! Keeps the account of each session's [`Stalls`], tells its client, and gives up the steps and moves that have had too many.
+//!
+//! A call is stalled while something that it needs is out of reach or silent, while it waits for the recovery from a fault,
+//! and for any short work of its own that is then undone. Trouble is charged to the calls that it touches, and to no others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stepwise_protocol::client::{Error, STEADY};
+use stepwise_protocol::stalls::{EVERY_CALL, Headway, LONG_ATTEMPT, Stalls, UNNOTICED, Waiter};
+
+use super::Workspace;
+use crate::context::Context;
+use crate::io::ConnectionId;
+use crate::outbox::Caller;
+use crate::wait::Wait;
+
+/// The leader gives a call up once it has been stalled for this long. That is a little less than its client allows, since only the
+/// leader can say that the call changed nothing.
+const MOST_STALLED: Duration = Duration::from_secs(19);
+/// No call is given up for its stalls until it is this old.
+const LEAST_WAIT: Duration = Duration::from_secs(24);
+/// The queued steps are checked for shards that are out of reach at every tick, unless their feeds are so large that the leader
+/// would go through more than this in a second.
+const CHECKED_BYTES_A_SECOND: f64 = 64e6;
+
+const INTERRUPTED: &str = "it was interrupted by one failure after another";
+
+/// The accounts of one workspace's connections.
+#[derive(Debug, Default)]
+pub(super) struct Accounts {
+    by_connection: BTreeMap<ConnectionId, Account>,
+    /// When the workspace last met a fault. The start of the term counts as one.
+    fault_at: Duration,
+    queues_checked_at: Duration,
+}
+
+#[derive(Debug, Default)]
+struct Account {
+    stalls: Stalls,
+    /// Its waits for the store. The leader's requests to the store have limits of their own, so only the client acts on these.
+    store_stalls: Stalls,
+    /// The latest cause, to explain giving up.
+    why: String,
+}
+
+impl Accounts {
+    pub fn note_fault(&mut self, now: Duration) {
+        self.fault_at = now;
+    }
+
+    pub fn note_commit(&mut self, caller: Caller, now: Duration) {
+        if let Some(account) = self.by_connection.get_mut(&caller.connection) {
+            account.stalls.note_commit(caller.call, now);
+        }
+    }
+
+    /// Notes that a call's work since this time must be done again.
+    pub fn note_undone(&mut self, caller: Caller, since: Duration, now: Duration) {
+        self.stalls_of(caller.connection, INTERRUPTED).note_undone(caller.call, since..now);
+    }
+
+    /// The error for a call, if it is time to give it up.
+    pub fn verdict(&self, connection: ConnectionId, waiter: Waiter, now: Duration) -> Option<Error> {
+        let Account { stalls, why, .. } = self.by_connection.get(&connection)?;
+        let is_spent = now - waiter.began >= LEAST_WAIT
+            && (stalls.stalled_for(waiter, now) >= MOST_STALLED || stalls.is_worn_out(waiter));
+        is_spent.then(|| Error::Unavailable(format!("the call got nowhere for too long: {why}")))
+    }
+
+    fn note_stall(&mut self, caller: Caller, since: Duration, why: &str, now: Duration) {
+        // Some causes are dated from before they held anything up.
+        self.stalls_of(caller.connection, why)
+            .note_stall(caller.call, since.max(now.saturating_sub(STEADY))..now);
+    }
+
+    pub fn store_stalls_of(&mut self, connection: ConnectionId) -> &mut Stalls {
+        &mut self.by_connection.entry(connection).or_default().store_stalls
+    }
+
+    /// A connection's stalls, to add one that has this cause.
+    fn stalls_of(&mut self, connection: ConnectionId, why: &str) -> &mut Stalls {
+        let account = self.by_connection.entry(connection).or_default();
+        why.clone_into(&mut account.why);
+        &mut account.stalls
+    }
+}
+
+impl Workspace {
+    /// Tells a client what its calls are waiting for.
+    pub fn headway(&self, cx: &Context, connection: ConnectionId) -> Headway {
+        let mut stalls = Stalls::default();
+        if let Some(account) = self.accounts.by_connection.get(&connection) {
+            stalls.clone_from(&account.stalls);
+            stalls.add(&account.store_stalls, |time| time);
+        }
+        Headway { work: self.work_of(cx, connection), stalls, now: cx.now }
+    }
+
+    /// Notes why some calls cannot go on yet. Loads are left to `store_waits`, which sees how far they get.
+    pub(super) fn note_waits(&mut self, cx: &Context, waits: impl IntoIterator<Item = (Caller, Wait)>) {
+        let (is_loading, fault_at) = (self.shards.is_loading(), self.accounts.fault_at);
+        for (caller, wait) in waits {
+            self.monitor.note_wait(&wait, is_loading, cx.now);
+            match wait {
+                Wait::Trouble(since, why) => {
+                    let since = since.min(cx.now.saturating_sub(2 * crate::TICK));
+                    self.accounts.note_stall(caller, since, &why, cx.now);
+                }
+                Wait::Busy if !is_loading && cx.now - fault_at < STEADY => {
+                    let since = fault_at.max(cx.now.saturating_sub(2 * crate::TICK));
+                    self.accounts.note_stall(caller, since, INTERRUPTED, cx.now);
+                }
+                Wait::Busy | Wait::Hopeless(_) => {}
+            }
+        }
+    }
+
+    /// Charges the running steps with the end of their epoch.
+    pub(super) fn note_restarts(&mut self, cx: &Context) {
+        for (caller, launched, is_first_attempt) in self.steps.first_attempts_of_sessions() {
+            let is_excused = is_first_attempt && cx.now - launched < LONG_ATTEMPT;
+            let since = if is_excused { launched.max(cx.now.saturating_sub(UNNOTICED)) } else { launched };
+            self.accounts.note_undone(caller, since, cx.now);
+        }
+    }
+
+    /// Finds the stalls that no part reports as a [`Wait`].
+    pub(super) fn watch_for_stalls(&mut self, cx: &Context) {
+        let mut stalled = self.steps.stalled_attempts(cx);
+        stalled.extend(self.snapshots.stalled_chores(cx));
+        stalled.extend(self.shards.stalled_moves(cx));
+        self.watch_queues(cx);
+        if let Err(Wait::Trouble(since, why)) = self.durability.check_answers(cx) {
+            let held = self.steps.connections().filter(|&(_, is_running)| !is_running);
+            let callers = held.map(|(connection, _)| Caller { connection, call: EVERY_CALL });
+            stalled.extend(callers.map(|caller| (caller, since, why.clone())));
+        }
+        stalled
+            .iter()
+            .for_each(|(caller, since, why)| self.accounts.note_stall(*caller, *since, why, cx.now));
+        if !self.accounts.by_connection.is_empty() {
+            let open: BTreeSet<_> = self.steps.connections().map(|(connection, _)| connection).collect();
+            self.accounts.by_connection.retain(|connection, Account { stalls, store_stalls, .. }| {
+                stalls.forget_old(cx.now);
+                store_stalls.forget_old(cx.now);
+                open.contains(connection) && !(stalls.is_empty() && store_stalls.is_empty())
+            });
+        }
+    }
+
+    /// Finds the calls that need a shard which is out of reach, however far back in their queues they are.
+    fn watch_queues(&mut self, cx: &Context) {
+        let pause = Duration::from_secs_f64(self.steps.pending_bytes() as f64 / CHECKED_BYTES_A_SECOND);
+        if !self.steps.has_waiting_calls() || cx.now - self.accounts.queues_checked_at < pause.min(UNNOTICED)
+        {
+            return;
+        }
+        self.accounts.queues_checked_at = cx.now;
+        let absent = self.shards.out_of_reach(cx);
+        let Some(first) = absent.values().flatten().min_by_key(|shard| shard.since) else { return };
+        for (caller, since, why) in self.steps.queued_out_of_reach(&absent) {
+            self.accounts.note_stall(caller, since, &why, cx.now);
+        }
+        for caller in self.steps.waiting_for_snapshots() {
+            self.accounts
+                .stalls_of(caller.connection, &first.why)
+                .note_lone_stall(caller.call, first.since..cx.now);
+        }
+    }
+
+    /// Fails the calls in the queues and in the order that have had too many stalls. A step takes its session's later steps along.
+    pub(super) fn give_up_spent_calls(&mut self, cx: &mut Context) {
+        let (accounts, now) = (&self.accounts, cx.now);
+        let firsts = |connection| {
+            accounts.by_connection.get(&connection).into_iter().flat_map(|account| account.stalls.firsts())
+        };
+        let verdict = |connection, waiter| accounts.verdict(connection, waiter, now);
+        for (session, call, error) in self.steps.spent_calls(firsts, verdict) {
+            self.steps.refuse_spent(cx, session, call, error);
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The time for which a session's calls have got nowhere, and when that is too much.
+//!
+//! The leader keeps this account for each connection, and sends it with every answer to a ping. The client outlasts leaders and
+//! connections, so it adds their accounts up, together with all the time that no leader has vouched for.
+//!
+//! A stall is charged to one call and to all that its session made later, since those may have to follow it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::client::CallId;
+
+/// Stalls add up over this long, however calm the time between them. Older ones are forgotten, so that work of hours outlasts them.
+pub const STALLS_ADD_UP_FOR: Duration = Duration::from_secs(300);
+/// Work that is undone after this long is a setback for its call. Work that is undone sooner counts as a stall.
+pub const LONG_ATTEMPT: Duration = Duration::from_secs(12);
+/// A fault may have been holding a step up for this long when it is noticed. A step's first restart is charged with no more.
+pub const UNNOTICED: Duration = Duration::from_secs(5);
+/// A call fails at this many setbacks, since it may well outlast every lull between faults.
+pub const MOST_SETBACKS: usize = 10;
+/// The most stalls, and the most setbacks, that one account keeps. Beyond that the oldest are forgotten.
+const MOST_KEPT: usize = 1024;
+
+/// Stands for all of a session's calls, since it comes before any.
+pub const EVERY_CALL: CallId = CallId(0);
+
+/// A leader's word on a session's calls.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Headway {
+    /// What the calls are waiting for when they are not stalled.
+    pub work: Work,
+    /// What has held them up on this connection.
+    pub stalls: Stalls,
+    /// The time now, on the clock of `stalls`.
+    pub now: Duration,
+}
+
+/// The kind of work that a session is waiting for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Work {
+    /// That of the leader, or of machines that answer it.
+    #[default]
+    Machines,
+    /// That of the store, now or lately. It last got anywhere this long ago, if it has.
+    Store(Option<Duration>),
+}
+
+/// A call that has no outcome yet.
+#[derive(Clone, Copy, Debug)]
+pub struct Waiter {
+    /// Its place in its session.
+    pub call: CallId,
+    /// When its wait began.
+    pub began: Duration,
+    /// Whether it is a step. Any other call may need more than steps do, so their commits do not show that it can go on.
+    pub is_step: bool,
+}
+
+/// One session's stalls and setbacks, each with the first call that it is charged to.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stalls {
+    spans: Vec<(CallId, Range<Duration>)>,
+    /// The stalls that hold up no later call.
+    lone_spans: Vec<(CallId, Range<Duration>)>,
+    setbacks: Vec<(CallId, Duration)>,
+    /// The last step to commit, and when it did.
+    committed: Option<(CallId, Duration)>,
+}
+
+impl Stalls {
+    /// Notes a stall. It may overlap others, and no moment counts twice.
+    pub fn note_stall(&mut self, first: CallId, span: Range<Duration>) {
+        let is_covered = |(other, known): &(CallId, Range<Duration>)| {
+            *other <= first && known.start <= span.start && span.end <= known.end
+        };
+        if !span.is_empty() && !self.spans.iter().rev().any(is_covered) {
+            merge(&mut self.spans, first, span);
+        }
+    }
+
+    /// Notes a stall that is charged to this call alone.
+    pub fn note_lone_stall(&mut self, call: CallId, span: Range<Duration>) {
+        merge(&mut self.lone_spans, call, span);
+    }
+
+    /// Notes that the work of this span must be done again.
+    pub fn note_undone(&mut self, first: CallId, span: Range<Duration>) {
+        if span.end.saturating_sub(span.start) < LONG_ATTEMPT {
+            self.note_stall(first, span);
+        } else if !self.setbacks.iter().any(|&(other, at)| other <= first && at > span.start) {
+            // Work that went on side by side is one setback.
+            keep(&mut self.setbacks, (first, span.end));
+        }
+    }
+
+    /// Notes a step's commit. Whatever held that step up is over for the steps behind it too.
+    pub fn note_commit(&mut self, step: CallId, now: Duration) {
+        self.committed = Some((step, now));
+    }
+
+    /// Adds another account. `convert` gives one of its times on this one's clock.
+    pub fn add(&mut self, other: &Self, convert: impl Fn(Duration) -> Duration) {
+        for (own, others) in [(&mut self.spans, &other.spans), (&mut self.lone_spans, &other.lone_spans)] {
+            others.iter().for_each(|(call, span)| keep(own, (*call, convert(span.start)..convert(span.end))));
+        }
+        other.setbacks.iter().for_each(|&(first, at)| keep(&mut self.setbacks, (first, convert(at))));
+    }
+
+    /// Forgets the stalls that no longer count.
+    pub fn forget_old(&mut self, now: Duration) {
+        for spans in [&mut self.spans, &mut self.lone_spans] {
+            spans.retain(|(_, span)| span.end + STALLS_ADD_UP_FOR > now);
+        }
+    }
+
+    /// Whether it charges nothing to any call.
+    pub fn is_empty(&self) -> bool {
+        self.spans.is_empty() && self.lone_spans.is_empty() && self.setbacks.is_empty()
+    }
+
+    /// The calls at which a charge begins. No other has more against it than the call before it.
+    pub fn firsts(&self) -> impl Iterator<Item = CallId> {
+        let spans = self.spans.iter().chain(&self.lone_spans);
+        spans.map(|(first, _)| *first).chain(self.setbacks.iter().map(|(first, _)| *first))
+    }
+
+    /// How long a call has been stalled.
+    ///
+    /// Rule: a call's stalls add up, and no lull between them takes any back.
+    pub fn stalled_for(&self, waiter: Waiter, now: Duration) -> Duration {
+        let (call, began) = (waiter.call, waiter.began.max(now.saturating_sub(STALLS_ADD_UP_FOR)));
+        let charged = self.spans.iter().filter(|(first, _)| *first <= call);
+        let charged = charged.chain(self.lone_spans.iter().filter(|(only, _)| *only == call));
+        let mut spans: Vec<_> = charged
+            .map(|(first, span)| {
+                span.start.max(self.counts_from(*first, Waiter { began, ..waiter }))..span.end.min(now)
+            })
+            .collect();
+        spans.sort_by_key(|span| span.start);
+        let (mut total, mut counted_until) = (Duration::ZERO, Duration::ZERO);
+        for span in spans.into_iter().filter(|span| !span.is_empty()) {
+            total += span.end.saturating_sub(span.start.max(counted_until));
+            counted_until = counted_until.max(span.end);
+        }
+        total
+    }
+
+    /// Whether a call has had too many setbacks.
+    pub fn is_worn_out(&self, waiter: Waiter) -> bool {
+        let counts = |&&(first, at): &&(CallId, Duration)| {
+            first <= waiter.call && at > self.counts_from(first, waiter)
+        };
+        self.setbacks.iter().filter(counts).count() >= MOST_SETBACKS
+    }
+
+    /// From when the troubles of `first` count against a call.
+    fn counts_from(&self, first: CallId, Waiter { call, began, is_step }: Waiter) -> Duration {
+        let between = self.committed.filter(|&(step, _)| is_step && first <= step && step < call);
+        between.map_or(began, |(_, at)| at.max(began))
+    }
+}
+
+fn merge(spans: &mut Vec<(CallId, Range<Duration>)>, call: CallId, mut span: Range<Duration>) {
+    spans.retain(|(other, known)| {
+        let adjoins = *other == call && known.start <= span.end && span.start <= known.end;
+        if adjoins {
+            span = known.start.min(span.start)..known.end.max(span.end);
+        }
+        !adjoins
+    });
+    keep(spans, (call, span));
+}
+
+fn keep<T>(list: &mut Vec<T>, item: T) {
+    if list.len() == MOST_KEPT {
+        list.remove(0);
+    }
+    list.push(item);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(second: u64) -> Duration {
+        Duration::from_secs(second)
+    }
+
+    fn step(call: u64, began: u64) -> Waiter {
+        Waiter { call: CallId(call), began: at(began), is_step: true }
+    }
+
+    fn stalls(spans: &[(u64, u64, u64)]) -> Stalls {
+        let mut stalls = Stalls::default();
+        spans.iter().for_each(|&(first, from, to)| stalls.note_stall(CallId(first), at(from)..at(to)));
+        stalls
+    }
+
+    #[test]
+    fn a_stall_counts_once_and_only_against_its_call_and_later_ones() {
+        let stalls = stalls(&[(5, 0, 4), (3, 2, 6), (5, 20, 21), (7, 30, 40)]);
+        let totals = [2, 3, 5, 7].map(|call| stalls.stalled_for(step(call, 1), at(50)).as_secs());
+        assert_eq!(totals, [0, 4, 6, 16]);
+        assert_eq!(stalls.stalled_for(step(7, 1), STALLS_ADD_UP_FOR + at(35)), at(5));
+    }
+
+    #[test]
+    fn a_commit_clears_only_what_held_that_step_up_and_only_for_the_steps_behind_it() {
+        let mut stalls = stalls(&[(0, 0, 10), (6, 10, 13)]);
+        stalls.note_commit(CallId(4), at(20));
+        let totals = [3, 5, 6].map(|call| stalls.stalled_for(step(call, 0), at(20)).as_secs());
+        assert_eq!(totals, [10, 0, 3]);
+        assert_eq!(stalls.stalled_for(Waiter { is_step: false, ..step(5, 0) }, at(20)), at(10));
+    }
+
+    #[test]
+    fn work_that_is_undone_together_is_one_setback() {
+        let mut stalls = Stalls::default();
+        for round in 0..MOST_SETBACKS as u64 {
+            assert!(!stalls.is_worn_out(step(4, 0)));
+            (3..6).for_each(|call| stalls.note_undone(CallId(call), at(20 * round)..at(20 * round + 19)));
+        }
+        assert!(stalls.is_worn_out(step(4, 0)) && !stalls.is_worn_out(step(4, 20)));
+    }
+}

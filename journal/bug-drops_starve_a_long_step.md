@@ -1,0 +1,11 @@
+# Drops starved a long step
+
+**How it showed.** A step of 20 s had no outcome while another session dropped a variable every few seconds.
+
+**Cause.** Each drop ended the epoch, after waiting 10 s at most, and such a restart counted for nothing.
+
+**Fix.** A drop is recorded and answered at once. The end of the epoch, at which tasks let the shards go, waits for a protected step unless a running step uses the variable. Every restart from which a step has no such protection is charged to it.
+
+**Test.** In the coordinator's `tests/stalls.rs`, `a_long_step_finishes_beside_drops_which_do_not_wait_for_it`.
+
+**Cost.** The dropped variable's memory stays taken, and is counted, until that epoch ends.

@@ -1,0 +1,29 @@
+# One account of stalls
+
+The leader used to take a wait for honest work unless its workspace had met trouble in the last 10 s, and any such word renewed the client's whole patience. So the bound of 30 s
+did not hold under faults that kept coming, while one session's trouble failed another's work.
+
+## The design
+
+Time counts against a call unless a leader vouches for it. With its word, the leader sends the spans for which each call was stalled. The client adds these up across links, and gives up
+at 20 s. The other 10 s are for a fault that has not yet been noticed. [The promises](../docs/promises.md#how-long-a-call-waits) list what counts.
+
+It replaces the workspace's flag of trouble, the leader's count of interruptions, the client's 10 s of calm on each link, and the wait of a drop.
+
+| Option | Why not |
+|---|---|
+| Count from the last progress | A machine that is frozen 97% of the time makes progress in every lull |
+| Stop the clock only for work beyond the best so far | One election would fail every step of over 25 s, since all of its second attempt would count. Attempts of 12 s or more are counted instead, to ten |
+| Never forget a stall | A step of hours would fail on any machine that stalls now and then. Stalls are forgotten after five minutes, so a call outlasts silence for up to 6% of its time |
+| Let any commit clear the session's account | A save needs the store and steps do not. In `flaky-stores`, with this and with waits for the store forgiven, 5 seeds of 4,000 were late |
+| Have tasks report how far each step has come | A step may be one long kernel, or an endless loop. Pings and beats show whether its machines run, which is all that the promise is about |
+
+## What it does not see
+
+A machine that answers every ping within half a second is slow and not silent, however little it gets done. A machine that has no step is not pinged, so it is silent only after 1.5 s.
+
+## The simulator
+
+The family `relapses` has one fault strike one place for ten minutes, among several sessions whose steps take seconds.
+
+`World::is_responsive` used to call a task unreachable if it was cut from any machine, even one on the far side of a partition that the workspace had left. It now counts only the machines that reach the leader.
