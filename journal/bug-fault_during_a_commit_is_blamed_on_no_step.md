@@ -10,4 +10,4 @@ the fault once no step had been pending for a second.
 **Fix.** It looks from the last answered step's launch. A fault that held steps up is kept, with the time that they waited, until a step commits. A call that
 waits half a second for the log counts as a client's wait too, since `fit` asks for the history before its first step.
 
-**Test.** The last three in the coordinator's `tests/slow_steps.rs`. Neither of the two older tests was changed.
+**Test.** The last three in the coordinator's `tests/slow_steps.rs`. Neither of the two older tests was changed for this.

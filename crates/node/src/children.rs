@@ -15,7 +15,7 @@ use stepwise_program::TaskSpec;
 use stepwise_protocol::control::{Liveness, TaskHealth};
 use stepwise_protocol::{Incarnation, Slack};
 use stepwise_transport::frame;
-use stepwise_worker::{FromTask, ToTask, Watchdog};
+use stepwise_worker::{Activity, FromTask, ToTask, Watchdog};
 
 use super::task::Setup;
 use super::{host, new_incarnation};
@@ -168,10 +168,13 @@ impl Children {
         let mut changed = false;
         for (child, watchdog) in self.living.iter_mut().zip(&mut self.watchdogs) {
             let Some(child) = child else { continue };
-            let beats = segment.heartbeat(child.region).beats.load(Relaxed);
-            let has_beaten = std::mem::replace(&mut child.beats, beats) != beats;
+            let heartbeat = segment.heartbeat(child.region);
+            let (beats, is_stuck) = (heartbeat.beats.load(Relaxed), heartbeat.is_stuck.load(Relaxed) != 0);
+            let has_beaten = std::mem::replace(&mut child.beats, beats) != beats && !is_stuck;
+            // What its other threads do then counts for nothing.
+            let activity = || if is_stuck { Activity::Halted } else { host::activity(child.process.id()) };
             let was_overdue = watchdog.is_overdue();
-            changed |= watchdog.tick(has_beaten, || host::activity(child.process.id()), slack);
+            changed |= watchdog.tick(has_beaten, activity, slack);
             changed |= watchdog.is_overdue() != was_overdue;
             child.flush();
         }

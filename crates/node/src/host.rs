@@ -20,6 +20,14 @@ pub(super) fn processor_nanos(pid: u32) -> u64 {
     figures.split(' ').next().and_then(|nanos| nanos.parse().ok()).unwrap_or(0)
 }
 
+/// How often this process's main thread has left a core, unless it is runnable or the system does not tell.
+pub(super) fn switches_of_sleeping_main_thread() -> Option<u64> {
+    let status = read_to_string(format!("/proc/self/task/{}/status", std::process::id())).ok()?;
+    let field = |name: &str| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    field("State:").filter(|state| !state.starts_with('R'))?;
+    field("voluntary_ctxt_switches:")?.parse().ok()
+}
+
 /// What the busiest of a process's threads is doing.
 pub(super) fn activity(pid: u32) -> Activity {
     let threads = read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();

@@ -86,10 +86,19 @@ impl<T: Request> Intake<T> {
         }
     }
 
-    /// The store has failed a read. Those that wait fail with it, or each would take as long again to find that out.
-    pub fn give_up(&mut self) -> Vec<T> {
-        self.room = 1;
-        self.waiting.drain(..).flatten().collect()
+    /// The store has failed a request of this folder, which `took` so long. Gives those that fail with it.
+    ///
+    /// After a silence that is all of them, or each would take as long again to find that out. A prompt refusal may be of one
+    /// name that a user has chosen, and other workspaces lose nothing by trying.
+    pub fn give_up(&mut self, folder: &str, took: Duration) -> Vec<T> {
+        let was_silent = took > 2 * BRIEF;
+        if was_silent {
+            self.room = 1;
+        }
+        let queues = std::mem::take(&mut self.waiting).into_iter();
+        let (failed, spared) = queues.partition(|queue| was_silent || queue[0].folder() == folder);
+        self.waiting = spared;
+        failed.into_iter().flatten().collect()
     }
 }
 

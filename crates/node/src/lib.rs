@@ -11,6 +11,7 @@ mod fd_waker;
 mod host;
 mod intake;
 mod leader;
+mod main_thread;
 mod names;
 mod pace;
 mod store;

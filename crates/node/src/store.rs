@@ -263,24 +263,26 @@ impl StoreThreads {
         };
         self.outstanding -= 1;
         admitted.iter().for_each(|(folder, began)| self.shares.note_ended(folder, *began, Instant::now()));
-        match (admitted.map(|(_, began)| began), &outcome) {
+        match (admitted, &outcome) {
             (None, _) | (_, Outcome::FileRead(..)) => {}
-            (Some(began), Outcome::Read(id, piece)) => {
+            (Some((folder, began)), Outcome::Read(id, piece)) => {
                 let position = self.reading.iter().position(|(other, _)| other == id).expect("it had begun");
                 let read = self.reading.swap_remove(position);
                 self.intake.ended(read.bytes(), began, Instant::now());
                 self.settle_read(read, piece);
                 if matches!(piece, Err(ChoreError::Store(_))) {
-                    self.intake.give_up().into_iter().for_each(|read| self.settle_read(read, piece));
+                    let failed = self.intake.give_up(&folder, began.elapsed());
+                    failed.into_iter().for_each(|read| self.settle_read(read, piece));
                 }
                 self.begin_reads()?;
                 return Ok(self.settled.pop_front());
             }
-            (Some(began), Outcome::Written(_, part)) => {
+            (Some((folder, began)), Outcome::Written(_, part)) => {
                 self.large_writes.ended(0, began, Instant::now());
                 if let Err(error @ ChoreError::Store(_)) = part {
                     let refuse = |(id, _, _)| Outcome::Written(id, Err(error.clone()));
-                    self.settled.extend(self.large_writes.give_up().into_iter().map(refuse));
+                    let failed = self.large_writes.give_up(&folder, began.elapsed());
+                    self.settled.extend(failed.into_iter().map(refuse));
                 }
                 self.begin_large_writes()?;
             }
@@ -334,4 +336,41 @@ fn start_runtime(niceness: Niceness) -> io::Result<Runtime> {
         })
         .enable_all()
         .build()
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_protocol::Rows;
+    use stepwise_tensor::Tensor;
+
+    use super::*;
+
+    fn next_outcome(threads: &mut StoreThreads) -> Outcome {
+        loop {
+            match threads.take_outcome().unwrap() {
+                Some(outcome) => return outcome,
+                None => std::thread::sleep(Duration::from_millis(1)),
+            }
+        }
+    }
+
+    #[test]
+    fn a_part_that_the_store_refuses_fails_no_read_of_another_workspace() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut threads = StoreThreads::new(FdWaker::new().unwrap(), 1 << 30);
+        threads.locate(folder.path().to_str().unwrap().into());
+        let id = |job| PartId::Job { job, position: 0 };
+        let piece = Piece { rows: Rows::Range(0..1), values: Tensor::scalar(1i64).reshaped(&[1]).unwrap() };
+        threads.write(id(0), "workspaces/ada/part".into(), piece.clone()).unwrap();
+        let Outcome::Written(_, Ok(sound)) = next_outcome(&mut threads) else { panic!() };
+
+        // A name that goes through a loop of links fails as an outage does, and at once.
+        std::os::unix::fs::symlink("loop", folder.path().join("workspaces/mallory")).unwrap();
+        std::os::unix::fs::symlink("mallory", folder.path().join("workspaces/loop")).unwrap();
+        threads.read(id(1), Part { path: "workspaces/mallory/part".into(), ..sound.clone() }).unwrap();
+        threads.read(id(2), sound).unwrap();
+        assert!(threads.intake.has_waiting());
+        assert!(matches!(next_outcome(&mut threads), Outcome::Read(_, Err(ChoreError::Store(_)))));
+        assert!(matches!(next_outcome(&mut threads), Outcome::Read(_, Ok(read)) if read == piece));
+    }
 }

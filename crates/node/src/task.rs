@@ -19,6 +19,7 @@ use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
 use super::affinity::WakeCore;
 use super::data::DataReader;
 use super::fd_waker::FdWaker;
+use super::main_thread::{MainThreadWatch, Waits};
 use super::pace::Pace;
 use super::store::{Outcome, StoreThreads};
 use super::throttle::Throttle;
@@ -56,8 +57,9 @@ pub fn run_task() -> Result<(), WorkerError> {
     let pool = RegionPool::new(segment.clone());
     stepwise_tensor::use_pool(Box::new(pool.clone()));
     stepwise_tensor::limit_tensor_bytes(usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX));
-    keep_beating(segment, setup.region)?;
-    let error = TaskProcess::new(setup, pool, input, output)?.run();
+    let waits = Waits::default();
+    keep_beating(segment, setup.region, MainThreadWatch::new(waits.clone()))?;
+    let error = TaskProcess::new(setup, pool, input, output, waits)?.run();
     match error.kind() {
         io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe => Ok(()),
         _ => Err(error.into()),
@@ -77,8 +79,8 @@ fn read_setup(input: &mut File) -> Result<Setup, WorkerError> {
 }
 
 /// On a thread of its own, so that a long kernel is not mistaken for a freeze. How late that thread wakes shows whether the
-/// process keeps being stopped or starved, whatever work it has.
-fn keep_beating(segment: Arc<Segment>, region: usize) -> io::Result<()> {
+/// process keeps being stopped or starved, whatever work it has. It also says whether the main thread is stuck.
+fn keep_beating(segment: Arc<Segment>, region: usize, mut main_thread: MainThreadWatch) -> io::Result<()> {
     let beat = move || {
         let (heartbeat, mut delays) = (segment.heartbeat(region), RecentDelays::default());
         loop {
@@ -89,6 +91,7 @@ fn keep_beating(segment: Arc<Segment>, region: usize) -> io::Result<()> {
             std::thread::sleep(sleep);
             delays.push(began.elapsed().saturating_sub(sleep + ORDINARY_WAIT));
             heartbeat.lag_nanoseconds.store(delays.lag().unwrap_or_default().as_nanos() as u64, Relaxed);
+            heartbeat.is_stuck.store(main_thread.is_stuck(sleep).into(), Relaxed);
         }
     };
     std::thread::Builder::new().name("heartbeat".into()).stack_size(64 << 10).spawn(beat).map(drop)
@@ -111,10 +114,17 @@ struct TaskProcess {
     pace: Pace,
     bulk: Throttle<TaskOutput>,
     next_slow_read: Instant,
+    waits: Waits,
 }
 
 impl TaskProcess {
-    fn new(setup: Setup, pool: RegionPool, input: File, output: File) -> Result<Self, WorkerError> {
+    fn new(
+        setup: Setup,
+        pool: RegionPool,
+        input: File,
+        output: File,
+        waits: Waits,
+    ) -> Result<Self, WorkerError> {
         let fd_waker = FdWaker::new()?;
         let (segment, ringer, region, speed) =
             (pool.segment().clone(), fd_waker.clone(), setup.region, setup.speed);
@@ -143,6 +153,7 @@ impl TaskProcess {
             pace: Pace::default(),
             bulk: Throttle::new(Instant::now()),
             next_slow_read: Instant::now(),
+            waits,
         })
     }
 
@@ -203,10 +214,7 @@ impl TaskProcess {
     fn listen(&mut self) -> io::Result<()> {
         let will_sleep = !self.task.is_ready() && !self.task.has_chores();
         self.wake_core.iter_mut().filter(|_| will_sleep).for_each(WakeCore::confine);
-        let readable = self.wait()?;
-        if readable {
-            self.channel.fill(&mut self.input)?;
-        }
+        let readable = self.waits.clone().count(|| self.wait_and_read())?;
         self.wake_core.iter_mut().filter(|_| will_sleep).for_each(WakeCore::release);
         while let Some(outcome) = self.store.take_outcome()? {
             match outcome {
@@ -227,6 +235,15 @@ impl TaskProcess {
         }
         self.data.advance(&mut self.task);
         self.store.resume()
+    }
+
+    /// Says whether the agent has sent anything.
+    fn wait_and_read(&mut self) -> io::Result<bool> {
+        let readable = self.wait()?;
+        if readable {
+            self.channel.fill(&mut self.input)?;
+        }
+        Ok(readable)
     }
 
     /// Waits for the agent, the waker, or the time for a chore or a bulk transfer. True if the agent is to be read from.
@@ -297,7 +314,10 @@ impl TaskProcess {
             self.owed += worked.mul_f64(1.0 / self.setup.speed - 1.0);
             if self.owed >= LEAST_SLEEP {
                 let started = Instant::now();
-                std::thread::sleep(self.owed);
+                // In naps, since one long sleep would look like being stuck.
+                while let Some(left) = self.owed.checked_sub(started.elapsed()) {
+                    std::thread::sleep(left.min(TICK));
+                }
                 worked += started.elapsed();
                 self.owed = Duration::ZERO;
             }

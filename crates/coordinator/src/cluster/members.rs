@@ -14,6 +14,7 @@ use crate::cluster::absences::Absences;
 use crate::cluster::faults::Suspect;
 use crate::cluster::kept_plans::KeptPlans;
 use crate::cluster::relays::Relays;
+use crate::cluster::waves::Wave;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::wait::Wait;
@@ -40,8 +41,10 @@ pub(crate) struct Members {
     pub cuts: BTreeMap<(MachineId, MachineId), Duration>,
     /// Grows whenever a task becomes usable.
     pub growth: u64,
-    /// When one last did.
+    /// When one last did, unless that was no sign that more are about to.
     pub grew_at: Duration,
+    pub arrivals: Wave,
+    pub arrivals_by_machine: BTreeMap<MachineId, Wave>,
     /// Whether each machine that was present in the last term has joined, or has had time to.
     pub assembled: bool,
     /// Whether the last search for new homes left some shard without one.
@@ -285,7 +288,7 @@ impl Context {
         }
     }
 
-    /// How long it has been since a task last became usable.
+    /// How long it has been since a task last became usable, apart from those that keep coming back.
     pub fn quiet(&self) -> Duration {
         self.now - self.members.grew_at
     }

@@ -18,4 +18,5 @@ pub mod members;
 mod namesakes;
 pub mod relays;
 pub mod shard_bytes;
+pub mod waves;
 pub mod zones;

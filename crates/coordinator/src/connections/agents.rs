@@ -16,6 +16,7 @@ use stepwise_protocol::{Epoch, WorkspaceId};
 use crate::Coordinator;
 use crate::cluster::faults::Fault;
 use crate::cluster::members::Machine;
+use crate::cluster::waves;
 use crate::context::Context;
 use crate::io::{ConnectionId, Effect};
 
@@ -53,7 +54,7 @@ impl Coordinator {
             Report::SentAt(stamp) => self.cx.delays.time_report(machine, stamp, self.last_input, self.cx.now),
             Report::Alive => {
                 if self.cx.note_ping_answered(machine) {
-                    self.note_growth();
+                    self.note_growth(machine);
                 }
             }
             Report::Busy => self.cx.pong(machine),
@@ -213,7 +214,7 @@ impl Coordinator {
             if cx.slack() == slack { vec![id] } else { cx.members.by_connection.values().copied().collect() };
         told.into_iter().for_each(|machine| cx.command(machine, Command::Relax(cx.slack())));
         cx.join_relays(id);
-        self.note_growth();
+        self.note_growth(id);
         self.review_tasks(id, join.health);
         self.cx.end_absences();
         self.reenter(id, &join.workspaces);
@@ -351,7 +352,7 @@ impl Coordinator {
                 self.tell_all(Fault::TaskStopped(task));
             }
             if self.cx.note_liveness(task, now.liveness, restarted) || thawed {
-                self.note_growth();
+                self.note_growth(id);
                 self.cx.end_absences();
             }
         }
@@ -384,7 +385,7 @@ impl Coordinator {
         };
         if self.cx.is_draining(id) != draining {
             self.cx.record(Change::Drain(id, draining));
-            self.note_growth();
+            self.note_growth(id);
         }
         Ok(Reply::Done)
     }
@@ -394,9 +395,17 @@ impl Coordinator {
         self.cx.record(Change::Machine { id, spare, presence });
     }
 
-    fn note_growth(&mut self) {
-        self.cx.members.growth += 1;
-        self.cx.members.grew_at = self.cx.now;
+    fn note_growth(&mut self, machine: MachineId) {
+        let (slack, now, members) = (self.cx.slack().factor(), self.cx.now, &mut self.cx.members);
+        members.growth += 1;
+        if members.arrivals_by_machine.entry(machine).or_default().note_arrival(
+            waves::OF_A_MACHINE,
+            slack,
+            now,
+        ) && members.arrivals.note_arrival(waves::OF_THE_CLUSTER, slack, now)
+        {
+            members.grew_at = now;
+        }
         self.dirty.extend(self.workspaces.keys());
     }
 

@@ -225,3 +225,19 @@ fn a_shard_that_came_back_has_its_whole_grace_again() {
         assert!(!has_lost_steps(&mut world, &mut client));
     }
 }
+
+#[test]
+fn a_machine_that_keeps_restarting_does_not_put_off_the_recovery_from_anothers_loss() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    world.disconnect(PARAMETER);
+    let due = world.now + world.settings.shard_grace + seconds(3);
+    while world.now < due {
+        world.disconnect(COMPUTE);
+        world.reboot(COMPUTE);
+        world.join(COMPUTE);
+        world.pass(seconds(1) / 2);
+    }
+    assert!(world.ledger.workspaces.values().all(|state| !state.metadata.losses.is_empty()));
+}

@@ -43,6 +43,8 @@ pub struct Heartbeat {
     pub lag_nanoseconds: AtomicU64,
     /// The time that it has spent running instructions.
     pub busy_nanoseconds: AtomicU64,
+    /// Not zero if its main thread has work and gets nowhere with it, though the beats go on.
+    pub is_stuck: AtomicU64,
 }
 
 /// A mapping of all the regions, of which one is writable.
