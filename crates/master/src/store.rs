@@ -59,11 +59,14 @@ mod tests {
         if let Poll::Ready(early) = poll_fn(|context| Poll::Ready(answer.as_mut().poll(context))).await {
             return early;
         }
+        // A clock that stayed paused would run ahead of the store's threads, until they seemed to hang.
+        tokio::time::pause();
         tokio::time::advance(2 * TIMEOUT).await;
+        tokio::time::resume();
         answer.await
     }
 
-    #[tokio::test(start_paused = true)]
+    #[tokio::test]
     async fn a_listing_or_a_deletion_may_take_any_time_while_it_gets_further() {
         let folder = tempfile::TempDir::new().unwrap();
         let store = Store::open(folder.path().to_str().unwrap()).unwrap();
