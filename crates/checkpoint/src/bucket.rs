@@ -154,12 +154,12 @@ impl Bucket {
     /// Each page is hedged by itself. A terabyte's parts take a hundred pages, so one of them often hangs.
     pub(crate) async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         let root = if self.prefix.as_ref().is_empty() { String::new() } else { format!("{}/", self.prefix) };
-        let folder = format!("{root}{}", &prefix[..prefix.rfind('/').map_or(0, |at| at + 1)]);
+        let start = format!("{root}{prefix}");
         let (mut names, mut page_token) = (Vec::new(), None);
         loop {
             let request = || async {
                 let options = PaginatedListOptions { page_token: page_token.clone(), ..Default::default() };
-                Ok(self.clients()?.whole_bucket.list_paginated(Some(&folder), options).await?)
+                Ok(self.clients()?.whole_bucket.list_paginated(Some(&start), options).await?)
             };
             let page = Self::promptly(self.listings.run(request)).await??;
             let found =

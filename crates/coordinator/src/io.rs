@@ -86,7 +86,7 @@ pub enum StoreCall {
     WritePart(String, Piece),
     /// Reads an object.
     Get(String),
-    /// Names every object under a folder, at any depth. The folder need not exist.
+    /// Names every object whose path starts with this, at any depth.
     List(String),
     /// Removes objects. One that is absent is no error.
     Delete(Vec<String>),

@@ -218,7 +218,8 @@ impl Coordinator {
         self.cx.tenants.tick();
         self.cx.upkeep.tick();
         self.durability.tick(&mut self.cx);
-        let mut rehomings = self.home_finder.find_new_homes(&mut self.cx);
+        let is_proven = |id| self.workspaces.get(&id).is_some_and(|it| it.durability.is_store_proven());
+        let mut rehomings = self.home_finder.find_new_homes(&mut self.cx, is_proven);
         for (id, workspace) in &mut self.workspaces {
             workspace.tick(&mut self.cx, rehomings.remove(id).unwrap_or_default());
         }
@@ -246,7 +247,7 @@ impl Coordinator {
                 if self.durability.take_lost_saves() {
                     self.workspaces
                         .values_mut()
-                        .for_each(|workspace| workspace.note_lost_saves(&mut self.cx));
+                        .for_each(|workspace| workspace.durability.note_gone_back(&mut self.cx));
                 }
                 if is_audit || self.cx.fence.is_checked() && !was_checked {
                     self.dirty.extend(self.workspaces.keys());

@@ -108,6 +108,8 @@ pub enum Change {
     AllowancesDamaged(Option<Serial>),
     /// A decision about one workspace.
     In(WorkspaceId, Edit),
+    /// The store has gone back, and holds this outline's checkpoint whole. That takes the incoming fragments, and is kept again.
+    Salvaged(WorkspaceId, Box<Metadata>),
 }
 
 /// One decision about a workspace.

@@ -319,6 +319,13 @@ impl Ledger {
                 self.workspaces.insert(self.next_workspace, state);
                 self.next_workspace = self.next_workspace.next();
             }
+            Change::Salvaged(id, outline) => {
+                let fragments = std::mem::take(&mut self.incoming_fragments);
+                let found = (**outline).clone().joined_with(fragments.iter().flat_map(|it| it.iter()));
+                let state = self.workspaces.get_mut(id).expect("only a workspace that exists is salvaged");
+                state.metadata.checkpoints.extend(found.checkpoints);
+                state.metadata.checkpoints.sort_by_key(|checkpoint| checkpoint.serial);
+            }
             Change::Damaged { stem, reason } => drop(self.damaged.insert(stem.clone(), reason.clone())),
             Change::DropWorkspace(id) => {
                 if let Some(state) = self.workspaces.remove(id) {

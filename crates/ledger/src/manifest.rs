@@ -144,6 +144,11 @@ pub fn data_of(folder: &str) -> String {
     format!("workspaces/{folder}/")
 }
 
+/// How the paths of those files start, for every workspace with this stem.
+pub fn namesakes_of(stem: &str) -> String {
+    format!("workspaces/{stem}-")
+}
+
 /// Where the parts of a workspace's checkpoints go.
 pub fn parts_of(folder: &str) -> String {
     format!("{}parts/", data_of(folder))

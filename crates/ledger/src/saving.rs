@@ -1,6 +1,7 @@
 //! What a new leader needs in order to carry on with a workspace's saves. None of it goes in a manifest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -63,7 +64,7 @@ pub struct Saving {
     damaged: BTreeMap<String, DamagedPart>,
     /// For each kept checkpoint that needs a damaged part, the path of one.
     damaged_checkpoints: BTreeMap<Serial, String>,
-    is_repair_owed: bool,
+    repair: Repair,
     restore_point: Ticket,
     /// The version that the last rollback gave every variable, and the older versions that had the same values.
     restored: (Version, BTreeMap<VariableId, Version>),
@@ -71,6 +72,28 @@ pub struct Saving {
     base_cut: Option<Arc<Cut>>,
     /// What that was at the last rollback.
     restored_cut: Option<Arc<Cut>>,
+}
+
+/// Whether the store is known to lack something that the workspace needs. While a repair is owed, nothing is deleted from the
+/// store. It is owed until a manifest has been shown to be whole there.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Repair {
+    /// Nothing is known to be missing.
+    #[default]
+    NotOwed,
+    /// The store has been put back from a backup, and may lack any part.
+    Unassessed,
+    /// The store lacks parts that the workspace needs, and those are among the damaged ones.
+    Owed(Option<Fallback>),
+}
+
+/// The newest state that a store which has gone back still holds. The workspace goes back to it if its shards are lost too.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fallback {
+    /// There is none if the store is from before the first save.
+    pub checkpoint: Option<Serial>,
+    /// The variables that it would not help, since it lacks them and the store lacks their first values.
+    pub stranded: BTreeSet<VariableId>,
 }
 
 /// One change to a workspace's [`Saving`].
@@ -86,8 +109,8 @@ pub enum SavingEdit {
     Damaged(Vec<DamagedPart>),
     /// The parts at these paths, which were damaged, have been read back whole.
     Intact(Vec<String>),
-    /// Whether a save is owed because the store has been put back from a backup, and may lack any part.
-    RepairOwed(bool),
+    /// The store has been found to lack something, or to be whole again.
+    Repair(Repair),
 }
 
 impl Saving {
@@ -101,9 +124,32 @@ impl Saving {
         self.full_since
     }
 
-    /// Whether the store has been put back from a backup, and the save that repairs it has yet to be queued.
+    /// What the store is known to lack.
+    pub fn repair(&self) -> &Repair {
+        &self.repair
+    }
+
+    /// Whether the store has been found to lack something, and has not been shown to be whole since.
     pub fn is_repair_owed(&self) -> bool {
-        self.is_repair_owed
+        self.repair != Repair::NotOwed
+    }
+
+    /// Where to go back to, for as long as the base checkpoint is damaged and that one is not.
+    pub fn fallback(&self, metadata: &Metadata) -> Option<&Fallback> {
+        let Repair::Owed(Some(fallback)) = &self.repair else { return None };
+        let is_sound = |state: &Arc<SavedState>| self.damage_in(state).is_none();
+        let is_usable =
+            fallback.checkpoint.is_none() || metadata.checkpoint(fallback.checkpoint).is_some_and(is_sound);
+        (is_usable && !metadata.base().is_none_or(is_sound)).then_some(fallback)
+    }
+
+    /// Whether loading these rows of a variable in the catalog would read a damaged part.
+    pub fn has_damaged_rows(&self, metadata: &Metadata, variable: VariableId, rows: Range<usize>) -> bool {
+        let parts = || match metadata.base().and_then(|base| base.variables.get(&variable)) {
+            Some(saved) => saved.parts_for(rows),
+            None => metadata.catalog[&variable].declaration.first_parts_for(&[rows]),
+        };
+        !self.damaged.is_empty() && parts().iter().any(|part| self.damaged.contains_key(&part.path))
     }
 
     /// By path.
@@ -140,7 +186,7 @@ impl Saving {
             SavingEdit::Begun(serial, cut) => self.under_way = Some((*serial, cut.clone())),
             SavingEdit::Abandoned => self.under_way = None,
             SavingEdit::Full(since) => self.full_since = *since,
-            SavingEdit::RepairOwed(is_owed) => self.is_repair_owed = *is_owed,
+            SavingEdit::Repair(repair) => self.repair.clone_from(repair),
             SavingEdit::Damaged(parts) => {
                 self.damaged.extend(parts.iter().map(|part| (part.path.clone(), part.clone())));
                 self.find_needed_damage(metadata);

@@ -32,12 +32,7 @@ async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreErr
             Err(StoreError::Damaged { reason, .. }) => StoreOutput::Unreadable(reason),
             outcome => StoreOutput::Got(outcome?),
         },
-        StoreCall::List(mut folder) => {
-            if !folder.is_empty() && !folder.ends_with('/') {
-                folder.push('/');
-            }
-            StoreOutput::Listed(store.list(&folder).await?)
-        }
+        StoreCall::List(prefix) => StoreOutput::Listed(store.list(&prefix).await?),
         StoreCall::Delete(paths) => {
             store.delete(paths).await?;
             StoreOutput::Deleted

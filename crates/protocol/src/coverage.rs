@@ -22,6 +22,8 @@ pub enum Probe {
     TokenTaken,
     /// A leader that was about to write found that the store no longer had its fence.
     FenceWasMissing,
+    /// A workspace lost a shard that a store which had been put back lacked too, and went back to what that store held.
+    FellBackToBackup,
     /// The store had a manifest that the masters' log lacked.
     StoreAheadOfLog,
     /// The simulator's store took a manifest after one with a later token, and the same stem.

@@ -232,7 +232,13 @@ impl Coordinator {
         cx.check_standing(user.as_deref())?;
         let id = match named {
             Some(id) => id,
-            None => self.create_workspace(open, user.clone())?,
+            None => {
+                let owner = self.check_new_workspace(open, user.clone())?;
+                if !self.durability.is_name_free(&mut self.cx, &open.workspace)? {
+                    return self.await_store(waited);
+                }
+                self.create_workspace(open.workspace.clone(), owner)
+            }
         };
         if !self.cx.metadata(id).admits(user.as_deref()) {
             return Err(Error::Denied(format!("the workspace '{}' is not shared with you", open.workspace)));
@@ -290,7 +296,8 @@ impl Coordinator {
         self.await_store(waited)
     }
 
-    fn create_workspace(&mut self, open: &Open, user: Option<String>) -> Result<WorkspaceId, Error> {
+    /// Gives the owner that it would have.
+    fn check_new_workspace(&mut self, open: &Open, user: Option<String>) -> Result<Option<String>, Error> {
         let (ledger, name) = (&self.cx.ledger, open.workspace.clone());
         let stem = stem_of_name(&name);
         // Earlier versions of the format had longer stems.
@@ -316,13 +323,17 @@ impl Coordinator {
         let owner =
             user.or_else(|| open.owner.clone()).or_else(|| self.cx.reserved_for(&name).map(Into::into));
         self.cx.check_new_workspace(&name, owner.as_deref())?;
+        Ok(owner)
+    }
+
+    fn create_workspace(&mut self, name: String, owner: Option<String>) -> WorkspaceId {
         self.cx.record(Change::Serial);
         let (id, serial) = (self.cx.ledger.next_workspace, self.cx.ledger.serial);
         let metadata =
             Metadata { folder: new_folder(&name, serial), name, owner, serial, ..Metadata::default() };
         self.cx.record(Change::AddWorkspace(Box::new(metadata)));
         self.workspaces.insert(id, Workspace::new(&self.cx, id));
-        Ok(id)
+        id
     }
 
     fn refuse_as_invalid(&mut self, caller: Caller, why: &str) {

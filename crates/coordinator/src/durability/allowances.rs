@@ -139,7 +139,7 @@ impl AllowanceWriter {
             Progress::Done => {
                 cx.record(Change::AllowancesStored(write.name().serial));
                 cx.gate.release_stored(&Awaited::Allowances, write.name().serial, &mut cx.out);
-                self.sweeps.push(Sweep::start(cx, None, Garbage::manifests_before(write.name())));
+                self.sweeps.push(Sweep::start(cx, Garbage::manifests_before(write.name())));
             }
             Progress::Failed => {
                 self.is_stale = true;

@@ -31,8 +31,6 @@ pub struct Audit {
     passed: u64,
     /// What the store said, if it failed the last listing.
     failure: Option<String>,
-    /// Whether a manifest was found missing only after the next had been written, so that no listing can show it any more.
-    has_hidden_gap: bool,
 }
 
 #[derive(Debug)]
@@ -62,11 +60,6 @@ impl Audit {
     pub fn request(&mut self) -> u64 {
         self.wanted = self.begun + 1;
         self.wanted
-    }
-
-    /// Takes a sweep's word that the store lacked a manifest which a newer one has since replaced. The next listing reports it.
-    pub(super) fn note_hidden_gap(&mut self, now: Duration) {
-        (self.has_hidden_gap, self.due_at) = (true, now);
     }
 
     pub fn awaits(&self, call: StoreCallId) -> bool {
@@ -112,7 +105,6 @@ pub(super) fn on_answer(cx: &mut Context, call: StoreCallId, answer: &StoreResul
     cx.audit.failure = answer.as_ref().err().cloned();
     let Ok(StoreOutput::Listed(paths)) = answer else { return None };
     let mut gaps = find_gaps(&cx.ledger, &expected, paths);
-    gaps.lacks_manifest |= std::mem::take(&mut cx.audit.has_hidden_gap);
     // A tombstone that is younger than the listing need not be in it. The next listing looks for it.
     gaps.revived.retain(|folder| drops.contains(folder));
     let mut past_drops = cx.ledger.past_drops.iter();

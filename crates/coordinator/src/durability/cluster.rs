@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
 use stepwise_program::MachineId;
-use stepwise_protocol::client::{Allowance, Reply, Subject};
+use stepwise_protocol::client::{Allowance, Error, Reply, Subject};
 use stepwise_protocol::control::Memo;
 use stepwise_protocol::{ChangeCount, Epoch, StepKey, WorkspaceId};
 
@@ -17,6 +17,7 @@ use super::gate::{
 };
 use super::identity::Identification;
 use super::memos::Memos;
+use super::new_names::NewNames;
 use super::recovery::{Recovery, distrust_log};
 use super::tombstones::Tombstones;
 use crate::context::Context;
@@ -31,6 +32,7 @@ pub struct ClusterDurability {
     tombstones: Tombstones,
     allowances: AllowanceWriter,
     memos: Memos,
+    new_names: NewNames,
     /// Whether the store has been found to lack a workspace's manifest, and nobody has asked yet.
     has_lost_saves: bool,
     /// Each workspace's epoch at the end of the last term.
@@ -46,6 +48,7 @@ impl ClusterDurability {
             tombstones: Tombstones::default(),
             allowances: AllowanceWriter::default(),
             memos: Memos::default(),
+            new_names: NewNames::default(),
             has_lost_saves: false,
             inherited_epochs: ledger.workspaces.iter().map(|(&id, state)| (id, state.epoch)).collect(),
         }
@@ -59,6 +62,7 @@ impl ClusterDurability {
         self.follow_recovery(cx);
         self.tombstones.advance(cx);
         self.allowances.advance(cx);
+        self.new_names.forget_stale(cx.now);
         self.memos.spread(cx);
     }
 
@@ -75,6 +79,11 @@ impl ClusterDurability {
     /// Whether the store has lost saves since the last call.
     pub fn take_lost_saves(&mut self) -> bool {
         std::mem::take(&mut self.has_lost_saves)
+    }
+
+    /// Says whether a workspace can be created under this name, or else that the store has yet to say.
+    pub fn is_name_free(&mut self, cx: &mut Context, name: &str) -> Result<bool, Error> {
+        self.new_names.is_free(cx, name)
     }
 
     /// Takes in what an agent has brought.
@@ -94,6 +103,7 @@ impl ClusterDurability {
         if cx.audit.awaits(call) {
             return audit::on_answer(cx, call, answer).into_iter().for_each(|gaps| self.mend(cx, gaps));
         }
+        self.new_names.on_answer(cx, &self.recovery, call, answer);
         self.recovery.on_answer(cx, &self.memos, call, answer);
         self.follow_recovery(cx);
         self.tombstones.on_answer(cx, call, answer);

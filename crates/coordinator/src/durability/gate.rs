@@ -1,7 +1,7 @@
 //! Holds each reply until nothing that can happen to the masters' disks would make it untrue.
 //!
-//! A reply that confirms a save, a restore, a drop or a setting first waits here for a manifest. Every reply then waits
-//! in the outbox for the log. Last, every reply to a session waits here for the workspace's witnesses, since a retry, a
+//! A reply that confirms a save, a restore, a drop or a setting first waits here for a manifest, and a save's for the
+//! inspection of that too. Every reply then waits in the outbox for the log. Last, every reply to a session waits here for the workspace's witnesses, since a retry, a
 //! read or a list of losses tells of a step as surely as that step's own answer does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -27,6 +27,8 @@ pub struct Gate {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Awaited {
     Workspace(WorkspaceId),
+    /// One of that workspace's has counted, and must yet be shown to be whole. Only saves wait for that.
+    Inspection(WorkspaceId),
     /// That of the dropped workspace with this folder.
     Tombstone(String),
     Allowances,
@@ -70,15 +72,26 @@ impl Gate {
     /// Sends the replies that waited for this manifest, which now counts.
     pub(super) fn release_stored(&mut self, awaited: &Awaited, serial: Serial, out: &mut Outbox) {
         for held in self.take(awaited, |held| held.after < serial) {
-            // It follows any refusal of an earlier step, which the client would otherwise send again.
-            out.reply(held.caller, Ok(held.reply));
+            if let (&Awaited::Workspace(id), Reply::Saved(_)) = (awaited, &held.reply) {
+                self.for_store.entry(Awaited::Inspection(id)).or_default().push(held);
+            } else {
+                // It follows any refusal of an earlier step, which the client would otherwise send again.
+                out.reply(held.caller, Ok(held.reply));
+            }
         }
+    }
+
+    /// Takes the answers to the saves that waited for the inspection of this manifest.
+    pub(super) fn take_inspected(&mut self, id: WorkspaceId, serial: Serial) -> Vec<(Caller, Reply)> {
+        let inspected = self.take(&Awaited::Inspection(id), |held| held.after < serial);
+        inspected.into_iter().map(|held| (held.caller, held.reply)).collect()
     }
 
     /// Gives up a dropped workspace's replies, and says who waited for its manifest.
     pub(super) fn forget(&mut self, id: WorkspaceId) -> Vec<Caller> {
         self.for_witnesses.remove(&id);
-        self.take(&Awaited::Workspace(id), |_| true).into_iter().map(|held| held.caller).collect()
+        let held = [Awaited::Inspection(id), Awaited::Workspace(id)].map(|it| self.take(&it, |_| true));
+        held.into_iter().flatten().map(|held| held.caller).collect()
     }
 
     pub(super) fn hold_for_witnesses(
@@ -166,7 +179,9 @@ fn refusal(cx: &Context, awaited: &Awaited, reply: &Reply) -> Error {
             Error::OutcomeUnknown(request.key.into())
         }
         (Awaited::Workspace(_), Reply::History(_) | Reply::Compiled(_)) => Error::Unavailable(trouble),
-        (Awaited::Workspace(_), Reply::Saved(_)) => Error::SaveUnfinished(trouble),
+        (Awaited::Workspace(_), Reply::Saved(_)) | (Awaited::Inspection(_), _) => {
+            Error::SaveUnfinished(trouble)
+        }
         (Awaited::Workspace(_), _) => Error::Unconfirmed(trouble),
         (Awaited::Tombstone(_), _) => {
             Error::Unconfirmed(format!("the workspace is dropped, but not yet from the store: {trouble}"))

@@ -1,13 +1,15 @@
 //! Makes sure that what clients are told outlasts the masters' log.
 //!
 //! Raft keeps the log while a quorum of masters keeps running. It cannot help when they all return on old or empty
-//! disks, and it cannot stop a write that is already on its way to the store. This folder answers four questions:
+//! disks, and it cannot stop a write that is already on its way to the store. This folder answers five questions:
 //!
 //! - *Which manifest is the truth?* The one with the highest serial number, because of the `fence`. Each term starts with a
 //!   `claim`, and `recovery` then compares the log with the store. The `publisher`, `tombstones` and `allowances` write new ones,
 //!   and each then has a `sweep` delete what is obsolete and under none of the `leases`. `compaction` bounds the tombstones.
 //! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know.
 //! - *Has the store been put back from a backup?* The `audit` asks the log. If that is lost too, agents bring `memos`.
+//! - *Does the store hold what a manifest names?* The log is never trusted for that. An `inspection` follows each manifest, a
+//!   `restore_check` comes before each restore, and both record what is `missing`. `new_names` are looked up before they are used.
 //! - *When may a reply leave?* The `gate` holds each until the store or the witnesses know what it says.
 //!
 //! [`ClusterDurability`] and [`WorkspaceDurability`] own that state. Both use the [`Fence`] and the [`Gate`], and saves
@@ -22,10 +24,14 @@ mod failed_reads;
 mod fence;
 mod gate;
 mod identity;
+mod inspection;
 mod leases;
 mod memos;
+mod missing;
+mod new_names;
 mod publisher;
 mod recovery;
+mod restore_check;
 mod sweep;
 mod tombstones;
 mod witnesses;

@@ -14,7 +14,8 @@ use super::fence::FencedWrite;
 use super::gate::{
     Awaited, {self},
 };
-use super::sweep::{Garbage, Sweep, advance_sweeps};
+use super::inspection::{Candidate, Inspector, Setback};
+use super::sweep::Garbage;
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::{StoreCall, StoreCallId};
@@ -47,7 +48,7 @@ pub(super) struct Publisher {
     /// Whether there may be files of history that nothing needs.
     has_old_history: bool,
     writing: Option<Writing>,
-    sweeps: Vec<Sweep>,
+    inspector: Inspector,
     begun_at: Duration,
     retry_at: Duration,
 }
@@ -71,14 +72,14 @@ enum Writing {
         write: FencedWrite,
         /// What to record once it counts.
         published: Box<Edit>,
-        garbage: Vec<Garbage>,
+        candidate: Box<Candidate>,
     },
 }
 
 impl Publisher {
     /// The last leader may have left changes unpublished.
     pub fn new(id: WorkspaceId) -> Self {
-        let (writing, sweeps, begun_at, retry_at) = Default::default();
+        let (writing, begun_at, retry_at) = Default::default();
         Self {
             id,
             has_changed: true,
@@ -87,7 +88,7 @@ impl Publisher {
             is_sweep_owed: false,
             has_old_history: true,
             writing,
-            sweeps,
+            inspector: Inspector::new(id),
             begun_at,
             retry_at,
         }
@@ -99,6 +100,42 @@ impl Publisher {
 
     pub fn note_garbage(&mut self) {
         self.has_garbage = true;
+    }
+
+    /// Whether a manifest of this term has been shown to be whole in the store, and nothing has been found missing since.
+    pub fn is_proven(&self) -> bool {
+        self.inspector.is_proven()
+    }
+
+    /// Follows a store that has been put back from a backup. The next manifest is compared with all that the store holds. One
+    /// without its history could not be recovered, so that is written again first.
+    pub fn note_gone_back(&mut self, cx: &mut Context) {
+        let state = cx.state(self.id);
+        // Every audit reports the loss until there is a new manifest, and must not start the rewriting over.
+        if state.metadata.archives.first().is_some_and(|first| Some(first.serial) < state.last_published) {
+            let first = manifest::history_paths(&state.metadata).swap_remove(0);
+            self.rewrite_history(cx, &first);
+        }
+        self.inspector.note_gone_back(cx);
+        self.keep_garbage();
+        self.has_changed = true;
+    }
+
+    /// Leaves all garbage for a later manifest, since a checkpoint that is salvaged may need some of it.
+    fn keep_garbage(&mut self) {
+        if let Some(Writing::Manifest { candidate, .. }) = &mut self.writing {
+            candidate.garbage.clear();
+        }
+        self.has_garbage = true;
+        self.has_old_history = true;
+    }
+
+    fn follow_setback(&mut self, cx: &mut Context, Setback { missing_history, needs_manifest }: Setback) {
+        self.keep_garbage();
+        self.has_changed |= needs_manifest;
+        for path in missing_history {
+            self.rewrite_history(cx, &path);
+        }
     }
 
     /// Writes the history again from this file on, before any further manifest. False if the file is no longer needed.
@@ -117,6 +154,7 @@ impl Publisher {
 
     /// Begins the next write, if a manifest is due or `is_wanted` at once.
     pub fn advance(&mut self, cx: &mut Context, is_wanted: bool, unrecorded: impl FnOnce() -> Unrecorded) {
+        self.inspector.advance(cx);
         if cx.fence.token().is_some()
             && self.writing.is_none()
             && cx.now >= self.retry_at
@@ -128,7 +166,9 @@ impl Publisher {
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
-        advance_sweeps(cx, &mut self.sweeps, call, answer);
+        if let Some(setback) = self.inspector.on_answer(cx, call, answer) {
+            self.follow_setback(cx, setback);
+        }
         let progress = match &mut self.writing {
             // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
             Some(Writing::History(awaited, ..)) if *awaited == call => {
@@ -147,12 +187,11 @@ impl Publisher {
                 self.has_old_history |= kept < cx.metadata(self.id).archives.len();
                 cx.edit(self.id, Edit::Archived(kept, archive));
             }
-            (Progress::Done, Some(Writing::Manifest { write, published, garbage })) => {
+            (Progress::Done, Some(Writing::Manifest { write, published, candidate })) => {
                 cx.edit(self.id, *published);
                 cx.gate.release_stored(&Awaited::Workspace(self.id), write.name().serial, &mut cx.out);
                 // Rule: a leader deletes only once a manifest of its own counts.
-                self.sweeps
-                    .extend(garbage.into_iter().map(|garbage| Sweep::start(cx, Some(self.id), garbage)));
+                self.inspector.enqueue(*candidate);
             }
             _ => {
                 self.has_changed = true;
@@ -207,8 +246,7 @@ impl Publisher {
         let WorkspaceState { metadata, change_count, uploads, published, .. } = cx.state(self.id);
         let (serial, reserved) = (metadata.serial, StepNumber(metadata.committed.0 + RESERVED_STEPS));
         let name = ManifestName { stem: manifest::stem_of_name(&metadata.name), serial, is_tombstone: false };
-        // After a start from the disks there is none, since a record that they forgot may have had the last one deleted.
-        let mut garbage = vec![Garbage::manifests_before(&name).replacing(*published)];
+        let mut garbage = Vec::new();
         self.is_sweep_owed = self.has_garbage && cx.now < self.sweep_at;
         if !self.is_sweep_owed && std::mem::take(&mut self.has_garbage) {
             let Unrecorded { save, inline, imports } = unrecorded();
@@ -221,6 +259,9 @@ impl Publisher {
         garbage.extend(std::mem::take(&mut self.has_old_history).then(|| Garbage::history(metadata)));
         self.has_changed = false;
         self.begun_at = cx.now;
+        // After a start from the disks there is none, since a record that they forgot may have had the last one deleted.
+        let replaced = *published;
+        let candidate = Box::new(Candidate { metadata: metadata.clone(), replaced, garbage });
         let published = Edit::Published {
             serial,
             generation: metadata.generation(),
@@ -229,7 +270,7 @@ impl Publisher {
         };
         let bytes = encode_manifest(metadata, reserved);
         let write = FencedWrite::start(cx, Some(self.id), name, bytes);
-        Writing::Manifest { write, published: Box::new(published), garbage }
+        Writing::Manifest { write, published: Box::new(published), candidate }
     }
 }
 

@@ -50,6 +50,10 @@ pub(super) struct Recovery {
     gaps: Gaps,
     /// It is read before any manifest.
     range_tombstone: Option<RangeTombstone>,
+    /// The manifests that were listed, by stem.
+    listed: BTreeMap<String, BTreeSet<ManifestName>>,
+    /// The newest manifest of the stem that is being read, if the store lacks its history, and why that will not do.
+    unfinished: Option<(Box<Metadata>, String)>,
 }
 
 #[derive(Debug, Default)]
@@ -95,6 +99,9 @@ impl Recovery {
                 None => return self.finish(cx),
             },
             Stage::ReadHistory { metadata, stretches, rest, .. } => {
+                if let Some((newer, _)) = self.unfinished.take() {
+                    carry_over(*newer, metadata);
+                }
                 adopt_workspace(cx, std::mem::take(metadata), std::mem::take(stretches));
                 self.stage = Stage::ReadManifests(std::mem::take(rest));
                 return self.advance(cx, memos);
@@ -124,7 +131,11 @@ impl Recovery {
             }
             (Stage::ReadManifests(mut rest), Ok(StoreOutput::Got(Some(bytes)))) => {
                 let name = rest.pop().expect("one is being read");
-                match take_in(cx, &name, bytes, &mut self.range_tombstone) {
+                let taken = match &self.unfinished {
+                    Some((newer, _)) => decode_predecessor(bytes, newer).map(Some),
+                    None => take_in(cx, &name, bytes, &mut self.range_tombstone),
+                };
+                match taken {
                     Ok(Some(metadata)) => {
                         let (unread, stretches) = (manifest::history_paths(&metadata), Vec::new());
                         Stage::ReadHistory { metadata: Box::new(metadata), unread, stretches, rest }
@@ -144,19 +155,24 @@ impl Recovery {
             (Stage::ReadManifests(_), Ok(_)) => {
                 self.due_at = cx.now + STORE_RETRY;
                 self.claim = Claim::default();
+                self.unfinished = None;
                 Stage::Claim
             }
-            (Stage::ReadHistory { metadata, unread, mut stretches, rest }, Ok(StoreOutput::Got(bytes))) => {
-                match bytes.as_deref().map_or(Err("it is missing".into()), format::decode_history) {
-                    Ok(read) => {
-                        stretches.extend(read.iter().map(Packed::new));
-                        Stage::ReadHistory { metadata, unread, stretches, rest }
-                    }
-                    Err(flaw) => {
-                        self.skip_damaged(cx, manifest::stem_of_name(&metadata.name), &path, &flaw, rest)
-                    }
-                }
+            (Stage::ReadHistory { metadata, rest, .. }, Ok(StoreOutput::Got(None))) => {
+                self.try_older_manifest(cx, metadata, &path, rest)
             }
+            (
+                Stage::ReadHistory { metadata, unread, mut stretches, rest },
+                Ok(StoreOutput::Got(Some(bytes))),
+            ) => match format::decode_history(bytes) {
+                Ok(read) => {
+                    stretches.extend(read.iter().map(Packed::new));
+                    Stage::ReadHistory { metadata, unread, stretches, rest }
+                }
+                Err(flaw) => {
+                    self.skip_damaged(cx, manifest::stem_of_name(&metadata.name), &path, &flaw, rest)
+                }
+            },
             (mut stage, _) => {
                 if let Stage::ReadHistory { unread, .. } = &mut stage {
                     unread.push(path);
@@ -171,6 +187,11 @@ impl Recovery {
     /// What the store has forgotten, once the recovery is over and for the first caller only.
     pub fn take_gaps(&mut self, cx: &Context) -> Option<Gaps> {
         cx.fence.token().map(|_| Gaps { revived: Vec::new(), ..std::mem::take(&mut self.gaps) })
+    }
+
+    /// Whether this manifest was in the store when the log was compared with it.
+    pub fn has_listed(&self, name: &ManifestName) -> bool {
+        self.listed.get(&name.stem).is_some_and(|names| names.contains(name))
     }
 
     /// Decides from the names of the manifests whether the log is old, and which of them must be read.
@@ -189,12 +210,15 @@ impl Recovery {
         // Rule: every serial number is in the log before it is in the store, so a higher one there shows the log to be
         // old. The allowances are always taken from the store, so a log that lacks only those will do.
         let ledger = &cx.ledger;
-        if ledger.recovered && newest().any(|name| name.stem != ALLOWANCES && name.serial > ledger.serial) {
+        let known: BTreeSet<_> = ledger.folders().map(|folder| manifest::stem_of_folder(folder)).collect();
+        // A log that is known to be whole has every workspace of its own, so any other has been copied here.
+        let is_copy = |name: &ManifestName| ledger.claimed.is_some() && !known.contains(name.stem.as_str());
+        let is_ahead = |name: &ManifestName| name.stem != ALLOWANCES && name.serial > ledger.serial;
+        if ledger.recovered && newest().any(|name| is_ahead(name) && !is_copy(name)) {
             Probe::StoreAheadOfLog.hit();
             distrust_log(cx, "the store");
             return Stage::Done;
         }
-        let known: BTreeSet<_> = ledger.folders().map(|folder| manifest::stem_of_folder(folder)).collect();
         // A leader whose fence had been the highest may have gone on writing until this claim began.
         if newest().any(|name| known.contains(name.stem.as_str()) && ledger.lineage.excludes(name.serial)) {
             leave_lineage(cx);
@@ -207,11 +231,33 @@ impl Recovery {
         let mut wanted: Vec<_> = newest().filter(is_wanted).cloned().collect();
         wanted.sort_by_key(|name| (name.stem == RANGE_TOMBSTONES, name.stem == ALLOWANCES));
         self.range_tombstone = None;
+        self.listed = by_stem;
         cx.record(Change::Fenced(lineage));
         Stage::ReadManifests(wanted)
     }
 
-    /// An older manifest would bring back less than was saved, and so is never tried.
+    /// Follows a manifest whose history is missing. A manifest is deleted once the next has been shown to be whole, so if an older
+    /// one is still there, the store went back as this one was written, and that one is what the store holds.
+    fn try_older_manifest(
+        &mut self,
+        cx: &mut Context,
+        metadata: Box<Metadata>,
+        path: &str,
+        mut rest: Vec<ManifestName>,
+    ) -> Stage {
+        const FLAW: &str = "it is missing";
+        let stem = manifest::stem_of_name(&metadata.name);
+        let older = self.listed[&stem].iter().rfind(|name| name.serial < metadata.serial);
+        let Some(older) = older.filter(|name| !name.is_tombstone) else {
+            return self.skip_damaged(cx, stem, path, FLAW, rest);
+        };
+        rest.push(older.clone());
+        self.unfinished.get_or_insert((metadata, describe_damage(path, FLAW)));
+        self.calls.clear();
+        Stage::ReadManifests(rest)
+    }
+
+    /// An older manifest could bring back less than the store holds, and so is not tried.
     fn skip_damaged(
         &mut self,
         cx: &mut Context,
@@ -220,7 +266,7 @@ impl Recovery {
         flaw: &str,
         rest: Vec<ManifestName>,
     ) -> Stage {
-        let reason = format!("'{path}' is damaged: {flaw}");
+        let reason = self.unfinished.take().map_or_else(|| describe_damage(path, flaw), |(_, reason)| reason);
         tracing::error!(reason, "a workspace cannot be recovered");
         cx.record(Change::Damaged { stem, reason });
         self.calls.clear();
@@ -298,6 +344,25 @@ fn take_in(
     Ok(Some(metadata))
 }
 
+fn describe_damage(path: &str, flaw: &str) -> String {
+    format!("'{path}' is damaged: {flaw}")
+}
+
+fn decode_predecessor(bytes: &[u8], newer: &Metadata) -> Result<Metadata, Flaw> {
+    let older = format::decode_manifest(bytes)?;
+    let is_predecessor = older.folder == newer.folder && older.serial < newer.serial;
+    if is_predecessor { Ok(older) } else { Err("it is of another workspace".into()) }
+}
+
+/// Gives an older manifest what must not go back with it: the numbers that have been used, and the list of users.
+fn carry_over(newer: Metadata, older: &mut Metadata) {
+    older.serial = newer.serial;
+    older.committed = older.committed.max(newer.committed);
+    older.generation = older.generation.max(newer.generation);
+    older.next_variable = older.next_variable.max(newer.next_variable);
+    older.shared = newer.shared;
+}
+
 /// Takes a workspace into the ledger, rolled back to its checkpoint and with no shard at home.
 fn adopt_workspace(cx: &mut Context, mut metadata: Metadata, stretches: Vec<Packed>) {
     tracing::warn!(workspace = metadata.name, step = %metadata.saved_step(), "recovering from the store");
@@ -333,7 +398,7 @@ fn adopt_workspace(cx: &mut Context, mut metadata: Metadata, stretches: Vec<Pack
 }
 
 /// Rule: no record grows with a recovered workspace, or the log could not take it and no workspace would be served.
-fn record_fragments(cx: &mut Context, fragments: Vec<Fragment>) {
+pub(super) fn record_fragments(cx: &mut Context, fragments: Vec<Fragment>) {
     let (mut batch, mut bytes) = (Vec::new(), 0);
     for fragment in fragments {
         bytes += fragment.bytes();

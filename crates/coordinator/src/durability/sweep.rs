@@ -1,6 +1,6 @@
 //! Deletes what a manifest has made obsolete.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashSet;
 use stepwise_ledger::manifest::{
@@ -13,7 +13,7 @@ use super::{Progress, StoreResult};
 use crate::context::Context;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
-/// What may go from a folder, once a manifest counts.
+/// What may go from a folder, once a manifest counts and has been shown to be whole.
 ///
 /// Rule: it is settled when that manifest is begun, and spares every later serial number. So however late a deletion
 /// reaches the store, it removes nothing that a later manifest needs.
@@ -25,15 +25,20 @@ pub(super) struct Garbage {
     /// These paths stay, and so does all that is under these serial numbers.
     needed: FxHashSet<String>,
     being_written: BTreeSet<Serial>,
-    /// The manifest that the new one replaces. Only a store that has been put back from a backup has the new one without it.
-    replaced: Option<Serial>,
 }
 
-/// Lists a folder and deletes its garbage.
+/// The sweeps of a workspace that exists.
+#[derive(Debug, Default)]
+pub(super) struct Sweeps {
+    listing: BTreeMap<StoreCallId, Garbage>,
+    /// The path of the manifest that the store must still have, and the garbage that has been found.
+    confirming: BTreeMap<StoreCallId, (String, Vec<String>)>,
+}
+
+/// Lists a folder that belongs to no workspace in the ledger, and deletes its garbage.
 #[derive(Debug)]
 pub(super) struct Sweep {
     garbage: Garbage,
-    listener: Option<WorkspaceId>,
     call: StoreCallId,
 }
 
@@ -41,10 +46,6 @@ impl Garbage {
     pub fn manifests_before(newest: &ManifestName) -> Self {
         let folder = manifest::manifests_of(&newest.stem);
         Self { folder, before: Some(newest.serial), ..Self::default() }
-    }
-
-    pub fn replacing(self, replaced: Option<Serial>) -> Self {
-        Self { replaced, ..self }
     }
 
     /// No other workspace ever has a dropped one's folder.
@@ -75,7 +76,6 @@ impl Garbage {
             before: Some(metadata.serial),
             needed,
             being_written,
-            replaced: None,
         }
     }
 
@@ -95,9 +95,13 @@ impl Garbage {
         self.needed.len().try_into().unwrap_or(u32::MAX)
     }
 
-    fn shows_a_gap(&self, paths: &[String]) -> bool {
-        let has = |serial| paths.iter().any(|path| Serial::under(&self.folder, path) == serial);
-        self.replaced.is_some() && has(self.before) && !has(self.replaced)
+    pub fn has_folder_of(&self, other: &Self) -> bool {
+        self.folder == other.folder
+    }
+
+    /// Those of the folder's `paths` that may go.
+    pub fn among(&self, paths: &[String]) -> Vec<String> {
+        paths.iter().filter(|path| self.includes(path)).cloned().collect()
     }
 
     fn includes(&self, path: &str) -> bool {
@@ -108,9 +112,9 @@ impl Garbage {
 }
 
 impl Sweep {
-    pub fn start(cx: &mut Context, listener: Option<WorkspaceId>, garbage: Garbage) -> Self {
-        let call = cx.store(listener, StoreCall::List(garbage.folder.clone()));
-        Self { garbage, listener, call }
+    pub fn start(cx: &mut Context, garbage: Garbage) -> Self {
+        let call = cx.store(None, StoreCall::List(garbage.folder.clone()));
+        Self { garbage, call }
     }
 
     pub fn awaits(&self, call: StoreCallId) -> bool {
@@ -120,15 +124,11 @@ impl Sweep {
     pub fn on_answer(&mut self, cx: &mut Context, answer: &StoreResult) -> Progress {
         match answer {
             Ok(StoreOutput::Listed(paths)) => {
-                if self.garbage.shows_a_gap(paths) {
-                    cx.audit.note_hidden_gap(cx.now);
-                }
-                let paths: Vec<_> =
-                    paths.iter().filter(|path| self.garbage.includes(path)).cloned().collect();
+                let paths = self.garbage.among(paths);
                 if paths.is_empty() {
                     return Progress::Done;
                 }
-                self.call = cx.store(self.listener, StoreCall::Delete(paths));
+                self.call = cx.store(None, StoreCall::Delete(paths));
                 Progress::Pending
             }
             Ok(_) => Progress::Done,
@@ -146,4 +146,35 @@ pub(super) fn advance_sweeps(
     answer: &StoreResult,
 ) {
     sweeps.retain_mut(|sweep| !sweep.awaits(call) || sweep.on_answer(cx, answer) == Progress::Pending);
+}
+
+impl Sweeps {
+    pub fn start(&mut self, cx: &mut Context, id: WorkspaceId, garbage: Garbage) {
+        self.listing.insert(cx.store(Some(id), StoreCall::List(garbage.folder.clone())), garbage);
+    }
+
+    /// Takes any answer of the store's. Garbage that one sweep fails to delete is left for the next.
+    ///
+    /// Rule: garbage is deleted only if the store still has the `proven` manifest after that garbage was listed. Otherwise the
+    /// listing may be of a backup, which needs it.
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        id: WorkspaceId,
+        proven: &ManifestName,
+        call: StoreCallId,
+        answer: &StoreResult,
+    ) {
+        let (garbage, found) = (self.listing.remove(&call), self.confirming.remove(&call));
+        let Ok(StoreOutput::Listed(paths)) = answer else { return };
+        if let Some(found) = garbage.map(|garbage| garbage.among(paths)).filter(|found| !found.is_empty()) {
+            let call = cx.store(Some(id), StoreCall::List(manifest::manifests_of(&proven.stem)));
+            self.confirming.insert(call, (proven.path(), found));
+        }
+        if let Some((proven_then, found)) = found
+            && (paths.contains(&proven_then) || paths.contains(&proven.path()))
+        {
+            cx.store(Some(id), StoreCall::Delete(found));
+        }
+    }
 }

@@ -12,13 +12,14 @@ use stepwise_ledger::change::Edit;
 use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
 use stepwise_program::MachineId;
 use stepwise_protocol::Generation;
-use stepwise_protocol::client::{Open, Reply};
+use stepwise_protocol::client::{Error, Open, Reply};
 use stepwise_protocol::{ChangeCount, StepNumber, WorkspaceId};
 
 use super::gate::{
     Awaited, {self},
 };
 use super::publisher::{Publisher, Unrecorded, is_generation_published};
+use super::restore_check::RestoreCheck;
 use super::witnesses::Witnesses;
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
@@ -32,6 +33,7 @@ pub struct WorkspaceDurability {
     id: WorkspaceId,
     publisher: Publisher,
     witnesses: Witnesses,
+    restore_check: RestoreCheck,
     /// Whether a session has waited for a manifest since the last call of [`Self::advance`].
     is_awaited: bool,
     /// Since when steps have waited for the manifest of a new term or generation.
@@ -57,6 +59,7 @@ impl WorkspaceDurability {
             id,
             publisher: Publisher::new(id),
             witnesses: Witnesses::new(id, cx.state(id)),
+            restore_check: RestoreCheck::default(),
             is_awaited: false,
             needed_since: cx.now,
             waking_since: None,
@@ -79,6 +82,35 @@ impl WorkspaceDurability {
         self.publisher.rewrite_history(cx, path)
     }
 
+    /// Follows a store that has been put back from a backup.
+    pub fn note_gone_back(&mut self, cx: &mut Context) {
+        self.publisher.note_gone_back(cx);
+    }
+
+    /// Whether a manifest of this term has been shown to be whole in the store, and nothing has been found missing since.
+    pub fn is_store_proven(&self) -> bool {
+        self.publisher.is_proven()
+    }
+
+    /// Finds out which checkpoints the store holds, if a restore `is_due` and waits only for that.
+    pub fn advance_restore_check(&mut self, cx: &mut Context, is_due: bool) {
+        self.restore_check.advance(cx, self.id, is_due);
+    }
+
+    pub fn is_checking_for_restore(&self) -> bool {
+        self.restore_check.is_under_way()
+    }
+
+    /// Whether the restore that is due can be performed or refused.
+    pub fn is_restore_checked(&self) -> bool {
+        self.restore_check.has_ended()
+    }
+
+    /// Passes if every part that the store lacks is now among the damaged ones. The next restore has a check of its own.
+    pub fn take_restore_check(&mut self) -> Result<(), Error> {
+        self.restore_check.take()
+    }
+
     /// Notes a new generation, whose manifest steps will wait for.
     pub fn note_rollback(&mut self, now: Duration) {
         self.publisher.note_change();
@@ -99,6 +131,7 @@ impl WorkspaceDurability {
     }
 
     pub fn on_store_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        self.restore_check.on_answer(cx, self.id, call, answer);
         self.publisher.on_answer(cx, call, answer);
     }
 
@@ -138,7 +171,7 @@ impl WorkspaceDurability {
 
     /// Those who wait for a manifest.
     pub fn callers<'a>(&self, cx: &'a Context) -> impl Iterator<Item = Caller> + use<'a> {
-        cx.gate.callers(&Awaited::Workspace(self.id))
+        cx.gate.callers(&Awaited::Workspace(self.id)).chain(cx.gate.callers(&Awaited::Inspection(self.id)))
     }
 
     /// Begins a named run if it is new, and says whether the store knows of it. Until then, a lost log or an old disk
@@ -227,6 +260,7 @@ impl WorkspaceDurability {
             self.rest_if_saved(cx);
         }
         gate::give_up_on_store(cx, &awaited, 2 * cx.settings.patience);
+        gate::give_up_on_store(cx, &Awaited::Inspection(self.id), 2 * cx.settings.patience);
         let is_wanted = std::mem::take(&mut self.is_awaited)
             || self.witnesses.need_store(cx)
             || cx.gate.awaits_store_since(&awaited).is_some();

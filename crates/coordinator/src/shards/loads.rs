@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use stepwise_ledger::saving::Repair;
 use stepwise_ledger::shard_versions::ShardSubset;
-use stepwise_ledger::workspace::Metadata;
+use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::Error;
 use stepwise_protocol::control::{Chore, ChoreError};
@@ -58,9 +59,21 @@ impl Shards {
         !self.states.loads.is_empty()
     }
 
-    /// Whether every copy of every shard is held, and can be reached.
-    pub fn are_all_held(&self, cx: &Context) -> bool {
-        self.states.are_all_held(cx)
+    /// The variables of which some copy of some shard is not held, or cannot be reached.
+    pub fn absent_variables(&self, cx: &Context) -> BTreeSet<VariableId> {
+        self.states.absent_variables(cx)
+    }
+
+    /// The shards that no task holds, and whose parts have been found missing or damaged.
+    pub fn unloadable_shards<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = ShardId> + 'a {
+        let catalog = &cx.metadata(self.id).catalog;
+        let is_failed = |shard: ShardId, task| {
+            matches!(self.states.by_copy.get(&(shard, task)), Some(State::Failed(ChoreError::Damaged(_), _)))
+        };
+        self.states.by_copy.keys().map(|&(shard, _)| shard).filter(move |&shard| {
+            let entry = catalog.get(&shard.variable);
+            entry.is_some_and(|entry| entry.holders(shard.index).all(|task| is_failed(shard, task)))
+        })
     }
 
     /// Whether any load is under way, or is to be tried again.
@@ -218,6 +231,9 @@ impl Shards {
         let Some((&since, error)) = failure else { return Err(Wait::Busy) };
         let why = format!("shard {} of '{}' cannot be loaded: {error}", shard.index, entry.name());
         Err(match error {
+            ChoreError::Damaged(_) if may_fall_back(cx.state(self.id), shard.variable) => {
+                Wait::Trouble(since, why)
+            }
             ChoreError::Damaged(_) => Wait::Hopeless(Error::Checkpoint(why)),
             ChoreError::Invalid(_) => Wait::Hopeless(Error::Placement(entry.declaration.variable.blame(why))),
             ChoreError::Store(_) => Wait::Trouble(
@@ -291,8 +307,14 @@ impl Shards {
     }
 }
 
+/// Whether an older checkpoint may soon take the place of one from which a variable cannot be loaded.
+fn may_fall_back(WorkspaceState { saving, metadata, .. }: &WorkspaceState, variable: VariableId) -> bool {
+    *saving.repair() == Repair::Unassessed
+        || saving.fallback(metadata).is_some_and(|fallback| !fallback.stranded.contains(&variable))
+}
+
 /// Whether loading a variable reads parts.
-fn is_in_store(metadata: &Metadata, variable: VariableId) -> bool {
+pub(super) fn is_in_store(metadata: &Metadata, variable: VariableId) -> bool {
     let saved = metadata.base().and_then(|base| base.variables.get(&variable));
     saved.is_some_and(|saved| !saved.layers.is_empty())
         || metadata.catalog[&variable].declaration.first_value.is_some()

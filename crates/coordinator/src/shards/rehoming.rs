@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use stepwise_ledger::catalog::{Declaration, SavedState, SavedVariable};
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::workspace::WorkspaceState;
+use stepwise_ledger::saving::{Repair, Saving};
+use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_program::{Homes, TaskId};
 use stepwise_protocol::client::Error;
 use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
 
 use super::Shards;
 use super::divisions::for_each_copy;
+use super::loads::is_in_store;
 use super::packing::{Homeless, pack};
 use crate::cluster::hosts::{await_parameter_tasks, is_pinned};
 use crate::cluster::members::Outage;
@@ -44,11 +46,16 @@ pub struct HomeFinder {
 
 impl HomeFinder {
     /// Gives up on tasks that have been away too long, if there is room for their shards elsewhere.
-    pub fn find_new_homes(&mut self, cx: &mut Context) -> BTreeMap<WorkspaceId, Rehoming> {
+    /// `is_proven` says whether the store has been shown in this term to hold what a workspace would be loaded from.
+    pub fn find_new_homes(
+        &mut self,
+        cx: &mut Context,
+        is_proven: impl Fn(WorkspaceId) -> bool,
+    ) -> BTreeMap<WorkspaceId, Rehoming> {
         if cx.now < self.due_at || cx.quiet() < QUIET || !cx.members.assembled {
             return BTreeMap::new();
         }
-        let homeless = find_homeless(cx);
+        let homeless = find_homeless(cx, is_proven);
         let work = homeless.iter().map(|it| it.kept.len() + cx.ledger.machines.len()).sum::<usize>();
         self.due_at = cx.now + WATCH_EVERY * (1 + work / WORK_A_WATCH) as u32;
         let wanted = homeless.len();
@@ -117,6 +124,24 @@ impl Shards {
     }
 }
 
+fn is_flawed(saving: &Saving, metadata: &Metadata) -> bool {
+    saving.is_repair_owed() || metadata.base().is_some_and(|base| saving.damage_in(base).is_some())
+}
+
+/// Whether going on without a shard would need parts that the store may lack, with no older checkpoint to fall back on.
+///
+/// Rule: no live shard is given up for a checkpoint that is known not to be whole.
+fn is_irreplaceable(WorkspaceState { metadata, saving, .. }: &WorkspaceState, shard: ShardId) -> bool {
+    if saving.fallback(metadata).is_some_and(|it| it.stranded.is_empty()) || !is_flawed(saving, metadata) {
+        return false;
+    }
+    let entry = &metadata.catalog[&shard.variable];
+    let reloads_others = !entry.is_pristine() && metadata.head != metadata.saved_step();
+    reloads_others
+        || *saving.repair() == Repair::Unassessed
+        || saving.has_damaged_rows(metadata, shard.variable, entry.sharding().range(shard.index))
+}
+
 fn is_given_up(cx: &Context, task: TaskId, is_painless: bool) -> bool {
     let grace = cx.settings.shard_grace;
     let is_overdue = cx.absence(task) >= Some(grace);
@@ -129,15 +154,23 @@ fn is_given_up(cx: &Context, task: TaskId, is_painless: bool) -> bool {
 }
 
 /// The variables that need homes and may be given them now, in the order of their workspaces.
-fn find_homeless(cx: &Context) -> Vec<Homeless<'_>> {
+fn find_homeless(cx: &Context, is_proven: impl Fn(WorkspaceId) -> bool) -> Vec<Homeless<'_>> {
     let mut homeless = Vec::new();
     // A rollback would end the doubt before the log had been compared with the store.
     let states = cx.ledger.workspaces.iter().filter(|(_, state)| cx.fence.is_checked() || !state.is_doubted);
-    for (&workspace, WorkspaceState { metadata, .. }) in states {
+    for (&workspace, state @ WorkspaceState { metadata, saving, .. }) in states {
+        let is_store_sound = is_proven(workspace) && !is_flawed(saving, metadata);
         let is_all_saved = metadata.head == metadata.saved_step();
         for (&id, entry) in metadata.catalog.iter() {
-            let is_painless = is_all_saved || entry.is_pristine();
-            let stays = |shard| entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless));
+            let needs_no_store = entry.is_pristine() && !is_in_store(metadata, id);
+            let is_painless = needs_no_store || is_store_sound && (is_all_saved || entry.is_pristine());
+            let is_needed =
+                |index| !needs_no_store && is_irreplaceable(state, ShardId { variable: id, index });
+            let may_return = |task| !matches!(cx.outage(task), Some(Outage::Gone));
+            let stays = |shard| {
+                entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless))
+                    || entry.holders(shard).any(may_return) && is_needed(shard)
+            };
             let kept: Vec<_> = entry.shards().map(|(shard, home)| stays(shard).then_some(home)).collect();
             if kept.contains(&None) {
                 let (declaration, homes) = (&*entry.declaration, &entry.homes);

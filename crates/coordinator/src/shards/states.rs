@@ -1,6 +1,6 @@
 //! What the leader knows of each copy of each shard, in this epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_ledger::workspace::Metadata;
@@ -81,6 +81,13 @@ impl CopyStates {
     /// Whether every copy has been confirmed, and can still be reached.
     pub fn are_all_held(&self, cx: &Context) -> bool {
         self.by_copy.iter().all(|((_, task), state)| *state == State::Held && cx.outage(*task).is_none())
+    }
+
+    /// The variables of which some copy has not been confirmed, or cannot be reached.
+    pub fn absent_variables(&self, cx: &Context) -> BTreeSet<VariableId> {
+        let is_held = |task, state: &State| *state == State::Held && cx.outage(task).is_none();
+        let absent = self.by_copy.iter().filter(|((_, task), state)| !is_held(*task, state));
+        absent.map(|((shard, _), _)| shard.variable).collect()
     }
 
     /// Forgets what it knew by the numbers of a variable's shards. The next epoch asks again.

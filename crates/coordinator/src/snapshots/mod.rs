@@ -1,11 +1,13 @@
 //! The workspace as it was between two commits, while steps go on.
 //!
-//! `reads` and `saves` pin such a cut, and run as `chore_batches` to its shards. `scrub` reads checkpoints back.
+//! `reads` and `saves` pin such a cut, and run as `chore_batches` to its shards. `scrub` reads checkpoints back, and `repairs`
+//! are the saves that nobody has asked for.
 //!
 //! Whatever takes a new cut is given the `present`: the pins that keep every variable's last committed version.
 
 mod chore_batches;
 mod reads;
+mod repairs;
 mod save_orders;
 mod save_queue;
 mod saves;
@@ -21,6 +23,7 @@ use stepwise_protocol::{ChoreId, Ticket, VariableId, Version, WorkspaceId};
 use self::chore_batches::{ChoreBatchId, ChoreBatches};
 use self::reads::Reads;
 pub use self::reads::describe_variables;
+use self::repairs::RepairTimer;
 pub use self::save_queue::Purpose;
 use self::save_queue::{Save, Saves, Stage};
 pub use self::saves::WrittenReshard;
@@ -42,8 +45,7 @@ pub struct Snapshots {
     scrubber: Scrubber,
     /// When the workspace was last saved, if that was in this term.
     saved_at: Option<Duration>,
-    /// When to save unasked, if the last checkpoint is known to be damaged.
-    repair_at: Option<Duration>,
+    repair_timer: RepairTimer,
 }
 
 /// A save or a read that a rollback has ended. Its caller is owed an answer.
@@ -64,7 +66,7 @@ impl Snapshots {
             saves: Saves::new(&cx.state(id).saving, cx.now),
             scrubber: Scrubber::new(id, cx.now),
             saved_at: None,
-            repair_at: None,
+            repair_timer: RepairTimer::default(),
         }
     }
 

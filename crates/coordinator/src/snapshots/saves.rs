@@ -18,6 +18,7 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Ticket, VariableId, WorkspaceId};
 
 use super::chore_batches::cancel_saves_on_tasks;
+use super::repairs::keep_dropped_variables;
 use super::save_orders::{self, Demand, Orders};
 use super::save_queue::{Listing, Purpose, Save, Stage};
 use super::store_watch::StoreWatch;
@@ -35,8 +36,6 @@ const SAVES_WAITING: usize = 64;
 const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
 /// How often a save begins again because the store lacks something, before it fails.
 const MOST_REPAIRS: u32 = 2;
-/// How long the last checkpoint stays damaged before the leader saves unasked.
-const REPAIR_AFTER: Duration = Duration::from_secs(60);
 /// How long each stage of a full save should take. Other saves wait for one stage at most.
 const STAGE: Duration = Duration::from_secs(25);
 /// How many times larger than the last a stage may be.
@@ -86,51 +85,6 @@ impl Snapshots {
         let cut = Cut::of(cx.state(self.id), present.to_vec());
         self.saves.queue.push_back(Save::new(Some((session, caller)), purpose, cut, cx.now));
         Ok(())
-    }
-
-    /// Notes that the store may lack parts that the checkpoints need.
-    /// That goes in the log, since the next manifest leaves a later leader nothing else to tell it by.
-    pub fn note_lost_saves(&self, cx: &mut Context) {
-        if !cx.state(self.id).saving.is_repair_owed() {
-            cx.edit(self.id, Edit::Saving(SavingEdit::RepairOwed(true)));
-        }
-    }
-
-    /// Saves unasked if the last checkpoint may not be restorable, while the shards can still replace what it lacks. Damage
-    /// is left for a while, since the next save that a client asks for mends it too.
-    pub fn repair_checkpoint(
-        &mut self,
-        cx: &mut Context,
-        shards: &Shards,
-        present: impl FnOnce(&Context) -> Vec<Ticket>,
-    ) {
-        let state = cx.state(self.id);
-        let Some(base) = state.metadata.base() else { return };
-        if state.saving.damage_in(base).is_some() {
-            self.repair_at.get_or_insert(cx.now + REPAIR_AFTER);
-        } else {
-            self.repair_at = None;
-        }
-        let can_save = || {
-            self.saves.queue.is_empty()
-                && state.published.is_some()
-                && !state.is_doubted
-                && shards.are_all_held(cx)
-        };
-        let is_owed = state.saving.is_repair_owed();
-        if (is_owed || self.repair_at.is_some_and(|at| at <= cx.now)) && can_save() {
-            self.repair_at = None;
-            self.saves.store = StoreWatch::new(cx.now);
-            self.saves.queue.push_back(Save::new(
-                None,
-                Purpose::Checkpoint,
-                Cut::of(state, present(cx)),
-                cx.now,
-            ));
-            if is_owed {
-                cx.edit(self.id, Edit::Saving(SavingEdit::RepairOwed(false)));
-            }
-        }
     }
 
     /// Begins a full save, or joins the one that is unfinished.
@@ -249,6 +203,9 @@ impl Snapshots {
         let save = &mut self.saves.queue[0];
         let mut written = SavedState { is_interim: save.caller.is_none(), ..written.clone() };
         match &save.purpose {
+            Purpose::Checkpoint if save.caller.is_none() => {
+                keep_dropped_variables(cx.state(self.id), &mut written)
+            }
             Purpose::Checkpoint => {}
             Purpose::Reshard(counts) => {
                 return Conclusion::Reshard(WrittenReshard {

@@ -22,6 +22,7 @@ mod order;
 mod parameter_tasks;
 mod regressions;
 mod remedies;
+mod repairs;
 mod resharding;
 mod rivals;
 mod room;

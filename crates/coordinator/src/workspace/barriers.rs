@@ -40,8 +40,15 @@ impl Workspace {
                 !self.steps.is_barrier_waiting(|request| matches!(request, Request::DropVariable(_)))
             }
             Request::DropWorkspace => self.durability.is_all_told(cx),
+            request if is_restore(request) => self.durability.is_restore_checked(),
             _ => true,
         }
+    }
+
+    /// Rule: a restore gives up the live shards only for a checkpoint that the store has just been seen to hold.
+    pub(super) fn advance_restore_check(&mut self, cx: &mut Context) {
+        let is_due = self.steps.is_barrier_waiting(is_restore) && self.steps.next_due(is_restore).is_some();
+        self.durability.advance_restore_check(cx, is_due);
     }
 
     pub(super) fn perform(&mut self, cx: &mut Context, Barrier { session, caller, request }: Barrier) {
@@ -157,6 +164,7 @@ impl Workspace {
         id: &str,
         counts: &[(String, u32)],
     ) -> Outcome {
+        let check = self.durability.take_restore_check();
         let generation = match self.steps.already_did(cx, session, caller)? {
             Some(generation) => generation,
             None => {
@@ -174,6 +182,7 @@ impl Workspace {
                     );
                     return Err(Error::Checkpoint(why));
                 }
+                check?;
                 let state = state.clone();
                 self.budget().check_records(cx, 0)?;
                 self.shards.check_room_for_restore(cx, &state)?;
@@ -261,6 +270,10 @@ impl Workspace {
                 .refuse(caller, Error::Unavailable("the workspace's users changed during the trace".into()));
         }
     }
+}
+
+fn is_restore(request: &Request) -> bool {
+    matches!(request, Request::Restore(_) | Request::RestoreOnto(..))
 }
 
 fn work_of_listing(steps: &[(StepNumber, String)]) -> usize {

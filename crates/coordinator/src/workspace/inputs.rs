@@ -1,6 +1,5 @@
 //! Passes what clients, agents, the planner and the store say to the part of a workspace that it concerns.
 
-use stepwise_ledger::manifest::history_paths;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Error, Open, Reply, Request, SaveProgress, SessionId};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
@@ -240,22 +239,6 @@ impl Workspace {
                     self.steps.break_epoch();
                 }
             }
-        }
-    }
-
-    /// Follows a store that has been put back from a backup. A manifest may come before the checkpoint is repaired, and
-    /// one without its history could not be recovered at all, so that is written again first.
-    pub fn note_lost_saves(&mut self, cx: &mut Context) {
-        let state = cx.state(self.id);
-        // Every audit reports the loss until there is a new manifest, and must not start the rewriting over.
-        if state.metadata.archives.first().is_some_and(|first| Some(first.serial) < state.last_published) {
-            let first = history_paths(&state.metadata).swap_remove(0);
-            self.durability.rewrite_history(cx, &first);
-        }
-        if cx.metadata(self.id).base().is_some() {
-            self.snapshots.note_lost_saves(cx);
-        } else {
-            self.durability.note_change();
         }
     }
 

@@ -122,6 +122,7 @@ impl Workspace {
         }
         self.steps.stop_filling();
         if self.dropped_by.is_none() {
+            self.advance_restore_check(cx);
             self.advance_moves(cx);
             self.advance_snapshots(cx);
             self.advance_durability(cx);
@@ -138,6 +139,7 @@ impl Workspace {
         self.end_broken_epoch(cx);
         self.steps.end_overdue_isolation(cx);
         self.rehome_shards(cx, rehoming);
+        self.fall_back(cx);
         self.shards.reload_failed_standbys(cx);
         self.monitor.tick(cx, self.steps.pending_steps() > 0);
         self.snapshots.expire_idle(cx);

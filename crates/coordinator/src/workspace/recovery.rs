@@ -112,6 +112,25 @@ impl Workspace {
         }
     }
 
+    /// Goes back to what a store that was put back still holds, once a shard is neither there nor anywhere else.
+    pub(super) fn fall_back(&mut self, cx: &mut Context) {
+        let state = cx.state(self.id);
+        let Some(fallback) = state.saving.fallback(&state.metadata).filter(|_| !state.is_doubted) else {
+            return;
+        };
+        if self.shards.unloadable_shards(cx).any(|shard| !fallback.stranded.contains(&shard.variable)) {
+            let reason = "the checkpoint store was put back from a backup, and lacks the later checkpoints";
+            let (checkpoint, generation) = (fallback.checkpoint, state.metadata.generation().next());
+            log_in!(error, state, reason, "rolling back past the last checkpoint");
+            Probe::FellBackToBackup.hit();
+            let reason = Some(reason.into());
+            self.begin_generation(
+                cx,
+                RollBack { checkpoint, generation, reason, exact: true, is_restore: false },
+            );
+        }
+    }
+
     /// Goes on or rolls back, once it is known whether the masters' disks lack anything.
     pub(super) fn resolve_doubt(&mut self, cx: &mut Context) {
         match self.durability.resolve_doubt(cx) {

@@ -117,8 +117,9 @@ impl Workspace {
     /// A session with no running step may be waiting for shards to load or first values to be written. Any session may be
     /// waiting behind a step that reads an upload, or a drop that saves hold up.
     pub(super) fn note_store_waits(&mut self, cx: &Context) {
-        let is_preparing =
-            self.shards.has_unfinished_loads() || self.plans.first_values().bytes_under_way() > 0;
+        let is_preparing = self.shards.has_unfinished_loads()
+            || self.durability.is_checking_for_restore()
+            || self.plans.first_values().bytes_under_way() > 0;
         let holds_all = self.steps.is_reading_upload()
             || self.snapshots.save_callers().next().is_some()
                 && self.steps.is_barrier_waiting(|request| matches!(request, Request::DropVariable(_)));

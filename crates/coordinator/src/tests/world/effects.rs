@@ -37,7 +37,7 @@ impl World {
             Effect::Store(id, call) => {
                 let lists_all = matches!(&call, StoreCall::List(folder) if folder == MANIFESTS);
                 let outcome = match call {
-                    _ if self.store_is_down => Err("it is down".into()),
+                    _ if self.store_is_down || self.store_calls_left == Some(0) => Err("it is down".into()),
                     StoreCall::Create(path, _) if self.store_is_full && !path.starts_with(FENCES) => {
                         Err("it is full".into())
                     }
@@ -56,6 +56,8 @@ impl World {
     }
 
     fn call_store(&mut self, call: StoreCall) -> StoreOutput {
+        self.store_calls_left.iter_mut().for_each(|left| *left -= 1);
+        self.before_store_call.iter_mut().for_each(|hook| hook(&call, &mut self.store));
         match call {
             StoreCall::Identify(_) => StoreOutput::Identified(stepwise_protocol::StoreId(7)),
             StoreCall::Create(path, _) if self.store.contains_key(&path) => StoreOutput::Created(false),

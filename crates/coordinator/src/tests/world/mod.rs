@@ -31,6 +31,7 @@ pub const PARAMETER: usize = 0;
 pub const COMPUTE: usize = 2;
 
 pub type Outcome = Result<Reply, Error>;
+pub type StoreHook = Box<dyn FnMut(&StoreCall, &mut BTreeMap<String, Vec<u8>>)>;
 
 #[derive(Default)]
 pub struct Agent {
@@ -66,6 +67,10 @@ pub struct World {
     pub address: String,
     pub agents: Vec<Agent>,
     pub store: BTreeMap<String, Vec<u8>>,
+    /// It is called before each of the leader's calls takes effect, and may change the store.
+    pub before_store_call: Option<StoreHook>,
+    /// It fails every call of the leader's after this many more.
+    pub store_calls_left: Option<usize>,
     pub store_is_down: bool,
     /// It answers none of the leader's calls.
     pub store_is_hung: bool,
@@ -159,6 +164,8 @@ impl World {
             address: "master".into(),
             agents: (0..3).map(|_| Agent::default()).collect(),
             store: BTreeMap::new(),
+            before_store_call: None,
+            store_calls_left: None,
             store_is_down: false,
             store_is_hung: false,
             store_is_full: false,

@@ -1,0 +1,423 @@
+//! Shows that the store holds what a manifest names, after that manifest has counted.
+//!
+//! Rule: until then no save is acknowledged and nothing is deleted. So whenever the store is put back from a backup, the backup's own
+//! manifest and parts stay until a newer checkpoint is whole beside them.
+//!
+//! An inspection lists files first and manifests last. If the last manifest that was proven is still there, so is all that it named,
+//! and only the files that are new since then need be listed. Otherwise the whole folder is. If something is missing, a repair is owed,
+//! and the older manifests are read for a checkpoint to fall back on.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_ledger::catalog::{SavedState, disown};
+use stepwise_ledger::change::{Change, Edit};
+use stepwise_ledger::format::decode_manifest;
+use stepwise_ledger::manifest::{
+    ManifestName, Serial, {self},
+};
+use stepwise_ledger::saving::{Fallback, Repair, SavingEdit};
+use stepwise_ledger::workspace::{Metadata, WorkspaceState};
+use stepwise_protocol::client::{Error, Reply};
+use stepwise_protocol::{VariableId, WorkspaceId};
+
+use super::missing::{
+    Listing, {self},
+};
+use super::recovery::record_fragments;
+use super::sweep::{Garbage, Sweeps};
+use super::{STORE_RETRY, StoreResult};
+use crate::context::Context;
+use crate::io::{StoreCall, StoreCallId, StoreOutput};
+
+/// How many of the store's oldest manifests are read for a checkpoint to fall back on. The later ones were written since it went back.
+const MANIFESTS_READ: usize = 8;
+/// If the new files are in more folders than this, one listing of the workspace's whole folder takes the place of theirs.
+const MOST_LISTINGS: usize = 8;
+
+/// One workspace's inspections and sweeps, for one term.
+#[derive(Debug)]
+pub(super) struct Inspector {
+    id: WorkspaceId,
+    proven: Option<Proven>,
+    inspection: Option<Inspection>,
+    waiting: Option<Candidate>,
+    retry_at: Duration,
+    sweeps: Sweeps,
+}
+
+/// A manifest that counts.
+#[derive(Debug)]
+pub(super) struct Candidate {
+    pub metadata: Metadata,
+    /// The manifest before it. Only a store that has been put back from a backup has this one without that.
+    pub replaced: Option<Serial>,
+    /// What may go once it is proven, beside the older manifests.
+    pub garbage: Vec<Garbage>,
+}
+
+/// What the publisher must do about a manifest that has not been proven.
+#[derive(Debug, Default)]
+pub(super) struct Setback {
+    pub missing_history: Vec<String>,
+    pub needs_manifest: bool,
+}
+
+/// The last manifest that has been shown to be whole.
+#[derive(Debug)]
+struct Proven {
+    name: ManifestName,
+    newest_checkpoint: Option<Serial>,
+    next_variable: VariableId,
+}
+
+#[derive(Debug)]
+struct Inspection {
+    candidate: Candidate,
+    /// The files that the last proven manifest did not name. There are none if the whole folder is listed.
+    new_files: Option<Vec<String>>,
+    listing: Listing,
+    stage: Stage,
+    calls: BTreeSet<StoreCallId>,
+}
+
+#[derive(Debug)]
+enum Stage {
+    ListFiles,
+    ListManifests,
+    ReadOlder(Salvage),
+}
+
+/// The search for a checkpoint to fall back on.
+#[derive(Debug, Default)]
+struct Salvage {
+    unread: Vec<ManifestName>,
+    /// Whether the store is known to have gone back. If it has only lost a part, no older checkpoint stands in unasked.
+    has_gone_back: bool,
+    /// Whether it has a manifest from before the first save.
+    was_unsaved: bool,
+    /// The newest whole checkpoint in the manifests that have been read.
+    best: Option<Arc<SavedState>>,
+}
+
+impl Inspector {
+    pub fn new(id: WorkspaceId) -> Self {
+        let (proven, inspection, waiting, retry_at, sweeps) = Default::default();
+        Self { id, proven, inspection, waiting, retry_at, sweeps }
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.proven.is_some()
+    }
+
+    /// Takes a manifest that has just counted. It stands for any earlier one that is still waiting.
+    pub fn enqueue(&mut self, mut candidate: Candidate) {
+        if let Some(earlier) = self.waiting.take() {
+            candidate.absorb(earlier);
+        }
+        self.waiting = Some(candidate);
+    }
+
+    /// Records that the store has gone back, since the next manifest may leave a later leader nothing else to tell that by.
+    pub fn note_gone_back(&mut self, cx: &mut Context) {
+        self.set_repair(cx, Repair::Unassessed);
+        self.forget_proof();
+    }
+
+    /// Begins the next inspection, if one is due.
+    pub fn advance(&mut self, cx: &mut Context) {
+        if self.inspection.is_some() || cx.now < self.retry_at {
+            return;
+        }
+        let Some(candidate) = self.waiting.take() else { return };
+        let new_files = self.proven.as_ref().map(|proven| proven.new_files(&candidate.metadata));
+        let new_files = new_files.filter(|paths| folders_of(paths).len() <= MOST_LISTINGS);
+        let folders = match &new_files {
+            Some(paths) => folders_of(paths),
+            None => [manifest::data_of(&candidate.metadata.folder)].into(),
+        };
+        let calls =
+            folders.into_iter().map(|folder| cx.store(Some(self.id), StoreCall::List(folder))).collect();
+        let (listing, stage) = (Listing::default(), Stage::ListFiles);
+        self.list_manifests_after_files(cx, Inspection { candidate, new_files, listing, stage, calls });
+    }
+
+    /// Takes any answer of the store's.
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        call: StoreCallId,
+        answer: &StoreResult,
+    ) -> Option<Setback> {
+        if let Some(proven) = &self.proven {
+            self.sweeps.on_answer(cx, self.id, &proven.name, call, answer);
+        }
+        let mut inspection = self.inspection.take_if(|inspection| inspection.calls.remove(&call))?;
+        match (std::mem::replace(&mut inspection.stage, Stage::ListFiles), answer) {
+            (Stage::ListFiles, Ok(StoreOutput::Listed(paths))) => {
+                inspection.listing.extend(paths);
+                self.list_manifests_after_files(cx, inspection);
+                None
+            }
+            (Stage::ListManifests, Ok(StoreOutput::Listed(paths))) => self.judge(cx, inspection, paths),
+            (Stage::ReadOlder(mut salvage), Ok(output)) => {
+                if let StoreOutput::Got(Some(bytes)) = output
+                    && let Ok(older) = decode_manifest(bytes)
+                {
+                    salvage.consider(cx.state(self.id), &inspection, &older);
+                }
+                self.salvage(cx, inspection, salvage)
+            }
+            _ => {
+                self.retry_at = cx.now + STORE_RETRY;
+                self.put_back(inspection.candidate);
+                None
+            }
+        }
+    }
+
+    fn list_manifests_after_files(&mut self, cx: &mut Context, mut inspection: Inspection) {
+        if inspection.calls.is_empty() {
+            let folder = manifest::manifests_of(&inspection.candidate.name().stem);
+            inspection.calls.insert(cx.store(Some(self.id), StoreCall::List(folder)));
+            inspection.stage = Stage::ListManifests;
+        }
+        self.inspection = Some(inspection);
+    }
+
+    fn put_back(&mut self, candidate: Candidate) {
+        match &mut self.waiting {
+            Some(later) => later.absorb(candidate),
+            None => self.waiting = Some(candidate),
+        }
+    }
+
+    /// Goes on once the `paths` of the manifests have been listed too.
+    fn judge(&mut self, cx: &mut Context, mut inspection: Inspection, paths: &[String]) -> Option<Setback> {
+        let Candidate { metadata, replaced, .. } = &inspection.candidate;
+        let names: BTreeSet<_> = paths.iter().filter_map(|path| ManifestName::parse(path)).collect();
+        let has = |serial: Serial| names.iter().any(|name| name.serial == serial);
+        if let Some(stranger) = names.last().filter(|name| name.serial > cx.metadata(self.id).serial) {
+            let why = format!("the store has '{}', which this cluster did not write", stranger.path());
+            log_in!(error, cx.state(self.id), why, "a manifest is outranked");
+            self.answer_saves(cx, metadata.serial, Some(&why));
+            self.forget_proof();
+            return Some(Setback::default());
+        }
+        if !has(metadata.serial) {
+            self.note_gone_back(cx);
+            return Some(Setback { needs_manifest: true, ..Setback::default() });
+        }
+        let proven = self.proven.as_ref().map(|proven| proven.name.serial);
+        if !replaced.iter().chain(&proven).all(|&serial| has(serial)) {
+            self.note_gone_back(cx);
+            inspection.candidate.garbage.clear();
+        }
+        let Some(new_files) = &inspection.new_files else {
+            return self.judge_whole(cx, inspection, &names, paths);
+        };
+        if self.is_proven() && new_files.iter().all(|path| inspection.listing.has(path)) {
+            self.prove(cx, inspection.candidate, paths);
+            return None;
+        }
+        self.put_back(inspection.candidate);
+        self.forget_proof();
+        Some(Setback::default())
+    }
+
+    /// Judges a manifest by a listing of its workspace's whole folder.
+    fn judge_whole(
+        &mut self,
+        cx: &mut Context,
+        inspection: Inspection,
+        names: &BTreeSet<ManifestName>,
+        paths: &[String],
+    ) -> Option<Setback> {
+        let Inspection { candidate: Candidate { metadata, .. }, listing, .. } = &inspection;
+        listing.record(cx, self.id, metadata);
+        if let Some(part) = listing.first_missing(metadata) {
+            self.answer_saves(cx, metadata.serial, Some(&missing::reason(&part.path)));
+            self.forget_proof();
+            let older = names.iter().filter(|name| name.serial < metadata.serial && !name.is_tombstone);
+            let mut salvage = Salvage::new(cx.state(self.id), listing);
+            if salvage.best.is_none() && !salvage.was_unsaved {
+                salvage.unread = older.take(MANIFESTS_READ).cloned().collect();
+            }
+            return self.salvage(cx, inspection, salvage);
+        }
+        let missing_history = inspection.missing_history();
+        if !missing_history.is_empty() {
+            self.forget_proof();
+            return Some(Setback { missing_history, needs_manifest: true });
+        }
+        let was_owed = cx.state(self.id).saving.is_repair_owed();
+        self.prove(cx, inspection.candidate, paths);
+        // What became garbage meanwhile has been left for a later manifest.
+        was_owed.then(|| Setback { needs_manifest: true, ..Setback::default() })
+    }
+
+    fn prove(&mut self, cx: &mut Context, candidate: Candidate, manifests: &[String]) {
+        let (name, Candidate { metadata, garbage, .. }) = (candidate.name(), candidate);
+        self.set_repair(cx, Repair::NotOwed);
+        self.answer_saves(cx, metadata.serial, None);
+        let older = Garbage::manifests_before(&name).among(manifests);
+        if !older.is_empty() {
+            cx.store(Some(self.id), StoreCall::Delete(older));
+        }
+        garbage.into_iter().for_each(|garbage| self.sweeps.start(cx, self.id, garbage));
+        let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);
+        self.proven = Some(Proven { name, newest_checkpoint, next_variable: metadata.next_variable });
+    }
+
+    /// Reads the next older manifest, or else records the repair that is owed.
+    fn salvage(
+        &mut self,
+        cx: &mut Context,
+        mut inspection: Inspection,
+        mut salvage: Salvage,
+    ) -> Option<Setback> {
+        if let Some(name) = salvage.unread.pop() {
+            inspection.calls.insert(cx.store(Some(self.id), StoreCall::Get(name.path())));
+            inspection.candidate.garbage.clear();
+            self.inspection = Some(Inspection { stage: Stage::ReadOlder(salvage), ..inspection });
+            return None;
+        }
+        let found =
+            salvage.best.take().filter(|best| cx.metadata(self.id).checkpoint(Some(best.serial)).is_none());
+        let needs_manifest = found.is_some();
+        if let Some(mut state) = found {
+            // Its machines may be those of an earlier cluster.
+            Arc::make_mut(&mut state).variables.values_mut().for_each(|saved| disown(&mut saved.homes));
+            let (outline, fragments) = Metadata { checkpoints: vec![state], ..Metadata::default() }.split();
+            record_fragments(cx, fragments);
+            cx.record(Change::Salvaged(self.id, Box::new(outline)));
+        }
+        let fallback = salvage.choose_fallback(cx.state(self.id), &inspection.listing);
+        self.set_repair(cx, Repair::Owed(fallback));
+        self.forget_proof();
+        Some(Setback { missing_history: inspection.missing_history(), needs_manifest })
+    }
+
+    /// Answers the saves that this manifest was to confirm, given what it lacks.
+    fn answer_saves(&self, cx: &mut Context, manifest: Serial, flaw: Option<&str>) {
+        for (caller, reply) in cx.gate.take_inspected(self.id, manifest) {
+            let WorkspaceState { metadata, saving, .. } = cx.state(self.id);
+            let is_own = |state: &&Arc<SavedState>| matches!(&reply, Reply::Saved(own) if own.id == state.summary().id);
+            let damaged = metadata.checkpoints.iter().find(is_own).and_then(|state| saving.damage_in(state));
+            let flaw = flaw.or(damaged.map(|part| part.reason.as_str()));
+            let outcome = flaw.map_or(Ok(reply), |flaw| Err(Error::SaveUnfinished(flaw.into())));
+            cx.out.reply(caller, outcome);
+        }
+    }
+
+    fn set_repair(&self, cx: &mut Context, repair: Repair) {
+        if *cx.state(self.id).saving.repair() != repair {
+            if matches!(repair, Repair::Owed(_)) {
+                log_in!(
+                    error,
+                    cx.state(self.id),
+                    "the checkpoint store lacks parts that the workspace needs"
+                );
+            }
+            cx.edit(self.id, Edit::Saving(SavingEdit::Repair(repair)));
+        }
+    }
+
+    /// Trusts nothing that was shown so far, and gives up all garbage, since a checkpoint that is salvaged may need some of it.
+    fn forget_proof(&mut self) {
+        self.proven = None;
+        self.sweeps = Sweeps::default();
+        let inspected = self.inspection.iter_mut().map(|inspection| &mut inspection.candidate);
+        inspected.chain(&mut self.waiting).for_each(|candidate| candidate.garbage.clear());
+    }
+}
+
+impl Candidate {
+    fn name(&self) -> ManifestName {
+        let stem = manifest::stem_of_folder(&self.metadata.folder).into();
+        ManifestName { stem, serial: self.metadata.serial, is_tombstone: false }
+    }
+
+    /// Takes the place of an earlier manifest that has not been proven. Of two sweeps of one folder, the later finds all.
+    fn absorb(&mut self, mut earlier: Self) {
+        self.replaced = earlier.replaced.or(self.replaced);
+        earlier.garbage.retain(|old| self.garbage.iter().all(|new| !new.has_folder_of(old)));
+        self.garbage.extend(earlier.garbage);
+    }
+}
+
+impl Proven {
+    /// The files that a later manifest names and this one did not.
+    fn new_files(&self, later: &Metadata) -> Vec<String> {
+        let is_new = |serial: Serial| Some(serial) > self.newest_checkpoint;
+        let saved = later.checkpoints.iter().filter(|state| is_new(state.serial));
+        let own_layers =
+            saved.flat_map(|state| state.variables.values()).flat_map(|saved| saved.layers.iter());
+        let parts = own_layers.filter(|layer| is_new(layer.serial)).flat_map(|layer| &layer.parts);
+        let first_values = missing::first_values(later).filter(|(id, _)| *id >= self.next_variable);
+        let archives = later.archives.iter().zip(manifest::history_paths(later));
+        let history = archives.filter(|(archive, _)| archive.serial > self.name.serial).map(|(_, path)| path);
+        parts.chain(first_values.map(|(_, part)| part)).map(|part| part.path.clone()).chain(history).collect()
+    }
+}
+
+impl Inspection {
+    fn missing_history(&self) -> Vec<String> {
+        let mut paths = manifest::history_paths(&self.candidate.metadata);
+        paths.retain(|path| !self.listing.has(path));
+        paths
+    }
+}
+
+impl Salvage {
+    /// Starts from what an earlier inspection has found, if the store still holds that.
+    fn new(WorkspaceState { metadata, saving, .. }: &WorkspaceState, listing: &Listing) -> Self {
+        let Repair::Owed(Some(fallback)) = saving.repair() else {
+            return Self { has_gone_back: *saving.repair() == Repair::Unassessed, ..Self::default() };
+        };
+        let best = metadata.checkpoint(fallback.checkpoint).filter(|state| listing.holds(state)).cloned();
+        Self { unread: Vec::new(), has_gone_back: true, was_unsaved: fallback.checkpoint.is_none(), best }
+    }
+
+    /// Takes in an older manifest. If its base is whole where the newer one's is not, the store went back before that was proven.
+    fn consider(
+        &mut self,
+        state: &WorkspaceState,
+        Inspection { candidate, listing, .. }: &Inspection,
+        older: &Metadata,
+    ) {
+        let newer = &candidate.metadata;
+        if older.folder != newer.folder || older.next_variable > newer.next_variable {
+            return;
+        }
+        self.was_unsaved |= older.base.is_none();
+        self.has_gone_back |= older.base().is_none_or(|base| listing.holds(base));
+        let is_in_history = |it: &SavedState| it.step.0 == 0 || state.history.get(it.step).is_some();
+        let mut usable = older.base().into_iter().chain(older.checkpoints.iter().rev());
+        let found = usable.find(|it| is_in_history(it) && listing.holds(it)).filter(|_| self.has_gone_back);
+        self.best = self.best.iter().chain(found).max_by_key(|it| it.serial).cloned();
+    }
+
+    /// The newest whole checkpoint that led to the present state, or else the newest whole one of all.
+    fn choose_fallback(&self, state: &WorkspaceState, listing: &Listing) -> Option<Fallback> {
+        let WorkspaceState { metadata, saving, history, .. } = state;
+        let stands = |it: &SavedState| history.undone_numbers(it.step, metadata.head).next().is_none();
+        let mut kept: Vec<_> =
+            metadata.checkpoints.iter().filter(|it| saving.damage_in(it).is_none()).collect();
+        kept.sort_by_key(|it| (stands(it), it.serial));
+        let whole = kept.into_iter().rfind(|it| listing.holds(it));
+        if !self.has_gone_back || whole.is_none() && !self.was_unsaved {
+            return None;
+        }
+        let is_stranded = |id: &VariableId| whole.is_none_or(|whole| !whole.variables.contains_key(id));
+        let missing = missing::first_values(metadata).filter(|(_, part)| !listing.has(&part.path));
+        let stranded = missing.map(|(id, _)| id).filter(is_stranded).collect();
+        Some(Fallback { checkpoint: whole.map(|whole| whole.serial), stranded })
+    }
+}
+
+fn folders_of(paths: &[String]) -> BTreeSet<String> {
+    let folders: BTreeSet<_> = paths.iter().filter_map(|path| Some(&path[..=path.rfind('/')?])).collect();
+    folders.into_iter().map(Into::into).collect()
+}

@@ -1,0 +1,93 @@
+//! Compares what a workspace needs with a listing of its folder, and records the difference.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashSet;
+use stepwise_ledger::catalog::SavedState;
+use stepwise_ledger::change::Edit;
+use stepwise_ledger::saving::SavingEdit;
+use stepwise_ledger::workspace::Metadata;
+use stepwise_protocol::client::DamagedPart;
+use stepwise_protocol::{Part, VariableId, WorkspaceId};
+
+use crate::context::Context;
+
+/// The most missing parts that one record of the log names.
+const PARTS_A_RECORD: usize = 16_384;
+
+/// The paths that the store has been seen to hold.
+#[derive(Debug, Default)]
+pub(super) struct Listing(FxHashSet<String>);
+
+impl Listing {
+    pub fn extend(&mut self, paths: &[String]) {
+        self.0.extend(paths.iter().cloned());
+    }
+
+    pub fn has(&self, path: &str) -> bool {
+        self.0.contains(path)
+    }
+
+    pub fn holds(&self, state: &SavedState) -> bool {
+        state.needed_parts().all(|(_, part)| self.has(&part.path))
+    }
+
+    /// A missing part that a rollback would need: of the base checkpoint, or of the first value of a variable which that lacks.
+    pub fn first_missing<'a>(&self, metadata: &'a Metadata) -> Option<&'a Part> {
+        let base = metadata.base();
+        let is_saved = |id: &VariableId| base.is_some_and(|base| base.variables.contains_key(id));
+        let unsaved = first_values(metadata).filter(|(id, _)| !is_saved(id));
+        let needed = base.into_iter().flat_map(|base| base.needed_parts()).chain(unsaved);
+        needed.map(|(_, part)| part).find(|part| !self.has(&part.path))
+    }
+
+    /// Records as damaged every part that is missing, and as intact every one that was only missing and is back. The listing must
+    /// be of the whole folder, and have begun while the workspace had this `metadata`.
+    pub fn record(&self, cx: &mut Context, id: WorkspaceId, metadata: &Metadata) {
+        let (state, names) = (cx.state(id), names(metadata));
+        let damaged = state.saving.damaged();
+        let is_back = |part: &&DamagedPart| self.has(&part.path) && part.reason == reason(&part.path);
+        let intact: Vec<_> = damaged.values().filter(is_back).map(|part| part.path.clone()).collect();
+        let mut missing: BTreeMap<_, _> = (metadata.needed_parts().chain(first_values(metadata)))
+            .filter(|(_, part)| !self.has(&part.path) && !damaged.contains_key(&part.path))
+            .map(|(variable, part)| (part.path.as_str(), (variable, part)))
+            .collect();
+        if !missing.is_empty() {
+            // A checkpoint that has been retired meanwhile may have been swept.
+            let needed = state.metadata.needed_parts().chain(first_values(&state.metadata));
+            let needed: FxHashSet<_> = needed.map(|(_, part)| part.path.as_str()).collect();
+            missing.retain(|path, _| needed.contains(path));
+        }
+        let describe = |(variable, part): (VariableId, &Part)| DamagedPart {
+            path: part.path.clone(),
+            variable: names[&variable].into(),
+            rows: part.span.clone(),
+            reason: reason(&part.path),
+        };
+        let missing: Vec<_> = missing.into_values().map(describe).collect();
+        for parts in missing.chunks(PARTS_A_RECORD) {
+            cx.edit(id, Edit::Saving(SavingEdit::Damaged(parts.to_vec())));
+            cx.out.cut_record();
+        }
+        if !intact.is_empty() {
+            cx.edit(id, Edit::Saving(SavingEdit::Intact(intact)));
+        }
+    }
+}
+
+/// The parts of the first values of the variables that exist.
+pub(super) fn first_values(metadata: &Metadata) -> impl Iterator<Item = (VariableId, &Part)> {
+    let values = metadata.catalog.iter().map(|(&id, entry)| (id, &entry.declaration.first_value));
+    values.flat_map(|(id, parts)| parts.iter().flatten().map(move |part| (id, part)))
+}
+
+/// What clients are told of a missing part.
+pub(super) fn reason(path: &str) -> String {
+    format!("the part {path} is missing from the checkpoint store")
+}
+
+fn names(metadata: &Metadata) -> BTreeMap<VariableId, &str> {
+    let saved = metadata.checkpoints.iter().flat_map(|state| &state.variables);
+    let saved = saved.map(|(&id, saved)| (id, saved.declaration.variable.name.as_str()));
+    saved.chain(metadata.catalog.iter().map(|(&id, entry)| (id, entry.name()))).collect()
+}

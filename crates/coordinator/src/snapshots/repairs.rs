@@ -1,0 +1,107 @@
+//! Saves unasked while the shards can still replace what the store lacks.
+
+use std::time::Duration;
+
+use stepwise_ledger::catalog::{Entry, SavedState, SavedVariable};
+use stepwise_ledger::layers::Layers;
+use stepwise_ledger::saving::{Cut, Repair};
+use stepwise_ledger::workspace::{Metadata, WorkspaceState};
+use stepwise_protocol::{Ticket, VariableId};
+
+use super::Snapshots;
+use super::save_queue::{Purpose, Save};
+use super::store_watch::StoreWatch;
+use crate::context::Context;
+use crate::shards::Shards;
+
+/// How long the last checkpoint stays damaged before the leader saves unasked, if the store has not lost anything.
+const REPAIR_AFTER: Duration = Duration::from_secs(60);
+/// A repair that is owed is tried again after this long at first, and then after twice as long each time.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+/// The longest pause between two tries at a repair that is owed.
+const LONGEST_PAUSE: Duration = Duration::from_secs(32);
+
+#[derive(Debug, Default)]
+pub(super) struct RepairTimer {
+    /// When damage was first known of, or was last tried to be repaired.
+    since: Option<Duration>,
+    /// How long after that a repair that is owed is due.
+    pause: Duration,
+}
+
+impl RepairTimer {
+    /// Mere damage is left for a while, since the next save that a client asks for mends it too.
+    fn is_due(&mut self, is_owed: bool, now: Duration) -> bool {
+        if !is_owed {
+            self.pause = Duration::ZERO;
+        }
+        now - *self.since.get_or_insert(now) >= if is_owed { self.pause } else { REPAIR_AFTER }
+    }
+
+    fn note_try(&mut self, now: Duration) {
+        self.since = Some(now);
+        self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+    }
+}
+
+impl Snapshots {
+    /// Queues a save if a variable that exists could not be loaded from the store, and goes on doing so until it could.
+    pub fn repair_checkpoint(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        present: impl FnOnce(&Context) -> Vec<Ticket>,
+    ) {
+        let state = cx.state(self.id);
+        if state.saving.damaged().is_empty() || *state.saving.repair() == Repair::Unassessed {
+            self.repair_timer = RepairTimer::default();
+            return;
+        }
+        let can_save = self.saves.queue.is_empty() && state.published.is_some() && !state.is_doubted;
+        if !self.repair_timer.is_due(state.saving.is_repair_owed(), cx.now) || !can_save {
+            return;
+        }
+        let absent = shards.absent_variables(cx);
+        if !absent.iter().all(|&variable| has_only_its_first_value(&state.metadata, variable)) {
+            return;
+        }
+        self.repair_timer.note_try(cx.now);
+        let mut cut = Cut::of(state, present(cx));
+        cut.versions.retain(|variable, _| !absent.contains(variable));
+        if cut.versions.keys().any(|&variable| is_damaged(state, variable)) {
+            self.saves.store = StoreWatch::new(cx.now);
+            self.saves.queue.push_back(Save::new(None, Purpose::Checkpoint, cut, cx.now));
+        }
+    }
+}
+
+/// A checkpoint loses nothing by leaving such a variable out, so one that cannot be loaded holds up no repair of the others.
+fn has_only_its_first_value(metadata: &Metadata, variable: VariableId) -> bool {
+    metadata.catalog.get(&variable).is_none_or(Entry::is_pristine)
+        && metadata.base().is_none_or(|base| !base.variables.contains_key(&variable))
+}
+
+fn is_damaged(WorkspaceState { metadata, saving, .. }: &WorkspaceState, variable: VariableId) -> bool {
+    saving.has_damaged_rows(metadata, variable, 0..metadata.catalog[&variable].sharding().rows)
+}
+
+/// A save that nobody asked for, and that takes the place of a damaged checkpoint of the same step, keeps the variables that have
+/// been dropped since. Otherwise an export or a warm start would go without them in silence.
+pub(super) fn keep_dropped_variables(
+    WorkspaceState { metadata, saving, .. }: &WorkspaceState,
+    written: &mut SavedState,
+) {
+    let Some(base) =
+        metadata.base().filter(|base| base.step == written.step && saving.damage_in(base).is_some())
+    else {
+        return;
+    };
+    let is_dropped = |saved: &SavedVariable| metadata.variable(&saved.declaration.variable.name).is_none();
+    for (&id, saved) in base.variables.iter().filter(|(_, saved)| is_dropped(saved)) {
+        // With no layers of its own, it has just those of the base checkpoint.
+        written
+            .variables
+            .entry(id)
+            .or_insert_with(|| SavedVariable { layers: Layers::default(), ..saved.clone() });
+    }
+}
