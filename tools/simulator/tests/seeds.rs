@@ -253,8 +253,9 @@ fn the_promises_hold_among_uploads_and_imports() {
 
 #[test]
 fn a_store_that_is_put_back_from_a_backup_is_mended() {
-    let summary = kept_promises(Backups.cases(0..60));
-    assert!(summary.faults > 200 && summary.rollbacks >= 60, "{summary:?}");
+    let summary = kept_promises(Backups.cases(0..180));
+    assert!(summary.faults > 600 && summary.rollbacks >= 180, "{summary:?}");
+    assert_reached(&summary, Probe::FellBackToBackup);
 }
 
 #[test]

@@ -2,6 +2,8 @@
 //! makes of each.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
 
 use stepwise_graph::Op;
 use stepwise_graph::serial::Interpreter;
@@ -19,6 +21,8 @@ use crate::programs::{Work, Workspace};
 pub struct Evidence<'a> {
     pub workspace: &'a Workspace,
     pub faults: &'a [Fault],
+    /// The times whose writes were erased, by putting the store back from a backup.
+    pub erased: &'a [Range<Duration>],
     /// Whether the masters have had to start again from their disks.
     pub has_resumed: bool,
     /// The calls of every workspace.
@@ -42,6 +46,7 @@ impl<'a> Evidence<'a> {
         workspace: &'a Workspace,
         history: &'a [Call],
         faults: &'a [Fault],
+        erased: &'a [Range<Duration>],
         branches: &'a BTreeSet<Branch>,
         has_resumed: bool,
     ) -> Result<Self, Violation> {
@@ -67,6 +72,7 @@ impl<'a> Evidence<'a> {
         let mut evidence = Self {
             workspace,
             faults,
+            erased,
             has_resumed,
             history,
             calls,

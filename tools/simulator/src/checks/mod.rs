@@ -19,11 +19,14 @@ mod serial;
 mod tree;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
 
 use stepwise_ledger::Branch;
 use stepwise_protocol::client::{Error, Reply};
 
 use self::evidence::Evidence;
+pub use self::saved::count_fallbacks;
 use crate::faults::Fault;
 use crate::history::{Ask, Call};
 use crate::programs::Workspace;
@@ -84,10 +87,11 @@ pub fn check(
     workspace: &Workspace,
     history: &[Call],
     faults: &[Fault],
+    erased: &[Range<Duration>],
     branches: &BTreeSet<Branch>,
     has_resumed: bool,
 ) -> Verdict {
-    let evidence = Evidence::gather(workspace, history, faults, branches, has_resumed)?;
+    let evidence = Evidence::gather(workspace, history, faults, erased, branches, has_resumed)?;
     CHECKS.iter().try_for_each(|check| check(&evidence))
 }
 

@@ -1,11 +1,12 @@
 //! Promise 3: a checkpoint holds all that came before its save, and once it is acknowledged only a deliberate
-//! restore undoes any of that.
+//! restore undoes any of that. The one exception is a save that a backup erased, if a shard was lost before it could be made again.
 
+use stepwise_ledger::Ledger;
 use stepwise_protocol::client::{Error, Reply};
 
 use super::{Evidence, Verdict, require};
 use crate::faults::Harm;
-use crate::history::Ask;
+use crate::history::{Ask, Call};
 
 pub fn check(evidence: &Evidence) -> Verdict {
     let Evidence { tree, losses, faults, .. } = evidence;
@@ -25,6 +26,9 @@ pub fn check(evidence: &Evidence) -> Verdict {
         );
         let saved = tree.path_to(step);
         for &era in accidents.iter().filter(|&&era| era >= saved_in) {
+            if is_fallback(&losses[era].reason) && was_erased(evidence, call) {
+                continue;
+            }
             let restored = tree.path_to(losses[era].restored_step);
             let undone =
                 saved.iter().find(|&&step| tree.stands(step, era) && restored.binary_search(&step).is_err());
@@ -32,6 +36,23 @@ pub fn check(evidence: &Evidence) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// How often workspaces have gone back to what a backup held.
+pub fn count_fallbacks(ledger: &Ledger) -> usize {
+    let losses = ledger.workspaces.values().flat_map(|state| &state.metadata.losses);
+    losses.filter(|loss| is_fallback(&loss.reason)).count()
+}
+
+fn is_fallback(reason: &str) -> bool {
+    reason.contains("put back from a backup")
+}
+
+/// Whether a backup that may lack this save came back, in a run where a shard may have been lost too. Any other save is one that the
+/// store or the shards still had.
+fn was_erased(evidence: &Evidence, save: &Call) -> bool {
+    evidence.faults.iter().any(|fault| fault.harm == Harm::Steps)
+        && evidence.erased.iter().any(|erased| save.ended > Some(erased.start) && save.began < erased.end)
 }
 
 /// Whether somebody asked for the loss that ended this era.

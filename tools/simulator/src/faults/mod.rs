@@ -116,6 +116,31 @@ pub const FLAKY_STORE: &[Fault] = &[
 /// Those that put the store back under one leader or between two.
 pub const BACKUPS: &[Fault] = &[store::PUT_ALL_BACK, store::PUT_ALL_BACK, store::SLOW, masters::DEPOSE];
 
+/// Those that put the store back, and take the leader away or hold a shard up in the midst of the repair.
+pub const BACKUPS_AND_FREEZES: &[Fault] = &[
+    store::PUT_ALL_BACK,
+    store::PUT_ALL_BACK,
+    store::PUT_ALL_BACK,
+    store::SLOW,
+    masters::CRASH,
+    masters::FREEZE,
+    machines::FREEZE,
+    tasks::FREEZE,
+];
+
+/// Those that put the store back, and take shards away too.
+pub const BACKUPS_AND_CRASHES: &[Fault] = &[
+    store::PUT_USABLE_BACK,
+    store::PUT_USABLE_BACK,
+    store::PUT_USABLE_BACK,
+    store::PUT_USABLE_BACK,
+    store::SLOW,
+    masters::CRASH,
+    machines::CRASH,
+    machines::FREEZE,
+    tasks::CRASH_PARAMETER,
+];
+
 /// Those that take machines out of a plan or its leader away, and a few that may spoil what follows.
 pub const TAKEOVERS: &[Fault] = &[
     machines::CRASH,

@@ -87,14 +87,26 @@ pub const PUT_BACK: Fault = Fault {
 pub const PUT_ALL_BACK: Fault = Fault {
     name: "back the whole store up, and later put the backup in its place",
     harm: Harm::Time,
+    strike: |world, _| put_all_back(world, loaded_first_values),
+};
+
+/// The backup has every workspace and every first value, so there is something to go back to even if the shards are lost.
+pub const PUT_USABLE_BACK: Fault = Fault {
+    name: "back the whole store up once it has every workspace, and later put the backup in its place",
+    harm: Harm::Time,
     strike: |world, _| {
-        let put_back = world.env.store.back_up();
-        Injection::new("the store", move |world| {
-            let loaded = loaded_first_values(world);
-            put_back(&mut world.env.store, &loaded)
-        })
+        let has_all = world.workspaces.iter().all(|name| world.env.store.has_manifest_of(name));
+        has_all.then(|| put_all_back(world, |_| BTreeSet::new()))?
     },
 };
+
+fn put_all_back(world: &mut World, lost_first_values: fn(&World) -> BTreeSet<String>) -> Option<Injection> {
+    let put_back = world.env.store.back_up(world.env.now());
+    Injection::new("the store", move |world| {
+        let (lost, now) = (lost_first_values(world), world.env.now());
+        put_back(&mut world.env.store, &lost, now)
+    })
+}
 
 /// The paths of the first values of those variables of which every copy of every shard has been made.
 fn loaded_first_values(world: &World) -> BTreeSet<String> {
