@@ -74,6 +74,19 @@ impl Metadata {
         parts.filter(move |(_, part)| seen.insert(part.path.as_str()))
     }
 
+    /// The parts of the first values of the variables that the base checkpoint lacks. A rollback would load those.
+    pub fn unsaved_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
+        let unsaved = self.catalog.iter().filter(|(id, _)| !self.is_saved(**id));
+        unsaved.flat_map(|(&id, entry)| {
+            entry.declaration.first_value.iter().flatten().map(move |part| (id, part))
+        })
+    }
+
+    /// Whether the base checkpoint has this variable.
+    pub fn is_saved(&self, variable: VariableId) -> bool {
+        self.base().is_some_and(|base| base.variables.contains_key(&variable))
+    }
+
     /// Each kept checkpoint, with the one before it.
     pub(super) fn checkpoints_in_pairs(&self) -> impl Iterator<Item = (&SavedState, Option<&SavedState>)> {
         let states = || self.checkpoints.iter().map(Arc::as_ref);
@@ -89,10 +102,21 @@ impl Metadata {
         distinct.map(|part| part.bytes).fold(0, u64::saturating_add)
     }
 
-    /// The variable as a kept checkpoint has it, if that needs this part of it.
-    pub fn user_of(&self, variable: VariableId, part: &Part) -> Option<&SavedVariable> {
+    /// The variable's declaration, if a kept checkpoint needs this part of it or it is among the [`Self::unsaved_parts`].
+    pub fn user_of(&self, variable: VariableId, part: &Part) -> Option<&Declaration> {
         let mut saved = self.checkpoints.iter().filter_map(|state| state.variables.get(&variable));
-        saved.find(|saved| saved.needs(part))
+        let unsaved = || {
+            let declaration = &self.catalog.get(&variable).filter(|_| !self.is_saved(variable))?.declaration;
+            declaration
+                .first_parts_for(std::slice::from_ref(&part.span))
+                .contains(&part)
+                .then_some(declaration)
+        };
+        saved
+            .find(|saved| saved.needs(part))
+            .map(|saved| &saved.declaration)
+            .or_else(unsaved)
+            .map(Arc::as_ref)
     }
 
     /// A checkpoint as it goes in the log. A first value may list a million parts, which every master has already.

@@ -34,10 +34,8 @@ impl Listing {
 
     /// A missing part that a rollback would need: of the base checkpoint, or of the first value of a variable which that lacks.
     pub fn first_missing<'a>(&self, metadata: &'a Metadata) -> Option<&'a Part> {
-        let base = metadata.base();
-        let is_saved = |id: &VariableId| base.is_some_and(|base| base.variables.contains_key(id));
-        let unsaved = first_values(metadata).filter(|(id, _)| !is_saved(id));
-        let needed = base.into_iter().flat_map(|base| base.needed_parts()).chain(unsaved);
+        let saved = metadata.base().into_iter().flat_map(|base| base.needed_parts());
+        let needed = saved.chain(metadata.unsaved_parts());
         needed.map(|(_, part)| part).find(|part| !self.has(&part.path))
     }
 

@@ -77,8 +77,7 @@ impl Snapshots {
 
 /// A checkpoint loses nothing by leaving such a variable out, so one that cannot be loaded holds up no repair of the others.
 fn has_only_its_first_value(metadata: &Metadata, variable: VariableId) -> bool {
-    metadata.catalog.get(&variable).is_none_or(Entry::is_pristine)
-        && metadata.base().is_none_or(|base| !base.variables.contains_key(&variable))
+    metadata.catalog.get(&variable).is_none_or(Entry::is_pristine) && !metadata.is_saved(variable)
 }
 
 fn is_damaged(WorkspaceState { metadata, saving, .. }: &WorkspaceState, variable: VariableId) -> bool {

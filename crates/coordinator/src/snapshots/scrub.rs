@@ -1,4 +1,4 @@
-//! Reads back all that the kept checkpoints need, so that damage is found while the shards and the log can still replace
+//! Reads back all that the kept checkpoints and unsaved variables need, so that damage is found while the shards and the log can still replace
 //! what is lost. It goes on slowly in the background, and at full speed while a client waits for it.
 //!
 //! Tasks read the parts, and the leader reads the files of history.
@@ -11,6 +11,7 @@ use stepwise_ledger::change::Edit;
 use stepwise_ledger::format::verify_history;
 use stepwise_ledger::manifest::history_paths;
 use stepwise_ledger::saving::SavingEdit;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{DamagedPart, Error, Reply};
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOutput};
@@ -192,7 +193,7 @@ impl Scrubber {
         }
         let metadata = cx.metadata(self.workspace);
         // The newest come last, and so are read first: they have never been read, and later saves will build on them.
-        let mut unread_parts: Vec<_> = metadata.needed_parts().map(|(id, part)| (id, part.clone())).collect();
+        let mut unread_parts: Vec<_> = parts_to_read(metadata).map(|(id, part)| (id, part.clone())).collect();
         unread_parts.sort_unstable_by(|(_, one), (_, other)| one.path.cmp(&other.path));
         let bytes: u64 = unread_parts.iter().map(|(_, part)| part.bytes).sum();
         self.pass = Some(Pass {
@@ -244,10 +245,10 @@ impl Scrubber {
         let mut damaged = Vec::new();
         for (variable, part, reason) in self.damaged.drain(..) {
             // Retention may have removed it since the read began.
-            let Some(saved) = state.metadata.user_of(variable, &part) else { continue };
+            let Some(declaration) = state.metadata.user_of(variable, &part) else { continue };
             Probe::ScrubFoundDamage.hit();
             log_in!(error, state, reason, "a checkpoint is damaged");
-            let variable = saved.declaration.variable.name.clone();
+            let variable = declaration.variable.name.clone();
             damaged.push(DamagedPart { path: part.path, variable, rows: part.span, reason });
         }
         if !damaged.is_empty() {
@@ -276,7 +277,7 @@ impl Pass {
             .last()
             .is_some_and(|(variable, part)| metadata.user_of(*variable, part).is_none())
         {
-            let needed: FxHashSet<_> = metadata.needed_parts().map(|(_, part)| part.path.as_str()).collect();
+            let needed: FxHashSet<_> = parts_to_read(metadata).map(|(_, part)| part.path.as_str()).collect();
             self.unread_parts.retain(|(_, part)| needed.contains(part.path.as_str()));
         }
         let Some((variable, part)) = self.unread_parts.last() else {
@@ -294,6 +295,10 @@ impl Pass {
         self.reading_parts.insert(id, (task, variable, part));
         Some(bytes)
     }
+}
+
+fn parts_to_read(metadata: &Metadata) -> impl Iterator<Item = (VariableId, &Part)> {
+    metadata.needed_parts().chain(metadata.unsaved_parts())
 }
 
 /// A task that holds the part's rows, since that is the one that would load it. Otherwise any that holds a shard of the

@@ -333,6 +333,22 @@ fn a_first_value_that_went_with_the_store_is_saved_from_the_shards() {
 }
 
 #[test]
+fn a_scrub_finds_a_missing_first_value_that_no_checkpoint_has() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    let init = Tensor::from_slice(&[100_000], &vec![7i64; 100_000]).unwrap();
+    compile(&mut world, &mut client, "large", init, 100_000);
+    world.pass(seconds(2));
+    world.store.retain(|path, _| !path.contains("/initializers/"));
+    let Ok(Reply::Scrubbed(damaged)) = world.call(&mut client, Request::Scrub) else { panic!() };
+    assert_eq!(damaged.len(), 2);
+    world.pass(seconds(65));
+    world.restart_task(PARAMETER);
+    save(&mut world, &mut client);
+    assert_eq!(exported(&world).unwrap(), ["v", "large"]);
+}
+
+#[test]
 fn a_first_value_that_is_lost_for_good_holds_up_no_repair_of_the_other_variables() {
     let (mut world, mut client, backup) = saved_since_backup();
     world.loads = Some(Vec::new());
