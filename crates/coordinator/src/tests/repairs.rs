@@ -20,6 +20,7 @@ use super::world::{Client, PARAMETER, World, adding, seconds};
 use crate::StoreCall;
 
 type Store = BTreeMap<String, Vec<u8>>;
+type Fault = fn(&mut World);
 
 fn save(world: &mut World, client: &mut Client) -> Checkpoint {
     match world.call(client, Request::Save) {
@@ -138,7 +139,7 @@ fn a_backup_stays_whole_for_as_long_as_nothing_replaces_it() {
 }
 
 /// What may happen next, and whether it costs the shards.
-const SECOND_FAULTS: [(fn(&mut World), bool); 6] = [
+const SECOND_FAULTS: [(Fault, bool); 6] = [
     (|_| {}, false),
     (World::elect, false),
     (|world| world.resume(world.ledger.clone()), false),
