@@ -33,6 +33,8 @@ use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
 /// How many of the store's oldest manifests are read for a checkpoint to fall back on. The later ones were written since it went back.
 const MANIFESTS_READ: usize = 8;
+/// An older manifest is passed over once this many reads of such manifests have failed, so that it cannot hold up the repair.
+const MOST_FAILED_READS: u32 = 3;
 /// If the new files are in more folders than this, one listing of the workspace's whole folder takes the place of theirs.
 const MOST_LISTINGS: usize = 8;
 
@@ -44,6 +46,8 @@ pub(super) struct Inspector {
     inspection: Option<Inspection>,
     waiting: Option<Candidate>,
     retry_at: Duration,
+    /// How many reads of older manifests have failed since a search of them last ended.
+    failed_reads: u32,
     sweeps: Sweeps,
 }
 
@@ -103,8 +107,8 @@ struct Salvage {
 
 impl Inspector {
     pub fn new(id: WorkspaceId) -> Self {
-        let (proven, inspection, waiting, retry_at, sweeps) = Default::default();
-        Self { id, proven, inspection, waiting, retry_at, sweeps }
+        let (proven, inspection, waiting, retry_at, failed_reads, sweeps) = Default::default();
+        Self { id, proven, inspection, waiting, retry_at, failed_reads, sweeps }
     }
 
     pub fn is_proven(&self) -> bool {
@@ -169,7 +173,11 @@ impl Inspector {
                 }
                 self.salvage(cx, inspection, salvage)
             }
-            _ => {
+            (Stage::ReadOlder(salvage), Err(_)) if self.failed_reads >= MOST_FAILED_READS => {
+                self.salvage(cx, inspection, salvage)
+            }
+            (stage, _) => {
+                self.failed_reads += u32::from(matches!(stage, Stage::ReadOlder(_)));
                 self.retry_at = cx.now + STORE_RETRY;
                 self.put_back(inspection.candidate);
                 None
@@ -283,6 +291,7 @@ impl Inspector {
             self.inspection = Some(Inspection { stage: Stage::ReadOlder(salvage), ..inspection });
             return None;
         }
+        self.failed_reads = 0;
         let found =
             salvage.best.take().filter(|best| cx.metadata(self.id).checkpoint(Some(best.serial)).is_none());
         let needs_manifest = found.is_some();

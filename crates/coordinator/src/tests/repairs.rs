@@ -213,6 +213,15 @@ fn a_repair_that_fails_is_tried_again() {
 }
 
 #[test]
+fn a_manifest_of_the_backup_that_cannot_be_read_holds_up_no_repair() {
+    let (mut world, _, backup) = saved_since_backup();
+    (world.store, world.failing) = (backup, Some(MANIFESTS));
+    world.pass(seconds(12));
+    world.failing = None;
+    assert_eq!(recovered_history(&mut world), ["a", "b"]);
+}
+
+#[test]
 fn a_repair_outlasts_a_leader_that_wrote_a_manifest_before_any_audit() {
     let (mut world, mut client, backup) = saved_since_backup();
     (world.store, world.listings, world.saves) = (backup, Some(Vec::new()), Some(Vec::new()));
