@@ -9,13 +9,13 @@ from pathlib import Path
 from harness.network import enter_private_network
 from harness.report import conclude
 
-from . import hostile, long_work, operations, stores
+from . import catalog, hostile, long_work, meaning, operations, stores
 from .checker import check
 from .site import Site
 
 SCENARIOS = {
     scenario.__name__: scenario
-    for module in (hostile, long_work, operations, stores)
+    for module in (catalog, hostile, long_work, meaning, operations, stores)
     for scenario in module.SCENARIOS
 }
 

@@ -1,0 +1,150 @@
+"""A random walk of creations, steps, drops, saves, restores and faults on tight tasks, beside a model."""
+
+import contextlib
+import copy
+import dataclasses
+from collections import Counter
+from collections.abc import Callable, Container
+from typing import Any
+
+import numpy as np
+
+import stepwise as sw
+from harness import inject
+
+from .clients import USER
+from .site import Site, Stuck, wait_until
+
+TURNS = 250
+WIDTH = 128
+ROWS = [4, 4, 4, 100 * 1024, 300 * 1024]
+
+
+@dataclasses.dataclass
+class State:
+    live: dict[str, int] = dataclasses.field(default_factory=dict)
+    """Each variable's serial number."""
+    steps: Counter[int] = dataclasses.field(default_factory=Counter)
+    history: list[tuple[int, str]] = dataclasses.field(default_factory=list)
+
+
+class Walker:
+    """Each variable starts from its own serial number, so its value tells it from its namesakes."""
+
+    def __init__(self, site: Site) -> None:
+        self.site, self.rng = site, site.rng
+        self.session = site.cluster.session("catalog", "walker", USER)
+        self.variables: dict[int, sw.Variable] = {}
+        self.now, self.saved = State(), State()
+        self.saves: dict[str, State] = {}
+        self.keys = 0
+
+    def insist(self, work: Callable[[], Any]) -> Any:
+        for _ in range(5):
+            try:
+                return work()
+            except sw.StepsLost as lost:
+                self.roll_back(lost)
+            except (sw.Unavailable, sw.OutcomeUnknown) as error:
+                self.site.record.note("retry", why=str(error))
+        raise Stuck
+
+    def roll_back(self, lost: sw.StepsLost) -> None:
+        for loss in lost.losses:
+            self.site.record.note("loss", loss=repr(loss))
+            self.go_back(loss.undone_drops)
+        self.insist(lambda: self.session.acknowledge(lost))
+
+    def go_back(self, undone_drops: Container[str]) -> None:
+        """A variable that the checkpoint lacks stays, and returns to its first value."""
+        live = self.now.live | {name: it for name, it in self.saved.live.items() if name in undone_drops}
+        steps = Counter({serial: self.saved.steps[serial] for serial in live.values()})
+        self.now = State(live, steps, list(self.saved.history))
+
+    def create(self) -> None:
+        name, serial = f"v{self.rng.randrange(6)}", len(self.variables) + 1
+        if name not in self.now.live:
+            g, shape = sw.Graph(copies=self.rng.choice([1, 1, 2])), (self.rng.choice(ROWS), WIDTH)
+            variable = g.variable(name, shape, "int64", serial * 1000, shards=self.rng.randint(1, 3))
+            self.variables[serial] = variable
+            with contextlib.suppress(sw.PlacementError):
+                self.insist(lambda: self.session.read(variable, [0]))
+                self.now.live[name] = serial
+
+    def step(self) -> None:
+        if self.now.live:
+            serial, self.keys = self.rng.choice(list(self.now.live.values())), self.keys + 1
+            variable, key = self.variables[serial], f"{serial}-{self.keys}"
+            update = variable.scatter_add(np.array([0, variable.shape[0] - 1]), 1)
+            result = self.insist(lambda: self.session.compile(updates=update).run(key=key))
+            self.now.history.append((result.step, key))
+            self.now.steps[serial] += 1
+
+    def drop(self) -> None:
+        if self.now.live:
+            name = self.rng.choice(sorted(self.now.live))
+            self.insist(lambda: self.session.drop(name))
+            del self.now.steps[self.now.live.pop(name)]
+
+    def save(self) -> None:
+        checkpoint = self.insist(lambda: self.session.save(progress=False))
+        self.saved = self.saves[checkpoint.id] = copy.deepcopy(self.now)
+
+    def restore(self) -> None:
+        if kept := [it.id for it in self.insist(self.session.checkpoints) if it.id in self.saves]:
+            chosen = self.rng.choice(kept)
+            with contextlib.suppress(sw.PlacementError):
+                self.insist(lambda: self.session.restore(chosen, progress=False))
+                self.saved = self.saves[chosen]
+                self.go_back(self.saved.live)
+
+    def fault(self) -> None:
+        cluster = self.site.cluster
+        harms = {
+            "a machine": lambda: inject.kill([self.rng.choice(cluster.machines)]),
+            "the leader": lambda: inject.kill([self.site.leader()]),
+            "every node": lambda: inject.kill(cluster.nodes),
+            "empty disks": lambda: inject.swap_disks(dict.fromkeys(cluster.masters)),
+            "old disks": lambda: inject.swap_disks(
+                {it: self.rng.choice([None, *it.old_disks]) for it in cluster.masters}
+            ),
+        }
+        for master in cluster.masters if self.rng.random() < 0.4 else ():
+            master.copy_disk()
+        self.site.record.note("fault", name=(name := self.rng.choice(list(harms))))
+        harms[name]()()
+        cluster.wait_until_up()
+        wait_until(self.site.masters_are_whole, 30)
+
+    def look(self) -> dict[str, list[int]]:
+        variables = self.session.variables()
+        return {it.name: self.session.read(it.name, [0, it.shape[0] - 1])[:, 0].tolist() for it in variables}
+
+    def compare(self, after: str) -> None:
+        found, history = self.insist(lambda: (self.look(), self.session.history()))
+        wanted = {
+            name: [serial * 1000 + self.now.steps[serial]] * 2 for name, serial in self.now.live.items()
+        }
+        self.site.record.note("turn", after=after, found=found, steps=len(history))
+        is_right = found == wanted and list(map(tuple, history)) == self.now.history
+        self.site.expect("catalog", is_right, f"after a {after}, it has {found}, and the model {wanted}")
+        self.now.live = {name: rows[0] // 1000 for name, rows in found.items()}
+
+
+def catalog(site: Site) -> None:
+    site.cluster = site.start("cluster", [(1, 0), (1, 0), (0, 1)])
+    walker = Walker(site)
+    moves = {
+        walker.create: 4,
+        walker.step: 5,
+        walker.drop: 2,
+        walker.save: 2,
+        walker.restore: 1,
+        walker.fault: 2,
+    }
+    for move in site.rng.choices(list(moves), list(moves.values()), k=TURNS):
+        move()
+        walker.compare(move.__name__)
+
+
+SCENARIOS = [catalog]

@@ -1,0 +1,85 @@
+"""Steps on sharded variables, held to NumPy and to the optimizers' formulas while the leader changes."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+import stepwise as sw
+
+from .site import Site
+
+ROWS, WIDTH, RATE = 11, 4, 0.1
+FORMULAS: dict[str, Callable] = {
+    "var": lambda m, x, ids: m.var(x, axis=0, ddof=1),
+    "cumsum": lambda m, x, ids: m.cumsum(x, axis=0) * x,
+    "sort": lambda m, x, ids: m.sort(x, axis=0)[:3] ** 2,
+    "einsum": lambda m, x, ids: m.einsum("ij,kj->ik", x[ids], m.tanh(x)),
+    "take": lambda m, x, ids: m.take(x, ids, axis=0) * m.max(x, axis=0),
+    "pad": lambda m, x, ids: m.pad(x, ((2, 1), (0, 1)))[::-2] ** 3,
+    "where": lambda m, x, ids: m.where(x > 0, m.log1p(m.abs(x)), m.expm1(x)),
+    "prod": lambda m, x, ids: m.prod(x[ids], axis=1),
+    "clip": lambda m, x, ids: m.clip(x.T @ x, -1, 2),
+    "tile": lambda m, x, ids: m.tile(x[1:4], (2, 2)) / (1 + m.std(x)),
+    "stack": lambda m, x, ids: m.stack([x, m.flip(x, 0)]).min(axis=0),
+    "log2": lambda m, x, ids: m.log2(x * x + 1) - m.mean(x[ids]),
+}
+"""Each takes NumPy or Stepwise for `m`."""
+
+
+def differences(function: Callable[[np.ndarray], float], at: np.ndarray) -> np.ndarray:
+    nudges = 1e-6 * np.eye(at.size).reshape(-1, *at.shape)
+    return np.reshape([function(at + it) - function(at - it) for it in nudges], at.shape) / 2e-6
+
+
+def sgd(gradient: np.ndarray, state: dict) -> np.ndarray:
+    state["velocity"] = 0.5 * state.get("velocity", 0) + gradient
+    return state["velocity"]
+
+
+def adagrad(gradient: np.ndarray, state: dict) -> np.ndarray:
+    state["total"] = state.get("total", 0.1) + gradient**2
+    return gradient / np.sqrt(state["total"])
+
+
+def adam(gradient: np.ndarray, state: dict) -> np.ndarray:
+    state["steps"] = steps = state.get("steps", 0) + 1
+    state["mean"] = mean = 0.9 * state.get("mean", 0) + 0.1 * gradient
+    state["square"] = square = 0.999 * state.get("square", 0) + 0.001 * gradient**2
+    return mean / (1 - 0.9**steps) / (np.sqrt(square / (1 - 0.999**steps)) + 1e-8)
+
+
+OPTIMIZERS = {sgd: sw.optim.SGD(RATE, 0.5), adagrad: sw.optim.Adagrad(RATE), adam: sw.optim.Adam(RATE)}
+
+
+def train(site: Site, session: sw.Session, name: str, rule: Callable, rng: np.random.Generator) -> None:
+    """The loss is one of two, by a branch. Its square term makes every gradient dense."""
+    value, state, g = rng.normal(size=(ROWS, WIDTH)), {}, sw.Graph()
+    x = g.variable(f"{name}-{rule.__name__}", value.shape, "float64", value, shards=int(rng.integers(1, 4)))
+    ids, is_first = g.input("ids", (5,), "int64"), g.input("is_first", (), "bool")
+    first, second = FORMULAS[name], FORMULAS[rng.choice(list(FORMULAS))]
+    loss = sw.cond(is_first, lambda: first(sw, x, ids).mean(), lambda: second(sw, x, ids).mean())
+    loss += (x * x).mean()
+    step = session.compile(loss, OPTIMIZERS[rule].minimize(loss))
+    for turn in range(4):
+        feeds = {"ids": rng.integers(0, ROWS, 5), "is_first": turn % 2 == 0}
+
+        def loss_at(at: np.ndarray, feeds: dict = feeds) -> float:
+            return (first if feeds["is_first"] else second)(np, at, feeds["ids"]).mean() + (at * at).mean()
+
+        fetched, wanted = step.run(feeds).value, loss_at(value)
+        expected = value - RATE * rule(differences(loss_at, value), state)
+        value = session.read(x)
+        is_close = np.isclose(fetched, wanted, rtol=1e-9) and np.allclose(value, expected, atol=1e-5)
+        site.expect("meaning", is_close, f"{x.name}, turn {turn}: {fetched} for {wanted}, {value - expected}")
+
+
+def meaning(site: Site) -> None:
+    with site.training() as cluster, cluster.session("meaning", user="grace") as session:
+        rng = np.random.default_rng(site.seed)
+        for rule in OPTIMIZERS:
+            for name in FORMULAS:
+                train(site, session, name, rule, rng)
+            site.elect()
+
+
+SCENARIOS = [meaning]
