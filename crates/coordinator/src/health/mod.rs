@@ -47,6 +47,8 @@ const HEARTBEAT: Duration = Duration::from_millis(500);
 const FLAPS: u32 = 3;
 /// The lag that each recent outage of a flapping machine counts as, when stragglers are chosen.
 const LAG_OF_AN_OUTAGE: Duration = Duration::from_millis(100);
+/// A straggler that answers this late, or whose tasks run this late, has its standbys made afresh on other machines.
+const CRAWLING_LAG: Duration = Duration::from_millis(200);
 /// The most machines for which a plan's explanation says why it leaves them out.
 const IDLE_MACHINES_LISTED: usize = 24;
 
@@ -109,6 +111,13 @@ impl Health {
     /// Whether a machine's shards should move to others, because there is no way round its failing links.
     pub fn is_evacuated(&self, machine: MachineId) -> bool {
         self.links.evacuated() == Some(machine)
+    }
+
+    /// Whether a machine is too slow even for standbys, which every commit waits for.
+    pub fn is_crawling(&self, machine: MachineId) -> bool {
+        self.straggler(machine).is_some_and(|it| {
+            matches!(it.symptom, Symptom::LateAnswers | Symptom::StalledTasks) && it.lag >= CRAWLING_LAG
+        })
     }
 
     /// Grows whenever a machine becomes a straggler.

@@ -226,7 +226,7 @@ impl Shards {
         others.sort_by_key(|&task| {
             let shares_zone = cx.zone(task.machine) == cx.zone(home.machine);
             // Any other reason for a new copy outranks an evacuation, or that copy would be made and dropped for ever.
-            let is_evacuated = cx.health.is_evacuated(task.machine);
+            let is_evacuated = cx.health.is_evacuated(task.machine) || cx.health.is_crawling(task.machine);
             (
                 cx.is_draining(task.machine),
                 shares_zone,
@@ -362,22 +362,32 @@ fn is_leaving(cx: &Context, machine: MachineId) -> bool {
     cx.is_draining(machine) || cx.health.is_evacuated(machine)
 }
 
-/// Whether a new copy on a task is worth making. One that only replaces a copy on an evacuated machine must be as safe as that.
-fn is_worth_making(cx: &Context, entry: &Entry, shard: u32, task: TaskId) -> bool {
-    let holders = || entry.holders(shard).map(|holder| holder.machine);
-    let is_apart_from = |machine: MachineId| cx.zone(machine) != cx.zone(task.machine);
-    let is_needed_anyway = holders().filter(|&machine| !cx.is_draining(machine)).count()
-        < entry.copies as usize
-        || cx.are_in_one_zone(entry, shard) && holders().all(is_apart_from);
-    let is_as_safe = cx.is_for_shards(task)
-        && (!cx.has_zones() || holders().all(|machine| is_leaving(cx, machine) || is_apart_from(machine)));
-    is_needed_anyway || is_as_safe || !holders().any(|machine| cx.health.is_evacuated(machine))
+/// Whether a sound copy should be replaced, because of where it is. A slow home hands over first, and is then a standby.
+fn is_replaced(cx: &Context, entry: &Entry, shard: u32, holder: TaskId) -> bool {
+    let is_standby = holder != entry.homes[shard as usize];
+    cx.health.is_evacuated(holder.machine) || is_standby && cx.health.is_crawling(holder.machine)
 }
 
-/// On how many machines that shards are not leaving a shard has a copy.
+/// Whether a new copy on a task is worth making. One that only replaces a sound copy must be as safe as that.
+fn is_worth_making(cx: &Context, entry: &Entry, shard: u32, task: TaskId) -> bool {
+    let holders = || entry.holders(shard);
+    let is_apart_from = |holder: TaskId| cx.zone(holder.machine) != cx.zone(task.machine);
+    let is_needed_anyway = holders().filter(|it| !cx.is_draining(it.machine)).count() < entry.copies as usize
+        || cx.are_in_one_zone(entry, shard) && holders().all(is_apart_from);
+    let is_as_safe = cx.is_for_shards(task)
+        && !cx.health.is_crawling(task.machine)
+        && (!cx.has_zones() || lasting_holders(cx, entry, shard).all(is_apart_from));
+    is_needed_anyway || is_as_safe || !holders().any(|holder| is_replaced(cx, entry, shard, holder))
+}
+
+/// The holders whose copies are to stay where they are.
+fn lasting_holders<'a>(cx: &'a Context, entry: &'a Entry, shard: u32) -> impl Iterator<Item = TaskId> + 'a {
+    entry.holders(shard).filter(move |&it| !cx.is_draining(it.machine) && !is_replaced(cx, entry, shard, it))
+}
+
+/// On how many machines a shard has a copy that is to stay.
 fn lasting_copies(cx: &Context, entry: &Entry, shard: u32) -> usize {
-    let machines: BTreeSet<MachineId> = entry.holders(shard).map(|task| task.machine).collect();
-    machines.into_iter().filter(|&machine| !is_leaving(cx, machine)).count()
+    BTreeSet::from_iter(lasting_holders(cx, entry, shard).map(|task| task.machine)).len()
 }
 
 /// Whether a plan could go round a cut by way of a third machine.
