@@ -12,4 +12,5 @@ limit bounds the answer.
 **Test.** In `crates/coordinator/src/tests/long_turns.rs`, `the_leader_does_not_spell_out_the_keys_of_losses` had an answer of 30 MB before, and
 requires under 100 kB. `each_loss_is_charged_for_its_keys_that_do_not_count` failed too.
 
-**Cost.** A `Loss` has another form in the protocol. The client still needs the memory for the whole list.
+**Cost.** A `Loss` has another form in the protocol. The client still needs the memory for the whole list, though Python's
+lists share each step's key.

@@ -1,11 +1,15 @@
 //! Replies as Python values, and errors as Python exceptions.
 
+use std::collections::HashMap;
+
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyConnectionResetError;
 use pyo3::prelude::*;
+use pyo3::types::PyString;
 use serde::Serialize;
 use stepwise_client::session::Outcome;
 use stepwise_graph::GraphError;
+use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{Error, Loss, Reply};
 use stepwise_tensor::Tensor;
 
@@ -25,6 +29,7 @@ pub(super) fn plain<'py>(py: Python<'py>, value: &impl Serialize) -> PyResult<Bo
 pub(super) fn value(py: Python<'_>, outcome: Outcome) -> PyResult<Bound<'_, PyAny>> {
     match outcome.map_err(|error| exception(py, error))? {
         Reply::Committed(step, fetches) => (step.0, arrays(py, &fetches)?).into_bound_py_any(py),
+        Reply::Losses(losses) => records_of(py, losses),
         Reply::Rows(rows) => to_numpy(py, &rows),
         Reply::Traced(mut trace) => {
             trace.align_clocks();
@@ -36,24 +41,24 @@ pub(super) fn value(py: Python<'_>, outcome: Outcome) -> PyResult<Bound<'_, PyAn
 }
 
 /// The matching exception from `stepwise.errors`.
-pub(super) fn exception(py: Python<'_>, error: Error) -> PyErr {
-    let build = || {
+pub(super) fn exception(py: Python<'_>, mut error: Error) -> PyErr {
+    let mut build = || {
         let (errors, text) = (py.import("stepwise.errors")?, error.to_string());
         let blame = |class, error: &GraphError| {
             errors.call_method1(class, (&text, &error.operation, error.origin.to_string()))
         };
-        match &error {
+        match &mut error {
             Error::Graph(error) => blame("GraphError", error),
             Error::Placement(error) => blame("PlacementError", error),
             Error::StepFailed(error) => blame("StepFailed", error),
             Error::Unavailable(_) => errors.call_method1("Unavailable", (&text,)),
             Error::Overloaded(_) => errors.call_method1("Overloaded", (&text,)),
-            Error::KeyConflict(key) => errors.call_method1("KeyConflict", (&text, key)),
+            Error::KeyConflict(key) => errors.call_method1("KeyConflict", (&text, &*key)),
             Error::ResultExpired(step) => errors.call_method1("ResultExpired", (&text, step.0)),
-            Error::OutcomeUnknown(key) => errors.call_method1("OutcomeUnknown", (&text, key)),
+            Error::OutcomeUnknown(key) => errors.call_method1("OutcomeUnknown", (&text, &*key)),
             Error::Unconfirmed(_) => errors.call_method1("OutcomeUnknown", (&text,)),
             Error::Limit(exceeded) => errors.call_method1("LimitExceeded", (&text, exceeded.limit.name())),
-            Error::StepsLost(losses) => steps_lost(&errors, losses),
+            Error::StepsLost(losses) => steps_lost(&errors, std::mem::take(losses)),
             Error::Checkpoint(_) => errors.call_method1("CheckpointError", (&text,)),
             Error::SaveUnfinished(_) => errors.call_method1("SaveUnfinished", (&text,)),
             Error::Denied(_) => errors.call_method1("Denied", (&text,)),
@@ -66,6 +71,28 @@ pub(super) fn exception(py: Python<'_>, error: Error) -> PyErr {
     build().map_or_else(|failure| failure, PyErr::from_value)
 }
 
-fn steps_lost<'py>(errors: &Bound<'py, PyModule>, losses: &[Loss]) -> PyResult<Bound<'py, PyAny>> {
-    errors.getattr("StepsLost")?.call_method1("from_wire", (plain(errors.py(), &losses)?,))
+fn steps_lost<'py>(errors: &Bound<'py, PyModule>, losses: Vec<Loss>) -> PyResult<Bound<'py, PyAny>> {
+    errors.getattr("StepsLost")?.call_method1("from_wire", (records_of(errors.py(), losses)?,))
+}
+
+/// Losses as [`plain`] would give them. Restores can undo the same steps many times, so each step's key is made only once. Gigabytes of
+/// JSON would stop every other thread of the program.
+fn records_of(py: Python<'_>, losses: Vec<Loss>) -> PyResult<Bound<'_, PyAny>> {
+    let (mut keys, mut records) = (HashMap::<StepNumber, Bound<PyString>>::new(), Vec::new());
+    for mut loss in losses {
+        let (steps, to_redo) = (std::mem::take(&mut loss.steps), std::mem::take(&mut loss.keys_to_redo));
+        let (mut listed, mut redone) = (Vec::new(), Vec::new());
+        for (step, key) in &steps {
+            let shared = keys.entry(*step).or_insert_with(|| PyString::new(py, key));
+            // The keys to redo are in the order of their steps.
+            redone.extend((to_redo.get(redone.len()) == Some(key)).then(|| shared.clone()));
+            listed.push((step.0, shared.clone()));
+        }
+        let record = plain(py, &loss)?;
+        record.set_item("steps", listed)?;
+        record.set_item("keys_to_redo", redone)?;
+        records.push(record);
+        py.detach(move || drop((steps, to_redo)));
+    }
+    records.into_bound_py_any(py)
 }
