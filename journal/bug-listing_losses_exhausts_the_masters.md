@@ -10,7 +10,8 @@ series at a time. The client's session spells them out. Keys that do not count a
 limit bounds the answer.
 
 **Test.** In `crates/coordinator/src/tests/long_turns.rs`, `the_leader_does_not_spell_out_the_keys_of_losses` had an answer of 30 MB before, and
-requires under 100 kB. `each_loss_is_charged_for_its_keys_that_do_not_count` failed too.
+requires under 100 kB. `each_loss_is_charged_for_its_keys_that_do_not_count` failed too. The answer then still stopped the client's other threads for
+8 to 18 s, as gigabytes of JSON, which `test_losses_of_the_same_steps_share_their_keys` in `tests/client/test_losses.py` guards against.
 
-**Cost.** A `Loss` has another form in the protocol. The client still needs the memory for the whole list, though Python's
-lists share each step's key.
+**Cost.** A `Loss` has another form in the protocol. The client still needs the memory for the whole list, though Python's lists share each step's
+key.

@@ -11,4 +11,5 @@ request, which `message_bytes` bounds. It is [not on Raft's thread](bug-long_his
 goes on voting.
 
 **Test.** In `crates/coordinator/src/tests/large_requests.rs`, `checking_a_step_does_not_copy_a_declaration_for_each_operation` takes a fraction of a
-second. Before, it had not ended after a minute.
+second. Before, it had not ended after a minute. The program that first showed the bug writes `Open` by hand, and reaches its case only once that has
+the new field `is_named`. The request is then refused in 0.75 s.

@@ -69,6 +69,19 @@ def test_steps_that_a_restore_brought_back_are_not_said_to_be_undone(cluster, la
         assert lost.restored_step == standing[-1] and standing + lost.steps == [1, 2, 3, 4, 5, 6]
 
 
+def test_losses_of_the_same_steps_share_their_keys(cluster):
+    with cluster.session("shared-keys") as session:
+        step, early = counter(session), session.save()
+        step.run(key="first batch"), step.run(key="second batch")
+        late = session.save()
+        for checkpoint in (early, late, early):
+            session.restore(checkpoint)
+        step.run(key="first batch")
+        one, _, other = session.losses()
+        assert one.keys == ["first batch", "second batch"] and other.keys_to_redo == ["second batch"]
+        assert one.keys[1] is other.keys[1] is other.keys_to_redo[0]
+
+
 def test_the_history_is_of_one_timeline_even_if_a_rollback_comes_between_its_pages(cluster, monkeypatch):
     with cluster.session("pages") as session, cluster.session("pages") as trainer:
         step = counter(trainer)

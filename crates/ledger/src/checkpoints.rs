@@ -104,7 +104,8 @@ impl Metadata {
 
     /// The variable's declaration, if a kept checkpoint needs this part of it or it is among the [`Self::unsaved_parts`].
     pub fn user_of(&self, variable: VariableId, part: &Part) -> Option<&Declaration> {
-        let mut saved = self.checkpoints.iter().filter_map(|state| state.variables.get(&variable));
+        // The newest needs most of the parts.
+        let mut saved = self.checkpoints.iter().rev().filter_map(|state| state.variables.get(&variable));
         let unsaved = || {
             let declaration = &self.catalog.get(&variable).filter(|_| !self.is_saved(variable))?.declaration;
             declaration

@@ -1,6 +1,7 @@
 //! Deletes what a manifest has made obsolete.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use stepwise_ledger::manifest::{
@@ -8,6 +9,7 @@ use stepwise_ledger::manifest::{
 };
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::coverage::count_work;
 
 use super::{Progress, StoreResult};
 use crate::context::Context;
@@ -66,11 +68,16 @@ impl Garbage {
 
     /// A rollback brings a dropped variable back, so a checkpoint keeps its first value too.
     pub fn first_values(metadata: &Metadata, inline: Vec<String>, being_written: BTreeSet<Serial>) -> Self {
-        let saved =
-            metadata.checkpoints.iter().flat_map(|state| state.variables.values()).map(|it| &it.declaration);
-        let declarations = metadata.catalog.values().map(|entry| &entry.declaration).chain(saved);
-        let parts = declarations.flat_map(|declaration| declaration.first_value.iter().flatten());
-        let needed = parts.map(|part| part.path.clone()).chain(inline).collect();
+        let saved = metadata.checkpoints.iter().flat_map(|state| &state.variables);
+        let saved = saved.map(|(id, saved)| (id, &saved.declaration));
+        let declarations = metadata.catalog.iter().map(|(id, entry)| (id, &entry.declaration)).chain(saved);
+        let mut seen = BTreeMap::new();
+        let distinct = declarations.filter(|&(id, it)| {
+            seen.insert(id, it)
+                .is_none_or(|last| !Arc::ptr_eq(last, it) && last.first_value != it.first_value)
+        });
+        let parts = distinct.flat_map(|(_, declaration)| declaration.first_value.iter().flatten());
+        let needed = parts.inspect(|_| count_work(1)).map(|part| part.path.clone()).chain(inline).collect();
         Self {
             folder: manifest::initializers_of(&metadata.folder),
             before: Some(metadata.serial),

@@ -246,6 +246,17 @@ fn a_save_and_a_load_do_not_go_through_a_first_value_for_each_shard() {
 }
 
 #[test]
+fn a_sweep_does_not_go_through_a_first_value_for_each_checkpoint() {
+    const PARTS: usize = 1000;
+    const KEPT: usize = 50;
+    let (mut world, mut client) = warm_started(2, PARTS, KEPT);
+    train_and_save(&mut world, &mut client, KEPT);
+    let work = work_of(|| (world.elect(), world.pass(seconds(5))));
+    assert!(work < 20 * PARTS as u64, "{work}");
+    assert_eq!(world.store.keys().filter(|path| path.contains("/initializers/")).count(), PARTS);
+}
+
+#[test]
 fn the_record_of_a_save_does_not_repeat_a_first_value() {
     let (mut world, mut client) = warm_started(2, 100, 5);
     train_and_save(&mut world, &mut client, 1);
