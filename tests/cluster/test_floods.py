@@ -170,7 +170,7 @@ def test_pinned_versions_do_not_fill_a_tasks_disk(session):
 def forged_dataset(g: sw.Graph, rows_of_files: list[int], batch_size: int) -> sw.data.Dataset:
     files = [{"name": "a", "rows": rows, "footer": 0, "stamp": None} for rows in rows_of_files]
     order = sw.data._Order(batch_size, drop_remainder=False, window=1, seed=1)
-    return sw.data.Dataset(g, "forged", "/nowhere", files, 0, {"x": sw.data.column("int64")}, order, None)
+    return sw.data.Dataset(g, "forged", "/nowhere", files, {"x": sw.data.column("int64")}, order, None)
 
 
 def test_rows_that_a_dataset_only_claims_do_not_fill_a_task(session):
