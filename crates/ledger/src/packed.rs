@@ -19,7 +19,7 @@ use super::history::{Request, RunId, Stretch};
 
 /// A [`Stretch`] in a compact form, in which keys that count upwards take little room.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Unindexed")]
+#[serde(try_from = "Unindexed")]
 pub struct Packed {
     /// The number of its first step.
     pub first: StepNumber,
@@ -94,10 +94,16 @@ impl Series {
     }
 }
 
-impl From<Unindexed> for Packed {
-    fn from(Unindexed { first, previous, steps, lines }: Unindexed) -> Self {
+impl TryFrom<Unindexed> for Packed {
+    type Error = &'static str;
+
+    fn try_from(Unindexed { first, previous, steps, lines }: Unindexed) -> Result<Self, Self::Error> {
         let packed = Self { first, previous, steps, lines, series: Box::default() };
-        Self { series: packed.find_series(0..steps, &BTreeSet::new()).into(), ..packed }
+        let series = packed.find_series(0..steps, &BTreeSet::new());
+        if series.iter().map(|series| series.keys as usize).sum::<usize>() != steps {
+            return Err("a stretch of history lacks some of its steps");
+        }
+        Ok(Self { series: series.into(), ..packed })
     }
 }
 
@@ -118,7 +124,9 @@ impl Packed {
             stems.insert(name, (index, number, work));
         }
         count_work(requests.len());
-        Unindexed { first: *first, previous: *previous, steps: requests.len(), lines: lines.into() }.into()
+        Unindexed { first: *first, previous: *previous, steps: requests.len(), lines: lines.into() }
+            .try_into()
+            .expect("it was packed here")
     }
 
     /// What it takes beyond the number and the hash of work that even a counting key needs.
@@ -205,34 +213,35 @@ impl Packed {
             });
             all[position].last_step = step;
             all[position].keys += 1;
-            ends.insert((index, number + 1), position);
+            ends.insert((index, number.wrapping_add(1)), position);
             visit(step, position, parts);
         }
         all
     }
 
     fn step_at(&self, offset: usize) -> StepNumber {
-        StepNumber(self.first.0 + offset as u64)
+        StepNumber(self.first.0.wrapping_add(offset as u64))
     }
 
-    /// The steps at these offsets, each with the position of its stem.
+    /// The steps at these offsets, each with the position of its stem. They end early at a line that is malformed.
     fn parts(&self, offsets: Range<usize>) -> impl Iterator<Item = (u32, Parts<'_>)> {
         let (mut stems, mut lines) = (Vec::<Parts>::new(), &self.lines[..]);
-        let steps = (0..offsets.end).map(move |_| {
+        let steps = (0..offsets.end).map_while(move |_| {
             let line;
-            (line, lines) = postcard::take_from_bytes(lines).expect("it was packed here");
+            (line, lines) = postcard::take_from_bytes(lines).ok()?;
             let (index, number, work) = match line {
                 Line::Again(index) => (index, None, None),
                 Line::Next(index, work) => (index, None, Some(work)),
                 Line::Jump(index, number, work) => (index, Some(number), Some(work)),
                 Line::First(parts) => {
                     stems.push(parts);
-                    return (stems.len() as u32 - 1, parts);
+                    return Some((stems.len() as u32 - 1, parts));
                 }
             };
-            let last = &mut stems[index as usize];
-            (last.number, last.work) = (number.unwrap_or(last.number + 1), work.unwrap_or(last.work));
-            (index, *last)
+            let last = stems.get_mut(index as usize)?;
+            (last.number, last.work) =
+                (number.unwrap_or(last.number.wrapping_add(1)), work.unwrap_or(last.work));
+            Some((index, *last))
         });
         steps.skip(offsets.start)
     }
