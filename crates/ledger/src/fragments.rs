@@ -149,7 +149,12 @@ impl Metadata {
     }
 
     /// Fills an outline in, with all the fragments that [`Self::split`] gave and in their order.
-    pub(crate) fn joined_with<'a>(mut self, fragments: impl IntoIterator<Item = &'a Fragment>) -> Self {
+    pub(crate) fn joined_with<'a>(self, fragments: impl IntoIterator<Item = &'a Fragment>) -> Self {
+        self.try_joining(fragments).expect("the fragments are those of this outline")
+    }
+
+    /// Gives none if a fragment names something that is not there.
+    fn try_joining<'a>(mut self, fragments: impl IntoIterator<Item = &'a Fragment>) -> Option<Self> {
         let (mut all_declarations, mut all_layers) = (Vec::new(), Vec::new());
         for fragment in fragments {
             match fragment {
@@ -161,16 +166,19 @@ impl Metadata {
                 Fragment::Layer(layer) => all_layers.push(layer),
                 Fragment::Saved { checkpoint, id, declaration, homes, version, layers } => {
                     let saved = SavedVariable {
-                        declaration: all_declarations[*declaration].clone(),
+                        declaration: Arc::clone(all_declarations.get(*declaration)?),
                         homes: homes.clone(),
                         version: *version,
-                        layers: layers.iter().map(|&position| all_layers[position].clone()).collect(),
+                        layers: layers
+                            .iter()
+                            .map(|&at| all_layers.get(at).copied().cloned())
+                            .collect::<Option<_>>()?,
                     };
-                    Arc::make_mut(&mut self.checkpoints[*checkpoint]).variables.insert(*id, saved);
+                    Arc::make_mut(self.checkpoints.get_mut(*checkpoint)?).variables.insert(*id, saved);
                 }
             }
         }
-        self
+        Some(self)
     }
 }
 
@@ -180,5 +188,5 @@ pub(crate) fn serialize<S: Serializer>(metadata: &Metadata, serializer: S) -> Re
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Metadata, D::Error> {
     let (outline, fragments) = <(Metadata, Vec<Fragment>)>::deserialize(deserializer)?;
-    Ok(outline.joined_with(&fragments))
+    outline.try_joining(&fragments).ok_or_else(|| serde::de::Error::custom("a fragment is missing"))
 }
