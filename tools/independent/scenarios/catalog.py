@@ -126,7 +126,8 @@ class Walker:
             name: [serial * 1000 + self.now.steps[serial]] * 2 for name, serial in self.now.live.items()
         }
         self.site.record.note("turn", after=after, found=found, steps=len(history))
-        is_right = found == wanted and list(map(tuple, history)) == self.now.history
+        # With nothing to read, the session has yet to hear of a rollback that the history shows.
+        is_right = found == wanted and (not found or list(map(tuple, history)) == self.now.history)
         self.site.expect("catalog", is_right, f"after a {after}, it has {found}, and the model {wanted}")
         self.now.live = {name: rows[0] // 1000 for name, rows in found.items()}
 
