@@ -74,11 +74,31 @@ class Walker:
     def step(self) -> None:
         if self.now.live:
             serial, self.keys = self.rng.choice(list(self.now.live.values())), self.keys + 1
-            variable, key = self.variables[serial], f"{serial}-{self.keys}"
-            update = variable.scatter_add(np.array([0, variable.shape[0] - 1]), 1)
-            result = self.insist(lambda: self.session.compile(updates=update).run(key=key))
+            key = f"{serial}-{self.keys}"
+            result = self.insist(lambda: self.session.compile(updates=self.update(serial)).run(key=key))
             self.now.history.append((result.step, key))
             self.now.steps[serial] += 1
+
+    def update(self, serial: int) -> object:
+        """The variable is declared with as many shards as it has now."""
+        name, shape = self.variables[serial].name, self.variables[serial].shape
+        (shards,) = (it.shards for it in self.session.variables() if it.name == name)
+        variable = sw.Graph().variable(name, shape, "int64", serial * 1000, shards=shards)
+        return variable.scatter_add(np.array([0, shape[0] - 1]), 1)
+
+    def reshard(self) -> None:
+        """It saves the workspace too. Only small variables are resharded, since it writes every row."""
+        if small := [name for name, it in self.now.live.items() if self.variables[it].shape[0] == ROWS[0]]:
+            name, shards = self.rng.choice(small), self.rng.randint(1, 3)
+            self.save()
+            with contextlib.suppress(sw.PlacementError):
+                self.insist(lambda: self.session.reshard(name, shards, progress=False))
+
+    def move(self) -> None:
+        if self.now.live:
+            name = self.rng.choice(sorted(self.now.live))
+            with contextlib.suppress(sw.PlacementError):
+                self.insist(lambda: self.session.move(name))
 
     def drop(self) -> None:
         if self.now.live:
@@ -141,6 +161,8 @@ def catalog(site: Site) -> None:
         walker.drop: 2,
         walker.save: 2,
         walker.restore: 1,
+        walker.reshard: 0.5,
+        walker.move: 1,
         walker.fault: 2,
     }
     for move in site.rng.choices(list(moves), list(moves.values()), k=TURNS):

@@ -1,6 +1,7 @@
 """Long steps under a fault that repeats, and long histories."""
 
 import contextlib
+import functools
 import multiprocessing
 import time
 from collections.abc import Callable, Iterator
@@ -11,9 +12,10 @@ import numpy as np
 
 import stepwise as sw
 from harness import inject
+from harness.cluster import Node
 
 from .checker import BOUND_SECONDS
-from .site import BOTH, Site, acknowledging, hold, outcome, succeeded
+from .site import BOTH, Site, acknowledging, hold, in_background, outcome, succeeded
 
 USER = "grace"
 FILLERS, STEPS_EACH, BURST = 3, 900_000, 2000
@@ -128,6 +130,92 @@ def beside_a_dead_shard(site: Site) -> None:
         site.expect("long_step_succeeds", succeeded(future), outcome(future), start=start)
 
 
+def large_calls(site: Site, name: str, victim: Node) -> dict[str, Callable[[], object]]:
+    """A call of each kind that moves many rows, each in a workspace whose one shard is on the victim."""
+    shape, elsewhere = (24 * 1024, 256), next(it for it in site.cluster.machines if it is not victim)
+
+    def inherit(session: sw.Session) -> object:
+        return session.compile(
+            sw.Graph().variable("heir", shape, init=sw.init.from_checkpoint(session.workspace, "v"))[0]
+        )
+
+    calls: dict[str, Callable] = {
+        "read": lambda session: session.read("v").shape,
+        "export": lambda session: session.export(site.folder / "export.safetensors", progress=False),
+        "write": lambda session: session.write("v", np.ones(shape, "float32"), progress=False),
+        "save": lambda session: session.save(full=True, progress=False),
+        "restore": lambda session: session.restore(session.checkpoints()[0], progress=False),
+        "reshard": lambda session: session.reshard("v", 3, progress=False),
+        "move": lambda session: session.move("v", to=f"{elsewhere.name}-parameter-0"),
+        "scrub": lambda session: session.scrub(),
+        "inherit": inherit,
+    }
+    for kind, call in calls.items():
+        session = site.cluster.session(f"{name}-{kind}", user=USER)
+        step = session.compile(updates=sw.Graph().variable("v", shape).add(1))
+        session.move("v", to=f"{victim.name}-parameter-0")
+        for _ in range(2):
+            step.run()
+            session.save(progress=False)
+        calls[kind] = functools.partial(call, session)
+    return calls
+
+
+def calls_under_repeated_faults(site: Site) -> None:
+    """Not only steps must end under a fault that never stops."""
+    with site.training() as cluster:
+        victim, everyone = cluster.machines[0], [cluster.client_host, *(it.host for it in cluster.nodes)]
+        links = [(victim.host, host) for host in everyone if host != victim.host]
+        faults = {
+            "elections": lambda: (inject.kill([site.leader()])(), site.cluster.leader(5), time.sleep(0.05)),
+            "freezes": lambda: (hold(inject.freeze([victim]), 0.9), time.sleep(0.002)),
+            "long-freezes": lambda: (hold(inject.freeze([victim]), 4), time.sleep(0.02)),
+            "crashes": lambda: (inject.kill([victim])(), time.sleep(0.3)),
+        }
+        if site.network.can_cut:
+            faults["cuts"] = lambda: (hold(inject.cut(site.network, links), 3.5), time.sleep(0.05))
+        for name, fault in faults.items():
+            with site.phase(name, may_lose=BOTH):
+                calls, start = large_calls(site, name, victim), time.monotonic()
+                futures = {kind: in_background(call) for kind, call in calls.items()}
+                ends: dict[Future, float] = {}
+                for future in futures.values():
+                    future.add_done_callback(lambda it, ends=ends: ends.update({it: time.monotonic()}))
+                while not all(it.done() for it in futures.values()) and time.monotonic() < start + 100:
+                    fault()
+                for kind, future in futures.items():
+                    times = {"start": start, "end": ends.get(future, time.monotonic())}
+                    site.expect("calls_end", future.done(), f"{kind}: {outcome(future)}", **times)
+            for kind in calls:
+                site.ask(cluster.session(f"{name}-{kind}", user=USER).drop_workspace)
+
+
+def many_variables(site: Site) -> None:
+    """Many users' saved models lose a machine together, and then everything but the store."""
+    with site.training() as cluster:
+        sessions = [cluster.session(f"model-{index}", user=f"user-{index}") for index in range(40)]
+        with site.phase("making them", errors=()):
+            for session in sessions:
+                g = sw.Graph()
+                session.compile(
+                    updates=[g.variable(f"v{index}", (4,)).add(index) for index in range(300)]
+                ).run()
+                session.save(progress=False)
+
+        def look() -> None:
+            for session in sessions:
+                index = site.rng.randrange(300)
+                value = acknowledging(session, functools.partial(session.read, f"v{index}"))
+                site.expect("saved", (value == index).all(), f"v{index} of {session.workspace} is {value}")
+
+        with site.phase("a machine is lost", may_lose=["one"]):
+            inject.kill(cluster.machines[:1])()
+        look()
+        site.elect()
+        site.start_from_store()
+        look()
+
+
 def counter(session: sw.Session, name: str) -> sw.CompiledStep:
     return session.compile(updates=sw.Graph().variable(name, (), "int64").add(1))
 
@@ -168,4 +256,4 @@ def long_history(site: Site) -> None:
         repeat_a_key()
 
 
-SCENARIOS = [repeated_faults, long_steps, long_history]
+SCENARIOS = [repeated_faults, long_steps, calls_under_repeated_faults, many_variables, long_history]
