@@ -45,7 +45,7 @@ impl RepairTimer {
 }
 
 impl Snapshots {
-    /// Queues a save if a variable that exists could not be loaded from the store, and goes on doing so until it could.
+    /// Queues a save if a variable that a rollback would need could not be loaded from the store, and goes on doing so until it could.
     pub fn repair_checkpoint(
         &mut self,
         cx: &mut Context,
@@ -68,7 +68,8 @@ impl Snapshots {
         self.repair_timer.note_try(cx.now);
         let mut cut = Cut::of(state, present(cx));
         cut.versions.retain(|variable, _| !absent.contains(variable));
-        if cut.versions.keys().any(|&variable| is_damaged(state, variable)) {
+        if cut.versions.keys().any(|&variable| is_damaged(state, variable)) || would_bring_back_damage(state)
+        {
             self.saves.store = StoreWatch::new(cx.now);
             self.saves.queue.push_back(Save::new(None, Purpose::Checkpoint, cut, cx.now));
         }
@@ -82,6 +83,14 @@ fn has_only_its_first_value(metadata: &Metadata, variable: VariableId) -> bool {
 
 fn is_damaged(WorkspaceState { metadata, saving, .. }: &WorkspaceState, variable: VariableId) -> bool {
     saving.has_damaged_rows(metadata, variable, 0..metadata.catalog[&variable].sharding().rows)
+}
+
+/// Whether a rollback would undo the drop of a variable that cannot be loaded.
+fn would_bring_back_damage(WorkspaceState { metadata, saving, .. }: &WorkspaceState) -> bool {
+    let Some(base) = metadata.base().filter(|base| base.step != metadata.head) else { return false };
+    let returning = metadata.dropped_since(base).filter(|(id, _)| !metadata.standing_drops.contains(id));
+    let mut parts = returning.flat_map(|(_, saved)| saved.parts_for(saved.rows()));
+    parts.any(|part| saving.damaged().contains_key(&part.path))
 }
 
 /// A save that nobody asked for, and that takes the place of a damaged checkpoint of the same step, keeps the variables that have

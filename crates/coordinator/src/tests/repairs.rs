@@ -318,6 +318,21 @@ fn a_repair_keeps_the_variables_that_were_dropped_after_the_save() {
 }
 
 #[test]
+fn a_repair_is_made_if_only_a_variable_that_a_rollback_would_bring_back_lacks_parts() {
+    let (mut world, mut client) = busy();
+    let init = Tensor::from_slice(&[100_000], &vec![7i64; 100_000]).unwrap();
+    compile(&mut world, &mut client, "dropped", init, 100_000);
+    save_steps(&mut world, &mut client, &["c"]);
+    world.run(&mut client, "d").unwrap();
+    world.call(&mut client, Request::DropVariable("dropped".into())).unwrap();
+    world.store.retain(|path, _| !path.contains("/initializers/"));
+    world.elect();
+    world.pass(seconds(10));
+    assert_eq!(exported(&world).unwrap(), ["v"]);
+    assert_eq!(recovered_history(&mut world), ["a", "b", "c", "d"]);
+}
+
+#[test]
 fn no_empty_checkpoint_hides_that_a_dropped_variable_went_with_the_store() {
     let (mut world, mut client, backup) = saved_since_backup();
     world.call(&mut client, Request::DropVariable("v".into())).unwrap();
