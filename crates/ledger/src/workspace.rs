@@ -64,8 +64,10 @@ pub struct WorkspaceState {
     pub published_change_count: ChangeCount,
     /// The change count just after the last loss.
     pub loss_change_count: ChangeCount,
-    /// The change count just after the last drop of a variable that the base checkpoint has.
+    /// The change count just after the last drop of a variable.
     pub drop_change_count: ChangeCount,
+    /// The variables that no manifest has yet, each with the change count just after it was created.
+    pub unpublished_variables: BTreeMap<VariableId, ChangeCount>,
     /// Each hears of a step before any client does, unless the store has.
     pub witnesses: BTreeSet<Witness>,
     /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
@@ -309,6 +311,7 @@ impl WorkspaceState {
             published_change_count: ChangeCount(0),
             loss_change_count: ChangeCount(0),
             drop_change_count: ChangeCount(0),
+            unpublished_variables: BTreeMap::new(),
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
             fetches: KeptFetches::default(),
@@ -446,6 +449,7 @@ impl WorkspaceState {
                 metadata
                     .catalog
                     .insert(metadata.next_variable, Entry::new(declaration.clone(), homes.clone(), version));
+                self.unpublished_variables.insert(metadata.next_variable, self.change_count);
                 metadata.next_variable = metadata.next_variable.next();
             }
             Edit::MoveVariable(id, homes) => {
@@ -466,11 +470,13 @@ impl WorkspaceState {
             }
             Edit::DropVariable(id) => {
                 metadata.catalog.remove(id);
-                if let Some(base) = metadata.base().filter(|base| base.variables.contains_key(id)) {
-                    self.drop_change_count = self.change_count;
-                    if base.step == metadata.head {
-                        metadata.standing_drops.insert(*id);
-                    }
+                self.unpublished_variables.remove(id);
+                self.drop_change_count = self.change_count;
+                if metadata
+                    .base()
+                    .is_some_and(|base| base.variables.contains_key(id) && base.step == metadata.head)
+                {
+                    metadata.standing_drops.insert(*id);
                 }
             }
             Edit::Reshard(division, version) => {
@@ -526,6 +532,7 @@ impl WorkspaceState {
                 (self.published, self.reserved, self.published_change_count) =
                     (Some(*serial), *reserved, *change_count);
                 self.dismissed.retain(|_, after| *after >= *serial);
+                self.unpublished_variables.retain(|_, created| *created > *change_count);
                 if matches!(self.activity, Activity::Waking(after) if after < *serial) {
                     self.activity = Activity::Busy;
                 }

@@ -161,6 +161,7 @@ class Session(ABC):
         It waits while the shards load, all at once, with a `progress` bar by default on a terminal. A shard
         that cannot be loaded fails the next call that needs it. `shards` is as for `reshard`, by name.
         After `OutcomeUnknown` it may have happened, and if so a later call gets `StepsLost`.
+        A variable that the checkpoint lacks is kept, and goes back to its first value.
         """
         if not isinstance(checkpoint, Checkpoint | str):
             raise TypeError(f"restore takes one of session.checkpoints(), or its id, not {checkpoint!r}")

@@ -104,9 +104,9 @@ fn new_shards_outlive_the_leader_that_had_them_loaded() {
 
 #[test]
 fn the_promises_hold_when_hot_shards_are_cut() {
-    let summary = kept_promises(Hot.cases(20_000_000_000..20_000_000_250));
-    assert!(summary.steps > 12_500 && summary.faults > 500 && summary.cuts > 150, "{summary:?}");
-    assert!(summary.rollbacks > 100 && summary.reshards > 100, "{summary:?}");
+    let summary = kept_promises(Hot.cases(20_000_000_000..20_000_000_500));
+    assert!(summary.steps > 25_000 && summary.faults > 1_000 && summary.cuts > 250, "{summary:?}");
+    assert!(summary.rollbacks > 200 && summary.reshards > 200, "{summary:?}");
 }
 
 /// These are no proof of any fix, since a seed stops meeting its case when timing changes. Each case has a scripted

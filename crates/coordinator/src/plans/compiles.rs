@@ -143,8 +143,8 @@ impl Plans {
                     let _ = self.prepare(cx, shards, budget, fingerprint);
                     let mut explanation = self.entry(fingerprint).explain().expect("it is laid out");
                     explanation.unused_initializers = self.unused_initializers(cx, &compiling.compiled.step);
-                    if self.first_values.has_open_upload(cx, &compiling.compiled) {
-                        // The client will let its upload go, and could not make these variables a second time.
+                    // Rule: the store hears first of a new variable. Its client may then let its first value's source go.
+                    if self.names_unpublished_variable(cx, &compiling.compiled.step) {
                         durability.reply_when_published(cx, compiling.caller, Reply::Compiled(explanation));
                     } else {
                         cx.out.reply(compiling.caller, Ok(Reply::Compiled(explanation)));
@@ -155,6 +155,12 @@ impl Plans {
             }
         }
         waits
+    }
+
+    fn names_unpublished_variable(&self, cx: &Context, step: &Step) -> bool {
+        let state = cx.state(self.id);
+        let mut named = step.graph.variables().iter().filter_map(|it| state.metadata.variable(&it.name));
+        named.any(|(id, _)| state.unpublished_variables.contains_key(&id))
     }
 
     /// The step's variables that were created with another initializer.

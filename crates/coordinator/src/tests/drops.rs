@@ -1,5 +1,6 @@
 //! A drop waits for the work that is ahead of it, and for none that comes later.
 
+use stepwise_ledger::Ledger;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, Submit};
 
@@ -113,4 +114,38 @@ fn a_step_that_is_sent_again_creates_its_variable_only_if_it_has_to_run() {
     world.pass(seconds(60));
     assert_eq!(world.call(&mut client, Request::Variables), Ok(Reply::Variables(Vec::new())));
     assert_eq!(world.run(&mut client, "b"), Ok(2));
+}
+
+#[test]
+fn a_confirmed_variable_and_its_confirmed_drop_outlast_the_log_however_soon_that_is_lost() {
+    let has_x =
+        |world: &World| world.ledger.workspaces.values().any(|it| it.metadata.variable("x").is_some());
+    for is_dropped in [false, true] {
+        let mut world = World::new();
+        let mut trainer = world.client("trainer");
+        world.run(&mut trainer, "saved").unwrap();
+        world.call(&mut trainer, Request::Save).unwrap();
+        world.run(&mut trainer, "unsaved").unwrap();
+        let mut maker = client_of(&mut world, "w", None, adding_to("x"));
+        if is_dropped {
+            world.pass(seconds(2));
+            world.call(&mut maker, Request::Share(Vec::new())).unwrap();
+            world.call(&mut maker, Request::DropVariable("x".into())).unwrap();
+        }
+        world.resume(Ledger::default());
+        world.pass(seconds(1));
+        assert_eq!(has_x(&world), !is_dropped);
+    }
+}
+
+#[test]
+fn only_a_step_that_names_a_new_variable_needs_the_store_to_be_compiled() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    world.store_is_down = true;
+    let compile = |name| Request::Compile(CompiledId(1), Box::new(adding_to(name)), Placer::Greedy);
+    assert!(matches!(world.call(&mut client, compile("x")), Err(Error::Unavailable(_))));
+    world.call(&mut client, compile("v")).unwrap();
+    world.run(&mut client, "b").unwrap();
 }

@@ -213,7 +213,7 @@ impl Workspace {
             self.durability.note_garbage();
             self.end_epoch_after_drop(cx, variable);
         }
-        // Rule: the store hears first of the drop of a saved variable, or recovery would bring that back without a word.
+        // Rule: the store hears first of a drop, or recovery would bring the variable back without a word.
         let state = cx.state(self.id);
         if state.published_change_count < state.drop_change_count {
             self.durability.reply_when_published(cx, caller, Reply::Done);

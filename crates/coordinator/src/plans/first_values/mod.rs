@@ -59,12 +59,6 @@ impl FirstValues {
         uploads::check_sizes(&compiled.step)
     }
 
-    /// Whether any of a step's variables is declared with the whole of an upload that has not ended.
-    pub(super) fn has_open_upload(&self, cx: &Context, compiled: &Compiled) -> bool {
-        let mut uploaded = compiled.step.graph.variables().iter().filter(|it| it.upload().is_some());
-        uploaded.any(|variable| uploads::is_complete_and_kept(cx.state(self.id), variable))
-    }
-
     /// Moves a step's import on, and passes once it has ended well or if it has not begun.
     pub(super) fn await_import(&mut self, cx: &mut Context, step: Fingerprint) -> Result<(), Wait> {
         self.imports.advance(cx, self.id, step)
