@@ -7,7 +7,7 @@
 //! and only the files that are new since then need be listed. Otherwise the whole folder is. If something is missing, a repair is owed,
 //! and the older manifests are read for a checkpoint to fall back on.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ pub(super) struct Inspector {
     /// How many reads of older manifests have failed since a search of them last ended.
     failed_reads: u32,
     sweeps: Sweeps,
+    /// The calls that delete older manifests, each with the proven one whose saves wait for it.
+    deletions: BTreeMap<StoreCallId, Serial>,
 }
 
 /// A manifest that counts.
@@ -107,8 +109,8 @@ struct Salvage {
 
 impl Inspector {
     pub fn new(id: WorkspaceId) -> Self {
-        let (proven, inspection, waiting, retry_at, failed_reads, sweeps) = Default::default();
-        Self { id, proven, inspection, waiting, retry_at, failed_reads, sweeps }
+        let (proven, inspection, waiting, retry_at, failed_reads, sweeps, deletions) = Default::default();
+        Self { id, proven, inspection, waiting, retry_at, failed_reads, sweeps, deletions }
     }
 
     pub fn is_proven(&self) -> bool {
@@ -154,6 +156,9 @@ impl Inspector {
         call: StoreCallId,
         answer: &StoreResult,
     ) -> Option<Setback> {
+        if let Some(manifest) = self.deletions.remove(&call) {
+            self.answer_saves(cx, manifest, None);
+        }
         if let Some(proven) = &self.proven {
             self.sweeps.on_answer(cx, self.id, &proven.name, call, answer);
         }
@@ -268,10 +273,13 @@ impl Inspector {
     fn prove(&mut self, cx: &mut Context, candidate: Candidate, manifests: &[String]) {
         let (name, Candidate { metadata, garbage, .. }) = (candidate.name(), candidate);
         self.set_repair(cx, Repair::NotOwed);
-        self.answer_saves(cx, metadata.serial, None);
+        // Rule: a save waits for the older manifests to be deleted. One that was left would pass for a backup's if a part then went
+        // missing, and its checkpoint would stand in unasked.
         let older = Garbage::manifests_before(&name).among(manifests);
-        if !older.is_empty() {
-            cx.store(Some(self.id), StoreCall::Delete(older));
+        if older.is_empty() {
+            self.answer_saves(cx, metadata.serial, None);
+        } else {
+            self.deletions.insert(cx.store(Some(self.id), StoreCall::Delete(older)), metadata.serial);
         }
         garbage.into_iter().for_each(|garbage| self.sweeps.start(cx, self.id, garbage));
         let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);

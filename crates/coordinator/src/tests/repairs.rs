@@ -455,3 +455,15 @@ fn a_workspace_whose_manifest_is_missing_is_refused_until_that_is_back() {
     world.send_open(&mut client);
     assert_eq!(loaded_history(&mut world), ["a"]);
 }
+
+/// An older manifest that was left would pass for a backup's, if a part of the acknowledged checkpoint then went missing.
+#[test]
+fn a_save_is_acknowledged_only_once_the_manifests_from_before_it_are_deleted() {
+    let (mut world, mut client) = busy();
+    world.deletions = Some(Vec::new());
+    let call = world.send(&mut client, Request::Save);
+    world.pass(seconds(2));
+    assert_eq!(world.reply(&client, call), None);
+    world.release_deletions();
+    assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
+}

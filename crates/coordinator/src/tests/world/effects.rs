@@ -33,6 +33,9 @@ impl World {
                 Some(held) => held.push(Input::Planned(job.run())),
                 None => self.inputs.push_back(Input::Planned(job.run())),
             },
+            Effect::Store(_, StoreCall::Delete(_)) if let Some(held) = &mut self.deletions => {
+                held.push(effect)
+            }
             Effect::Store(..) if self.store_is_hung => {}
             Effect::Store(id, call) => {
                 let lists_all = matches!(&call, StoreCall::List(folder) if folder == MANIFESTS);

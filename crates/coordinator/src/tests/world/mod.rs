@@ -92,6 +92,8 @@ pub struct World {
     pub loads: Option<Vec<(usize, ChoreOrder)>>,
     /// While listings of all the manifests are slow, their answers wait here.
     pub listings: Option<Vec<Input>>,
+    /// While deletions are held, they wait here.
+    pub deletions: Option<Vec<Effect>>,
     /// While the planner is slow, its answers wait here.
     pub plans: Option<Vec<Input>>,
     /// No pass of a stream ever ends.
@@ -177,6 +179,7 @@ impl World {
             saves: None,
             loads: None,
             listings: None,
+            deletions: None,
             plans: None,
             holds_copies: false,
             chores: Vec::new(),
@@ -296,6 +299,11 @@ impl World {
 
     pub fn release_loads(&mut self) {
         self.loads.take().into_iter().flatten().for_each(|(machine, order)| self.chore(machine, order));
+        self.settle();
+    }
+
+    pub fn release_deletions(&mut self) {
+        self.deletions.take().into_iter().flatten().for_each(|deletion| self.perform(deletion));
         self.settle();
     }
 
