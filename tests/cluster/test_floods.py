@@ -252,7 +252,7 @@ def test_a_variables_list_of_tasks_is_not_copied_for_each_shard(cluster, session
 def test_many_updates_of_a_whole_shard_count_against_a_tasks_memory(session):
     g = sw.Graph()
     variable, one = g.variable("v", (MIB,), "int32"), g.input("one", (), "int32")
-    with pytest.raises(sw.StepFailed, match="task_memory"):
+    with pytest.raises(sw.PlacementError, match="task_memory"):
         session.compile(updates=[variable.add(one) for _ in range(1000)]).run({"one": 1})
     assert not session.read(variable).any()
 

@@ -23,6 +23,7 @@ use crate::health::Health;
 use crate::io::{Effect, StoreCall, StoreCallId};
 use crate::outbox::Outbox;
 use crate::settings::{Leadership, Settings};
+use crate::sharing::lone_turn::LoneTurn;
 use crate::sharing::precedence::Precedence;
 use crate::sharing::tenants::Tenants;
 use crate::sharing::upkeep::Upkeep;
@@ -66,6 +67,8 @@ pub(super) struct Context {
     pub plans_installed: u64,
     /// The workspaces that are running a step alone, to see whether it kills its task, and that step's tasks.
     pub isolated: BTreeMap<WorkspaceId, Vec<TaskId>>,
+    /// The workspaces in which a step is to run alone, because it was refused memory.
+    pub lone_turns: BTreeMap<WorkspaceId, LoneTurn>,
     /// The change counts that are not yet durable, each with its record's position.
     raised: VecDeque<(u64, WorkspaceId, ChangeCount)>,
     last_id: u64,
@@ -102,6 +105,7 @@ impl Context {
             incoming: BTreeMap::new(),
             plans_installed: 0,
             isolated: BTreeMap::new(),
+            lone_turns: BTreeMap::new(),
             raised: VecDeque::new(),
             last_id: 0,
         }

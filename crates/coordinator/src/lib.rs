@@ -99,7 +99,7 @@ impl Coordinator {
         }
         cx.inherit_absences();
         cx.members.machines.resize_with(cx.ledger.machines.len(), Machine::default);
-        cx.members.by_name = cx.machines().map(|(id, entry)| (entry.name.clone(), id)).collect();
+        cx.members.by_name = cx.named_machines().map(|(id, entry)| (entry.name.clone(), id)).collect();
         let mut coordinator = Self {
             workspaces: cx.ledger.workspaces.keys().map(|&id| (id, Workspace::new(&cx, id))).collect(),
             cx,
@@ -208,6 +208,7 @@ impl Coordinator {
     fn tick(&mut self) {
         self.watch_agents();
         self.cx.count_absences();
+        self.cx.forget_departed_machines();
         let (now, workspaces) = (self.cx.now, || self.workspaces.values());
         self.cx.watch_health(
             workspaces().flat_map(|it| it.steps().machines_at_work(it.plans(), now)),

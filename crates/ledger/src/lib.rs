@@ -125,6 +125,8 @@ pub enum Presence {
     Away,
     /// Its name now belongs to a machine with other tasks.
     Retired,
+    /// It has been away for so long, with no shard, that nothing counts on it. It keeps its id, should it come back after all.
+    Forgotten,
 }
 
 /// Names a record: its place among those accepted, and the coordinator that wrote it.

@@ -109,7 +109,7 @@ fn steps_that_fit(
 
 fn peaks(flow: &Flow, net: &Net, order: &[u32]) -> Vec<(TaskId, Usage)> {
     let mut reads = count_reads(net);
-    let copied = copied_shards(flow, net);
+    let (copied, is_certain) = (copied_shards(flow, net), certain_sizes(flow, net));
     let mut held = vec![0u64; net.wires.len()];
     let mut usages: FxHashMap<Place, Usage> = FxHashMap::default();
     for work in net.in_order(order) {
@@ -120,13 +120,14 @@ fn peaks(flow: &Flow, net: &Net, order: &[u32]) -> Vec<(TaskId, Usage)> {
                 usages.entry(net.wire(wire).place).or_default().bytes -= held[wire.index()];
             }
         }
-        // Nothing is refused on a guess at a length.
         let is_in_place = matches!(work.action, Some(Action::Read(_)))
             && !work.outputs().any(|wire| copied.contains(&wire));
         // A task spills an upload's rows to disk if it has no room for them.
         let can_spill = matches!(work.action, Some(Action::ReadUpload(_)));
-        if !is_in_place && !can_spill && flow.is_static(work.node) {
-            work.outputs().for_each(|wire| held[wire.index()] = net.wire(wire).size.bytes);
+        if !is_in_place && !can_spill {
+            // Nothing is refused on a guess at a length.
+            let certain = work.outputs().filter(|wire| is_certain[wire.index()]);
+            certain.for_each(|wire| held[wire.index()] = net.wire(wire).size.bytes);
         }
         let usage = usages.entry(work.place).or_default();
         if let Some(Action::Write(shard, kinds)) = &work.action
@@ -148,6 +149,21 @@ fn peaks(flow: &Flow, net: &Net, order: &[u32]) -> Vec<(TaskId, Usage)> {
     let mut peaks: Vec<_> = usages.into_iter().filter_map(of_task).collect();
     peaks.sort_by_key(|(task, _)| *task);
     peaks
+}
+
+/// For each wire, whether its size is more than a guess. A node's types say that of its own results. Whatever only deals, joins
+/// or moves tensors on its behalf is no more certain than they are.
+fn certain_sizes(flow: &Flow, net: &Net) -> Vec<bool> {
+    let mut is_certain = vec![false; net.wires.len()];
+    for work in &net.work {
+        let is_result =
+            matches!(work.action, Some(Action::Compute(_))) && matches!(flow.node(work.node).op, Op::Pure(_));
+        if flow.is_static(work.node) && (is_result || work.inputs.iter().all(|wire| is_certain[wire.index()]))
+        {
+            work.outputs().for_each(|wire| is_certain[wire.index()] = true);
+        }
+    }
+    is_certain
 }
 
 /// The reads of whole shards that cost a copy in each step: those that are sent, and so must be in shared memory. A value

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
-use stepwise_program::{EdgeId, ShardRef};
+use stepwise_program::{EdgeId, ShardRef, TaskId};
 use stepwise_tensor::Tensor;
 
 use crate::client::Priority;
@@ -98,13 +98,22 @@ pub struct Failure {
     pub message: String,
     /// Whether something outside the step was out of reach, so that the same step may succeed later.
     pub is_transient: bool,
-    /// Whether it was refused memory, and so may succeed with fewer steps beside it.
-    pub is_out_of_memory: bool,
+    /// If it was refused memory, it may succeed with fewer steps beside it, or on other tasks.
+    pub shortage: Option<Shortage>,
+}
+
+/// Where a step was refused memory, and beside what.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortage {
+    /// The task, which its agent fills in. There is none if the agent itself ran short.
+    pub task: Option<TaskId>,
+    /// Whether other steps held memory there, or what was left of them did.
+    pub is_crowded: bool,
 }
 
 impl Failure {
     /// A failure that is the step's own fault.
     pub fn new(node: NodeId, message: impl ToString) -> Self {
-        Self { node, message: message.to_string(), is_transient: false, is_out_of_memory: false }
+        Self { node, message: message.to_string(), is_transient: false, shortage: None }
     }
 }

@@ -358,8 +358,13 @@ impl Context {
         spares.into_iter().map(|(id, _)| id).collect()
     }
 
-    /// Every machine that is not retired.
+    /// Every machine that is neither retired nor forgotten.
     pub fn machines(&self) -> impl Iterator<Item = (MachineId, &MachineEntry)> {
+        self.named_machines().filter(|(_, entry)| entry.presence != Presence::Forgotten)
+    }
+
+    /// Every machine that still has its name.
+    pub fn named_machines(&self) -> impl Iterator<Item = (MachineId, &MachineEntry)> {
         let machines = (0..).map(MachineId).zip(&self.ledger.machines);
         machines.filter(|(_, entry)| entry.presence != Presence::Retired)
     }

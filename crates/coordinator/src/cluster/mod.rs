@@ -9,6 +9,7 @@
 pub mod absences;
 pub mod delays;
 pub mod demand;
+mod departures;
 pub mod faults;
 pub mod gauges;
 pub mod hosts;

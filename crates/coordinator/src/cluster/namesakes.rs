@@ -57,7 +57,7 @@ impl Context {
         absence >= self.settings.shard_grace || (absence >= GRACE_WITHOUT_SHARDS && !self.has_any_copy(id))
     }
 
-    fn has_any_copy(&mut self, machine: MachineId) -> bool {
+    pub(super) fn has_any_copy(&mut self, machine: MachineId) -> bool {
         Vec::from_iter(self.ledger.workspaces.keys().copied()).into_iter().any(|workspace| {
             self.state(workspace).lagging.iter().any(|(_, copy)| copy.task.machine == machine)
                 || self.live_copies(workspace).machines.contains(&machine)

@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
 use serde::Serialize;
-use stepwise_graph::{FedIds, GraphError, Op, Step, UpdateKind, VariableRef};
+use stepwise_graph::{FedIds, GraphError, Op, Pure, Step, UpdateKind, VariableRef};
 use stepwise_ledger::shard_versions::ShardSubset;
 use stepwise_program::Placer;
 use stepwise_tensor::Tensor;
@@ -74,6 +74,17 @@ impl Compiled {
     /// The rows that it can touch with these feeds, which have been checked against it.
     pub fn touched_rows(&self, feeds: &[Tensor]) -> TouchedRows {
         TouchedRows::new(self.fed_ids.evaluate(feeds))
+    }
+
+    /// Whether every run of it makes tensors of the same sizes, so that no batch can be blamed for its needing too much.
+    pub fn has_fixed_sizes(&self) -> bool {
+        self.step.graph.nodes().iter().all(|node| {
+            let depends_on_data = match &node.op {
+                Op::Pure(pure) => pure.loops() || matches!(pure, Pure::Cond(_) | Pure::ReadBatch(_)),
+                _ => false,
+            };
+            !depends_on_data && node.outputs.iter().flat_map(|ty| &ty.dims).all(|dim| dim.known().is_some())
+        })
     }
 
     /// The fingerprint of [`Self::variant`].

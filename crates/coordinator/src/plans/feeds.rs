@@ -33,6 +33,14 @@ impl FeedShapes {
         }
     }
 
+    /// Forgets these feeds' shapes, since their step has failed. The batches that follow say what to plan for.
+    pub fn forget(&mut self, feeds: &[Tensor]) {
+        if self.elements > 0 && self.shapes.iter().map(|shape| &shape[..]).eq(feeds.iter().map(Tensor::shape))
+        {
+            *self = Self { is_new: true, ..Self::default() };
+        }
+    }
+
     /// Whether they have changed since the planner was last told of them.
     pub fn is_new(&self) -> bool {
         self.is_new

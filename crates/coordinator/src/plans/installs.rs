@@ -19,6 +19,7 @@ use super::patching::Base;
 use super::planning::Refusal;
 use super::readiness::Blocker;
 use super::route::Route;
+use super::shortfalls::Shortfalls;
 use super::tuning::Tuning;
 use crate::cluster::faults::Fault;
 use crate::context::Context;
@@ -48,6 +49,7 @@ pub(super) struct PlanEntry {
     pub precedent: Option<(Arc<Precedent>, u64)>,
     pub refusal: Option<Refusal>,
     pub tuning: Tuning,
+    pub(super) shortfalls: Shortfalls,
     pub(super) installation: Option<Installation>,
     /// What the machines already have, from which they can make their parts of its next installation.
     pub(super) base: Option<Base>,
@@ -124,6 +126,7 @@ impl PlanEntry {
             outdated: None,
             precedent: None,
             refusal: None,
+            shortfalls: Shortfalls::default(),
             installation: None,
             base: None,
             blocker: None,
@@ -268,14 +271,18 @@ impl Plans {
         self.entries.values().map(|entry| entry.footprint.bytes()).sum()
     }
 
-    /// Has a plan run one step at a time for a while. False if it already does.
-    pub fn run_singly(&mut self, plan: PlanId, now: Duration) -> bool {
-        self.single.insert(plan, now).is_none()
+    /// Has a plan run one step at a time for a while, and beside no other of the same session.
+    pub fn run_singly(&mut self, plan: PlanId, now: Duration) {
+        self.single.insert(plan, now);
+    }
+
+    pub fn runs_singly(&self, route: &Route) -> bool {
+        self.single.contains_key(&route.plan)
     }
 
     /// How many steps of a plan there is memory for just now.
     pub fn most_in_flight(&self, route: &Route) -> usize {
-        if self.single.contains_key(&route.plan) { 1 } else { route.most_in_flight as usize }
+        if self.runs_singly(route) { 1 } else { route.most_in_flight as usize }
     }
 
     pub(super) fn retire(&mut self, fingerprint: Fingerprint) {

@@ -4,8 +4,8 @@
 //! once their `first_values` are in the store. `installs` hands the plan to the machines, which gives it a `route`,
 //! and `readiness` says when it can be launched. `patching` hands a lost machine's part of it to another, and
 //! `inheritance` goes on with the last leader's. `pace` measures it
-//! as it runs, and `tuning` replaces it if it was wrong. `variants` gives a sparse step a plan for just the shards that it
-//! touches.
+//! as it runs, and `tuning` replaces it if it was wrong, as `shortfalls` does if it runs out of memory. `variants` gives a sparse
+//! step a plan for just the shards that it touches.
 
 mod compiled;
 mod compiles;
@@ -21,6 +21,7 @@ mod placement;
 mod planning;
 mod readiness;
 mod route;
+mod shortfalls;
 mod tuning;
 mod variants;
 

@@ -135,7 +135,8 @@ impl Plans {
     /// Gives a step that has no plan the one that its machines have kept, if they have.
     fn inherit(&mut self, cx: &mut Context, fingerprint: Fingerprint) -> bool {
         let (id, entry) = (self.id, &self.entries[&fingerprint]);
-        if entry.layout.is_some() || entry.outdated.is_some() || cx.members.kept_plans.is_empty() {
+        let has_had_plan = entry.layout.is_some() || entry.outdated.is_some() || !entry.shortfalls.is_empty();
+        if has_had_plan || cx.members.kept_plans.is_empty() {
             return false;
         }
         let bindings = self.bind_all(cx, &entry.compiled);
@@ -211,6 +212,7 @@ impl Plans {
         }
         let (mut plan, homes) = match outcome {
             Ok(planned) => planned,
+            Err(_) if entry.layout.is_none() && entry.shortfalls.excuse_refusal() => return None,
             Err(why) => {
                 entry.refuse(Refusal { why, at: cx.now, growth: planning.growth });
                 return None;
@@ -337,8 +339,13 @@ impl Plans {
         let is_inherited = precedent.is_some() && entry.precedent.is_none();
         // A repair uses no task that the last search did not know of, unless it has to.
         let searched_growth = precedent.as_ref().map_or(cx.members.growth, |&(_, growth)| growth);
-        let offered =
-            |cluster| if new_bytes == 0 { cluster } else { cx.leaving_room(cluster, id, new_bytes) };
+        let offered = |cluster| {
+            entry.shortfalls.apply(if new_bytes == 0 {
+                cluster
+            } else {
+                cx.leaving_room(cluster, id, new_bytes)
+            })
+        };
         let search = Search {
             limits: PlanLimits::new(|limit| cx.limit_in(id, limit)),
             memory_limit: memory_limit.clone(),

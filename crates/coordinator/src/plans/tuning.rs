@@ -11,6 +11,7 @@ use std::time::Duration;
 use stepwise_planner::{Calibration, Costs, Forecast, Timings};
 use stepwise_program::Placer;
 use stepwise_protocol::PlanId;
+use stepwise_tensor::Tensor;
 use stepwise_trace::Trace;
 
 use super::Plans;
@@ -177,6 +178,11 @@ impl Plans {
     /// Notes whether a step that has just been launched continues a succession.
     pub fn note_launch(&mut self, fingerprint: Fingerprint, has_predecessor: bool) {
         self.entry(fingerprint).tuning.note_launch(has_predecessor);
+    }
+
+    /// Keeps the batch of a step that has failed from shaping any later plan.
+    pub fn forget_feeds(&mut self, fingerprint: Fingerprint, feeds: &[Tensor]) {
+        self.entry(fingerprint).tuning.feeds.forget(feeds);
     }
 
     /// Counts a step that has just committed. If its plan is now to be reviewed, gives the number of its instructions, and

@@ -5,6 +5,7 @@
 
 pub mod allowances;
 pub mod budget;
+pub mod lone_turn;
 pub mod precedence;
 pub mod tenants;
 pub mod upkeep;

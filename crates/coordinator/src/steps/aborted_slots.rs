@@ -64,6 +64,10 @@ impl RestartCosts {
 }
 
 impl AbortedSlots {
+    pub fn note_left(&mut self, now: Duration) {
+        self.since.get_or_insert(now);
+    }
+
     pub fn note_cleared(&mut self, now: Duration) {
         self.has_dropped = false;
         if let Some(since) = self.since.take() {
@@ -80,7 +84,7 @@ impl Steps {
 
     /// Takes the step out of a slot, so that its attempt can never commit.
     pub(super) fn abort_slot(&mut self, cx: &Context, at: usize) -> PendingRequest {
-        self.aborted_slots.since.get_or_insert(cx.now);
+        self.aborted_slots.note_left(cx.now);
         let pending = &mut self.order.slots[at].pending;
         let (session, caller, patience) = (pending.session, pending.caller, Patience::new(cx.now));
         std::mem::replace(
@@ -92,7 +96,11 @@ impl Steps {
     /// Whether the epoch should end now, because it has aborted slots or dropped variables that need not wait for a protected step.
     pub fn must_clear_aborted_slots(&self, cx: &Context) -> bool {
         let AbortedSlots { since, rested_at, has_dropped } = self.aborted_slots;
-        let mut ahead = self.order.slots.iter().take_while(|slot| !slot.pending.is_aborted_slot());
+        let mut ahead = self
+            .order
+            .slots
+            .iter()
+            .take_while(|slot| !slot.pending.is_aborted_slot() && !slot.is_withdrawn());
         since.is_some() && cx.now < rested_at
             || (since.is_some() || has_dropped) && !ahead.any(|slot| is_protected(slot, cx.now))
     }

@@ -194,6 +194,7 @@ impl Steps {
             streak,
             arrived: cx.now,
             restart_costs,
+            retry: None,
         })
     }
 

@@ -24,7 +24,7 @@ const FAILURE_BYTES: usize = 4096;
 /// What has become of a slot that was due.
 pub enum Settled {
     Committed(CommittedStep),
-    /// The step is still in its slot. The caller fails it, or ends the epoch.
+    /// The step is still in its slot. The caller fails it, or has it tried again.
     Failed(FailedAttempt),
     /// The caller performs it now.
     Barrier(Barrier),
@@ -47,7 +47,7 @@ pub struct CommittedStep {
 
 /// An attempt that has failed, with nothing ahead of it that could yet be undone.
 pub struct FailedAttempt {
-    at: usize,
+    pub(super) at: usize,
     pub key: StepKey,
     pub plan: PlanId,
     pub failure: Failure,
@@ -110,11 +110,22 @@ impl Steps {
         error
     }
 
+    /// The step as it was planned for an attempt that has failed, and its feeds.
+    pub fn work_of(&self, failed: &FailedAttempt) -> (&Compiled, &[Tensor]) {
+        let step = self.order.slots[failed.at].pending.step().expect("only steps fail");
+        (&step.planned, &step.feeds)
+    }
+
     /// Fails a step for the cluster's reasons, and so its session's later steps too.
-    pub fn fail_for_now(&mut self, cx: &mut Context, FailedAttempt { at, failure, .. }: FailedAttempt) {
+    pub fn fail_for_now(
+        &mut self,
+        cx: &mut Context,
+        FailedAttempt { at, failure, .. }: FailedAttempt,
+        error: impl FnOnce(GraphError) -> Error,
+    ) {
         let pending = &self.order.slots[at].pending;
         let why = blame(&pending.step().expect("only steps fail").compiled.step, failure);
-        self.give_up(cx, pending.session, pending.caller.call, &Error::Unavailable(why.to_string()));
+        self.give_up(cx, pending.session, pending.caller.call, &error(why));
     }
 
     /// Records that a step has failed by its own fault, and answers its client. The caller must then end the epoch, or
@@ -179,7 +190,8 @@ impl Steps {
         self.keys.commit(cx.state(self.id), (step.key, request_key.len()), number);
         self.crashes.forget(step.key);
         self.committed_at = cx.now;
-        self.order.note_recorded(cx.out.position(), ticket);
+        let writer = (!attempt.route.writes.is_empty()).then_some(attempt.route.plan);
+        self.order.note_recorded(cx.out.position(), ticket, writer);
         CommittedStep {
             key: attempt.key,
             number,

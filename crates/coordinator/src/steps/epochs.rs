@@ -89,6 +89,7 @@ impl Steps {
         self.crashes.note_epoch_ended();
         self.aborted_slots.note_cleared(cx.now);
         cx.isolated.remove(&self.id);
+        cx.lone_turns.remove(&self.id);
     }
 
     /// Follows the rollback that is the latest change to the ledger.
@@ -96,6 +97,6 @@ impl Steps {
         if is_loss && self.keys.is_indexed() {
             self.keys.reindex(cx.state(self.id));
         }
-        self.order.note_recorded(cx.out.position(), cx.state(self.id).ticket);
+        self.order.note_recorded(cx.out.position(), cx.state(self.id).ticket, None);
     }
 }

@@ -5,8 +5,8 @@
 //! is due, and `commits` puts it in the log. A *barrier* is any other request that needs a place among the steps.
 //!
 //! `cancel` takes one step back, and the end of an epoch takes back all that are running (`epochs`). `aborted_slots` says when a
-//! failed or cancelled step ends the epoch, `crashes` finds the steps that kill their tasks, and `stalls` says which
-//! machines the steps are waiting for.
+//! failed or cancelled step ends the epoch, `crashes` finds the steps that kill their tasks, `shortages` runs alone those
+//! that were refused memory, and `stalls` says which machines the steps are waiting for.
 
 mod aborted_slots;
 mod admission;
@@ -20,6 +20,7 @@ mod keys;
 mod order;
 mod sequencer;
 mod sessions;
+mod shortages;
 mod stalls;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -22,7 +22,7 @@ use stepwise_protocol::client::{Request, SessionId};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::{Failure, Watermark};
 use stepwise_protocol::succession::Successions;
-use stepwise_protocol::{Epoch, ShardId, StepKey, StepNumber, Ticket, VariableId, Version};
+use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, StepNumber, Ticket, VariableId, Version};
 use stepwise_tensor::Tensor;
 
 use super::sessions::{PendingRequest, RequestKind};
@@ -45,9 +45,10 @@ pub struct Order {
     pub successions: Successions,
     /// The last ticket given in this epoch.
     launched: Ticket,
-    /// The highest ticket whose commit is durable. For each commit since, its record's position and its ticket.
+    /// The highest ticket whose commit is durable. For each commit since, its record's position, its ticket,
+    /// and its plan if it wrote anything.
     durable: Ticket,
-    recorded: VecDeque<(u64, Ticket)>,
+    recorded: VecDeque<(u64, Ticket, Option<PlanId>)>,
 }
 
 #[derive(Debug)]
@@ -66,6 +67,8 @@ pub struct Attempt {
     pub outcome: Option<Result<Vec<Tensor>, Failure>>,
     /// The number set aside for it, if it only reads and a writer has overtaken it.
     pub reserved_number: Option<StepNumber>,
+    /// Whether it was refused memory, and its step only waits for the next epoch.
+    pub is_withdrawn: bool,
 }
 
 /// A slot that can be settled now.
@@ -135,6 +138,13 @@ impl Order {
     /// How many commits are on their way to the log.
     pub fn undurable(&self) -> usize {
         self.recorded.len()
+    }
+
+    /// Whether fewer than `most` of a plan's steps hold memory. Shards keep what a step has replaced until its commit is durable.
+    pub fn has_fewer_than(&self, most: usize, plan: PlanId) -> bool {
+        let running = self.attempts().filter(|attempt| attempt.route.plan == plan);
+        let recorded = self.recorded.iter().filter(|(.., writer)| *writer == Some(plan));
+        self.running + self.undurable() < most || running.count() + recorded.count() < most
     }
 
     /// Tickets ascend across epochs too, apart from those of aborted steps, so a variable's versions do.
@@ -212,12 +222,12 @@ impl Order {
     }
 
     /// Notes that this ticket's commit will be durable with the record at this position.
-    pub fn note_recorded(&mut self, position: u64, ticket: Ticket) {
-        self.recorded.push_back((position, ticket));
+    pub fn note_recorded(&mut self, position: u64, ticket: Ticket, writer: Option<PlanId>) {
+        self.recorded.push_back((position, ticket, writer));
     }
 
     pub fn note_durable(&mut self, is_durable: impl Fn(u64) -> bool) {
-        while let Some((_, ticket)) = self.recorded.pop_front_if(|(at, _)| is_durable(*at)) {
+        while let Some((_, ticket, _)) = self.recorded.pop_front_if(|(at, ..)| is_durable(*at)) {
             self.durable = self.durable.max(ticket);
         }
     }
@@ -227,7 +237,7 @@ impl Order {
         let running =
             self.attempts().map(|attempt| attempt.key.ticket).take_while(|&ticket| ticket <= self.durable);
         let recorded =
-            self.recorded.iter().map(|&(_, ticket)| ticket).filter(|&ticket| ticket < self.durable);
+            self.recorded.iter().map(|&(_, ticket, _)| ticket).filter(|&ticket| ticket < self.durable);
         // Rule: a reader that has been overtaken still reads the versions that it was launched with.
         let seated = self.slots.iter().filter(|slot| slot.is_out_of_the_way());
         let seated = seated.filter_map(|slot| Some(slot.attempt.as_ref()?.key.ticket));
@@ -264,8 +274,9 @@ impl Order {
     /// machine of the plan.
     pub fn next_due(&self, can_perform: impl Fn(&PendingRequest) -> bool) -> Option<Due> {
         let is_over = |slot: &Slot| {
-            let has_outcome =
-                |attempt: &Attempt| attempt.outcome.is_some() && !slot.pending.is_aborted_slot();
+            let has_outcome = |attempt: &Attempt| {
+                attempt.outcome.is_some() && !attempt.is_withdrawn && !slot.pending.is_aborted_slot()
+            };
             slot.attempt.as_ref().map_or_else(|| can_perform(&slot.pending), has_outcome)
         };
         let first = self.slots.front()?;
@@ -306,6 +317,10 @@ impl Order {
 }
 
 impl Slot {
+    pub fn is_withdrawn(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.is_withdrawn)
+    }
+
     /// Whether it is a reader that needs no number before a writer takes one: it has a reserved number, or will never commit.
     fn is_out_of_the_way(&self) -> bool {
         let attempt = self.attempt.as_ref();

@@ -17,7 +17,7 @@ use super::sessions::{Barrier, PendingRequest, RequestKind, SubmittedStep};
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
-use crate::plans::{Compiled, Route, TouchedRows};
+use crate::plans::{Compiled, Plans, Route, TouchedRows};
 use crate::shards::Shards;
 use crate::snapshots::Snapshots;
 use crate::wait::Wait;
@@ -166,13 +166,12 @@ impl Steps {
         cx: &mut Context,
         id: SessionId,
         route: &Arc<Route>,
-        most_in_flight: usize,
+        plans: &Plans,
         snapshots: &Snapshots,
         trace: impl FnOnce(StepKey, &Step) -> Option<TraceId>,
     ) -> Result<bool, Turn> {
         let key = self.front_step(id).key;
-        let of_plan = || self.order.attempts().filter(|attempt| attempt.route.plan == route.plan).count();
-        if !self.has_room(cx, id) || of_plan() >= most_in_flight || self.is_running(key) {
+        if !self.has_room(cx, id) || !self.has_memory(cx, id, route, plans) || self.is_running(key) {
             return Err(Turn::Passed);
         }
         let outranked = cx.precedence.outranked(cx.priority(self.id), route.footprint());
@@ -262,6 +261,12 @@ impl Steps {
             && order.undurable() < window * MOST_WINDOWS.min(WINDOWS_AHEAD_OF_LOG * self.sessions.len())
     }
 
+    fn has_memory(&self, cx: &Context, session: SessionId, route: &Route, plans: &Plans) -> bool {
+        self.order.has_fewer_than(plans.most_in_flight(route), route.plan)
+            && !self.would_crowd(session, route, |route| plans.runs_singly(route))
+            && !self.awaits_lone_turn(cx, session, route)
+    }
+
     /// A launch need not wait for the log: its machines have acknowledged the epoch, which they heard of only
     /// once it was durable, and so is its watermark.
     fn launch(
@@ -295,6 +300,7 @@ impl Steps {
             cx.health.note_bulk(route.root);
         }
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
-        (Attempt { key, route, launched: cx.now, outcome: None, reserved_number: None }, has_predecessor)
+        let (outcome, reserved_number, is_withdrawn) = Default::default();
+        (Attempt { key, route, launched: cx.now, outcome, reserved_number, is_withdrawn }, has_predecessor)
     }
 }

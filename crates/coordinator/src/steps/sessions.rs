@@ -15,6 +15,7 @@ use super::Steps;
 use super::aborted_slots::RestartCosts;
 use super::barrier_room::BarrierPermit;
 use super::keys::KeyHash;
+use super::shortages::Retry;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
@@ -71,6 +72,8 @@ pub struct SubmittedStep {
     pub streak: u64,
     pub arrived: Duration,
     pub restart_costs: RestartCosts,
+    /// It has one once it has been refused memory.
+    pub retry: Option<Retry>,
 }
 
 /// A request other than a step, whose place in the order has come.

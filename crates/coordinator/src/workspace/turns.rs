@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use stepwise_protocol::client::{Reply, SessionId};
+use stepwise_protocol::client::{Error, Reply, SessionId};
+use stepwise_protocol::step::Shortage;
 
 use super::Workspace;
 use crate::context::Context;
@@ -87,9 +88,8 @@ impl Workspace {
         step: Fingerprint,
         route: &Arc<Route>,
     ) -> Turn {
-        let most_in_flight = self.plans.most_in_flight(route);
         let trace = |key, graph: &_| self.monitor.mark_for_trace(key, graph, route.plan, route.places());
-        match self.steps.launch_next(cx, session, route, most_in_flight, &self.snapshots, trace) {
+        match self.steps.launch_next(cx, session, route, &self.plans, &self.snapshots, trace) {
             Ok(has_predecessor) => {
                 self.plans.note_launch(step, has_predecessor);
                 Turn::Taken
@@ -113,6 +113,7 @@ impl Workspace {
         if self.steps.must_clear_aborted_slots(cx) {
             self.end_epoch_for_free(cx);
         }
+        self.steps.pass_on_lone_turn(cx);
         self.steps.note_durable(cx);
         self.monitor.note_durable(cx, self.durability.proven_change_count(cx.state(self.id)));
     }
@@ -140,16 +141,40 @@ impl Workspace {
     }
 
     fn fail_step(&mut self, cx: &mut Context, failed: FailedAttempt) {
-        if failed.failure.is_transient {
-            self.steps.fail_for_now(cx, failed);
-        } else if failed.failure.is_out_of_memory && self.plans.run_singly(failed.plan, cx.now) {
-            // It may have run out only because of the steps in flight behind it.
-            self.end_epoch(cx);
-        } else {
-            let key = failed.key;
-            let error = self.steps.fail(cx, failed);
-            self.monitor.note_traced_outcome(key, Err(&error));
-            self.monitor.note_failure(&error);
+        match failed.failure.shortage {
+            _ if failed.failure.is_transient => {
+                self.steps.fail_for_now(cx, failed, |why| Error::Unavailable(why.to_string()))
+            }
+            Some(shortage) => self.answer_shortage(cx, failed, shortage),
+            None => self.blame_step(cx, failed),
         }
+    }
+
+    /// Tries a step that was refused memory alone, and then on other tasks. It fails only if neither helps.
+    fn answer_shortage(&mut self, cx: &mut Context, failed: FailedAttempt, shortage: Shortage) {
+        if self.steps.may_fit_alone(&failed, shortage.is_crowded) {
+            self.plans.run_singly(failed.plan, cx.now);
+            return self.steps.retry_alone(cx, &failed, false);
+        }
+        let (planned, _) = self.steps.work_of(&failed);
+        let was_alone = !shortage.is_crowded && self.snapshots.pins().next().is_none();
+        if was_alone
+            && shortage.task.is_some_and(|task| self.plans.plan_with_less_of(planned.fingerprint, task))
+        {
+            self.steps.retry_alone(cx, &failed, true);
+        } else if was_alone && planned.has_fixed_sizes() {
+            self.steps.fail_for_now(cx, failed, Error::Placement);
+        } else {
+            self.blame_step(cx, failed);
+        }
+    }
+
+    fn blame_step(&mut self, cx: &mut Context, failed: FailedAttempt) {
+        let (planned, feeds) = self.steps.work_of(&failed);
+        self.plans.forget_feeds(planned.fingerprint, feeds);
+        let key = failed.key;
+        let error = self.steps.fail(cx, failed);
+        self.monitor.note_traced_outcome(key, Err(&error));
+        self.monitor.note_failure(&error);
     }
 }

@@ -47,7 +47,7 @@ pub(super) fn place(
 }
 
 /// The families of new variables that should go wherever the operations that use them do. Nothing else may depend
-/// on where they are.
+/// on where they are. One that no operation uses has nothing to follow, and keeps the home that it is first given.
 pub(super) fn drifters<'a>(
     flow: &Flow,
     constraints: &Constraints,
@@ -62,13 +62,19 @@ pub(super) fn drifters<'a>(
             || variable.constraint != Default::default();
         near(flow, reference).into_iter().for_each(|target| is_tied[target.index()] = true);
     }
+    let mut is_used = vec![false; variables.len()];
     for (id, node) in flow.nodes() {
         if let Anchor::Variable(variable) = constraints.anchor(id) {
+            is_used[variable.index()] |= flow.layout(id) != Layout::Anywhere;
             is_tied[variable.index()] |=
                 !matches!(node.op, Op::Read(_) | Op::Update(_, UpdateKind::Add | UpdateKind::Assign));
         }
     }
-    affinity.families.iter().filter(|family| family.iter().all(|member| !is_tied[member.index()])).collect()
+    let drifts = |family: &&Vec<VariableRef>| {
+        family.iter().any(|member| is_used[member.index()])
+            && family.iter().all(|member| !is_tied[member.index()])
+    };
+    affinity.families.iter().filter(drifts).collect()
 }
 
 fn near(flow: &Flow, variable: VariableRef) -> Option<VariableRef> {

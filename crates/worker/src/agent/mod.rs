@@ -315,7 +315,12 @@ impl Agent {
             FromTask::Stream(to, message) => {
                 return self.pass_on(TaskId { machine: self.id(), index }, to, message);
             }
-            FromTask::Failed(key, failure) => Report::Failed(key, failure),
+            FromTask::Failed(key, mut failure) => {
+                if let Some(shortage) = &mut failure.shortage {
+                    shortage.task = Some(TaskId { machine: self.id(), index });
+                }
+                Report::Failed(key, failure)
+            }
             FromTask::Timeline(workspace, trace, timeline) => Report::Timeline(workspace, trace, timeline),
             FromTask::Loading(chore, thousandths) => Report::Loading(chore, thousandths),
             FromTask::Saving(chore, progress) => Report::Saving(chore, progress),

@@ -127,6 +127,11 @@ impl Background {
         !self.running.is_empty()
     }
 
+    /// Whether a user's thread has an instruction of any other run, even of one that has ended.
+    pub fn runs_another(&self, tenant: u32, run_id: RunId) -> bool {
+        self.running.iter().any(|it| it.tenant == tenant && it.run_id != run_id)
+    }
+
     #[inline]
     pub fn has_finished(&self) -> bool {
         self.running.iter().any(Receipt::is_delivered)

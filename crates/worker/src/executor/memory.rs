@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use stepwise_protocol::client::Priority;
-use stepwise_protocol::step::Launch;
+use stepwise_protocol::step::{Failure, Launch};
 use stepwise_protocol::{PlanId, WorkspaceId};
 use stepwise_shard::Shard;
 use stepwise_tensor::account::{Account, Charging, DiskSpace, charging};
@@ -35,6 +35,9 @@ const DISK_HEADROOM_BYTES: usize = 1 << 30;
 /// A user's spills on a task may take this many times what they leave free. So however many users and tasks share a disk, none
 /// fills it, and each that comes finds room.
 const SPILLED_PER_FREE: usize = 4;
+
+/// How every refusal of memory begins.
+const REFUSAL: &str = "it does not fit in memory: the limit 'task_memory'";
 
 /// The memory of one task or agent.
 pub(super) struct Memory {
@@ -243,9 +246,14 @@ impl Holder {
         tensors.iter().for_each(|tensor| tensor.charge_to(&account));
     }
 
-    /// Whether it has been refused memory since the last call.
-    pub fn take_refusal(&self) -> bool {
-        self.was_refused.swap(false, Relaxed)
+    /// Whether a failure comes of a refusal of memory. If two steps are refused at once, only its words show that of the second.
+    pub fn take_refusal(&self, failure: &Failure) -> bool {
+        self.was_refused.swap(false, Relaxed) || failure.message.contains(REFUSAL)
+    }
+
+    /// Whether other users' steps hold enough to matter.
+    pub fn is_beside_others(&self) -> bool {
+        self.budget.used.load(Relaxed).saturating_sub(self.steps.load(Relaxed)) > self.budget.limit / SLACK
     }
 
     /// Notes that it cannot have `bytes` more, and says why.
@@ -255,7 +263,7 @@ impl Holder {
             [&self.steps, &self.retained, &self.budget.taken].map(|it| it.load(Relaxed));
         let room = self.budget.limit.saturating_sub(taken);
         TensorError::Invalid(format!(
-            "it does not fit in memory: the limit 'task_memory' is {} bytes here, of which shards and programs leave {room} for all \
+            "{REFUSAL} is {} bytes here, of which shards and programs leave {room} for all \
              steps. Your steps need {}, and your unsaved or pinned old versions hold {retained}",
             self.budget.limit,
             steps.saturating_add(bytes)

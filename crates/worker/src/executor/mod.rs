@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use stepwise_graph::NodeId;
 use stepwise_program::{Place, Program};
-use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
+use stepwise_protocol::step::{Failure, Launch, Shortage, Transfer, Watermark};
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, Ticket, TraceId, VariableId, Version, WorkspaceId};
 use stepwise_shard::Shard;
 use stepwise_tensor::Tensor;
@@ -310,13 +310,28 @@ impl Executor {
         let Some(culprit) = memory.culprit() else { return };
         let is_culprits = |run: &Run| run.holder.as_ref().is_some_and(|holder| Arc::ptr_eq(holder, &culprit));
         let doomed = self.runs.iter().filter(|(_, (_, run))| is_culprits(run)).map(|(&run_id, _)| run_id);
-        for run_id in doomed.collect::<Vec<_>>() {
-            events.push(self.end(run_id, Some(Failure::new(NodeId(u32::MAX), culprit.refuse(0)))));
+        let doomed: Vec<_> = doomed.collect();
+        // The last of them would otherwise seem to have been alone.
+        let shortage = (doomed.len() > 1).then_some(Shortage { task: None, is_crowded: true });
+        for run_id in doomed {
+            let failure = Failure { shortage, ..Failure::new(NodeId(u32::MAX), culprit.refuse(0)) };
+            events.push(self.end(run_id, Some(failure)));
         }
+    }
+
+    /// Says whether other steps hold memory here, if a run that has just ended failed for want of it.
+    fn shortage_of(&self, run_id: RunId, run: &Run, failure: &Failure) -> Option<Shortage> {
+        let holder = run.holder.as_ref().filter(|holder| holder.take_refusal(failure))?;
+        let has_other_runs = self.runs.values().any(|(_, other)| other.tenant.id == run.tenant.id);
+        let is_crowded = has_other_runs
+            || self.background.runs_another(run.tenant.id, run_id)
+            || holder.is_beside_others();
+        Some(Shortage { task: None, is_crowded })
     }
 
     fn end(&mut self, run_id: RunId, failure: Option<Failure>) -> Event {
         let (table, mut run) = self.runs.remove(&run_id).expect("it was running");
+        let shortage = failure.as_ref().and_then(|failure| self.shortage_of(run_id, &run, failure));
         if let Some(tables) = self.tables.get_mut(&run.claim.plan).filter(|_| failure.is_none()) {
             tables.learn(&table, run.observation);
         }
@@ -334,8 +349,7 @@ impl Executor {
         match failure {
             Some(failure) => {
                 self.background.keep_only(|other| other != run_id);
-                let is_out_of_memory = run.holder.is_some_and(|holder| holder.take_refusal());
-                Event::Failed(run.key, Failure { is_out_of_memory, ..failure })
+                Event::Failed(run.key, Failure { shortage: failure.shortage.or(shortage), ..failure })
             }
             None => Event::Done(run.key, run.fetches.into_iter().map(|(_, fetch)| fetch).collect()),
         }

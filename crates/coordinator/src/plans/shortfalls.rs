@@ -1,0 +1,76 @@
+//! Plans a step again when it has run out of memory by itself, with nothing beside it.
+//!
+//! The planner's count of memory is an estimate, since a task runs whatever is ready and kernels need room of their own. So the
+//! next search is shown less of the task that ran short. The step ends in a placement that runs, or is refused.
+
+use stepwise_planner::Cluster;
+use stepwise_program::TaskId;
+
+use super::Plans;
+use crate::planner::Fingerprint;
+
+/// A step is planned again at most this many times before it is refused.
+const MOST_SHORTFALLS: usize = 8;
+/// After this many, the step has only moved among tasks that are alike, so each further one counts for all of that size.
+const SHORTFALLS_OF_ONE_TASK: usize = 2;
+
+/// If more of a plan's steps fit at once, the tensors that the planner counts are small, and a batch is the likelier cause.
+const TIGHT_IN_FLIGHT: u32 = 4;
+
+/// The tasks on which one compiled step has run short, in order.
+#[derive(Debug, Default)]
+pub(super) struct Shortfalls {
+    tasks: Vec<TaskId>,
+    /// Whether the planner has found no placement in what they leave.
+    is_hopeless: bool,
+}
+
+impl Shortfalls {
+    pub fn is_empty(&self) -> bool {
+        self.tasks.is_empty()
+    }
+
+    /// Notes that a search has failed, and says whether these may be why. If so, the next is shown the cluster as it is.
+    pub fn excuse_refusal(&mut self) -> bool {
+        let were_counted = !std::mem::take(&mut self.tasks).is_empty();
+        self.is_hopeless |= were_counted;
+        were_counted
+    }
+
+    /// Takes a third of a task's free memory away for each shortfall.
+    pub fn apply(&self, mut cluster: Cluster) -> Cluster {
+        for (round, &short) in self.tasks.iter().enumerate() {
+            let size = cluster.tasks.iter().find(|task| task.id == short).map(|task| task.spec.memory_bytes);
+            for task in &mut cluster.tasks {
+                if task.id == short || round >= SHORTFALLS_OF_ONE_TASK && Some(task.spec.memory_bytes) == size
+                {
+                    task.used_bytes += task.spec.memory_bytes.saturating_sub(task.used_bytes) / 3;
+                }
+            }
+        }
+        cluster
+    }
+}
+
+impl Plans {
+    /// Drops the plan of a step that does not fit a task. False if no other is worth trying. The next run of the step then starts
+    /// afresh, since there may be more room by then.
+    pub fn plan_with_less_of(&mut self, fingerprint: Fingerprint, task: TaskId) -> bool {
+        let entry = self.entry(fingerprint);
+        if entry.shortfalls.is_hopeless || entry.shortfalls.tasks.len() >= MOST_SHORTFALLS {
+            entry.shortfalls = Shortfalls::default();
+            // Any plan that was made with less room is replaced in the background.
+            entry.layout.iter_mut().for_each(|layout| layout.growth = 0);
+            return false;
+        }
+        let is_tight = entry.route().is_some_and(|route| route.most_in_flight <= TIGHT_IN_FLIGHT);
+        if !is_tight && !entry.compiled.has_fixed_sizes() {
+            return false;
+        }
+        entry.shortfalls.tasks.push(task);
+        (entry.layout, entry.outdated, entry.precedent, entry.tuning.trial) = (None, None, None, None);
+        self.retire(fingerprint);
+        self.planning.take_if(|planning| planning.is_of(fingerprint));
+        true
+    }
+}
