@@ -16,6 +16,8 @@ land in a backup, since no store deletes conditionally on another object.
 `a_backup_stays_whole_for_as_long_as_nothing_replaces_it`, `a_sweep_deletes_nothing_from_a_backup_that_came_back_before_its_listing`, and
 `whenever_the_store_goes_back_and_whatever_follows_the_best_that_is_left_is_loaded`, which puts the store back before each call of a save and adds
 each of five faults at each later call.
+Seed 7280003178 of `backups` showed that a part which a scrub had missed stayed damaged when the backup brought it back, so that nothing was gone back to.
+An inspection now clears it, as `a_backup_is_gone_back_to_although_a_scrub_had_missed_its_parts` shows.
 
 **Cost.** Each new leader lists each workspace's folder once more. While a repair is owed, the workspace's garbage and old manifests stay in the
 store. The log has a new state and a new edit. The store's format is as it was.

@@ -44,7 +44,7 @@ impl Listing {
     pub fn record(&self, cx: &mut Context, id: WorkspaceId, metadata: &Metadata) {
         let (state, names) = (cx.state(id), names(metadata));
         let damaged = state.saving.damaged();
-        let is_back = |part: &&DamagedPart| self.has(&part.path) && part.reason == reason(&part.path);
+        let is_back = |part: &&DamagedPart| self.has(&part.path) && was_only_missing(part);
         let intact: Vec<_> = damaged.values().filter(is_back).map(|part| part.path.clone()).collect();
         let mut missing: BTreeMap<_, _> = (metadata.needed_parts().chain(first_values(metadata)))
             .filter(|(_, part)| !self.has(&part.path) && !damaged.contains_key(&part.path))
@@ -82,6 +82,11 @@ pub(super) fn first_values(metadata: &Metadata) -> impl Iterator<Item = (Variabl
 /// What clients are told of a missing part.
 pub(super) fn reason(path: &str) -> String {
     format!("the part {path} is missing from the checkpoint store")
+}
+
+/// Whether a part was absent when an inspection, a scrub or a save looked for it. A listing says nothing of any other damage.
+fn was_only_missing(part: &DamagedPart) -> bool {
+    ["is missing", "is not in the checkpoint store"].iter().any(|words| part.reason.contains(words))
 }
 
 fn names(metadata: &Metadata) -> BTreeMap<VariableId, &str> {

@@ -120,6 +120,16 @@ fn a_cluster_that_starts_on_a_backup_goes_back_to_it_and_says_so() {
 }
 
 #[test]
+fn a_backup_is_gone_back_to_although_a_scrub_had_missed_its_parts() {
+    let (mut world, mut client, backup) = saved_since_backup();
+    world.store.retain(|path, _| !path.contains("/parts/"));
+    world.call(&mut client, Request::Scrub).unwrap();
+    world.store = backup;
+    restart_everything(&mut world);
+    assert_eq!(loaded_history(&mut world), ["a"]);
+}
+
+#[test]
 fn a_backup_stays_whole_for_as_long_as_nothing_replaces_it() {
     let (mut world, mut client) = resting();
     let backup = world.store.clone();
