@@ -4,7 +4,7 @@ use std::hash::Hasher;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use parquet::basic::ConvertedType;
@@ -16,6 +16,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::Type;
 use stepwise_graph::ops::{Column, DataFile};
+use stepwise_tensor::account::Reservation;
 use twox_hash::XxHash3_64;
 
 use crate::column::Values;
@@ -29,6 +30,8 @@ const MAGIC: &[u8] = b"PAR1";
 const WHOLE_CHUNK_BYTES: u64 = 1 << 20;
 /// How much of a large chunk is fetched at a time when a page's header is being read.
 const HEADER_BYTES: u64 = 8 << 10;
+/// How many times its length an ordinary footer takes at most while it is decoded, beside its schema.
+const FOOTER_GROWTH: usize = 8;
 /// How many of a folder's files are opened at once, to count their rows.
 const SURVEY_THREADS: usize = 16;
 /// How many of a dataset's files are sampled, to tell them from others that have the same footers.
@@ -44,6 +47,8 @@ pub(crate) struct ParquetFile {
     metadata: ParquetMetaData,
     footer: u64,
     rows: u64,
+    /// For the metadata.
+    _memory: Reservation,
 }
 
 /// Finds the Parquet files in a folder or under an S3 prefix, or the one file named, and reads their footers.
@@ -128,12 +133,16 @@ fn unless_outage(object: &Object, place: &str, error: DataError) -> DataError {
 impl ParquetFile {
     fn open(roots: &Roots, place: String) -> Result<Self> {
         let object = Arc::new(roots.open(&place)?);
-        let (metadata, footer) = guarded(|| read_footer(&object))
+        let mut memory = Reservation::default();
+        let (metadata, footer) = guarded(|| read_footer(&object, &mut memory))
             .map_err(|error| unless_outage(&object, &place, DataError::file(&place, error)))?;
         let mut counts = metadata.row_groups().iter().map(|group| u64::try_from(group.num_rows()).ok());
         let rows = counts.try_fold(0u64, |rows, count| rows.checked_add(count?));
         let rows = rows.ok_or_else(|| DataError::file(&place, "its count of rows is corrupt"))?;
-        Ok(Self { place, object, metadata, footer, rows })
+        let bytes = metadata.memory_size();
+        memory.grow_to(bytes)?;
+        memory.shrink_to(bytes);
+        Ok(Self { place, object, metadata, footer, rows, _memory: memory })
     }
 
     fn sample(&self) -> io::Result<u64> {
@@ -223,7 +232,13 @@ impl ParquetFile {
         let (start, bytes) = group.column(leaf).byte_range();
         let held =
             if bytes <= WHOLE_CHUNK_BYTES { self.object.read(start..start + bytes)? } else { Bytes::new() };
-        let chunk = Arc::new(Chunk { object: self.object.clone(), start, held });
+        let chunk = Arc::new(Chunk {
+            object: self.object.clone(),
+            start,
+            held,
+            is_at_header: false,
+            memory: Arc::default(),
+        });
         Ok(SerializedPageReader::new(chunk, group.column(leaf), group.num_rows() as usize, None)?)
     }
 }
@@ -254,14 +269,16 @@ fn plain_paths(field: &Type, path: Option<&str>) -> Vec<String> {
 }
 
 /// The metadata, and a hash of it and of the file's size.
-fn read_footer(object: &Object) -> io::Result<(ParquetMetaData, u64)> {
+fn read_footer(object: &Object, memory: &mut Reservation) -> io::Result<(ParquetMetaData, u64)> {
     let end = object.bytes.saturating_sub(8);
     let tail = object.read(end..object.bytes)?;
     let length = tail.split_first_chunk().filter(|(_, magic)| *magic == MAGIC);
     let start = length.and_then(|(length, _)| end.checked_sub(u32::from_le_bytes(*length).into()));
     let start = start.ok_or_else(|| io::Error::other("it is not a Parquet file, or is cut short"))?;
+    let too_large = |error| io::Error::other(format!("its footer is too large, since {error}"));
+    *memory = Reservation::of((end - start) as usize * FOOTER_GROWTH).map_err(too_large)?;
     let footer = object.read(start..end)?;
-    schema::check(&footer)?;
+    let _schema = Reservation::of(schema::check(&footer)?).map_err(too_large)?;
     // With a schema in hand, the decoder passes over any further one, which has not been checked.
     let options = ParquetMetaDataOptions::new().with_schema(ParquetMetaDataReader::decode_schema(&footer)?);
     Ok((
@@ -276,9 +293,21 @@ struct Chunk {
     object: Arc<Object>,
     start: u64,
     held: Bytes,
+    /// Whether it is a reader that has not been read from. The decoder takes one for each page's header.
+    is_at_header: bool,
+    /// For the largest page of values so far, and for the dictionary.
+    memory: Arc<Mutex<[Reservation; 2]>>,
 }
 
 impl Chunk {
+    /// Reserves what the page whose header comes next says that it takes.
+    fn reserve_page(&self) -> io::Result<()> {
+        let Some((is_dictionary, bytes)) = schema::page_sizes(&self.held) else { return Ok(()) };
+        let mut memory = self.memory.lock().unwrap_or_else(PoisonError::into_inner);
+        let outcome = memory[usize::from(is_dictionary)].grow_to(bytes);
+        outcome.map_err(|error| io::Error::other(format!("one of its pages is too large, since {error}")))
+    }
+
     fn held_from(&self, start: u64) -> Bytes {
         let skipped = start.checked_sub(self.start).filter(|&skipped| skipped <= self.held.len() as u64);
         skipped.map_or_else(Bytes::new, |skipped| self.held.slice(skipped as usize..))
@@ -295,7 +324,7 @@ impl ChunkReader for Chunk {
     type T = Self;
 
     fn get_read(&self, start: u64) -> parquet::errors::Result<Self> {
-        Ok(Self { object: self.object.clone(), start, held: self.held_from(start) })
+        Ok(Self { start, held: self.held_from(start), is_at_header: true, ..self.clone() })
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
@@ -310,6 +339,9 @@ impl Read for Chunk {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.held.is_empty() {
             self.held = self.object.read(self.start..self.object.bytes.min(self.start + HEADER_BYTES))?;
+        }
+        if std::mem::take(&mut self.is_at_header) {
+            self.reserve_page()?;
         }
         let count = buffer.len().min(self.held.len());
         buffer[..count].copy_from_slice(&self.held.split_to(count));

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use stepwise_graph::ops::{Cell, Column, Dataset, Outputs, Padding};
-use stepwise_tensor::Tensor;
 use stepwise_tensor::account::Reservation;
+use stepwise_tensor::{DType, Tensor};
 
 use crate::column::Values;
 use crate::file::ParquetFile;
@@ -47,14 +47,14 @@ pub(crate) fn gather(
     parts: &[(&Window, Range<usize>)],
 ) -> stepwise_tensor::Result<Outputs> {
     let (mut outputs, count) = (Outputs::new(), parts.iter().map(|(_, places)| places.len()).sum());
-    let mut cells = Vec::with_capacity(count);
     for (index, column) in columns.iter().enumerate() {
-        cells.clear();
-        for (window, places) in parts {
-            let rows = window.rows[places.clone()].iter();
-            cells.extend(rows.map(|&row| window.columns[index].row(column, row as usize)));
-        }
-        let lengths = || cells.iter().map(|cell| cell.len() / column.dtype.size());
+        let cells = || {
+            parts.iter().flat_map(|(window, places)| {
+                let rows = window.rows[places.clone()].iter();
+                rows.map(|&row| window.columns[index].row(column, row as usize))
+            })
+        };
+        let lengths = || cells().map(|cell| cell.len() / column.dtype.size());
         let mut values = match column.cell {
             Cell::Scalar => Tensor::scratch(column.dtype, &[count])?,
             Cell::Vector(length) | Cell::Padded(Padding { length, .. }) => {
@@ -63,13 +63,14 @@ pub(crate) fn gather(
             Cell::Bag => Tensor::scratch(column.dtype, &[lengths().sum()])?,
         };
         let mut room = values.bytes_mut();
-        for cell in &cells {
+        for cell in cells() {
             room.split_off_mut(..cell.len()).expect("it was sized for them").copy_from_slice(cell);
         }
         outputs.push(values);
         if column.cell == Cell::Bag {
-            outputs
-                .push(Tensor::from_slice(&[count], &Vec::from_iter(lengths().map(|length| length as i64)))?);
+            let mut counts = Tensor::scratch(DType::I64, &[count])?;
+            counts.values_mut::<i64>().iter_mut().zip(lengths()).for_each(|(to, length)| *to = length as i64);
+            outputs.push(counts);
         }
     }
     Ok(outputs)

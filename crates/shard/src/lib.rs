@@ -27,6 +27,7 @@ use stepwise_protocol::Version;
 use stepwise_protocol::control::SaveOrder;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::Watermark;
+use stepwise_tensor::account::Reservation;
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
 pub use self::changes::Bitmap;
@@ -38,6 +39,11 @@ use self::snapshot::Snapshot;
 pub use self::spill::SpilledWrite;
 pub use self::unsent::RowBatch;
 use self::unsent::Unsent;
+
+/// A write reserves no room in this many snapshots, which are enough for a restore point and a save. They are counted as they grow.
+const UNRESERVED_SNAPSHOTS: usize = 2;
+/// The most that a read of an old version takes for each id, in hash tables.
+const REWOUND_ID_BYTES: usize = 80;
 
 /// A range of one variable's rows. Row ids given to it are those of the whole variable.
 pub struct Shard {
@@ -58,6 +64,8 @@ pub struct Shard {
     changes: Changes,
     /// While a new copy is being made from this one.
     unsent: Option<Unsent>,
+    /// The room that snapshots will need for each unfolded write, and for the one that is about to be staged.
+    snapshot_room: VecDeque<(Version, Reservation)>,
 }
 
 struct Write {
@@ -103,6 +111,7 @@ impl Shard {
             saved: None,
             changes,
             unsent: None,
+            snapshot_room: VecDeque::new(),
         }
     }
 
@@ -152,6 +161,22 @@ impl Shard {
         (listed * size_of::<usize>() + of_snapshots(false), of_snapshots(true))
     }
 
+    /// Reserves what its snapshots will take once a write of so many listed `rows`, which makes `version`, is folded.
+    ///
+    /// Rule: each snapshot copies the rows that a write replaces, and a fold cannot be refused. So the write is.
+    #[inline]
+    pub fn reserve_for_snapshots(&mut self, version: Version, rows: impl FnOnce() -> usize) -> Result<()> {
+        if self.snapshots.len() <= UNRESERVED_SNAPSHOTS {
+            return Ok(());
+        }
+        let (rows, snapshots) = (rows(), self.snapshots.iter().skip(UNRESERVED_SNAPSHOTS));
+        if rows > 0 {
+            let bytes = snapshots.map(|kept| kept.most_growth(rows, self.value.rows())).sum();
+            self.snapshot_room.push_back((version, Reservation::of(bytes)?));
+        }
+        Ok(())
+    }
+
     /// Moves some of the old rows that saves and reads have pinned to disk. False if it has too few for that.
     pub fn spill_pinned_rows(&mut self) -> Result<bool> {
         let fullest =
@@ -197,6 +222,8 @@ impl Shard {
     pub fn read_rows(&self, version: Version, ids: &Tensor) -> Option<Result<Tensor>> {
         let (newer, snapshot) = self.past(version)?;
         let read = || {
+            let id_bytes = size_of::<usize>() + if newer < self.writes.len() { REWOUND_ID_BYTES } else { 0 };
+            let _scratch = Reservation::for_scratch(ids.len() * id_bytes)?;
             let rows = self.local_rows(ids)?;
             let shape = [ids.shape(), self.value.row_shape()].concat();
             let mut out = Tensor::scratch(self.value.dtype(), &shape)?;
@@ -334,6 +361,7 @@ impl Shard {
             }
             self.is_partly_folded = false;
         }
+        self.snapshot_room.retain(|(version, _)| !watermark.has_passed(version.ticket));
         let limit = restore_point_limit(self.value.bytes().len());
         // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
         self.snapshots.retain_mut(|kept| {
@@ -455,6 +483,7 @@ impl Shard {
             }
             Probe::WriteUndoneInSlices.hit_if(self.is_partly_written && *budget == 0);
         }
+        self.snapshot_room.retain(|(version, _)| *version <= self.head);
     }
 
     fn put_back(&mut self, overwritten: &Overwritten) {

@@ -20,6 +20,8 @@ const BLOCK_ROWS: usize = 1024;
 const CHUNK_BYTES: usize = 2048;
 /// The most rows in one chunk of old values, however narrow they are.
 const MOST_CHUNK_ROWS: usize = 16;
+/// What a chunk takes beside its values, in its block's list and in the allocator.
+const CHUNK_OVERHEAD_BYTES: usize = 40;
 /// As many as one slice of a save is likely to span.
 const FETCHED_BLOCKS: usize = 4;
 /// How many bytes of old values are spilled at a time, to one file. That takes some milliseconds.
@@ -33,14 +35,13 @@ pub(super) struct Snapshot {
     /// The rows before this one have been forgotten.
     pub(super) first_row: usize,
     pub(super) whole: Option<Tensor>,
-    /// These rows lie over `whole`.
-    blocks: Vec<Block>,
-    /// A bit for each row of those blocks. They are apart so that a step finds them in few lines of the cache.
-    is_kept: Vec<u64>,
+    /// These rows lie over `whole`. A block is made when it first keeps a row.
+    blocks: Vec<Option<Box<Block>>>,
+    made_blocks: usize,
+    /// How many of their chunks are in memory.
+    held_chunks: usize,
     layout: Layout,
     kept_rows: usize,
-    /// How many of those have their values on disk.
-    spilled_rows: usize,
     /// Whether nothing pins it, and it is kept only so that a rollback can go back to it.
     pub(super) is_optional: bool,
 }
@@ -55,6 +56,8 @@ struct Layout {
 /// The old values of some of [`BLOCK_ROWS`] consecutive rows.
 #[derive(Default)]
 struct Block {
+    /// A bit for each of its rows.
+    is_kept: [u64; BLOCK_ROWS / 64],
     /// Counted from the block's first, in the order of their values.
     rows: Vec<u16>,
     /// The first chunks, each as a file and where it starts in that. The full chunks follow them, and then the last.
@@ -67,17 +70,16 @@ impl Snapshot {
     pub(super) fn new(version: Version, next: Version, width: usize) -> Self {
         let chunk_bits = (CHUNK_BYTES / width.max(1)).clamp(1, MOST_CHUNK_ROWS).ilog2();
         let (tickets, layout) = (version.ticket..next.ticket, Layout { width, chunk_bits });
-        let (whole, blocks, is_kept) = Default::default();
         Self {
             version,
             tickets,
             first_row: 0,
-            whole,
-            blocks,
-            is_kept,
+            whole: None,
+            blocks: Vec::new(),
+            made_blocks: 0,
+            held_chunks: 0,
             layout,
             kept_rows: 0,
-            spilled_rows: 0,
             is_optional: false,
         }
     }
@@ -98,38 +100,56 @@ impl Snapshot {
 
     /// The memory of the rows that it keeps, apart from `whole`.
     pub(super) fn bytes(&self) -> usize {
-        (self.kept_rows - self.spilled_rows) * self.layout.width + self.kept_rows * size_of::<u16>()
+        size_of_val(&self.blocks[..])
+            + self.made_blocks * size_of::<Block>()
+            + self.held_chunks * self.layout.chunk_memory()
+            + self.kept_rows * size_of::<u16>()
+    }
+
+    /// The most that [`Self::bytes`] can grow by, if so many of the shard's rows are overwritten.
+    pub(super) fn most_growth(&self, written: usize, shard_rows: usize) -> usize {
+        if self.whole.is_some() {
+            return 0;
+        }
+        let (rows, all_blocks) = (written.min(shard_rows - self.kept_rows), shard_rows.div_ceil(BLOCK_ROWS));
+        let blocks = rows.min(all_blocks - self.made_blocks);
+        let chunks = rows.min(blocks + rows.div_ceil(1 << self.layout.chunk_bits));
+        (all_blocks - self.blocks.len()) * size_of::<Box<Block>>()
+            + blocks * size_of::<Block>()
+            + chunks * self.layout.chunk_memory()
+            + rows * size_of::<u16>()
     }
 
     /// Moves some old values to disk, starting with those that a save comes to last. False if too few are left for that.
     pub(super) fn spill(&mut self) -> Result<bool> {
         let Layout { width, chunk_bits } = self.layout;
-        let in_last_chunks =
-            (self.blocks.len() - (self.first_row / BLOCK_ROWS).min(self.blocks.len())) << chunk_bits;
-        let in_full_chunks = (self.kept_rows - self.spilled_rows).saturating_sub(in_last_chunks);
+        let in_full_chunks = (self.held_chunks - self.made_blocks) << chunk_bits;
         if in_full_chunks * width < *SPILLED_BYTES.start() {
             return Ok(false);
         }
         let chunk_bytes = width << chunk_bits;
         let count = (in_full_chunks * width).min(*SPILLED_BYTES.end()).div_ceil(chunk_bytes);
         let mut file = Tensor::spilled(DType::Bool, &[count * chunk_bytes])?;
-        let chunks = self.blocks.iter().rev().flat_map(|block| &block.full_chunks);
+        let chunks = self.blocks.iter().flatten().rev().flat_map(|block| &block.full_chunks);
         file.bytes_mut().chunks_mut(chunk_bytes).zip(chunks).for_each(|(to, from)| to.copy_from_slice(from));
         let (file, mut starts) = (Arc::new(file), (0..count).map(|position| position * chunk_bytes));
-        for block in self.blocks.iter_mut().rev() {
+        for block in self.blocks.iter_mut().flatten().rev() {
             let moved = block.full_chunks.len().min(starts.len());
-            block.full_chunks.drain(..moved);
+            if moved > 0 {
+                block.full_chunks = block.full_chunks.split_off(moved);
+            }
             block.spilled_chunks.extend(starts.by_ref().take(moved).map(|start| (file.clone(), start)));
-            self.spilled_rows += moved << chunk_bits;
+            self.held_chunks -= moved;
         }
         Ok(true)
     }
 
     pub(super) fn forget_before(&mut self, row: usize) {
         let passed = self.blocks.iter_mut().take(row / BLOCK_ROWS).skip(self.first_row / BLOCK_ROWS);
-        for block in passed.map(std::mem::take) {
+        for block in passed.filter_map(Option::take) {
             self.kept_rows -= block.rows.len();
-            self.spilled_rows -= block.spilled_chunks.len() << self.layout.chunk_bits;
+            self.made_blocks -= 1;
+            self.held_chunks -= block.full_chunks.len() + 1;
         }
         self.first_row = self.first_row.max(row);
     }
@@ -152,24 +172,27 @@ impl Snapshot {
         for (turn, &position) in positions.iter().enumerate() {
             if let Some(&coming) = positions.get(turn + AHEAD) {
                 prefetch(old(coming));
-                self.blocks[rows[coming] / BLOCK_ROWS].prefetch_room();
+                self.blocks[rows[coming] / BLOCK_ROWS].iter().for_each(|block| block.prefetch_room());
             }
             let row = rows[position];
-            self.blocks[row / BLOCK_ROWS].keep(row % BLOCK_ROWS, old(position), layout);
+            let block = self.blocks[row / BLOCK_ROWS].as_mut().expect("claiming a row makes its block");
+            self.held_chunks += usize::from(block.needs_chunk(layout));
+            block.keep(row % BLOCK_ROWS, old(position), layout);
         }
     }
 
     /// Marks `rows` as kept, and gives the positions of those that were wanted and not yet kept.
     fn claim(&mut self, rows: &[usize]) -> Vec<usize> {
         let blocks = rows.iter().max().map_or(0, |last| last / BLOCK_ROWS + 1).max(self.blocks.len());
-        self.blocks.resize_with(blocks, Block::default);
-        self.is_kept.resize(blocks * BLOCK_ROWS / 64, 0);
+        self.blocks.resize_with(blocks, || None);
         let (mut positions, mut count) = (vec![0; rows.len()], 0);
-        // With no branch, since none could be predicted.
-        for (position, &row) in rows.iter().enumerate() {
-            let wanted = row.max(self.first_row).min(blocks * BLOCK_ROWS - 1);
-            let (word, bit) =
-                (&mut self.is_kept[wanted / 64], u64::from(row >= self.first_row) << (row % 64));
+        for (position, &row) in rows.iter().enumerate().filter(|&(_, &row)| row >= self.first_row) {
+            let block = self.blocks[row / BLOCK_ROWS].get_or_insert_with(|| {
+                self.made_blocks += 1;
+                Box::default()
+            });
+            // With no branch on the bit, since none could be predicted.
+            let (word, bit) = (&mut block.is_kept[row % BLOCK_ROWS / 64], 1 << (row % 64));
             positions[count] = position;
             count += usize::from(bit & !*word != 0);
             *word |= bit;
@@ -180,8 +203,8 @@ impl Snapshot {
 
     /// A row's value, unless it is that of `whole` or of the unfolded version.
     pub(super) fn get(&self, row: usize) -> Option<&[u8]> {
-        (self.is_kept.get(row / 64)? >> (row % 64) & 1 == 1).then_some(())?;
-        let block = &self.blocks[row / BLOCK_ROWS];
+        let block = self.blocks.get(row / BLOCK_ROWS)?.as_ref()?;
+        (block.is_kept[row % BLOCK_ROWS / 64] >> (row % 64) & 1 == 1).then_some(())?;
         let position = block.rows.iter().position(|&kept| kept as usize == row % BLOCK_ROWS)?;
         Some(block.value(position, self.layout))
     }
@@ -194,7 +217,7 @@ impl Snapshot {
         let span = wanted.span();
         let blocks = self.blocks.iter().take(span.end.div_ceil(BLOCK_ROWS)).skip(span.start / BLOCK_ROWS);
         // Chunks are too short for the hardware to see them coming.
-        let chunks = blocks.take(FETCHED_BLOCKS).flat_map(|block| &block.full_chunks);
+        let chunks = blocks.take(FETCHED_BLOCKS).flatten().flat_map(|block| &block.full_chunks);
         chunks.flat_map(|chunk| chunk[..chunk.len().min(CHUNK_BYTES)].chunks(256)).for_each(prefetch);
         self.around(span).for_each(|(row, old)| {
             wanted.position(row).inspect(|&to| copy_row(out, to, old, 0, self.layout.width));
@@ -211,21 +234,32 @@ impl Snapshot {
     /// The rows that are kept in the blocks that `span` touches, with their values.
     fn around(&self, span: Range<usize>) -> impl Iterator<Item = (usize, &[u8])> {
         let blocks = self.blocks.iter().enumerate().take(span.end.div_ceil(BLOCK_ROWS));
-        blocks.skip(span.start / BLOCK_ROWS).flat_map(move |(at, block)| {
+        let made = blocks.skip(span.start / BLOCK_ROWS).filter_map(|(at, block)| Some((at, block.as_ref()?)));
+        made.flat_map(move |(at, block)| {
             let rows = block.rows.iter().map(move |&row| at * BLOCK_ROWS + row as usize);
             rows.enumerate().map(move |(position, row)| (row, block.value(position, self.layout)))
         })
     }
 }
 
+impl Layout {
+    fn chunk_memory(self) -> usize {
+        (self.width << self.chunk_bits) + CHUNK_OVERHEAD_BYTES
+    }
+}
+
 impl Block {
+    fn needs_chunk(&self, layout: Layout) -> bool {
+        self.rows.len().is_multiple_of(1 << layout.chunk_bits)
+    }
+
     fn prefetch_room(&self) {
         prefetch_end(&self.rows, 1);
         prefetch_end(&self.last_chunk, 2);
     }
 
-    fn keep(&mut self, row: usize, old: &[u8], Layout { width, chunk_bits }: Layout) {
-        if self.rows.len().is_multiple_of(1 << chunk_bits) {
+    fn keep(&mut self, row: usize, old: &[u8], layout @ Layout { width, chunk_bits }: Layout) {
+        if self.needs_chunk(layout) {
             let full = std::mem::replace(&mut self.last_chunk, Vec::with_capacity(width << chunk_bits));
             self.full_chunks.extend((!self.rows.is_empty()).then_some(full));
         }

@@ -13,6 +13,9 @@ pub(crate) const LEAST_COUNTED_BYTES: usize = 4 << 10;
 /// What a small tensor counts for if it is drawn. Its chance is its size over this.
 const SAMPLE_BYTES: usize = 32 << 10;
 
+/// Scratch space below this size is not counted, since a thread has only one kernel's at a time.
+const LEAST_COUNTED_SCRATCH_BYTES: usize = 256 << 10;
+
 /// A running total of bytes.
 pub trait Account: Send + Sync {
     /// Says whether a tensor of this size may be made.
@@ -88,7 +91,15 @@ impl Reservation {
     /// Reserves so many bytes, if the thread's account admits them.
     pub fn of(bytes: usize) -> Result<Self> {
         let mut reservation = Self::default();
-        reservation.grow_to(bytes).map(|()| reservation)
+        reservation.add(bytes).map(|()| reservation)
+    }
+
+    /// Reserves a kernel's scratch space.
+    ///
+    /// Rule: memory whose size a user chooses is a tensor, or else is reserved before it is allocated.
+    #[inline]
+    pub fn for_scratch(bytes: usize) -> Result<Self> {
+        if bytes < LEAST_COUNTED_SCRATCH_BYTES { Ok(Self::default()) } else { Self::of(bytes) }
     }
 
     /// Makes it cover `bytes` in all. It takes an eighth more, so that one which grows little by little seldom has to ask.
@@ -97,7 +108,20 @@ impl Reservation {
         if bytes <= self.bytes {
             return Ok(());
         }
-        let more = bytes.saturating_add(bytes / 8) - self.bytes;
+        self.add(bytes.saturating_add(bytes / 8) - self.bytes)
+    }
+
+    /// Gives back all but `bytes`.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        let spare = self.bytes.saturating_sub(bytes);
+        self.account.iter().for_each(|account| account.refund(spare));
+        self.bytes -= spare;
+    }
+
+    fn add(&mut self, more: usize) -> Result<()> {
+        if more == 0 {
+            return Ok(());
+        }
         if self.bytes == 0 {
             self.account = current();
         }

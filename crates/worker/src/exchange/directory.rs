@@ -3,10 +3,11 @@
 use rustc_hash::FxHashMap;
 use stepwise_program::REACH;
 use stepwise_protocol::coverage::Probe;
+use stepwise_tensor::account::Reservation;
 use stepwise_tensor::cancel::Cancellable;
 use stepwise_tensor::{DType, Result, Tensor};
 
-use super::{hash_secret, mismatch};
+use super::{HASHED_ID_BYTES, hash_secret, mismatch};
 
 /// What is known of a row that this step uses.
 #[derive(Clone, Copy, Default)]
@@ -35,6 +36,8 @@ pub(crate) fn classify(lookups: usize, inputs: &[Tensor]) -> Result<Vec<Tensor>>
     let lacking = || mismatch("a directory lacks some of its ids");
     let (own, others) = inputs.split_at_checked(1 + lookups).ok_or_else(lacking)?;
     let (past, later) = others.split_at_checked(2 * REACH).ok_or_else(lacking)?;
+    let id_bytes = HASHED_ID_BYTES + size_of::<Row>() + size_of::<usize>() + size_of::<i64>();
+    let _scratch = Reservation::for_scratch(own.iter().map(Tensor::len).sum::<usize>() * id_bytes)?;
     let (mut rows, capacity) = (Vec::new(), own.iter().map(Tensor::len).max().unwrap_or(0));
     let mut positions: FxHashMap<i64, u32> =
         FxHashMap::with_capacity_and_hasher(capacity, Default::default());

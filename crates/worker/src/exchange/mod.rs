@@ -17,6 +17,9 @@ use stepwise_program::Routing;
 use stepwise_tensor::{Result, Tensor, TensorError};
 pub(crate) use tree::tree_sum;
 
+/// The most that a hash map of ids takes for each, when it has just doubled.
+const HASHED_ID_BYTES: usize = 40;
+
 /// What ids are mixed with before they are hashed. No result depends on it. A user who knew the hash could choose ids that all
 /// collide, and so keep a task's thread for hours.
 fn hash_secret() -> i64 {

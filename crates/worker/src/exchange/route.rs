@@ -7,12 +7,13 @@ use std::hint::select_unpredictable;
 
 use rustc_hash::FxHashMap;
 use stepwise_program::{OwnerRouting, Routing};
+use stepwise_tensor::account::Reservation;
 use stepwise_tensor::cancel::{self, Cancellable, Counter};
 use stepwise_tensor::sum::Addend;
 use stepwise_tensor::{DType, Result, Shape, Tensor, copy_row, prefetch, vectorized, with_addend};
 
 use super::tree::Tree;
-use super::{alike_rows, cut, hash_secret, mismatch, offsets, target_of};
+use super::{HASHED_ID_BYTES, alike_rows, cut, hash_secret, mismatch, offsets, target_of};
 
 /// Who asked for each distinct id. It is kept as an int32 tensor, so that it can sit in a slot.
 struct Map<'a> {
@@ -60,6 +61,7 @@ impl<'a> Map<'a> {
 fn number_ids(sources: &[Tensor], total: usize) -> Result<(Vec<i64>, Vec<u32>)> {
     // Open addressing. Each entry is a position in `ids`, whose first stands for "free".
     let bits = (total * 2).next_power_of_two().max(2).trailing_zeros();
+    let _scratch = Reservation::for_scratch((size_of::<u32>() << bits) + numbering_bytes(total, total))?;
     let (mut table, mut ids) = (vec![0u32; 1 << bits], vec![0; total + 1]);
     let (mut mentioned, mut count) = (Vec::with_capacity(total), 0);
     let secret = hash_secret();
@@ -88,6 +90,11 @@ fn number_ids(sources: &[Tensor], total: usize) -> Result<(Vec<i64>, Vec<u32>)> 
     Ok((ids, mentioned))
 }
 
+/// What the results of [`number_ids`] take.
+fn numbering_bytes(distinct: usize, mentions: usize) -> usize {
+    distinct * size_of::<i64>() + mentions * size_of::<u32>()
+}
+
 /// Gives the map, and then each target's distinct ids.
 pub(crate) fn route(routing: &Routing, sources: &[Tensor]) -> Result<Vec<Tensor>> {
     route_by(sources, routing.targets, |id| target_of(routing, id))
@@ -108,6 +115,7 @@ fn route_by(
         return Err(mismatch(format!("{total} ids are too many for one step")));
     }
     let (distinct, mentioned) = number_ids(sources, total)?;
+    let _scratch = Reservation::for_scratch(numbering_bytes(distinct.len(), total))?;
     let shapes: Vec<u32> = sources.iter().flat_map(|ids| shape_words(ids.shape())).collect();
     sort_by_target(&shapes, &distinct, mentioned, targets, |position| target_of(distinct[position]))
 }
@@ -125,6 +133,8 @@ pub(crate) fn reroute(
     if !fits(ids) || !fits(marks) {
         return Err(mismatch("the marks do not match the ids that were routed"));
     }
+    let count = ids.iter().map(Tensor::len).sum();
+    let _scratch = Reservation::for_scratch(numbering_bytes(count, map.picks.len()) + count)?;
     let distinct = Vec::from_iter(ids.iter().map(Tensor::values::<i64>)).concat();
     let marks = Vec::from_iter(marks.iter().map(Tensor::bytes)).concat();
     let bases = offsets(map.counts.iter().copied());
@@ -146,6 +156,8 @@ fn sort_by_target(
     targets: u32,
     target_of: impl Fn(usize) -> Result<usize>,
 ) -> Result<Vec<Tensor>> {
+    // Each distinct id has a place, a start and a cursor. Each mention is listed in both directions.
+    let _scratch = Reservation::for_scratch((distinct.len() + mentioned.len()) * 4 * size_of::<u32>())?;
     let mut counts = vec![0; targets as usize];
     let mut places = Vec::with_capacity(distinct.len());
     for position in (0..distinct.len()).cancellable() {
@@ -177,7 +189,8 @@ fn sort_by_target(
 
 /// A map for [`stitch`] alone, which takes the row of each id from the first of `lists` that has it.
 pub(crate) fn find(ids: &Tensor, lists: &[Tensor]) -> Result<Tensor> {
-    let (total, secret) = (lists.iter().map(Tensor::len).sum(), hash_secret());
+    let (total, secret) = (lists.iter().map(Tensor::len).sum::<usize>(), hash_secret());
+    let _scratch = Reservation::for_scratch(total * HASHED_ID_BYTES + ids.len() * size_of::<[u32; 2]>())?;
     let mut places: FxHashMap<i64, [u32; 2]> = FxHashMap::with_capacity_and_hasher(total, Default::default());
     for (list, known) in lists.iter().enumerate().rev() {
         places.extend(

@@ -2,6 +2,7 @@
 
 use stepwise_graph::Sharding;
 use stepwise_program::Routing;
+use stepwise_tensor::account::Reservation;
 use stepwise_tensor::cancel::{self, Cancellable, Counter};
 use stepwise_tensor::{DType, Result, Tensor};
 
@@ -13,24 +14,35 @@ pub(crate) fn deal(routing: &Routing, ids: &Tensor, values: &Tensor) -> Result<V
         || mismatch(format!("values of shape {:?} do not fit ids {:?}", values.shape(), ids.shape()));
     let row = values.shape().strip_prefix(ids.shape()).ok_or_else(misfit)?;
     let flat = values.reshaped(&[&[ids.len()], row].concat())?;
-    let mut shares = vec![(Vec::new(), Vec::new()); routing.targets as usize];
-    let mut rows = rows_of(&flat);
+    let mut counts = vec![0; routing.targets as usize];
+    ids.for_each_id(|id| target_of(routing, id).map(|target| counts[target] += 1))?;
+    let tensors = |&count: &usize| {
+        [Tensor::scratch(DType::I64, &[count]), Tensor::scratch(values.dtype(), &[&[count], row].concat())]
+    };
+    let mut shares: Vec<Tensor> = counts.iter().flat_map(tensors).collect::<Result<_>>()?;
+    let pairs = shares.as_chunks_mut().0.iter_mut();
+    let mut unfilled: Vec<_> =
+        pairs.map(|[ids, values]| (ids.values_mut::<i64>(), values.bytes_mut())).collect();
+    let (mut rows, mut covered) = (rows_of(&flat), Counter::default());
     ids.for_each_id(|id| {
-        let (ids, values) = &mut shares[target_of(routing, id)?];
-        ids.push(id);
-        values.extend(rows.next());
+        let (ids, values) = &mut unfilled[target_of(routing, id)?];
+        let row = rows.next().expect("each id has a row");
+        covered.add(row.len());
+        *ids.split_off_first_mut().expect("they were counted") = id;
+        cancel::copy(values.split_off_mut(..row.len()).expect("they were counted"), row);
         Ok(())
     })?;
-    let tensors =
-        |(ids, rows): &(Vec<i64>, Vec<_>)| [Tensor::from_slice(&[ids.len()], ids), stack(&flat, rows)];
-    shares.iter().flat_map(tensors).collect()
+    Ok(shares)
 }
 
 /// The rows of several `(ids, values)` pairs, in ascending order of id.
 pub(crate) fn collect(pairs: &[Tensor]) -> Result<Tensor> {
     let values: Vec<Tensor> = pairs.iter().skip(1).step_by(2).cloned().collect();
     let first = alike_rows(&values)?;
-    let mut rows = Vec::new();
+    let count: usize = pairs.iter().step_by(2).map(Tensor::len).sum();
+    // Sorting takes half as much again.
+    let _scratch = Reservation::for_scratch(count * size_of::<(&i64, &[u8])>() * 3 / 2)?;
+    let mut rows = Vec::with_capacity(count);
     for (ids, values) in pairs.iter().step_by(2).zip(&values) {
         if ids.dtype() != DType::I64 || ids.shape() != [values.rows()] {
             return Err(mismatch(format!("{} rows do not fit ids {:?}", values.rows(), ids.shape())));
@@ -42,7 +54,7 @@ pub(crate) fn collect(pairs: &[Tensor]) -> Result<Tensor> {
         compared.add_item();
         a.cmp(b)
     });
-    stack(first, &rows.into_iter().cancellable().map(|(_, row)| row).collect::<Vec<_>>())
+    join_bytes(first, rows.len(), rows.into_iter().cancellable().map(|(_, row)| row))
 }
 
 /// Runs of the parts that `numpy.array_split` would make.
@@ -77,10 +89,6 @@ pub(crate) fn concat(parts: &[Tensor]) -> Result<Tensor> {
 fn rows_of(x: &Tensor) -> impl Iterator<Item = &[u8]> {
     let (bytes, width) = (x.bytes(), x.row_bytes());
     (0..x.rows()).map(move |row| &bytes[row * width..][..width])
-}
-
-fn stack(like: &Tensor, rows: &[&[u8]]) -> Result<Tensor> {
-    join_bytes(like, rows.len(), rows.iter().copied())
 }
 
 fn join_bytes<'a>(like: &Tensor, rows: usize, runs: impl Iterator<Item = &'a [u8]>) -> Result<Tensor> {

@@ -10,6 +10,7 @@ use stepwise_graph::ops::{Outputs, Progress};
 use stepwise_program::Action;
 use stepwise_protocol::{Ticket, Version};
 use stepwise_shard::{Shard, SpilledWrite};
+use stepwise_tensor::account::Reservation;
 use stepwise_tensor::{DType, Result, Tensor, cancel};
 
 use super::loops::Work;
@@ -49,11 +50,7 @@ pub(super) fn instead_of(
                 let stand_in = Shard::new(shard.rows().start, shard.value().clone(), Version::default());
                 return Some(Work::NewValue(Some(Box::new(stand_in)), std::mem::take(inputs)));
             }
-            let (mut position, mut rows) = (0, 0);
-            for &kind in updates {
-                rows += given.get(position).filter(|_| is_scatter(kind)).map_or(0, Tensor::len);
-                position += 1 + usize::from(is_scatter(kind));
-            }
+            let rows = listed_rows(updates, given);
             // Each update of the whole shard makes a copy of it, and the memory limit is only looked at between slices.
             let copies = updates.iter().filter(|&&kind| !is_scatter(kind)).count();
             let copied_bytes = if is_swap { 0 } else { copies * shard.value().bytes().len() };
@@ -62,6 +59,29 @@ pub(super) fn instead_of(
         }
         _ => None,
     }
+}
+
+/// How many ids the scatters of a write have in all.
+fn listed_rows(updates: &[UpdateKind], inputs: &[Tensor]) -> usize {
+    let (mut position, mut rows) = (0, 0);
+    for &kind in updates {
+        rows += inputs.get(position).filter(|_| is_scatter(kind)).map_or(0, Tensor::len);
+        position += 1 + usize::from(is_scatter(kind));
+    }
+    rows
+}
+
+/// Reserves the room that the shard's snapshots will need for a write that makes `version`.
+#[inline]
+pub(super) fn reserve_for_write(
+    action: &Action,
+    inputs: &[Tensor],
+    (shard, version): (&mut Shard, Version),
+) -> Result<()> {
+    let Action::Write(_, updates) = action else { return Ok(()) };
+    // Snapshots share the old value that a spilled write leaves.
+    let rows = || if inputs.iter().any(Tensor::is_spilled) { 0 } else { listed_rows(updates, inputs) };
+    shard.reserve_for_snapshots(version, rows)
 }
 
 fn is_scatter(kind: UpdateKind) -> bool {
@@ -101,6 +121,8 @@ pub(super) fn ready_to_send(tensor: Tensor) -> Result<Tensor> {
 
 /// The value that a write gives a shard.
 pub(super) fn new_value(mut stand_in: Shard, updates: &[UpdateKind], inputs: Vec<Tensor>) -> Result<Tensor> {
+    // The stand-in lists the rows that it writes, and is not among the shards that are measured.
+    let _scratch = Reservation::for_scratch(listed_rows(updates, &inputs) * size_of::<usize>())?;
     let (mut write, version) =
         (SlicedWrite::new(updates, inputs), Version { ticket: Ticket(1), ..Version::default() });
     while matches!(write.resume(&mut stand_in, version, &Thresholds::default())?, Progress::Paused) {

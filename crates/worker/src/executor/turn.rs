@@ -181,9 +181,12 @@ impl Turn<'_> {
         };
         if let Some((workspace, shard, version)) = run.needed(table, action)
             && let Some(shard) = self.shards.get_mut(&(workspace, shard))
-            && let Some(work) = large_rows::instead_of(action, inputs, (shard, version), self.longest)
         {
-            return defer(work);
+            large_rows::reserve_for_write(action, inputs, (shard, run.key.version()))
+                .map_err(|error| Failure::new(instruction.node, error))?;
+            if let Some(work) = large_rows::instead_of(action, inputs, (shard, version), self.longest) {
+                return defer(work);
+            }
         }
         match action {
             Action::Compute(pure) if pure.loops() => {

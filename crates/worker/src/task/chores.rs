@@ -113,6 +113,10 @@ impl Job {
         if let Work::Import(import) = &self.work { Some(import) } else { None }
     }
 
+    fn is_waiting_import_of(&self, tenant: u32) -> bool {
+        self.tenant == tenant && self.import().is_some_and(|import| !import.has_begun())
+    }
+
     /// Whether it waits to be asked for again when it loses its leader or its store. An import outlasts only its store.
     fn is_resumable(&self) -> bool {
         self.is_load() || self.is_save()
@@ -149,7 +153,7 @@ pub(super) struct Chores {
     slices: u64,
     /// What [`Chore::LoadSuccessor`] has made. They outlive a leader, since the log may already count on them.
     successors: Shards,
-    /// What saves' buffers may take together, if memory is limited.
+    /// What saves' buffers may take together, if memory is limited. Those of imports may take as much again.
     most_buffer_bytes: Option<usize>,
     /// What each user's were last said to take.
     told_buffers: BTreeMap<u32, usize>,
@@ -231,7 +235,7 @@ impl Chores {
                         import.resume();
                         return chores.push(id);
                     }
-                    _ => Import::new(*order).map(|import| Work::Import(Box::new(import))),
+                    _ => Ok(Work::Import(Box::new(Import::new(*order)))),
                 }
             }
             Chore::Load(_) if shards.get(&key).is_some_and(|held| held.head() >= version) => {
@@ -462,10 +466,17 @@ impl Chores {
         let buffers = LazyCell::new(|| {
             (begun().map(Job::buffer_bytes).sum::<usize>(), begun().map(|job| job.priority).max())
         });
+        let importing = LazyCell::new(|| self.import_buffers());
         self.jobs.iter().position(|job| match &job.work {
             _ if !job.is_wanted() => false,
             Work::Load(load, _) => load.is_ready(),
-            Work::Import(import) => import.is_ready(),
+            Work::Import(import) if import.has_begun() => import.is_ready(),
+            Work::Import(import) => {
+                // Each user may have one, so that nobody waits for another's slow file.
+                let wanted = importing.values().sum::<usize>() + import.buffer_bytes();
+                !importing.contains_key(&job.tenant)
+                    || self.most_buffer_bytes.is_none_or(|most| wanted <= most)
+            }
             Work::Save(save) => {
                 let (saves, bytes) = ahead.entry(job.tenant).or_default();
                 (*saves, *bytes) = (*saves + 1, *bytes + save.piece_bytes());
@@ -481,6 +492,17 @@ impl Chores {
         })
     }
 
+    /// What the imports that have begun may hold, for each user who has any.
+    fn import_buffers(&self) -> BTreeMap<u32, usize> {
+        let mut buffers = BTreeMap::new();
+        for job in &self.jobs {
+            if let Some(import) = job.import().filter(|import| import.has_begun()) {
+                *buffers.entry(job.tenant).or_default() += import.buffer_bytes();
+            }
+        }
+        buffers
+    }
+
     /// Does one slice. Says so if a shard has just been loaded.
     pub(super) fn advance(
         &mut self,
@@ -494,7 +516,7 @@ impl Chores {
             self.jobs.make_contiguous().sort_by_key(|job| job.tenant == served);
         }
         let position = self.first_ready()?;
-        let Job { number, chores, shard, version, work, .. } = &mut self.jobs[position];
+        let Job { number, chores, tenant, shard, version, work, .. } = &mut self.jobs[position];
         let progress = match work {
             Work::Import(import) => import.advance(*number, outputs),
             Work::Save(save) => save.advance(*number, shards.get_mut(shard), *version, outputs),
@@ -514,7 +536,11 @@ impl Chores {
                 }
                 Work::Import(import) => {
                     import.take_news().then_some(())?;
-                    chores.iter().map(|&chore| FromTask::Loading(chore, 0)).collect()
+                    // Those that wait for it have come nearer to their turn.
+                    let (own, tenant) = (chores.clone(), *tenant);
+                    let waiting = self.jobs.iter().filter(|job| job.is_waiting_import_of(tenant));
+                    let chores = own.iter().chain(waiting.flat_map(|job| &job.chores));
+                    chores.map(|&chore| FromTask::Loading(chore, 0)).collect()
                 }
                 Work::Save(save) => {
                     let progress = save.take_news()?;
@@ -527,7 +553,8 @@ impl Chores {
         answer(&std::mem::take(chores), &outcome, outputs);
         let job = &self.jobs[position];
         if (job.is_resumable() || job.import().is_some()) && matches!(outcome, Err(ChoreError::Store(_))) {
-            self.hold_back_saves(&outcome, outputs);
+            let importer = job.import().map(|_| job.tenant);
+            self.hold_back(importer, &outcome, outputs);
             return None;
         }
         let job = self.jobs.remove(position)?;
@@ -538,10 +565,18 @@ impl Chores {
         job.is_load().then_some((job.shard.0, job.shard.1, job.version))
     }
 
-    /// The saves that have not begun share the store's failure. Otherwise each would fill its buffers and then wait.
-    fn hold_back_saves(&mut self, failure: &Result<ChoreOutput, ChoreError>, outputs: &mut Vec<TaskOutput>) {
+    /// The saves that have not begun share the store's failure. Otherwise each would fill its buffers and then wait. So do the
+    /// imports that wait behind a failed one of `importer`'s.
+    fn hold_back(
+        &mut self,
+        importer: Option<u32>,
+        failure: &Result<ChoreOutput, ChoreError>,
+        outputs: &mut Vec<TaskOutput>,
+    ) {
         for job in &mut self.jobs {
-            if matches!(&job.work, Work::Save(save) if !save.has_begun()) {
+            if matches!(&job.work, Work::Save(save) if !save.has_begun())
+                || importer.is_some_and(|tenant| job.is_waiting_import_of(tenant))
+            {
                 answer(&std::mem::take(&mut job.chores), failure, outputs);
             }
         }

@@ -4,10 +4,11 @@
 //! untouched writes little, if it keeps that table's initializer.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::task::Poll;
 
 use stepwise_data::{TensorRead, TensorRows};
-use stepwise_protocol::control::{ChoreError, ChoreOutput, ImportFrom, ImportOrder};
+use stepwise_protocol::control::{ChoreError, ChoreOutput, ImportFrom, ImportOrder, Recipe, Source};
 use stepwise_protocol::{Part, Piece, Rows, Version};
 use stepwise_tensor::{DType, Tensor};
 
@@ -19,6 +20,10 @@ use super::load::Load;
 const PART_BYTES: usize = 16 << 20;
 /// How many parts an import writes to the store at once.
 const WRITES_IN_FLIGHT: usize = 4;
+/// A source in a checkpoint is loaded in this many windows at most, since each reads again the parts that span several.
+const MOST_WINDOWS: usize = 8;
+/// A window of a source in a checkpoint has at least this size.
+const LEAST_WINDOW_BYTES: usize = 32 << 20;
 /// The size of a row's id in a part, which decides whether listing the changed rows is cheaper than writing all.
 const ID_BYTES: usize = size_of::<i64>();
 
@@ -36,15 +41,16 @@ pub(super) struct Import {
     written: Vec<Part>,
     failure: Option<ChoreError>,
     has_news: bool,
+    has_begun: bool,
 }
 
 /// The source's rows from `next_row` on.
 enum Input {
     Loading(Box<Load>),
-    /// The next read from the file is to be asked for, or has been.
+    /// The next window, or read from the file, is to be asked for, or has been.
     Unread,
     Reading,
-    /// Some of them. If there are more, they are in the file.
+    /// Some of them. If there are more, they are still to be read.
     Held {
         rows: Tensor,
         is_last: bool,
@@ -55,6 +61,9 @@ enum Input {
 /// The part that is being filled.
 #[derive(Default)]
 struct Draft {
+    first_row: usize,
+    count: usize,
+    /// There are none if it is dense.
     ids: Vec<i64>,
     values: Vec<u8>,
     /// Whether it takes every row, because ids would cost more than the rows that they let it leave out.
@@ -62,14 +71,38 @@ struct Draft {
 }
 
 impl Import {
-    pub(super) fn new(order: ImportOrder) -> Result<Self, ChoreError> {
-        let input = match &order.from {
-            ImportFrom::Checkpoint(recipe) => Input::Loading(Box::new(Load::new(recipe.clone())?)),
-            ImportFrom::File { .. } => Input::Unread,
+    pub(super) fn new(order: ImportOrder) -> Self {
+        let (stamp, draft, unwritten, unsent, written, failure, has_news, has_begun) = Default::default();
+        let (input, next_row) = (Input::Unread, order.rows.start);
+        Self {
+            order,
+            input,
+            next_row,
+            stamp,
+            draft,
+            unwritten,
+            unsent,
+            written,
+            failure,
+            has_news,
+            has_begun,
+        }
+    }
+
+    /// Whether it holds any memory yet.
+    pub(super) fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
+    /// About the most that it holds at once: some of the source, a draft, and the parts that are being written.
+    pub(super) fn buffer_bytes(&self) -> usize {
+        let rows = self.order.rows.len();
+        let read_rows = match &self.order.from {
+            ImportFrom::Checkpoint(recipe) => window_rows(recipe),
+            ImportFrom::File { .. } => self.rows_in(PART_BYTES),
         };
-        let (stamp, draft, unwritten, unsent, written, failure, has_news) = Default::default();
-        let next_row = order.rows.start;
-        Ok(Self { order, input, next_row, stamp, draft, unwritten, unsent, written, failure, has_news })
+        let written_rows = self.rows_in((1 + WRITES_IN_FLIGHT) * PART_BYTES);
+        (rows.min(read_rows) + rows.min(written_rows)) * self.row_bytes()
     }
 
     pub(super) fn order(&self) -> &ImportOrder {
@@ -151,12 +184,17 @@ impl Import {
         if let Some(failure) = self.failure.take() {
             return Poll::Ready(Err(failure));
         }
+        self.has_begun = true;
         match &mut self.input {
             Input::Loading(load) => {
                 let loaded = std::task::ready!(load.advance(job, Version::default(), outputs))?;
                 let value = loaded.value();
                 let rows = if value.shape().is_empty() { value.reshaped(&[1]) } else { Ok(value.clone()) };
-                self.input = Input::Held { rows: rows.map_err(invalid)?, is_last: true };
+                self.input = Input::Held { rows: rows.map_err(invalid)?, is_last: false };
+            }
+            Input::Unread if let ImportFrom::Checkpoint(recipe) = &self.order.from => {
+                let rows = self.next_row..recipe.rows.end.min(self.next_row + window_rows(recipe));
+                self.input = Input::Loading(Box::new(Load::new(narrowed(recipe, rows))?));
             }
             Input::Unread => {
                 let (folder, _) = self.order.prefix.rsplit_once('/').unwrap_or_default();
@@ -188,8 +226,11 @@ impl Import {
 
     /// How many of the variable's rows make about so many bytes.
     fn rows_in(&self, bytes: usize) -> usize {
-        let row_bytes = self.row_shape().iter().product::<usize>() * self.order.dtype.size();
-        bytes.div_ceil(row_bytes.max(1))
+        bytes.div_ceil(self.row_bytes().max(1))
+    }
+
+    fn row_bytes(&self) -> usize {
+        self.row_shape().iter().product::<usize>() * self.order.dtype.size()
     }
 
     fn next_read(&self) -> TensorRead {
@@ -223,7 +264,7 @@ impl Import {
         } else if !is_last && self.next_row < self.order.rows.end {
             self.input = Input::Unread;
         }
-        if self.draft.values.len() >= PART_BYTES || matches!(self.input, Input::Exhausted) {
+        if self.draft.bytes() >= PART_BYTES || matches!(self.input, Input::Exhausted) {
             let draft = std::mem::take(&mut self.draft);
             if let Some((first_row, piece)) = draft.finish(self.order.dtype, self.row_shape())? {
                 self.unwritten.insert(first_row, piece);
@@ -234,28 +275,56 @@ impl Import {
     }
 }
 
+/// How many rows of a source in a checkpoint are held at a time.
+fn window_rows(recipe: &Recipe) -> usize {
+    let row_bytes = recipe.shape.iter().skip(1).product::<usize>() * recipe.dtype.size();
+    recipe.rows.len().div_ceil(MOST_WINDOWS).max(LEAST_WINDOW_BYTES.div_ceil(row_bytes.max(1)))
+}
+
+/// The recipe for some of another's rows.
+fn narrowed(recipe: &Recipe, rows: Range<usize>) -> Recipe {
+    let shared = |other: &Range<usize>| other.start.max(rows.start)..other.end.min(rows.end);
+    let needed =
+        |parts: &[Part]| parts.iter().filter(|part| !shared(&part.span).is_empty()).cloned().collect();
+    Recipe {
+        dtype: recipe.dtype,
+        shape: recipe.shape.clone(),
+        source: Source { init: recipe.source.init.clone(), parts: needed(&recipe.source.parts) },
+        implicit: recipe.implicit.iter().map(shared).filter(|range| !range.is_empty()).collect(),
+        saved: needed(&recipe.saved),
+        rows,
+    }
+}
+
 impl Draft {
+    fn bytes(&self) -> usize {
+        self.values.len() + self.ids.len() * ID_BYTES
+    }
+
     fn add(&mut self, first_row: usize, base: &Tensor, wanted: &Tensor) {
         let width = wanted.row_bytes().max(1);
         let rows = || {
             (first_row as i64..).zip(wanted.bytes().chunks_exact(width).zip(base.bytes().chunks_exact(width)))
         };
-        if self.ids.is_empty() {
+        if self.count == 0 {
             let changed = rows().filter(|(_, (wanted, base))| wanted != base).count();
             self.is_dense = changed * (width + ID_BYTES) >= wanted.bytes().len();
         }
         for (id, (row, _)) in rows().filter(|(_, (wanted, base))| self.is_dense || wanted != base) {
-            self.ids.push(id);
+            if self.count == 0 {
+                self.first_row = id as usize;
+            }
+            self.count += 1;
+            self.ids.extend((!self.is_dense).then_some(id));
             self.values.extend_from_slice(row);
         }
     }
 
     /// Its first row and its piece, unless it is empty.
     fn finish(self, dtype: DType, row_shape: &[usize]) -> Result<Option<(usize, Piece)>, ChoreError> {
-        let (Some(&first), count) = (self.ids.first(), self.ids.len()) else { return Ok(None) };
+        let Self { first_row: first, count: count @ 1.., .. } = self else { return Ok(None) };
         let mut values = Tensor::private(dtype, &[&[count], row_shape].concat()).map_err(invalid)?;
         values.bytes_mut().copy_from_slice(&self.values);
-        let first = first as usize;
         let rows = match self.is_dense {
             true => Rows::Range(first..first + count),
             false => Rows::Listed(Tensor::from_slice(&[count], &self.ids).map_err(invalid)?),

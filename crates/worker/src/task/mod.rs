@@ -297,7 +297,11 @@ impl Task {
 
     fn upload_read(&mut self, finished: Option<Finished>) {
         if let Some((id, outcome)) = finished {
+            let has_failed = outcome.is_err();
             self.batch_read(id, outcome);
+            if has_failed {
+                self.uploads.keep_only(|id| self.executor.awaits(id));
+            }
         }
     }
 

@@ -62,6 +62,8 @@ impl UploadReads {
         executor: &Executor,
         outputs: &mut Vec<TaskOutput>,
     ) -> Option<Finished> {
+        // An earlier read of the same step may have been refused, and then nobody would be charged for this one.
+        let _charging = executor.charging_steps_of(id)?;
         self.last_read += 1;
         let held = shards.values().map(|shard| shard.value().bytes().len());
         let taken = held.chain(self.reads.values().map(|gather| gather.memory_bytes)).sum();
@@ -170,29 +172,29 @@ impl Gather {
     /// Appends those of the piece's rows that are the shard's.
     fn copy(&mut self, Piece { rows, values }: &Piece) -> stepwise_data::Result<()> {
         let own = &self.read.rows;
-        let (ids, first): (Vec<i64>, usize) = match rows {
-            Rows::Range(range) => {
-                let shared = range.start.max(own.start)..range.end.min(own.end);
-                let first = shared.start - range.start;
-                (shared.map(|row| row as i64).collect(), first)
-            }
-            Rows::Listed(ids) => {
-                let ids = ids.values::<i64>();
-                let position = |row: usize| ids.partition_point(|&id| id < row as i64);
-                (ids[position(own.start)..position(own.end)].to_vec(), position(own.start))
-            }
+        let position = |row: usize| match rows {
+            Rows::Range(range) => row.min(range.end).saturating_sub(range.start),
+            Rows::Listed(ids) => ids.values::<i64>().partition_point(|&id| id < row as i64),
         };
-        let to = self.count..self.count + ids.len();
+        let from = position(own.start)..position(own.end);
+        let to = self.count..self.count + from.len();
         if (values.dtype(), values.row_shape()) != (self.values.dtype(), self.values.row_shape())
+            || from.end > values.rows()
             || to.end > self.values.rows()
         {
             return Err(misfit());
         }
         let width = values.row_bytes();
         self.values.bytes_mut()[to.start * width..to.end * width]
-            .copy_from_slice(&values.bytes()[first * width..][..ids.len() * width]);
+            .copy_from_slice(&values.bytes()[from.start * width..][..from.len() * width]);
         if !self.read.is_whole {
-            self.ids.values_mut::<i64>()[to.clone()].copy_from_slice(&ids);
+            let ids = &mut self.ids.values_mut::<i64>()[to.clone()];
+            match rows {
+                Rows::Range(range) => {
+                    ids.iter_mut().zip(range.start + from.start..).for_each(|(id, row)| *id = row as i64);
+                }
+                Rows::Listed(listed) => ids.copy_from_slice(&listed.values::<i64>()[from]),
+            }
         }
         self.count = to.end;
         Ok(())

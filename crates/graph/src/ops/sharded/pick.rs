@@ -3,12 +3,16 @@
 
 use std::ops::Range;
 
+use stepwise_tensor::account::Reservation;
 use stepwise_tensor::cancel::Cancellable;
 use stepwise_tensor::kernels::{self, Stride};
 use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure};
 
 use super::{ShardedAxis, cut, shifted};
 use crate::ops::{Outputs, Pure, Scatter, Slice};
+
+/// A list of ids that grows is counted in steps of this many, so a short one is not counted.
+const IDS_RESERVED_AT_ONCE: usize = 1 << 15;
 
 /// The positions of the best elements along an axis, which stays in place. There are fewer if the axis is too short.
 fn best_positions(op: &Pure, axis: usize, x: &Tensor) -> Result<Tensor> {
@@ -42,29 +46,39 @@ pub(super) fn merge_best(op: &Pure, axis: usize, parts: &[[Tensor; 2]]) -> Resul
 }
 
 /// Each id as a position along the whole axis. Negative ids count from its end.
-fn resolve(along: &ShardedAxis, ids: &Tensor) -> Result<Vec<usize>> {
-    let size = along.length;
-    let position = |&index: &i64| {
+fn resolve(along: &ShardedAxis, ids: &Tensor) -> Result<Tensor> {
+    let (size, ids) = (along.length, kernels::cast(ids, DType::I64)?);
+    let mut resolved = Tensor::scratch(DType::I64, &[ids.len()])?;
+    for (to, &index) in resolved.values_mut::<i64>().iter_mut().zip(ids.values::<i64>()).cancellable() {
         let position = if index < 0 { size.checked_add_signed(index as isize) } else { Some(index as usize) };
-        position.filter(|&position| position < size).ok_or(TensorError::OutOfRange { index, size })
-    };
-    kernels::cast(ids, DType::I64)?.values::<i64>().iter().cancellable().map(position).collect()
+        *to = position.filter(|&position| position < size).ok_or(TensorError::OutOfRange { index, size })?
+            as i64;
+    }
+    Ok(resolved)
+}
+
+fn positions_in(resolved: &Tensor) -> impl Iterator<Item = usize> {
+    resolved.values::<i64>().iter().map(|&position| position as usize)
 }
 
 fn id_vector(positions: impl Iterator<Item = usize>) -> Result<Tensor> {
-    let ids: Vec<i64> = positions.map(|position| position as i64).collect();
+    let (mut ids, mut scratch) = (Vec::new(), Reservation::default());
+    for position in positions {
+        scratch.grow_to(ids.len() / IDS_RESERVED_AT_ONCE * IDS_RESERVED_AT_ONCE * size_of::<i64>())?;
+        ids.push(position as i64);
+    }
     Tensor::from_slice(&[ids.len()], &ids)
 }
 
 /// Where each position's element is, once the shards' parts have been concatenated.
 fn order_in_parts(
     along: &ShardedAxis,
-    positions: &[usize],
+    resolved: &Tensor,
     lengths: impl Iterator<Item = usize>,
 ) -> Result<Tensor> {
     let mut next: Vec<usize> =
         lengths.scan(0, |end, length| Some(std::mem::replace(end, *end + length))).collect();
-    id_vector(positions.iter().map(|&position| {
+    id_vector(positions_in(resolved).map(|position| {
         let next = &mut next[along.shard_of(position) as usize];
         std::mem::replace(next, *next + 1)
     }))
@@ -72,7 +86,8 @@ fn order_in_parts(
 
 pub(super) fn gather_part(along: &ShardedAxis, shard: u32, x: &Tensor, ids: &Tensor) -> Result<Outputs> {
     let held = along.range(shard);
-    let own = resolve(along, ids)?.into_iter().filter(|position| held.contains(position));
+    let resolved = resolve(along, ids)?;
+    let own = positions_in(&resolved).filter(|position| held.contains(position));
     Ok([kernels::gather(x, &id_vector(own.map(|position| position - held.start))?, along.axis)?].into())
 }
 
@@ -89,7 +104,8 @@ pub(super) fn take_part(along: &ShardedAxis, shard: u32, x: &Tensor, ids: &Tenso
     let fits = (0..whole.len()).all(|other| other == axis || whole[other] == ids.shape()[other]);
     ensure!(fits, "shapes {whole:?} and {:?} differ away from axis {axis}", ids.shape());
     let inner: usize = whole[axis + 1..].iter().product();
-    let own = resolve(along, ids)?.into_iter().enumerate().filter(|(_, position)| held.contains(position));
+    let resolved = resolve(along, ids)?;
+    let own = positions_in(&resolved).enumerate().filter(|(_, position)| held.contains(position));
     let offsets = own.map(|(flat, position)| {
         let outer = flat / (ids.shape()[axis] * inner);
         (outer * held.len() + position - held.start) * inner + flat % inner
@@ -115,10 +131,10 @@ pub(super) fn scatter_part(
     let wanted = [before, ids.shape(), after].concat();
     ensure!(values.shape() == wanted, "the values need shape {wanted:?}, not {:?}", values.shape());
     let values = values.reshaped(&[before, &[ids.len()], after].concat())?;
-    let own = resolve(along, ids)?.into_iter().enumerate().filter(|(_, position)| held.contains(position));
-    let (picks, positions): (Vec<usize>, Vec<usize>) = own.unzip();
-    let values = kernels::gather(&values, &id_vector(picks.into_iter())?, axis)?;
-    let positions = id_vector(positions.into_iter().map(|position| position - held.start))?;
+    let resolved = resolve(along, ids)?;
+    let own = || positions_in(&resolved).enumerate().filter(|(_, position)| held.contains(position));
+    let values = kernels::gather(&values, &id_vector(own().map(|(pick, _)| pick))?, axis)?;
+    let positions = id_vector(own().map(|(_, position)| position - held.start))?;
     Ok([kernels::scatter(x, &positions, &values, axis, scatter.add)?].into())
 }
 

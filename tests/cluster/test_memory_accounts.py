@@ -1,0 +1,236 @@
+"""Whatever a request sizes on a task is counted before it is allocated, so the task stays near its limit."""
+
+from __future__ import annotations
+
+import json
+import re
+import struct
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from known_issues import expect_fixed, known_issue
+from waiting import eventually
+
+import stepwise as sw
+from stepwise import _core
+
+MIB = 1 << 20
+LIMIT = 128 * MIB
+
+
+class Tasks:
+    """A cluster, one user's session, and the memory that the workers have taken since they began."""
+
+    def __init__(self, cluster: sw.LocalCluster):
+        self.cluster, self.session = cluster, cluster.session("greedy", user="mallory")
+        eventually(lambda: all(node.pid for node in cluster.nodes()))
+        self._before = {node.pid: self._peak(node.pid) for node in cluster.nodes() if node.role != "master"}
+
+    @staticmethod
+    def _peak(pid: int) -> int:
+        return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) << 10
+
+    def growth(self) -> int:
+        return max(self._peak(pid) - before for pid, before in self._before.items())
+
+
+@pytest.fixture
+def tasks(tmp_path: Path) -> Iterator[Tasks]:
+    memory = {"parameter_memory": "128MiB", "compute_memory": "128MiB"}
+    with sw.local(1, 1, machines=2, tls=True, read_roots=tmp_path, **memory) as cluster:
+        tasks = Tasks(cluster)
+        yield tasks
+        tasks.session.close(wait=False)
+
+
+def zero_ids(g: sw.Graph) -> sw.Tensor:
+    return sw.broadcast_to(g.constant(np.int32(0)), (g.input("count", (), "int64"),))
+
+
+def test_routing_a_lookups_ids_is_counted(tasks):
+    g = sw.Graph()
+    table = g.variable("table", (1000,), "bool", shards=2)
+    step = tasks.session.compile(table[zero_ids(g)].any())
+    assert not step.run({"count": 1_000_000}).value
+    # The ids fit in a task. An agent routes them, and has 1 GiB.
+    with pytest.raises(sw.StepFailed, match="does not fit in memory"):
+        step.run({"count": 30_000_000})
+    assert tasks.growth() < 1024 * MIB
+
+
+def test_dealing_out_a_scatter_takes_no_more_than_its_tensors(tasks):
+    g = sw.Graph()
+    table, ids = g.variable("table", (1000,), "bool", shards=2), zero_ids(g)
+    step = tasks.session.compile(None, table.scatter_assign(ids, ids == 0))
+    step.run({"count": 2_000_000})
+    with pytest.raises(sw.StepFailed, match="does not fit in memory"):
+        step.run({"count": 20_000_000})
+    assert tasks.growth() < 3 * LIMIT
+
+
+def test_a_batch_of_narrow_rows_takes_no_more_than_its_tensors(tasks, tmp_path):
+    count = 16_000_000
+    pq.write_table(pa.table({"x": np.ones(count, bool)}), tmp_path / "flags.parquet")
+    data = sw.data.parquet(sw.Graph(), "flags", tmp_path, {"x": "bool"}, count, window=count // 16)
+    with suppress(sw.StepFailed):
+        assert tasks.session.compile(data.batch()["x"].all()).run().value
+    assert tasks.growth() < 2 * LIMIT
+
+
+def write_one_part(session: sw.Session, shape: tuple[int, ...], values: np.ndarray, times: int) -> None:
+    """Runs a step that the Python API would not make, which writes one part so many times."""
+    session.read(sw.Graph().variable("flags", shape, "bool"), [0])
+    connection, upload = session._connection, 1
+    address, *_ = connection.call({"Upload": [upload, 10 * MIB]})["addresses"]
+    parts = [connection.native.upload_link(address, upload).send(range(len(values)), values)]
+    graph, source = _core.Graph(), (np.False_[...], json.dumps({"Upload": parts}))
+    variable = graph.declare("flags", ("bool", list(shape)), (1, 1), source, None, "")
+    operation = json.dumps({"Update": [variable, "ScatterUpload"]})
+    step = graph.prune([], [], [graph.add(operation, [], None, "")[0] for _ in range(times)])
+    compiled, *_ = connection.native.compile(step, '"cost"')
+    connection.native.run(compiled, "write", _core.Feeds(step, []))
+
+
+def test_many_writes_of_one_part_are_counted_before_they_are_read(tasks):
+    with pytest.raises(sw.StepFailed, match="task_memory"):
+        write_one_part(tasks.session, (1024, 32768), np.ones((15, 32768), bool), 1500)
+    assert tasks.growth() < 2 * LIMIT
+    tasks.session.write("flags", np.ones((1, 32768), bool), rows=[3])
+
+
+def test_a_part_of_empty_rows_is_refused_before_its_ids_are_listed(tasks):
+    with pytest.raises(sw.StepFailed, match="do not fit"):
+        write_one_part(tasks.session, (60_000_000,), np.zeros((60_000_000, 0), bool), 1)
+    assert tasks.growth() < 2 * LIMIT
+
+
+def compile_spread_write(session: sw.Session, rows: int, count: int) -> sw.CompiledStep:
+    """It writes so many flags of a new variable, evenly spaced from its input `first`."""
+    g = sw.Graph()
+    flags = g.variable("flags", (rows,), "bool", init=True)
+    with g.place(near=flags):
+        ids = sw.arange(count) * (rows // count) + g.input("first", (), "int64")
+        return session.compile(None, flags.scatter_assign(ids, ids < 0))
+
+
+def test_a_pinned_version_takes_memory_for_the_rows_that_it_keeps(tasks):
+    step = compile_spread_write(tasks.session, 64_000_000, 100)
+    for first in range(30):
+        tasks.session._connection.call("Pin")
+        step.run({"first": first})
+    assert tasks.growth() < 2 * LIMIT
+
+
+def test_a_write_is_charged_for_the_copy_that_each_pinned_version_takes(tasks):
+    g, session = sw.Graph(), tasks.session
+    table, count = g.variable("table", (1_000_000,), "int32"), g.input("count", (), "int64")
+    with g.place(near=table):
+        ids = sw.arange(count)
+        step = session.compile(None, table.scatter_add(ids, ids.astype("int32")))
+    pins = []
+    for _ in range(100):
+        pins.append(session._connection.call("Pin")[0])
+        step.run({"count": 1})
+    with pytest.raises(sw.StepFailed, match="task_memory"):
+        step.run({"count": 1_000_000})
+    for pin in pins:
+        session._connection.native.unpin(pin)
+
+    def fits() -> bool:
+        with suppress(sw.StepFailed):
+            return bool(step.run({"count": 1_000_000}))
+        return False
+
+    eventually(fits)
+    assert session.read(table, [999_999]).tolist() == [999_999]
+    assert tasks.growth() < 2 * LIMIT
+
+
+def test_warm_starts_take_turns_on_a_task(tasks):
+    shape, source = (30 * 1024, 256), tasks.session
+    source.compile(None, sw.Graph().variable("table", shape, init=1.0).add(1)).run()
+    source.save()
+    source.drop("table")
+    sessions = [tasks.cluster.session(f"trial-{number}", user="mallory") for number in range(24)]
+
+    def starts(session: sw.Session) -> bool:
+        table = sw.Graph().variable("table", shape, init=sw.init.from_checkpoint("greedy"))
+        with session, suppress(sw.PlacementError):
+            assert (session.read(table, [shape[0] - 1]) == 2).all()
+            return True
+        return False
+
+    with ThreadPoolExecutor(len(sessions)) as pool:
+        assert sum(pool.map(starts, sessions)) >= 2
+    assert tasks.growth() < 3 * LIMIT
+
+
+def test_a_source_that_is_loaded_in_windows_is_copied_exactly():
+    with sw.local(1, 0) as cluster, cluster.session("source") as source, cluster.session("copy") as copy:
+        shape, random = (300_000, 64), np.random.default_rng(0)
+        table = sw.Graph().variable("table", shape, init=sw.init.normal())
+        source.read(table, [0])
+        for rows in [np.arange(120_000, 140_000), np.arange(7, shape[0], 97), np.arange(131_000, 263_000, 3)]:
+            source.write(table, random.random((len(rows), 64), "float32"), rows=rows)
+            source.save()
+        same = sw.Graph().variable("table", shape, init=sw.init.from_checkpoint("source"))
+        assert np.array_equal(copy.read(same), source.read(table))
+
+
+def first_batch(session: sw.Session, folder: Path, column: object) -> sw.CompiledStep:
+    batch = sw.data.parquet(sw.Graph(), "data", folder, {"x": column}, 1, window=1).batch()
+    return session.compile(batch["x"])
+
+
+def test_a_page_is_counted_before_it_is_decompressed(tasks, tmp_path):
+    text = pa.table({"x": ["a" * (160 * MIB)]})
+    pq.write_table(text, tmp_path / "0.parquet", compression="zstd", use_dictionary=False)
+    with pytest.raises(sw.StepFailed, match=r"pages is too large.*task_memory"):
+        first_batch(tasks.session, tmp_path, sw.data.hashed(10)).run()
+    assert tasks.growth() < LIMIT
+
+
+def test_a_footer_is_counted_before_it_is_read(tasks, tmp_path):
+    pq.write_table(pa.table({"x": [1]}), path := tmp_path / "0.parquet")
+    step = first_batch(tasks.session, tmp_path, "int64")
+    with path.open("r+b") as file:
+        file.seek(200 * MIB)
+        file.write(struct.pack("<I", 190 * MIB) + b"PAR1")
+    with pytest.raises(sw.StepFailed, match=r"footer is too large.*task_memory"):
+        step.run()
+    assert tasks.growth() < LIMIT
+
+
+@known_issue("parquet_pages_escape_task_memory")
+def test_a_row_of_very_many_values_is_counted_before_it_is_decoded(tasks, tmp_path):
+    count = 25_000_000
+    row = pa.ListArray.from_arrays([0, count], np.zeros(count, "int64"))
+    pq.write_table(pa.table({"x": row}), tmp_path / "0.parquet")
+    with suppress(sw.StepFailed):
+        first_batch(tasks.session, tmp_path, sw.data.padded(1, "int64")).run()
+    expect_fixed(tasks.growth() < 2 * LIMIT, f"a task grew by {tasks.growth() // MIB} MiB")
+
+
+@known_issue("marks_of_changed_rows_escape_task_memory")
+def test_the_marks_of_a_shards_changed_rows_are_counted(tasks):
+    with suppress(sw.StepFailed, sw.PlacementError):
+        step = compile_spread_write(tasks.session, 115_000_000, 5000)
+        for first in range(6):
+            step.run({"first": first})
+            tasks.session.save()
+    expect_fixed(tasks.growth() < LIMIT * 5 // 4, f"a task grew by {tasks.growth() // MIB} MiB")
+
+
+@known_issue("reads_escape_task_memory")
+def test_the_answers_to_reads_are_counted(tasks):
+    table = sw.Graph().variable("table", (112, MIB // 4), init=1.0)
+    tasks.session.read(table, [0])
+    with suppress(sw.Overloaded), ThreadPoolExecutor(32) as pool:
+        list(pool.map(lambda _: len(tasks.session.read(table, [0] * 8)), range(96)))
+    expect_fixed(tasks.growth() < LIMIT * 5 // 4, f"a task grew by {tasks.growth() // MIB} MiB")
