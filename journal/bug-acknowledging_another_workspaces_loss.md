@@ -7,8 +7,8 @@ its session was never told of a loss of its own.
 for.
 
 **Fix.** A `Loss` has its workspace's name and folder, and `acknowledge` raises `InvalidRequest` for another's. The leader also refuses a
-generation that the workspace has not had. Workspaces of two clusters can have the same name and folder, and between those only the second
-check applies.
+generation that the workspace has not had. Workspaces of two clusters can have the same name and folder, so
+[the store counts too](bug-acknowledging_a_loss_of_another_cluster.md).
 
 **Test.** `test_another_workspaces_loss_cannot_hide_a_sessions_own` in `tests/client/test_losses.py`, and the coordinator's
 `a_loss_that_the_workspace_has_not_had_cannot_be_acknowledged`.

@@ -7,8 +7,8 @@ and 150 of 200 rows were never trained on.
 
 **Fix.** Their identity now has a sample of up to 16 files: the whole of one up to 1 MiB, and of a larger one the last 64 KiB of each column
 in its first row group. A sample cannot prove that files are the same, so `fit` also warns when it reads on in files that have moved. The
-check inside each step is as it was, because changing the graph would keep a run of release 0.2 from resuming. So only `fit` sees the
-sample.
+check inside each step is as it was, because changing the graph would keep a run of release 0.2 from resuming. So
+[the client compares the sample](bug-look_alike_files_pass_a_resumed_loop_and_a_plain_step.md).
 
 **Test.** `test_new_files_with_the_footers_of_unfinished_ones_begin_at_their_first_batch` and
 `test_files_that_have_been_copied_are_read_on_with_a_warning`, in `tests/client/test_fit_recovery.py`.

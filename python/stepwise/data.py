@@ -311,11 +311,9 @@ class Dataset:
         """Restarts if the position was counted in other files. A step for that has its key in `prefix`."""
         position, last, this = int(session.read(self.position)), self._last_pass(session), self._pass()
         has_ended = 0 <= last.steps <= position
-        # Release 0.2 took no sample.
-        is_alike = last.contents in (this.contents, _hash(self._footers()))
         # New files can have the old ones' footers and sample. So files that have moved count as the same only
         # while there is still some of them to read.
-        if not is_alike or (has_ended and has_moved):
+        if not self._is_alike(last) or (has_ended and has_moved):
             if 0 < position < last.steps:
                 warnings.warn(
                     f"dataset {self.name!r} has new files, and begins at their first batch. The files before "
@@ -334,6 +332,15 @@ class Dataset:
             )
         if last.order == this.order and last != this:
             self._record(session, None, f"{prefix}begin-{secrets.token_hex(4)}")
+
+    def _is_alike(self, last: _Pass) -> bool:
+        # Release 0.2 took no sample.
+        return last.contents in (self._pass().contents, _hash(self._footers()))
+
+    def _is_lookalike(self, session: Session) -> bool:
+        """Whether the position was counted in files that only the sample tells from these."""
+        last = self._last_pass(session)
+        return last.order == self._pass().order and not self._is_alike(last)
 
     def _remaining(self, session: Session) -> int | None:
         """How many of its batches are left, or None if the position is another order's or they never end."""
@@ -379,16 +386,19 @@ class Dataset:
             order = self._graph.variable(
                 f"{self.name}/order", len(_Pass._fields), "int64", np.array(self._pass()), trainable=False
             )
-        changed = (
-            f"the files, batch size, replicas, window or seed of dataset {self.name!r} are not those that "
-            "its position was counted in; `restart(session)` begins it afresh, as `sw.fit` does for new files"
-        )
+        changed = self._changed()
         with self._graph.place():
             position = pure("check", order[:1] == self._pass().order, self.position, message=changed)
             if self.steps is not None:
                 ended = f"the dataset {self.name!r} has ended, after {self.epochs} epoch(s)"
                 position = pure("check", position < self.steps, position, message=ended)
         return position
+
+    def _changed(self) -> str:
+        return (
+            f"the files, batch size, replicas, window or seed of dataset {self.name!r} are not those that "
+            "its position was counted in; `restart(session)` begins it afresh, as `sw.fit` does for new files"
+        )
 
     def _pass(self) -> _Pass:
         return _Pass(

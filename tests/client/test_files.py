@@ -64,6 +64,12 @@ def test_a_data_folder_that_is_moved_takes_its_own_store_along(tmp_path):
     assert train_once(data=tmp_path / "new") == str(tmp_path / "new" / "store")
 
 
+def test_a_copy_of_a_data_folder_has_its_own_store_even_if_that_was_named(tmp_path):
+    train_once(data=tmp_path / "old", store=tmp_path / "old" / "store")
+    shutil.copytree(tmp_path / "old", tmp_path / "new")
+    assert train_once(data=tmp_path / "new") == str(tmp_path / "new" / "store")
+
+
 def test_a_local_cluster_that_had_tls_keeps_it(tmp_path):
     train_once(data=tmp_path, tls=True)
     with sw.local(1, 1, data=tmp_path) as cluster:

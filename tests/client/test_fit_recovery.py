@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 from waiting import eventually
 
 import stepwise as sw
@@ -61,10 +62,18 @@ def crash():
     raise Crash
 
 
-def counting(session, folder, name="seen", rows=ROWS):
+def wipe_log(cluster):
+    (master,) = cluster.nodes("master")
+    os.kill(master.pid, signal.SIGKILL)
+    eventually(lambda: cluster.nodes("master")[0].pid is None)
+    shutil.rmtree(master.data)
+    cluster.restart(master)
+
+
+def counting(session, folder, name="seen", rows=ROWS, **options):
     """A step that counts how often it has seen each id, and its dataset."""
     g = sw.Graph()
-    data = sw.data.parquet(g, "data", folder, {"id": "int64"}, rows // 20, seed=1)
+    data = sw.data.parquet(g, "data", folder, {"id": "int64"}, rows // 20, seed=1, **options)
     return session.compile(
         updates=g.variable(name, (rows,), "int64").scatter_add(data.batch()["id"], 1)
     ), data
@@ -122,18 +131,10 @@ def test_it_raises_the_loss_of_a_step_from_before_it(cluster, folder, when):
 @pytest.mark.parametrize("saves", [True, False])
 def test_the_loss_of_the_log_does_not_hide_that_of_a_write_before_it(saves):
     with sw.local(1, 1, machines=2) as cluster, cluster.session(run="night") as session:
-
-        def wipe():
-            (master,) = cluster.nodes("master")
-            os.kill(master.pid, signal.SIGKILL)
-            eventually(lambda: cluster.nodes("master")[0].pid is None)
-            shutil.rmtree(master.data)
-            cluster.restart(master)
-
         step = adding(session)
         session.write("total", 1000)
         with contextlib.nullcontext() if saves else pytest.raises(sw.StepsLost, match="before this loop"):
-            sw.fit(step, 30, 1, 1000 if saves else None, on_result=once(5, wipe))
+            sw.fit(step, 30, 1, 1000 if saves else None, on_result=once(5, lambda: wipe_log(cluster)))
         assert not saves or session.read("total") == 1030
 
 
@@ -237,3 +238,107 @@ def test_a_paused_program_accepts_the_skip_that_its_successor_made(cluster, fold
             return report.steps, report.skipped_batches, session.read("total")
 
     assert program(on_result=once(2, lambda: program(steps=10))) == program() == (19, [5], 190)
+
+
+@pytest.mark.parametrize("when", ["during", "before"])
+def test_it_raises_the_loss_of_a_step_between_two_calls_of_one_loop(cluster, folder, when):
+    with cluster.session(folder.name) as session, cluster.session(folder.name) as operator:
+        step = adding(session)
+        checkpoint = sw.fit(step, 10, name="train").checkpoint
+        session.write("total", 1000)
+        roll_back = once(12, lambda: operator.restore(checkpoint))
+        if when == "before":
+            roll_back(12, None)
+        for _ in range(2):
+            with pytest.raises(sw.StepsLost, match="from before this loop") as lost:
+                sw.fit(step, 20, name="train", on_result=roll_back)
+        session.acknowledge(lost.value)
+        session.write("total", 1000)
+        assert sw.fit(step, 20, name="train").steps == 20 and session.read("total") == 1010
+
+
+def descending(session):
+    loss = -sw.Graph().variable("weight", ())
+    return session.compile(loss, sw.optim.SGD(1).minimize(loss))
+
+
+@pytest.mark.parametrize("how", ["dropped", "assigned"])
+def test_it_does_not_carry_on_from_weights_that_were_set_back_in_another_way(cluster, folder, how):
+    with cluster.session(folder.name, run="night") as session:
+        sw.fit(descending(session), 30, steps=6)
+    with cluster.session(folder.name, run="night") as session:
+        if how == "dropped":
+            session.drop("weight")
+        else:
+            session.compile(updates=sw.Graph().variable("weight", ()).assign(0)).run()
+        with pytest.raises(sw.InvalidRequest, match="has replaced 'weight'"):
+            sw.fit(descending(session), 30)
+
+
+@pytest.mark.parametrize("how", ["undone write", "undone drop", "reset of a counter"])
+def test_it_carries_on_after_a_change_that_leaves_its_training_in_place(cluster, folder, how):
+    with cluster.session(folder.name, run="night") as session:
+        checkpoint = sw.fit(adding(session), 30, steps=6).checkpoint
+    with cluster.session(folder.name, run="night") as session:
+        if how == "reset of a counter":
+            session.compile(updates=sw.Graph().variable("total", (), "int64").assign(6)).run()
+        else:
+            session.drop("total") if how == "undone drop" else session.write("total", 0)
+            session.restore(checkpoint)
+        assert sw.fit(adding(session), 30).resumed_from == 6 and session.read("total") == 30
+
+
+def test_files_that_were_overwritten_with_the_same_footers_are_not_taken_for_done(cluster, folder):
+    def night(clicked):
+        shutil.rmtree(folder, ignore_errors=True)
+        write(folder, id=np.arange(ROWS), clicked=np.arange(ROWS) % 2 == clicked)
+        with cluster.session(folder.name, run="night") as session:
+            sw.fit(*counting(session, folder, compare_times=False))
+
+    night(0)
+    with pytest.raises(sw.KeyConflict, match="other contents"):
+        night(1)
+
+
+def test_a_plain_step_refuses_new_files_with_the_footers_of_unfinished_ones(session, folder):
+    def night(name, clicked):
+        write(folder / name, id=np.arange(ROWS), clicked=np.arange(ROWS) % 2 == clicked)
+        return counting(session, folder / name, name)
+
+    night("monday", 0)[0].run()
+    step, data = night("tuesday", 1)
+    for attempt in (step.run, lambda: step.submit().result()):
+        with pytest.raises(sw.StepFailed, match="not those that its position was counted in"):
+            attempt()
+    data.restart(session)
+    for _ in range(data.steps):
+        step.run()
+    assert (session.read("tuesday") == 1).all()
+
+
+@known_issue("paused_twin_trains_on_rows_of_a_replayed_restart")
+def test_a_paused_program_takes_no_rows_while_its_successor_repeats_a_restart(cluster, folder):
+    write(folder, id=np.arange(ROWS))
+    with cluster.session(folder.name, run="night") as twin, cluster.session(folder.name, run="night") as new:
+        paused, successor = counting(twin, folder), counting(new, folder)
+
+        def first_pass(step, data):
+            sw.fit(step, data)
+            data.restart(step.session)
+
+        first_pass(*paused)
+        sw.fit(*paused, 1, on_result=once(5, lambda: first_pass(*successor)))
+        sw.fit(*successor)
+        expect_fixed((new.read("seen") == 2).all(), "some rows were trained on three times")
+
+
+@known_issue("fit_accepts_an_inexact_loss_of_an_earlier_programs_write")
+def test_the_loss_of_the_log_does_not_hide_that_of_an_earlier_programs_write():
+    with sw.local(1, 1, machines=2) as cluster:
+        with cluster.session(run="night") as session:
+            adding(session)
+            session.write("total", 1000)
+        wipe_log(cluster)
+        with cluster.session(run="night") as session, contextlib.suppress(sw.StepsLost):
+            sw.fit(adding(session), 30)
+            expect_fixed(session.read("total") == 1030, "it trained on without the write")

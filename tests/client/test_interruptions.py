@@ -79,6 +79,15 @@ def test_a_signals_handler_may_make_calls_while_the_program_holds_a_futures_lock
         assert isinstance(future.exception(PATIENCE_SECONDS), sw.Cancelled)
 
 
+def test_a_signals_handler_may_wait_for_a_save_with_the_standard_library(cluster):
+    with cluster.session("handler-wait") as session:
+        future = counting(session).submit(ENDLESS)
+        with future._condition:
+            future._ask_to_stop()
+            assert concurrent.futures.wait([session.start_save()], PATIENCE_SECONDS).done
+        assert isinstance(future.exception(PATIENCE_SECONDS), sw.Cancelled)
+
+
 @contextlib.contextmanager
 def as_a_step_returns(handler):
     """Calls `handler` where Python would call that of a signal which came while a serial step computed."""

@@ -1,6 +1,7 @@
 """What a session is told of rollbacks and of its history is true, and is of its own workspace."""
 
 import pytest
+from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 from stepwise._session import control
@@ -115,3 +116,50 @@ def test_no_step_overtakes_one_whose_variant_could_not_be_compiled(cluster, monk
         assert all(isinstance(future.exception(), sw.Unavailable) for future in reversed(futures))
         step.run({digit: 1}), step.run({"x": 2})
         assert session.read(digits) == 12
+
+
+def test_a_loss_of_a_namesake_on_another_cluster_cannot_be_acknowledged():
+    with sw.local(1, 1) as first, sw.local(1, 1) as second:
+        here, there, operator = first.session(), second.session(), second.session()
+        loss = here.restore(here.save())
+        operator.restore(operator.save())
+        with pytest.raises(sw.InvalidRequest, match="not this workspace's"):
+            there.acknowledge(loss)
+        with pytest.raises(sw.StepsLost):
+            there.save()
+
+
+def test_a_retry_whose_variant_cannot_be_compiled_is_not_told_that_it_was_not_applied(cluster, monkeypatch):
+    g = sw.Graph()
+    amount = g.input("x", (), "int64") + 0
+    update = g.variable("total", (), "int64").add(amount)
+
+    def unavailable(*_):
+        raise sw.Unavailable("a shard is away")
+
+    with cluster.session("retry", run="night") as session:
+        session.compile(updates=update).run({amount: 1}, "first")
+    with cluster.session("retry", run="night") as session:
+        step = session.compile(updates=update)
+        with monkeypatch.context() as outage:
+            outage.setattr(session, "_compile", unavailable)
+            for attempt in (step.run, lambda *arguments: step.submit(*arguments).result()):
+                with pytest.raises(sw.OutcomeUnknown) as unknown:
+                    attempt({amount: 1}, "first")
+        step.run({amount: 1}, unknown.value.key)
+        assert session.read("total") == 1
+
+
+@known_issue("replay_uses_the_successor_of_an_unsaved_variable")
+def test_a_step_that_is_run_again_does_not_use_a_variable_that_was_made_after_it(cluster):
+    with cluster.session("successor") as session:
+        g = sw.Graph()
+        session.read(total := g.variable("total", (), "int64"))
+        checkpoint = session.save()
+        step = session.compile(updates=total.add(g.variable("amount", (), "int64", init=1)))
+        step.run(key="first")
+        session.drop("amount")
+        session.read(sw.Graph().variable("amount", (), "int64", init=100))
+        assert session.restore(checkpoint).keys_to_redo == ["first"]
+        step.run(key="first")
+        expect_fixed(session.read(total) == 1, "the step added the later variable")

@@ -386,6 +386,7 @@ impl WorkspaceState {
     pub fn losses_since(
         &self,
         acknowledged: Generation,
+        folder: &str,
         to_redo: impl Fn(RunId, &Series) -> Vec<Range<u64>>,
     ) -> Vec<Loss> {
         let losses = self.metadata.losses.iter().filter(|loss| loss.generation > acknowledged);
@@ -398,7 +399,7 @@ impl WorkspaceState {
             let packed: Vec<_> = packed.collect();
             Loss {
                 workspace: self.metadata.name.clone(),
-                folder: self.metadata.folder.clone(),
+                folder: folder.into(),
                 brought_back: packed
                     .iter()
                     .flat_map(LostStretch::steps)

@@ -272,6 +272,15 @@ pub struct WorkspaceIdentity {
     pub folder: String,
     /// The cluster that runs it.
     pub cluster: ClusterId,
+    /// The store that has the folder. Two clusters with stores of their own can give out the same folder.
+    pub store: Option<crate::StoreId>,
+}
+
+impl WorkspaceIdentity {
+    /// What a [`Loss`] of this workspace has as its folder. It outlasts the loss of the masters' log.
+    pub fn qualified_folder(&self) -> String {
+        format!("{:016x}/{}", self.store.map_or(0, |store| store.0), self.folder)
+    }
 }
 
 impl Open {
@@ -510,7 +519,7 @@ pub struct SaveProgress {
 pub struct Loss {
     /// The name of the workspace that rolled back.
     pub workspace: String,
-    /// Its folder in the store, which tells it from any other that has had that name.
+    /// Its [store and folder](WorkspaceIdentity::qualified_folder), which tell it from any other that has had that name.
     pub folder: String,
     /// The generation that it began.
     pub generation: Generation,

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use stepwise_graph::ops::{Cond, Scan, While};
 use stepwise_graph::{
     Constraint, Context, Gradient, Graph, GraphError, Import, ImportSource, Initializer, NodeId, Op, Origin,
-    Pure, Region, Step, Value, Variable, VariableRef,
+    Pure, Region, Step, UpdateKind, Value, Variable, VariableRef,
 };
 
 use crate::convert::to_tensor;
@@ -286,6 +286,16 @@ impl PyStep {
     }
 }
 
+impl PyStep {
+    /// The variable that each of some operations names.
+    fn variables_of(&self, is_wanted: impl Fn(&Op) -> bool) -> Vec<&str> {
+        let graph = &self.step.graph;
+        let named =
+            graph.nodes().iter().filter(|node| is_wanted(&node.op)).filter_map(|node| node.op.variable());
+        named.map(|variable| &*graph.variables()[variable.index()].name).collect()
+    }
+}
+
 #[pymethods]
 impl PyStep {
     /// How many nodes it has, counting a replicated one once.
@@ -310,12 +320,17 @@ impl PyStep {
 
     /// The name of the variable that each of its updates changes.
     fn updated_variables(&self) -> Vec<&str> {
-        let graph = &self.step.graph;
-        let updated = graph.nodes().iter().filter_map(|node| match node.op {
-            Op::Update(variable, _) => Some(&*graph.variables()[variable.index()].name),
-            _ => None,
-        });
-        updated.collect()
+        self.variables_of(|op| matches!(op, Op::Update(..)))
+    }
+
+    /// The variables that it assigns, whole or by rows.
+    fn assigned_variables(&self) -> Vec<&str> {
+        self.variables_of(|op| matches!(op, Op::Update(_, UpdateKind::Assign | UpdateKind::ScatterAssign)))
+    }
+
+    /// The variables that it reads, whole or by rows.
+    fn read_variables(&self) -> Vec<&str> {
+        self.variables_of(|op| matches!(op, Op::Read(_) | Op::Lookup(_)))
     }
 
     /// Each variable's name and shards, and each node's name and line.

@@ -341,10 +341,11 @@ class Loop:
             session.acknowledge(self.unacknowledged)
             self.unacknowledged = None
         if self.reached is None:
-            start.check_writes()
+            start.check_writes(history)
             start.secure(history, self.saver)
         if self.step._datasets():
             start.position_datasets(history)
+            start.check_files(history)
         standing = self.batches.count_done(self._committed)
         if self.reached is None:
             self._check_is_same_work(standing)

@@ -9,7 +9,7 @@ from stepwise._fit.saves import Saver
 from stepwise._fit.skips import SKIPPED
 from stepwise._session.records import Commit
 from stepwise._session.step import CompiledStep
-from stepwise.errors import InvalidRequest, Loss
+from stepwise.errors import InvalidRequest, KeyConflict, Loss
 
 
 def index_in(key: str, prefix: str) -> int | None:
@@ -27,19 +27,25 @@ class Start:
         notes = self._session._notes
         # A program that is run again repeats what it did between its loops, but not what a callback did.
         self._is_rerun = self._last_batch > 0 and prefix not in notes.loops and not is_nested
-        before = itertools.takewhile(lambda commit: not commit.key.startswith(prefix), history)
-        self._needed = {commit.step for commit in list(before)[-1:]}
+        before = list(itertools.takewhile(lambda commit: not commit.key.startswith(prefix), history))
+        # The program may also have run steps since an earlier call of this loop.
+        since = [commit for commit in history[-1:] if not commit.key.startswith(prefix)]
+        self._needed = {commit.step for commit in before[-1:] + since}
         # The history lacks this step if a loss that the session has yet to hear of has undone it.
         acknowledged, newest, key = notes.newest
-        is_new = prefix not in notes.loops and not key.startswith(prefix)
-        if newest and acknowledged == notes.acknowledged and is_new:
+        if newest and acknowledged == notes.acknowledged and not key.startswith(prefix):
             self._needed.add(newest)
         self.has_undone_restart = False
         """Whether it has put back a position that this session's program had restarted."""
 
     def is_lost(self, history: list[Commit], losses: list[Loss]) -> bool:
         """Whether these losses, which left this history, undid a step from before the loop."""
+        notes = self._session._notes
         if not self._needed.issubset(commit.step for commit in history):
+            notes.refused[self._prefix] = max(loss.generation for loss in losses)
+            return True
+        # An earlier call found so, and the program has not acknowledged that.
+        if notes.refused.get(self._prefix, 0) > notes.acknowledged:
             return True
         # An earlier session of the run may have run steps that were gone before this call looked.
         has_begun = self._last_batch_in(history) > 0
@@ -55,16 +61,39 @@ class Start:
         if self._needed:
             saver.save_first(max(self._needed), {commit.step for commit in history})
 
-    def check_writes(self) -> None:
+    def check_writes(self, history: list[Commit]) -> None:
         """Refuses, once, to carry on from variables that the program has set back by being run again."""
-        writes, updated = self._session._notes.writes, self._step._plain.built.native.updated_variables()
-        names = [name for name in updated if self._is_rerun and writes.pop(name, 0) > self._last_batch]
-        if names:
+        if self._is_rerun and (names := self._take_replaced(history)):
             raise InvalidRequest(
-                f"session.write has replaced {', '.join(map(repr, names))} since the loop '{self._prefix}' "
+                f"this session has replaced {', '.join(map(repr, names))} since the loop '{self._prefix}' "
                 "trained on it, so carrying on would leave that training out. Restore a checkpoint, and "
-                "write only when the run first starts. If the write is meant, call fit again"
+                "write, assign or drop only when the run first starts. If the change is meant, call fit again"
             )
+
+    def _take_replaced(self, history: list[Commit]) -> list[str]:
+        """The loop's variables that the session has set since the last batch. The session forgets that."""
+        notes, built = self._session._notes, self._step._plain.built
+        assert built.graph is not None, "the step trains"
+        later = {commit.step for commit in history if commit.step > self._last_batch}
+        read, names = set(built.native.read_variables()), []
+        for name in dict.fromkeys(built.native.updated_variables()):
+            # A step that resets a counter or a metric before each loop leaves no training out.
+            is_weight = name in read and built.graph.variables[name].trainable
+            steps = {notes.writes.pop(name, 0), notes.assignments.pop(name, 0) if is_weight else 0}
+            if name in notes.drops or steps & later:
+                names.append(name)
+        notes.drops.difference_update(names)
+        return names
+
+    def check_files(self, history: list[Commit]) -> None:
+        """Refuses to carry on in files that were replaced by others of the same names and footers."""
+        for dataset in self._step._datasets() if self._last_batch_in(history) else ():
+            if dataset._is_lookalike(self._session):
+                raise KeyConflict(
+                    f"the loop '{self._prefix}' has read files like those of {dataset!r}, but with other "
+                    "contents: give this loop, or its run, a name of its own",
+                    f"{self._prefix}0",
+                )
 
     def position_datasets(self, history: list[Commit]) -> None:
         """Puts each dataset where the loop's next batch is. It is repeated after a rollback."""

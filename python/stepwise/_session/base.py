@@ -58,6 +58,7 @@ class Session(ABC):
         self._token = secrets.token_hex(5)
         self._made_up_keys = itertools.count()
         self._notes = Notes()
+        self._is_named = run is not None
         self.workspace = workspace
         """The name of its workspace."""
         self.run: str = _RunName(f"unnamed-{self._token}" if run is None else run)
@@ -223,6 +224,9 @@ class Session(ABC):
                 raise InvalidRequest(f"the loss is not this workspace's, but another's: {loss.workspace!r}")
         self._notes.tell_listeners(losses)
         self._acknowledge(error.generation)
+        for loss in losses:
+            if loss.generation > self._notes.acknowledged:
+                self._notes.drops.difference_update(loss.undone_drops)
         self._notes.acknowledged = max(self._notes.acknowledged, error.generation)
 
     @abstractmethod
@@ -246,7 +250,8 @@ class Session(ABC):
 
         A rollback that undoes one of those steps brings it back, and names it in `Loss.undone_drops`.
         """
-        self._drop(name_of(variable))
+        self._drop(name := name_of(variable))
+        self._notes.drops.add(name)
 
     @abstractmethod
     def drop_workspace(self) -> None:

@@ -21,6 +21,12 @@ class Notes:
     """What it had acknowledged when it submitted its newest step to commit, and that step and its key."""
     writes: dict[str, int] = field(default_factory=dict)
     """The last step in which `session.write` set each variable."""
+    assignments: dict[str, int] = field(default_factory=dict)
+    """The last step of any kind that assigned to each variable without reading it."""
+    drops: set[str] = field(default_factory=set)
+    """The variables that it has dropped, unless a loss that it has acknowledged brought them back."""
+    refused: dict[str, int] = field(default_factory=dict)
+    """For a loop's prefix, the generation of the last loss that undid steps from before that loop."""
     restarts: Counter[str] = field(default_factory=Counter)
     """How often the program has restarted each dataset."""
     loops: set[str] = field(default_factory=set)

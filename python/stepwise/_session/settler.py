@@ -23,12 +23,14 @@ class Settler:
     """Settles futures in order on one thread. Users' callbacks run on another, so they may wait for any call.
 
     The first thread needs each future's lock. A signal's handler may interrupt the code that holds that lock,
-    and then make a call of its own. So whoever waits for a call settles it, if that thread is stuck.
+    and then make a call of its own. So a future whose lock is not to be had is left to a thread of its own.
+    The handler may keep a waiter's lock too, so whoever waits for a call settles it if the first is stuck.
     """
 
     def __init__(self, native: _core.Connection) -> None:
         self._native = native
         self._busy_since: float | None = None
+        self._set_aside: list[threading.Thread] = []
         self._callbacks: queue.SimpleQueue[tuple[Future, Callbacks] | None] = queue.SimpleQueue()
         self._settling = threading.Thread(target=self._settle_all, name="stepwise-futures", daemon=True)
         self._calling = threading.Thread(target=self._call_all, name="stepwise-callbacks", daemon=True)
@@ -59,14 +61,26 @@ class Settler:
     def _settle_all(self) -> None:
         while self._settle_in_turn(self._native.finished()):
             pass
+        self._busy_since = time.monotonic()
+        for thread in self._set_aside:
+            thread.join()
+        self._busy_since = None
         self._callbacks.put(None)
 
     def _settle_in_turn(self, finished: tuple[Any, ...] | None) -> bool:
-        self._busy_since = time.monotonic()
-        try:
-            return self._settle(finished)
-        finally:
-            self._busy_since = None
+        if finished is None:
+            return False
+        self._busy_since, lock = time.monotonic(), finished[0]._condition
+        if lock.acquire(timeout=STUCK_SECONDS):
+            try:
+                self._settle(finished)
+            finally:
+                lock.release()
+        else:
+            self._set_aside.append(threading.Thread(target=self._settle, args=(finished,), daemon=True))
+            self._set_aside[-1].start()
+        self._busy_since = None
+        return True
 
     def _settle(self, finished: tuple[Any, ...] | None) -> bool:
         if finished is not None:

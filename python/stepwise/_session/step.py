@@ -17,7 +17,7 @@ from stepwise._graph.update import flatten_effects
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Explanation, Form, Result
-from stepwise.errors import Error
+from stepwise.errors import Error, OutcomeUnknown, Overloaded, StepFailed, StepsLost, Unavailable
 
 if TYPE_CHECKING:
     from stepwise._session.base import Session
@@ -40,6 +40,7 @@ class Variant:
 
     def __init__(self, session: Session, built: BuiltStep, placer: str) -> None:
         self.built = built
+        self.overwritten = set(built.native.assigned_variables()).difference(built.native.read_variables())
         self.handle, self.explanation = session._compile(built, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
         side_effects = () if built.graph is None else built.graph._side_effects
@@ -71,6 +72,7 @@ class CompiledStep:
         self._fed = (feed,) if isinstance(feed, (Tensor, str)) else tuple(feed)
         self._plain = self._compile(self._fed)
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
+        self._lookalikes = self._find_lookalikes()
 
     def run(self, feeds: Feeds | None = None, key: str | None = None, timeout: float | None = None) -> Result:
         """Runs the step and waits for it to commit.
@@ -81,11 +83,12 @@ class CompiledStep:
         After `timeout` seconds the step is cancelled and raises `sw.Cancelled`, unless it commits first.
         Ctrl-C cancels it too, but does not wait to learn which happened.
         """
+        given, key = key, self.session._key(key)
+        work = self._prepare_for(feeds, given)
         if timeout is not None:
-            return wait_or_cancel(self._submit(self._prepare(feeds), self.session._key(key)), timeout)
-        key, (variant, copied) = self.session._key(key), self._prepare(feeds)
-        finish = self._finisher(variant, key)
-        return finish(self.session._run(variant.handle, key, copied))
+            return wait_or_cancel(self._submit(work, key), timeout)
+        finish = self._finisher(work.variant, key)
+        return finish(self.session._run(work.variant.handle, key, work.feeds))
 
     def submit(self, feeds: Feeds | None = None, key: str | None = None) -> Future[Result]:
         """Like `run`, but returns at once unless hundreds of the session's steps are already waiting.
@@ -95,9 +98,9 @@ class CompiledStep:
         of those failures; so retries keep their order. A `PlacementError` counts as such a failure.
         `future.cancel()` takes the step back.
         """
-        key = self.session._key(key)
+        given, key = key, self.session._key(key)
         try:
-            return self._submit(self._prepare(feeds), key)
+            return self._submit(self._prepare_for(feeds, given), key)
         except Error as error:
             return self.session._refuse(key, error)
 
@@ -181,12 +184,39 @@ class CompiledStep:
             if data._batch and data.position.name in updated
         ]
 
+    def _find_lookalikes(self) -> list[Dataset]:
+        """The datasets whose position may have been counted in other files with the same footers."""
+        read = self._plain.built.native.read_variables()
+        datasets = [data for data in self._datasets() if f"{data.name}/order" in read]
+        try:
+            return [data for data in datasets if data._is_lookalike(self.session)]
+        except StepsLost:
+            return datasets
+
+    def _check_files(self) -> None:
+        """The step's own check of its datasets' files sees only their footers."""
+        if self._lookalikes:
+            self._lookalikes = [data for data in self._lookalikes if data._is_lookalike(self.session)]
+        if self._lookalikes:
+            raise StepFailed(self._lookalikes[0]._changed(), "check")
+
     def _explanation(self) -> Explanation:
         self._plain.explanation = self.session._explain(self._plain.handle) or self._plain.explanation
         return self._plain.explanation
 
     def _compile(self, fed: Iterable[Any]) -> Variant:
         return Variant(self.session, build_step(self._fetch, self._updates, fed), self._placer)
+
+    def _prepare_for(self, feeds: Feeds | None, key: str | None) -> Work:
+        """Prepares one of the user's own steps. Its key may have committed in another session of the run."""
+        try:
+            self._check_files()
+            return self._prepare(feeds)
+        except (Unavailable, Overloaded) as error:
+            if key is None or not self.session._is_named:
+                raise
+            message = f"the step could not be sent, so it is not known if {key!r} has committed: {error}"
+            raise OutcomeUnknown(message, key) from error
 
     def _prepare(self, feeds: Feeds | None) -> Work:
         feeds = {} if feeds is None else feeds
@@ -213,6 +243,8 @@ class CompiledStep:
 
         def finish(committed: Committed) -> Result:
             notes.newest = max(notes.newest, (acknowledged, committed[0], key))
+            for name in variant.overwritten:
+                notes.assignments[name] = max(notes.assignments.get(name, 0), committed[0])
             fetches = dict(zip(variant.built.fetch_keys, committed[1], strict=True))
             return Result(committed[0], key, time.perf_counter() - start, fetches, self._form)
 

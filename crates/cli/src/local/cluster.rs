@@ -293,6 +293,8 @@ fn settle_record(
         }
         record.masters = (0..options.masters).map(|_| ports.any()).collect::<anyhow::Result<_>>()?;
     }
+    // A copy of the data folder must not go on using the original's store.
+    record.store.take_if(|store| folder.is_own_store(store));
     folder.write_record(&record)?;
     Ok(record)
 }

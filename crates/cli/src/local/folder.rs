@@ -84,6 +84,12 @@ impl Folder {
         Ok(elsewhere.unwrap_or_else(|| self.0.join("store").display().to_string()))
     }
 
+    /// Whether a location is the folder's own `store/`, by any path.
+    pub(super) fn is_own_store(&self, store: &str) -> bool {
+        let own = fs::canonicalize(self.0.join("store"));
+        own.is_ok_and(|own| fs::canonicalize(store).is_ok_and(|store| store == own))
+    }
+
     /// Makes the credentials if there are none, and gives the nodes' folder.
     pub(super) fn ensure_credentials(&self) -> anyhow::Result<PathBuf> {
         let (root, draft) = (self.0.join("credentials"), self.0.join("credentials.new"));

@@ -195,7 +195,7 @@ impl Client {
 
     /// See [`Session::folder`].
     pub fn folder(&self) -> Option<String> {
-        self.0.lock().session.folder().map(Into::into)
+        self.0.lock().session.folder()
     }
 
     /// Ends the session. Unanswered and later calls fail at once.

@@ -143,9 +143,9 @@ impl Session {
         self.calls.streak()
     }
 
-    /// Its workspace's folder in the store, once it has been opened.
-    pub fn folder(&self) -> Option<&str> {
-        self.workspace.as_ref().map(|workspace| workspace.folder.as_str())
+    /// Its workspace's store and folder, as a loss gives them, once it has been opened.
+    pub fn folder(&self) -> Option<String> {
+        self.workspace.as_ref().map(WorkspaceIdentity::qualified_folder)
     }
 
     /// Forgets a compiled step, once its submitted steps have ended.

@@ -142,9 +142,13 @@ impl Steps {
             Session { connection, user, run, acknowledged, queue, is_behind, has_queued, withdrawn };
         self.sessions.insert(open.session, session);
         let masters = cx.leadership.masters.clone();
-        let identity =
-            WorkspaceIdentity { folder: cx.metadata(self.id).folder.clone(), cluster: cx.ledger.cluster };
+        let identity = self.identity(cx);
         cx.out.reply_after_log(caller, Ok(Reply::Opened { generation: acknowledged, identity, masters }));
+    }
+
+    fn identity(&self, cx: &Context) -> WorkspaceIdentity {
+        let folder = cx.metadata(self.id).folder.clone();
+        WorkspaceIdentity { folder, cluster: cx.ledger.cluster, store: cx.ledger.store }
     }
 
     /// Forgets what waits in a session, and takes back its running steps.
@@ -255,10 +259,9 @@ impl Steps {
     pub fn losses_for(&self, cx: &Context, id: SessionId, after: Generation) -> Vec<Loss> {
         let state = cx.state(self.id);
         let run = state.metadata.run_id(&self.sessions[&id].run);
-        state.losses_since(
-            after,
-            |owner, series| if owner == run { self.keys.unused(series) } else { Vec::new() },
-        )
+        state.losses_since(after, &self.identity(cx).qualified_folder(), |owner, series| {
+            if owner == run { self.keys.unused(series) } else { Vec::new() }
+        })
     }
 
     /// Notes that a session has heard of the losses up to a generation. Says whether that is new for its run.

@@ -88,7 +88,8 @@ fn check_report(evidence: &Evidence, call: &Call) -> Verdict {
     Ok(())
 }
 
-/// A run is told to redo its own lost keys and no others, except for those that have committed again.
+/// A run is told to redo its own lost keys and no others, except for those that have committed again. It is also
+/// told how many of the lost steps a restore has brought back.
 fn check_keys_to_redo(evidence: &Evidence, call: &Call) -> Verdict {
     let Evidence { tree, losses, attempts, .. } = evidence;
     let Some(newest) = reported(call).last() else { return Ok(()) };
@@ -97,6 +98,10 @@ fn check_keys_to_redo(evidence: &Evidence, call: &Call) -> Verdict {
     let is_current =
         !matches!(call.ask, Ask::Restore(..)) && era > 0 && losses[era - 1].generation == newest.generation;
     for loss in reported(call) {
+        if is_current && evidence.is_exact(era) {
+            let back = loss.steps.iter().filter(|&&(step, _)| tree.stands(step, era)).count();
+            require!(loss.brought_back == back, "losses", "{call}: {back} steps of {loss:?} stand again");
+        }
         for (_, key) in &loss.steps {
             let attempts = attempts.get(key.as_str()).map_or(&[][..], Vec::as_slice);
             let is_own = attempts.iter().any(|attempt| attempt.run == call.run);
