@@ -22,6 +22,9 @@ It replaces the workspace's flag of trouble, the leader's count of interruptions
 
 A machine that answers every ping within half a second is slow and not silent, however little it gets done. A machine that has no step is not pinged, so it is silent only after 1.5 s.
 
+Two silences are left out on purpose. A machine that is loading shards can stall for seconds, and is judged by how far its loads get. A save or a read is stalled only while
+all the tasks that it still waits for are silent, since among hundreds some always are.
+
 ## The simulator
 
 The family `relapses` has one fault strike one place for ten minutes, among several sessions whose steps take seconds.

@@ -45,7 +45,9 @@ impl Shards {
             for (shard, home) in entry.shards() {
                 let trouble = match cx.reach(entry.name(), shard, home) {
                     Err(Wait::Trouble(since, why)) => Some((since, why)),
-                    _ => cx.silence_among(|suspect| suspect.includes(home)),
+                    // A machine that is filling its memory can stall for seconds, and is judged by how far its loads get.
+                    _ => cx
+                        .silence_among(|suspect| suspect.includes(home) && !self.is_loading_on(home.machine)),
                 };
                 let Some((since, why)) = trouble else { continue };
                 let rows = entry.sharding().range(shard);

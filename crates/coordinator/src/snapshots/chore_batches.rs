@@ -188,12 +188,18 @@ impl ChoreBatches {
         }
     }
 
-    /// The chore batches that have a chore on something silent, with since when and why.
+    /// The chore batches that are waiting only for tasks that are silent, with since when and why. Among many tasks some are
+    /// always late, and the batch gets on meanwhile.
     pub fn stalled(&self, cx: &Context) -> BTreeMap<ChoreBatchId, (Duration, String)> {
-        let stall = |&(task, id, _): &(TaskId, ChoreBatchId, usize)| {
-            Some((id, cx.silence_among(|suspect| suspect.includes(task))?))
-        };
-        self.chores.values().filter_map(stall).collect()
+        let (mut stalled, mut moving) = (BTreeMap::new(), BTreeSet::new());
+        for &(task, id, _) in self.chores.values() {
+            match cx.silence_among(|suspect| suspect.includes(task)) {
+                Some(silence) => drop(stalled.insert(id, silence)),
+                None => drop(moving.insert(id)),
+            }
+        }
+        stalled.retain(|id, _| !moving.contains(id));
+        stalled
     }
 
     pub fn take_waits(&mut self) -> Vec<(ChoreBatchId, Wait)> {

@@ -93,7 +93,7 @@ impl Snapshots {
         waits.into_iter().flat_map(for_callers).collect()
     }
 
-    /// The saves and reads that are waiting for a task that is silent.
+    /// The saves and reads that are waiting only for tasks that are silent.
     pub fn stalled_chores(&self, cx: &Context) -> Vec<Stall> {
         let for_callers = |(id, (since, why)): (_, (Duration, String))| {
             self.callers_of(id).map(move |caller| (caller, since, why.clone()))

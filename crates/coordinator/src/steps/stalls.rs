@@ -65,8 +65,9 @@ impl Steps {
         is_stalled && is_cheap
     }
 
-    /// The running steps that need something silent, or that must follow such a step.
+    /// The running steps that need something silent, or that must follow such a step. Only each session's first of a plan is listed.
     pub fn stalled_attempts(&self, cx: &Context) -> Vec<Stall> {
+        let mut listed = BTreeSet::new();
         let (mut stalls, mut ahead) = (Vec::new(), Vec::<(&Route, Duration, String)>::new());
         for Slot { pending, attempt } in self.order.slots.iter().filter(|slot| slot.pending.step().is_some())
         {
@@ -83,7 +84,9 @@ impl Steps {
                 Some((*since, why.clone()))
             };
             let Some((since, why)) = own.or_else(inherited) else { continue };
-            stalls.push((pending.caller, since.max(*launched), why.clone()));
+            if listed.insert((pending.session, route.plan)) {
+                stalls.push((pending.caller, since.max(*launched), why.clone()));
+            }
             if ahead.iter().all(|(earlier, ..)| earlier.plan != route.plan) {
                 ahead.push((route, since, why));
             }
@@ -96,17 +99,27 @@ impl Steps {
         !self.turns.is_empty() || self.order.slots.len() > self.order.running
     }
 
-    /// Each session's first queued step that needs one of these shards.
+    /// The queued steps that need one of these shards. Only each session's first of a kind is listed.
     pub fn queued_out_of_reach(&self, absent: &BTreeMap<&str, Vec<AbsentShard>>) -> Vec<Stall> {
+        let mut listed = BTreeSet::new();
         let stall = |pending: &PendingRequest| {
             let step = pending.step()?;
+            let kind =
+                Some((pending.session, step.compiled.fingerprint)).filter(|it| !listed.contains(it))?;
             let mut variables = step.compiled.step.graph.variables().iter().enumerate();
             let shard = variables.find_map(|(at, variable)| {
                 absent.get(variable.name.as_str())?.iter().find(|shard| step.rows.may_touch(at, &shard.rows))
             })?;
+            listed.insert(kind);
             Some((pending.caller, step.arrived.max(shard.since), shard.why.clone()))
         };
-        self.sessions.values().filter_map(|session| session.queue.iter().find_map(stall)).collect()
+        self.sessions.values().flat_map(|session| &session.queue).filter_map(stall).collect()
+    }
+
+    /// The next request of each session that is waiting for a turn, and has no step running.
+    pub fn held_back(&self) -> impl Iterator<Item = Caller> {
+        let idle = self.turns.iter().filter(|&&id| self.order.running_of(id) == 0);
+        idle.filter_map(|id| Some(self.sessions[id].queue.front()?.caller))
     }
 
     /// Those who wait for their turn to save or to read the workspace, which takes all of its shards.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stepwise_graph::NodeId;
+use stepwise_graph::{NodeId, Step};
 use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::client::{CallId, CompiledId, Error, Move, Reply, Request, Submit};
 use stepwise_protocol::control::{Health, Report};
@@ -11,7 +11,7 @@ use stepwise_protocol::step::{Failure, Launch};
 use stepwise_tensor::Tensor;
 
 use super::sharing::{adding_to, client_of, reading_v};
-use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, number, seconds};
+use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, adding, number, seconds};
 
 /// A world in which "v" has been written, and launches are held.
 fn started() -> (World, Client) {
@@ -271,4 +271,55 @@ fn saves_that_are_tried_again_share_one_checkpoint() {
     let behind = world.send(&mut second, Request::Save);
     world.release_saves();
     assert_eq!(world.wait(&first, retry).unwrap(), world.wait(&second, behind).unwrap());
+}
+
+#[test]
+fn a_save_is_stalled_by_a_silent_task_only_once_the_others_are_done() {
+    let (mut world, mut client) = started();
+    world.call(&mut client, Request::Compile(CompiledId(1), Box::new(large()), Placer::Cost)).unwrap();
+    world.saves = Some(Vec::new());
+    let save = world.send(&mut client, Request::Save);
+    world.agents[PARAMETER].is_overdue = true;
+    world.pass(seconds(30));
+    assert!(world.stalled_for(&mut client, save) < seconds(4));
+    let others: Vec<_> =
+        world.saves.as_mut().unwrap().extract_if(.., |(machine, _)| *machine != PARAMETER).collect();
+    others.into_iter().for_each(|(machine, order)| world.chore(machine, order));
+    world.pass(seconds(20));
+    assert!(world.stalled_for(&mut client, save) >= seconds(20));
+}
+
+#[test]
+fn a_step_waits_for_a_machine_that_stalls_while_it_loads() {
+    let (mut world, mut client) = started();
+    world.loads = Some(Vec::new());
+    world.call(&mut client, Request::Release(CompiledId(0))).unwrap();
+    world.call(&mut client, Request::Compile(CompiledId(0), Box::new(large()), Placer::Cost)).unwrap();
+    let call = world.submit(&mut client, "a");
+    (0..10).for_each(|_| freeze(&mut world, PARAMETER, 6000));
+    assert_eq!(world.reply(&client, call), None);
+    world.release_loads();
+    world.pass(seconds(1));
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    assert!(world.wait(&client, call).is_ok());
+}
+
+fn large() -> Step {
+    adding("table", Tensor::scalar(0i64), 1 << 20)
+}
+
+#[test]
+fn a_commit_ahead_of_a_step_does_not_excuse_the_silence_of_its_own_shard() {
+    let (mut world, mut near, _) = apart();
+    world.call(&mut near, Request::Compile(CompiledId(1), Box::new(adding_to("far")), Placer::Cost)).unwrap();
+    world.submit(&mut near, "near");
+    let (compiled, feeds) = (CompiledId(1), vec![Tensor::scalar(1i64)]);
+    let step = Submit { compiled, key: "far".into(), feeds, streak: 0, resent: false, doomed: false };
+    let call = world.send(&mut near, Request::Submit(step));
+    let first = world.take_launches().remove(0);
+    world.agents[..2].iter_mut().for_each(|agent| agent.is_overdue = true);
+    world.pass(seconds(18));
+    world.stage(&first);
+    world.pass(seconds(10));
+    assert!(matches!(world.reply(&near, call), Some(Err(Error::Unavailable(_)))));
 }

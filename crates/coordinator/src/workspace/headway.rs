@@ -10,10 +10,11 @@ use stepwise_protocol::client::{Error, STEADY};
 use stepwise_protocol::stalls::{EVERY_CALL, Headway, LONG_ATTEMPT, Stalls, UNNOTICED, Waiter};
 
 use super::Workspace;
+use crate::TICK;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
-use crate::wait::Wait;
+use crate::wait::{Stall, Wait};
 
 /// The leader gives a call up once it has been stalled for this long. That is a little less than its client allows, since only the
 /// leader can say that the call changed nothing.
@@ -74,6 +75,20 @@ impl Accounts {
             .note_stall(caller.call, since.max(now.saturating_sub(STEADY))..now);
     }
 
+    /// The commit of an earlier step that was stalled too does not take this back, since that one may have needed less.
+    fn note_stall_of_step(&mut self, (caller, since, why): Stall, now: Duration) {
+        self.note_stall(caller, since, &why, now);
+        let since = since.max(now.saturating_sub(STEADY));
+        self.stalls_of(caller.connection, &why).note_lone_stall(caller.call, since..now);
+    }
+
+    /// Any wait soon after a fault is taken to be for the recovery from it.
+    fn note_wait_for_recovery(&mut self, caller: Caller, now: Duration) {
+        if now - self.fault_at < STEADY {
+            self.note_stall(caller, self.fault_at.max(now.saturating_sub(2 * TICK)), INTERRUPTED, now);
+        }
+    }
+
     pub fn store_stalls_of(&mut self, connection: ConnectionId) -> &mut Stalls {
         &mut self.by_connection.entry(connection).or_default().store_stalls
     }
@@ -99,18 +114,15 @@ impl Workspace {
 
     /// Notes why some calls cannot go on yet. Loads are left to `store_waits`, which sees how far they get.
     pub(super) fn note_waits(&mut self, cx: &Context, waits: impl IntoIterator<Item = (Caller, Wait)>) {
-        let (is_loading, fault_at) = (self.shards.is_loading(), self.accounts.fault_at);
+        let is_loading = self.shards.is_loading();
         for (caller, wait) in waits {
             self.monitor.note_wait(&wait, is_loading, cx.now);
             match wait {
                 Wait::Trouble(since, why) => {
-                    let since = since.min(cx.now.saturating_sub(2 * crate::TICK));
+                    let since = since.min(cx.now.saturating_sub(2 * TICK));
                     self.accounts.note_stall(caller, since, &why, cx.now);
                 }
-                Wait::Busy if !is_loading && cx.now - fault_at < STEADY => {
-                    let since = fault_at.max(cx.now.saturating_sub(2 * crate::TICK));
-                    self.accounts.note_stall(caller, since, INTERRUPTED, cx.now);
-                }
+                Wait::Busy if !is_loading => self.accounts.note_wait_for_recovery(caller, cx.now),
                 Wait::Busy | Wait::Hopeless(_) => {}
             }
         }
@@ -127,8 +139,13 @@ impl Workspace {
 
     /// Finds the stalls that no part reports as a [`Wait`].
     pub(super) fn watch_for_stalls(&mut self, cx: &Context) {
-        let mut stalled = self.steps.stalled_attempts(cx);
-        stalled.extend(self.snapshots.stalled_chores(cx));
+        for stall in self.steps.stalled_attempts(cx) {
+            self.accounts.note_stall_of_step(stall, cx.now);
+        }
+        if !self.shards.is_loading() {
+            self.steps.held_back().for_each(|caller| self.accounts.note_wait_for_recovery(caller, cx.now));
+        }
+        let mut stalled = self.snapshots.stalled_chores(cx);
         stalled.extend(self.shards.stalled_moves(cx));
         self.watch_queues(cx);
         if let Err(Wait::Trouble(since, why)) = self.durability.check_answers(cx) {
@@ -159,8 +176,8 @@ impl Workspace {
         self.accounts.queues_checked_at = cx.now;
         let absent = self.shards.out_of_reach(cx);
         let Some(first) = absent.values().flatten().min_by_key(|shard| shard.since) else { return };
-        for (caller, since, why) in self.steps.queued_out_of_reach(&absent) {
-            self.accounts.note_stall(caller, since, &why, cx.now);
+        for stall in self.steps.queued_out_of_reach(&absent) {
+            self.accounts.note_stall_of_step(stall, cx.now);
         }
         for caller in self.steps.waiting_for_snapshots() {
             self.accounts
