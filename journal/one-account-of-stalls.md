@@ -30,3 +30,8 @@ all the tasks that it still waits for are silent, since among hundreds some alwa
 The family `relapses` has one fault strike one place for ten minutes, among several sessions whose steps take seconds.
 
 `World::is_responsive` used to call a task unreachable if it was cut from any machine, even one on the far side of a partition that the workspace had left. It now counts only the machines that reach the leader.
+
+About 3,800 seeds of it were run as the account was finished, and seven failed. One was the family's own mistake, and four led to fixes. Two kinds remain, and neither breaks a promise:
+
+- In 9002199 there is no fault, but a client keeps dropping a variable that a long step uses. The step is restarted several times and commits after 47 s. The judge allows for only one attempt.
+- In 21037 a step was blamed for its task's crashes, and later steps committed. The simulated loop then started over after an error and submitted that step again, which the judge of order takes for the cluster's doing.

@@ -10,6 +10,10 @@
 
 use std::time::Duration;
 
+use stepwise_protocol::VariableId;
+use stepwise_protocol::client::Request;
+use stepwise_protocol::stalls::LONG_ATTEMPT;
+
 use super::Steps;
 use super::order::Slot;
 use super::sessions::{PendingRequest, RequestKind};
@@ -103,6 +107,16 @@ impl Steps {
             .take_while(|slot| !slot.pending.is_aborted_slot() && !slot.is_withdrawn());
         since.is_some() && cx.now < rested_at
             || (since.is_some() || has_dropped) && !ahead.any(|slot| is_protected(slot, cx.now))
+    }
+
+    /// Whether the drop of a variable should wait for a protected step. If a running step uses the variable, the epoch must end
+    /// with the drop. Saves wait for drops, so that is put off only for steps that were launched before it and have not run for long.
+    pub fn must_delay_drop(&self, variable: VariableId, now: Duration) -> bool {
+        let is_drop = |slot: &Slot| matches!(slot.pending.barrier(), Some(Request::DropVariable(_)));
+        let is_short =
+            |slot: &&Slot| slot.attempt.as_ref().is_some_and(|it| now - it.launched < LONG_ATTEMPT);
+        let ahead = self.order.slots.iter().take_while(|slot| !is_drop(slot));
+        ahead.filter(is_short).any(|slot| is_protected(slot, now)) && self.is_using(variable)
     }
 }
 

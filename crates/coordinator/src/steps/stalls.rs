@@ -73,11 +73,10 @@ impl Steps {
         {
             let Some(Attempt { route, launched, outcome, .. }) = attempt else { continue };
             let own = match outcome {
-                None => cx
+                Some(Err(failure)) if failure.is_transient => Some((*launched, failure.message.clone())),
+                _ => cx
                     .silence_among(|suspect| route.depends_on(suspect))
                     .or_else(|| cx.silent_link_among(|machine| route.has(machine))),
-                Some(Err(failure)) if failure.is_transient => Some((*launched, failure.message.clone())),
-                Some(_) => None,
             };
             let inherited = || {
                 let (_, since, why) = ahead.iter().find(|(earlier, ..)| route.must_follow(earlier))?;

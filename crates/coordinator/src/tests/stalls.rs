@@ -323,3 +323,28 @@ fn a_commit_ahead_of_a_step_does_not_excuse_the_silence_of_its_own_shard() {
     world.pass(seconds(10));
     assert!(matches!(world.reply(&near, call), Some(Err(Error::Unavailable(_)))));
 }
+
+#[test]
+fn drops_of_its_own_variable_let_a_short_step_finish_and_wear_a_long_one_out() {
+    for (length, finishes) in [(seconds(8), true), (seconds(60), false)] {
+        let (mut world, mut client) = started();
+        let mut dropper = world.client("dropper");
+        let (call, began) = (world.submit(&mut client, "a"), world.now);
+        let (mut attempt, mut drop) = ((world.take_launches().remove(0), world.now), None);
+        let outcome = loop {
+            assert!(world.now - began < seconds(200), "it has no outcome");
+            world.pass(seconds(1));
+            if drop.is_none_or(|call| world.reply(&dropper, call).is_some()) {
+                drop = Some(world.send(&mut dropper, Request::DropVariable("v".into())));
+            }
+            world.take_launches().into_iter().for_each(|launch| attempt = (launch, world.now));
+            if world.now - attempt.1 >= length {
+                world.stage(&attempt.0);
+            }
+            if let Some(outcome) = world.reply(&client, call) {
+                break outcome;
+            }
+        };
+        assert_eq!(outcome.is_ok(), finishes, "{outcome:?}");
+    }
+}

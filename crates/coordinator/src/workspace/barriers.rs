@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_protocol::client::{Error, Reply, Request, SessionId};
 use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::stalls::LONG_ATTEMPT;
 use stepwise_protocol::{Generation, StepNumber, VariableId};
 
 use super::Workspace;
@@ -33,9 +34,9 @@ impl Workspace {
     pub(super) fn can_perform(&self, cx: &Context, request: &Request) -> bool {
         match request {
             _ if !cx.may_work(self.id) => false,
-            Request::DropVariable(name) => {
-                !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| self.snapshots.is_saving(id))
-            }
+            Request::DropVariable(name) => !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| {
+                self.snapshots.is_saving(id) || self.steps.must_delay_drop(id, cx.now)
+            }),
             Request::Save | Request::SaveFull | Request::Reshard(_) => {
                 !self.steps.is_barrier_waiting(|request| matches!(request, Request::DropVariable(_)))
             }
@@ -225,7 +226,9 @@ impl Workspace {
     /// Tasks let a dropped variable go when they enter the next epoch. That waits for a protected step that does not use it.
     fn end_epoch_after_drop(&mut self, cx: &mut Context, variable: VariableId) {
         if self.steps.is_using(variable) {
-            return self.end_epoch(cx);
+            // The drop has waited for any step that could finish soon.
+            self.note_restarts(cx, LONG_ATTEMPT);
+            return self.end_epoch_for_free(cx);
         }
         self.steps.note_dropped_variable();
         if self.steps.must_clear_aborted_slots(cx) {
