@@ -22,6 +22,8 @@ from stepwise import _core
 
 MIB = 1 << 20
 LIMIT = 128 * MIB
+# A step that is refused memory gets the second if it could fit nowhere.
+REFUSALS = (sw.StepFailed, sw.PlacementError)
 
 
 class Tasks:
@@ -59,7 +61,7 @@ def test_routing_a_lookups_ids_is_counted(tasks):
     step = tasks.session.compile(table[zero_ids(g)].any())
     assert not step.run({"count": 1_000_000}).value
     # The ids fit in a task. An agent routes them, and has 1 GiB.
-    with pytest.raises(sw.StepFailed, match="does not fit in memory"):
+    with pytest.raises(REFUSALS, match="does not fit in memory"):
         step.run({"count": 30_000_000})
     assert tasks.growth() < 1024 * MIB
 
@@ -69,7 +71,7 @@ def test_dealing_out_a_scatter_takes_no_more_than_its_tensors(tasks):
     table, ids = g.variable("table", (1000,), "bool", shards=2), zero_ids(g)
     step = tasks.session.compile(None, table.scatter_assign(ids, ids == 0))
     step.run({"count": 2_000_000})
-    with pytest.raises(sw.StepFailed, match="does not fit in memory"):
+    with pytest.raises(REFUSALS, match="does not fit in memory"):
         step.run({"count": 20_000_000})
     assert tasks.growth() < 3 * LIMIT
 
@@ -78,7 +80,7 @@ def test_a_batch_of_narrow_rows_takes_no_more_than_its_tensors(tasks, tmp_path):
     count = 16_000_000
     pq.write_table(pa.table({"x": np.ones(count, bool)}), tmp_path / "flags.parquet")
     data = sw.data.parquet(sw.Graph(), "flags", tmp_path, {"x": "bool"}, count, window=count // 16)
-    with suppress(sw.StepFailed):
+    with suppress(*REFUSALS):
         assert tasks.session.compile(data.batch()["x"].all()).run().value
     assert tasks.growth() < 2 * LIMIT
 
@@ -98,7 +100,7 @@ def write_one_part(session: sw.Session, shape: tuple[int, ...], values: np.ndarr
 
 
 def test_many_writes_of_one_part_are_counted_before_they_are_read(tasks):
-    with pytest.raises(sw.StepFailed, match="task_memory"):
+    with pytest.raises(REFUSALS, match="task_memory"):
         write_one_part(tasks.session, (1024, 32768), np.ones((15, 32768), bool), 1500)
     assert tasks.growth() < 2 * LIMIT
     tasks.session.write("flags", np.ones((1, 32768), bool), rows=[3])
@@ -137,13 +139,13 @@ def test_a_write_is_charged_for_the_copy_that_each_pinned_version_takes(tasks):
     for _ in range(100):
         pins.append(session._connection.call("Pin")[0])
         step.run({"count": 1})
-    with pytest.raises(sw.StepFailed, match="task_memory"):
+    with pytest.raises(REFUSALS, match="task_memory"):
         step.run({"count": 1_000_000})
     for pin in pins:
         session._connection.native.unpin(pin)
 
     def fits() -> bool:
-        with suppress(sw.StepFailed):
+        with suppress(*REFUSALS):
             return bool(step.run({"count": 1_000_000}))
         return False
 
@@ -191,7 +193,7 @@ def first_batch(session: sw.Session, folder: Path, column: object) -> sw.Compile
 def test_a_page_is_counted_before_it_is_decompressed(tasks, tmp_path):
     text = pa.table({"x": ["a" * (160 * MIB)]})
     pq.write_table(text, tmp_path / "0.parquet", compression="zstd", use_dictionary=False)
-    with pytest.raises(sw.StepFailed, match=r"pages is too large.*task_memory"):
+    with pytest.raises(REFUSALS, match=r"pages is too large.*task_memory"):
         first_batch(tasks.session, tmp_path, sw.data.hashed(10)).run()
     assert tasks.growth() < LIMIT
 
@@ -202,7 +204,7 @@ def test_a_footer_is_counted_before_it_is_read(tasks, tmp_path):
     with path.open("r+b") as file:
         file.seek(200 * MIB)
         file.write(struct.pack("<I", 190 * MIB) + b"PAR1")
-    with pytest.raises(sw.StepFailed, match=r"footer is too large.*task_memory"):
+    with pytest.raises(REFUSALS, match=r"footer is too large.*task_memory"):
         step.run()
     assert tasks.growth() < LIMIT
 
@@ -212,14 +214,14 @@ def test_a_row_of_very_many_values_is_counted_before_it_is_decoded(tasks, tmp_pa
     count = 25_000_000
     row = pa.ListArray.from_arrays([0, count], np.zeros(count, "int64"))
     pq.write_table(pa.table({"x": row}), tmp_path / "0.parquet")
-    with suppress(sw.StepFailed):
+    with suppress(*REFUSALS):
         first_batch(tasks.session, tmp_path, sw.data.padded(1, "int64")).run()
     expect_fixed(tasks.growth() < 2 * LIMIT, f"a task grew by {tasks.growth() // MIB} MiB")
 
 
 @known_issue("marks_of_changed_rows_escape_task_memory")
 def test_the_marks_of_a_shards_changed_rows_are_counted(tasks):
-    with suppress(sw.StepFailed, sw.PlacementError):
+    with suppress(*REFUSALS):
         step = compile_spread_write(tasks.session, 115_000_000, 5000)
         for first in range(6):
             step.run({"first": first})
