@@ -27,6 +27,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The checkpoint store is failing.
+      - alert: StepwiseWorkspaceUnrecoverable
+        expr: max(stepwise_workspaces_unrecoverable) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A workspace in the checkpoint store cannot be recovered. `stepwise status` says why.
       - alert: StepwiseCertificateExpiring
         expr: min(stepwise_certificate_expiry_seconds) < 30 * 86400
         labels: {severity: ticket}
@@ -71,7 +76,8 @@ groups:
         annotations:
           summary: One step in a hundred of {{ $labels.workspace }} takes over 2 seconds.
       - alert: StepwiseStepsLost
-        expr: max by (workspace) (increase(stepwise_steps_lost_total[10m])) > 0
+        # Steps that went with the masters' log cannot be counted, so this goes by the rollbacks.
+        expr: max by (workspace) (increase(stepwise_rollbacks_total[10m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.workspace }} rolled back to a checkpoint."

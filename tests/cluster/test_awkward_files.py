@@ -1,5 +1,6 @@
 """Data files that are unusual, crafted or silent fail at most the steps that read them, and do so in time."""
 
+import contextlib
 import fcntl
 import json
 import signal
@@ -7,13 +8,14 @@ import struct
 import subprocess
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 from probes import pids
 from waiting import eventually
 
@@ -124,18 +126,24 @@ def test_a_silent_object_is_an_error_though_its_server_answers_all_else():
     assert "the server does not answer" in str(error)
 
 
-def test_listing_a_folder_that_hangs_ends_with_an_error_or_at_ctrl_c(tmp_path):
-    pq.write_table(pa.table({"x": [1]}), tmp_path / "0.parquet")
-    program = (
-        f"import stepwise as sw; sw.data.parquet(sw.Graph(), 'data', {str(tmp_path)!r}, {{'x': 'int64'}}, 1)"
-    )
-    # Opening a file blocks while another process has a lease on it, for 45 s at most.
-    with open(tmp_path / "0.parquet", "rb") as leased:
+@contextlib.contextmanager
+def silenced(path):
+    """Opening a file blocks while another process has a lease on it, for 45 s at most."""
+    with open(path, "rb") as leased:
         try:
             fcntl.fcntl(leased, fcntl.F_SETSIG, signal.SIGURG)
             fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         except OSError as error:
             pytest.skip(f"this file system gives no leases: {error}")
+        yield leased
+
+
+def test_listing_a_folder_that_hangs_ends_with_an_error_or_at_ctrl_c(tmp_path):
+    pq.write_table(pa.table({"x": [1]}), tmp_path / "0.parquet")
+    program = (
+        f"import stepwise as sw; sw.data.parquet(sw.Graph(), 'data', {str(tmp_path)!r}, {{'x': 'int64'}}, 1)"
+    )
+    with silenced(tmp_path / "0.parquet") as leased:
         with subprocess.Popen([sys.executable, "-c", program], stderr=subprocess.PIPE, text=True) as child:
             eventually(lambda: fcntl.fcntl(leased, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
             child.send_signal(signal.SIGINT)
@@ -143,3 +151,31 @@ def test_listing_a_folder_that_hangs_ends_with_an_error_or_at_ctrl_c(tmp_path):
         assert "KeyboardInterrupt" in complaint and "does not answer" not in complaint
         with pytest.raises(sw.GraphError, match="the file system does not answer"):
             sw.data.parquet(sw.Graph(), "data", tmp_path, {"x": "int64"}, 1)
+
+
+def count_late_steps(tmp_path, sessions: int) -> int:
+    """Each session submits a step whose file is silent, in a folder of its own."""
+    with sw.local(1, 1, read_roots=tmp_path) as cluster, contextlib.ExitStack() as stack:
+        paths, steps = [tmp_path / str(number) / "0.parquet" for number in range(sessions)], []
+        for number, path in enumerate(paths):
+            path.parent.mkdir()
+            pq.write_table(pa.table({"x": [1]}), path)
+            data = sw.data.parquet(sw.Graph(), f"data{number}", path.parent, {"x": "int64"}, 1)
+            steps.append(stack.enter_context(cluster.session("silent")).compile(data.batch()["x"]))
+        for path in paths:
+            stack.enter_context(silenced(path))
+        futures = [step.submit() for step in steps]
+        done, late = wait(futures, 30)
+        assert all(isinstance(future.exception(), sw.Unavailable) for future in done)
+        stack.callback(lambda: [future.cancel() for future in late])
+        return len(late)
+
+
+def test_the_steps_of_many_sessions_whose_files_are_silent_all_fail_in_time(tmp_path):
+    assert count_late_steps(tmp_path, 24) == 0
+
+
+@known_issue("silent_files_of_very_many_sessions_fail_in_turn")
+def test_and_so_do_those_of_more_sessions_than_read_at_once(tmp_path):
+    late = count_late_steps(tmp_path, 120)
+    expect_fixed(late == 0, f"{late} steps had no error after 30 s")

@@ -38,3 +38,20 @@ tests:
         exp_alerts:
           - exp_labels: {workspace: night, severity: page}
             exp_annotations: {summary: "night has steps waiting, and none commits."}
+  # The masters' log is lost, and with it steps that nobody can count. One workspace does not come back.
+  - interval: 15s
+    input_series:
+      - {series: 'stepwise_steps_lost_total{instance="a",workspace="night"}', values: 0x20 _x4 0x20}
+      - {series: 'stepwise_rollbacks_total{instance="a",workspace="night"}', values: 0x20 _x4 1x20}
+      - {series: 'stepwise_workspaces_unrecoverable{instance="a"}', values: 0x20 _x4 1x20}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: StepwiseStepsLost
+        exp_alerts:
+          - exp_labels: {workspace: night, severity: ticket}
+            exp_annotations: {summary: night rolled back to a checkpoint.}
+      - eval_time: 8m
+        alertname: StepwiseWorkspaceUnrecoverable
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "A workspace in the checkpoint store cannot be recovered. `stepwise status` says why."}

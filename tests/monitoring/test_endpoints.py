@@ -89,7 +89,8 @@ def test_a_master_with_no_quorum_is_alive_but_not_ready_and_reports_nothing_old(
         eventually(lambda: "stepwise_machine_up{" in fetch(f"{site}/metrics")[1])
         for master in others:
             os.kill(master.pid, signal.SIGKILL)
-        eventually(lambda: fetch(f"{site}/readyz")[0] == 503)
+        # It may stop being ready a little sooner, for another reason: that it does not vote.
+        eventually(lambda: fetch(f"{site}/readyz") == (503, "no leader answers\n"))
         assert fetch(f"{site}/healthz")[0] == 200
         text = fetch(f"{site}/metrics")[1]
         assert "stepwise_has_leader 0" in text and "stepwise_machine_up" not in text

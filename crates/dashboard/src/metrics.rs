@@ -118,8 +118,13 @@ pub fn render(
         page.single("masters", "How many masters the cluster has.", vitals_report.masters.len() as f64);
         page.single(
             "store_failing",
-            "Whether the checkpoint store's last call failed.",
+            "Whether the checkpoint store is failing the leader's calls, or a save.",
             vitals_report.store_error.is_some(),
+        );
+        page.single(
+            "workspaces_unrecoverable",
+            "Workspaces in the checkpoint store that cannot be recovered.",
+            vitals_report.unrecoverable.len() as f64,
         );
         workspaces(&mut page, state, user);
         machines(&mut page, state);

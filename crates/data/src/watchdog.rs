@@ -16,7 +16,10 @@ use crate::{DataError, Result};
 /// and still be told within its bound.
 const SILENCE: Duration = Duration::from_secs(12);
 /// How many times the watchdog looks at a read within [`SILENCE`].
-const CHECKS: u32 = 12;
+const CHECKS: u32 = 48;
+/// A read of a folder in which an earlier one is still stuck fails after this many. A failed step restarts the other sessions'
+/// steps, and each would otherwise wait out a whole silence again.
+const CHECKS_BESIDE_A_STUCK_READ: u32 = 2;
 /// With this many threads left behind in one folder, its reads fail at once, so that the process does not run out of threads.
 const MOST_STUCK: usize = 16;
 /// One read is still let through this often, since a file system that is mounted afresh frees no thread.
@@ -79,7 +82,7 @@ impl Watchdog {
         spawned.map_err(|error| DataError::no_thread(folder, error))?;
         // Silence is counted in checks and not by the clock, so a process that was paused blames no one.
         let (mut seen, mut silent_checks) = (0, 0);
-        while silent_checks < CHECKS {
+        while silent_checks < self.checks_allowed(folder) {
             match outcome.recv_timeout(self.silence / CHECKS) {
                 Ok(outcome) => return outcome.inspect(|_| self.forgive(folder)),
                 Err(RecvTimeoutError::Disconnected) => {
@@ -113,6 +116,11 @@ impl Watchdog {
             stuck.probed_at = now;
         }
         is_admitted
+    }
+
+    fn checks_allowed(&self, folder: &str) -> u32 {
+        let is_hung = |stuck: &Stuck| stuck.threads.iter().any(|thread| thread.strong_count() > 0);
+        if self.lock().get(folder).is_some_and(is_hung) { CHECKS_BESIDE_A_STUCK_READ } else { CHECKS }
     }
 
     /// Notes that a folder answers, whatever threads are still stuck in it.

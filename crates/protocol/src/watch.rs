@@ -95,6 +95,8 @@ pub struct VitalsReport {
     pub masters: Vec<String>,
     /// What the checkpoint store last said, if it is failing.
     pub store_error: Option<String>,
+    /// Why each workspace that the store has, and that cannot be recovered, cannot. Nobody can tell whose they are.
+    pub unrecoverable: Vec<String>,
     /// The machines that plans are avoiding, because they answer others late.
     pub slow_machines: Vec<String>,
     /// The users whose access has ended. Only a node is told.

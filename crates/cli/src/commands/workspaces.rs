@@ -40,7 +40,10 @@ impl ShowWorkspaces {
         let vitals_report = vitals_report(self.target.config()?)?;
         if self.target.json {
             let objects: Vec<_> = vitals_report.workspaces.iter().map(object).collect();
-            return show(format!("{}\n", json!({"workspaces": objects})));
+            return show(format!(
+                "{}\n",
+                json!({"workspaces": objects, "unrecoverable": vitals_report.unrecoverable})
+            ));
         }
         show(describe(&vitals_report))
     }
@@ -98,7 +101,15 @@ pub(super) fn describe(vitals_report: &VitalsReport) -> String {
     text.extend(
         vitals_report.store_error.iter().map(|error| format!("The checkpoint store is failing: {error}\n")),
     );
-    text
+    text + &describe_unrecoverable(vitals_report)
+}
+
+fn describe_unrecoverable(vitals_report: &VitalsReport) -> String {
+    vitals_report
+        .unrecoverable
+        .iter()
+        .map(|why| format!("A workspace cannot be recovered: {why}\n"))
+        .collect()
 }
 
 fn row(vitals: &Vitals) -> [String; 12] {
@@ -142,11 +153,21 @@ pub struct ShowCheckpoints {
 
 impl ShowCheckpoints {
     pub fn run(self) -> anyhow::Result<()> {
-        let mut workspaces = vitals_report(self.target.config()?)?.workspaces;
-        if let Some(wanted) = self.workspace {
-            workspaces.retain(|vitals| vitals.status.name == wanted);
-            ensure!(!workspaces.is_empty(), "there is no workspace '{wanted}' that you may open");
-        }
+        let vitals_report = vitals_report(self.target.config()?)?;
+        let unrecoverable = describe_unrecoverable(&vitals_report);
+        let mut workspaces = vitals_report.workspaces;
+        let Some(wanted) = &self.workspace else {
+            self.list(&workspaces)?;
+            ensure!(unrecoverable.is_empty(), "that is not all of them\n{}", unrecoverable.trim_end());
+            return Ok(());
+        };
+        workspaces.retain(|vitals| vitals.status.name == *wanted);
+        let absence = format!("there is no workspace '{wanted}' that you may open\n{unrecoverable}");
+        ensure!(!workspaces.is_empty(), "{}", absence.trim_end());
+        self.list(&workspaces)
+    }
+
+    fn list(&self, workspaces: &[Vitals]) -> anyhow::Result<()> {
         let found = workspaces.iter().flat_map(|of| of.checkpoints.iter().map(move |it| (&of.status, it)));
         let found = found.map(|(of, it)| (of.name.as_str(), it, of.checkpoint.as_ref() == Some(it)));
         if self.target.json {

@@ -38,6 +38,9 @@ impl Coordinator {
 
     fn vitals_report(&self, user: Option<&str>) -> VitalsReport {
         let open = self.workspaces.iter().filter(|&(&id, _)| self.cx.metadata(id).admits(user));
+        // The leader may reach a store that the tasks do not.
+        let save_failure = open.clone().find_map(|(_, workspace)| workspace.snapshots().store_failure());
+        let store_error = self.cx.store_error.clone().or(save_failure.map(Into::into));
         let workspaces = open.zip(self.workspace_statuses(user));
         let slow = self.cx.machines().filter(|&(id, _)| self.cx.health.straggler(id).is_some());
         VitalsReport {
@@ -45,7 +48,8 @@ impl Coordinator {
             leader: self.cx.leadership.address.clone(),
             masters: self.cx.leadership.masters.clone(),
             slow_machines: slow.map(|(_, entry)| entry.name.clone()).collect(),
-            store_error: self.cx.store_error.clone().or_else(|| self.cx.damage_to_allowances()),
+            store_error: store_error.or_else(|| self.cx.damage_to_allowances()),
+            unrecoverable: self.cx.ledger.damaged.values().cloned().collect(),
             revoked: self.cx.revoked_users().filter(|_| user.is_none()).map(String::from).collect(),
             workspaces: workspaces
                 .map(|((_, workspace), status)| {

@@ -74,6 +74,11 @@ impl Snapshots {
         self.saved_at
     }
 
+    /// What the store said, if it is failing a save that is under way.
+    pub fn store_failure(&self) -> Option<&str> {
+        self.saves.store.outage().filter(|_| self.has_saves()).map(|(_, why)| why)
+    }
+
     /// The tickets as of which a save or a read needs the shards.
     pub fn pins(&self) -> impl Iterator<Item = Ticket> {
         self.reads.pins().chain(self.saves.pins())
