@@ -11,4 +11,5 @@ whole silence afresh.
 
 **Test.** `test_the_steps_of_many_sessions_whose_files_are_silent_all_fail_in_time`, in `tests/cluster/test_awkward_files.py`.
 
-**Cost.** While one read of a folder is stuck, others there that take over half a second for one call fail too, with `Unavailable`.
+**Cost.** While one read of a folder is stuck, others there that take over half a second for one call fail too, with `Unavailable`,
+[until one of them returns](bug-stuck_read_makes_a_slow_folder_fail_for_ever.md).

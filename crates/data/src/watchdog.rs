@@ -49,6 +49,8 @@ struct Stuck {
     /// Each is held by its thread alone.
     threads: Vec<Weak<AtomicU64>>,
     probed_at: Instant,
+    /// Whether none has returned since a read last waited out a whole silence. If one has, the folder may only be slow.
+    is_silent: bool,
 }
 
 impl Default for Watchdog {
@@ -98,8 +100,11 @@ impl Watchdog {
             };
             seen = count;
         }
-        let none = || Stuck { threads: Vec::new(), probed_at: Instant::now() };
-        self.lock().entry(folder.into()).or_insert_with(none).threads.push(Arc::downgrade(&calls));
+        let none = || Stuck { threads: Vec::new(), probed_at: Instant::now(), is_silent: false };
+        let mut folders = self.lock();
+        let stuck = folders.entry(folder.into()).or_insert_with(none);
+        stuck.threads.push(Arc::downgrade(&calls));
+        stuck.is_silent |= silent_checks >= CHECKS;
         Err(DataError::Hung(folder.into()))
     }
 
@@ -107,7 +112,9 @@ impl Watchdog {
     fn admits(&self, folder: &str, now: Instant) -> bool {
         let mut folders = self.lock();
         folders.retain(|_, stuck| {
+            let before = stuck.threads.len();
             stuck.threads.retain(|thread| thread.strong_count() > 0);
+            stuck.is_silent &= stuck.threads.len() == before;
             !stuck.threads.is_empty()
         });
         let Some(stuck) = folders.get_mut(folder) else { return true };
@@ -119,7 +126,7 @@ impl Watchdog {
     }
 
     fn checks_allowed(&self, folder: &str) -> u32 {
-        let is_hung = |stuck: &Stuck| stuck.threads.iter().any(|thread| thread.strong_count() > 0);
+        let is_hung = |stuck: &Stuck| stuck.is_silent && stuck.threads.iter().all(|it| it.strong_count() > 0);
         if self.lock().get(folder).is_some_and(is_hung) { CHECKS_BESIDE_A_STUCK_READ } else { CHECKS }
     }
 
@@ -156,6 +163,24 @@ mod tests {
             Ok(7)
         };
         assert_eq!(hasty().run("/data", read), Ok(7));
+    }
+
+    #[test]
+    fn a_folder_that_answers_late_is_waited_for_again_though_a_thread_stays_stuck() {
+        let (watchdog, dead, slow) = (hasty(), Arc::new(RwLock::new(())), Arc::new(RwLock::new(())));
+        let (_for_ever, for_now) = (dead.write().unwrap(), slow.write().unwrap());
+        for lock in [&dead, &slow] {
+            watchdog.run("/data", read_behind(lock)).unwrap_err();
+            assert_eq!(watchdog.checks_allowed("/data"), CHECKS_BESIDE_A_STUCK_READ);
+        }
+        drop(for_now);
+        while watchdog.admits("/data", Instant::now()) && watchdog.lock()["/data"].threads.len() > 1 {
+            std::thread::yield_now();
+        }
+        assert_eq!(watchdog.checks_allowed("/data"), CHECKS);
+
+        watchdog.run("/data", read_behind(&dead)).unwrap_err();
+        assert_eq!(watchdog.checks_allowed("/data"), CHECKS_BESIDE_A_STUCK_READ);
     }
 
     #[test]
