@@ -225,6 +225,11 @@ fn every_call_ends_while_one_fault_keeps_coming_back() {
 }
 
 #[test]
+fn a_loop_that_starts_over_leaves_out_the_steps_that_were_blamed_for_crashes() {
+    kept_promises(Relapses.cases(21037..21038));
+}
+
+#[test]
 fn the_promises_hold_when_links_are_slow_or_keep_stalling() {
     let summary = kept_promises(Links.cases(0..120));
     for probe in [
