@@ -5,7 +5,11 @@ shard's machine, one step got its error after 45.8 s.
 
 **Cause.** Such a link stalls for seconds at a time, and none of those silences was long enough to count as a fault.
 
-**Fix.** A late ping is a stall in [the account of stalls](one-account-of-stalls.md), and so is a silence that both ends of a link between workers report. The longest wait in the same run is now 27.6 s.
-A step can still take longer and commit, if the link keeps carrying its tensors or those of the steps ahead of it. One took 31.6 s at 200 kbit/s, where each step of its session sent 64 kB.
+**Fix.** In part. A late ping is a stall in [the account of stalls](one-account-of-stalls.md), and so is a silence that both ends of a link between workers report. The longest wait in the same run is now 27.6 s.
 
-**Test.** In the coordinator's `tests/stalls.rs`, `a_link_that_keeps_stalling_is_charged_to_the_steps_that_cross_it`.
+**Still open.** A link's silence is not counted if it lasts less than 0.8 s, or if only one end reports it. Nor are [very short freezes](bug-very_short_freezes_go_unseen.md). At 200 kbit/s one step still
+committed after 31.6 s. Each step of its session sent 64 kB, and it is not known how much of that wait was for those tensors, which the bound allows, and how much was silence. The fix left to try is to count
+one end's report when the other end has been answering its pings.
+
+**Test.** In the coordinator's `tests/stalls.rs`, `a_link_that_keeps_stalling_is_charged_to_the_steps_that_cross_it` shows what is fixed, and
+`a_step_fails_in_time_on_a_link_that_keeps_stalling_in_one_direction` is expected to fail.

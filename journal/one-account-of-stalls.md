@@ -31,7 +31,8 @@ The family `relapses` has one fault strike one place for ten minutes, among seve
 
 `World::is_responsive` used to call a task unreachable if it was cut from any machine, even one on the far side of a partition that the workspace had left. It now counts only the machines that reach the leader.
 
-About 3,800 seeds of it were run as the account was finished, and seven failed. One was the family's own mistake, and four led to fixes. Two kinds remain, and neither breaks a promise:
+About 3,800 seeds of it were run as the account was finished, and seven failed. One was the family's own mistake, and four led to fixes. The other two were these:
 
-- In 9002199 there is no fault, but a client keeps dropping a variable that a long step uses. The step is restarted several times and commits after 47 s. The judge allows for only one attempt.
-- In 21037 a step was blamed for its task's crashes, and later steps committed. The simulated loop then started over after an error and submitted that step again, which the judge of order takes for the cluster's doing.
+- In 9002199 there is no fault, but [drops keep restarting a long step](bug-drops_of_a_variable_in_use_restart_every_step.md), which commits after 47 s. That bug is open.
+- In 21037 the simulated loop was wrong. A step was blamed for its task's crashes, its caller was told so, and four later steps committed. The loop had started over after a failed save, and 18 s after that
+  error it submitted the step again, as a new call. So the cluster kept the order of submission. The loop now leaves out such a step, as it does one that it has cancelled, and the judge is unchanged.

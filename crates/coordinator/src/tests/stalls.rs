@@ -157,6 +157,82 @@ fn a_long_step_is_charged_nothing_for_a_shard_that_it_does_not_use() {
     assert_eq!(world.headway(&mut near).work, Work::Machines);
 }
 
+/// Gives the outcome of a step that needs a minute to itself, while `trouble` comes every 15 seconds.
+fn long_step_under(world: &mut World, client: &mut Client, mut trouble: impl FnMut(&mut World)) -> Outcome {
+    let call = world.submit(client, "long");
+    let (mut attempt, began) = ((world.take_launches().remove(0), world.now), world.now);
+    for second in 1.. {
+        assert!(world.now - began < seconds(600), "it has no outcome");
+        world.pass(seconds(1));
+        if second % 15 == 0 {
+            trouble(world);
+        }
+        if let Some(launch) = world.take_launches().into_iter().rfind(|it| it.plan == attempt.0.plan) {
+            attempt = (launch, world.now);
+        }
+        if world.now - attempt.1 >= seconds(60) {
+            world.stage(&attempt.0);
+            break;
+        }
+        if let Some(outcome) = world.reply(client, call) {
+            return outcome;
+        }
+    }
+    world.wait(client, call)
+}
+
+#[test]
+#[should_panic(expected = "known issue: flapping_machine_restarts_steps_that_do_not_use_it")]
+fn a_long_step_finishes_beside_a_flapping_machine_that_it_does_not_use() {
+    let (mut world, mut near, _) = apart();
+    assert!(long_step_under(&mut world, &mut near, |world| freeze(world, 1, 3000)).is_ok());
+
+    let (mut world, mut near, _) = apart();
+    let outcome = long_step_under(&mut world, &mut near, |world| {
+        world.disconnect(1);
+        world.join(1);
+    });
+    assert!(matches!(outcome, Ok(_) | Err(Error::Unavailable(_))), "{outcome:?}");
+    assert!(outcome.is_ok(), "known issue: flapping_machine_restarts_steps_that_do_not_use_it");
+}
+
+#[test]
+#[should_panic(expected = "known issue: drops_of_a_variable_in_use_restart_every_step")]
+fn a_long_step_finishes_beside_drops_of_a_variable_that_another_step_is_using() {
+    let (mut world, mut near, mut far) = apart();
+    let (mut dropper, mut drops) = (world.client("dropper"), 0);
+    let outcome = long_step_under(&mut world, &mut near, |world| {
+        drops += 1;
+        world.submit(&mut far, &drops.to_string());
+        world.pass(seconds(1));
+        assert_eq!(world.call(&mut dropper, Request::DropVariable("far".into())), Ok(Reply::Done));
+    });
+    assert!(matches!(outcome, Ok(_) | Err(Error::Unavailable(_))), "{outcome:?}");
+    assert!(outcome.is_ok(), "known issue: drops_of_a_variable_in_use_restart_every_step");
+}
+
+#[test]
+#[should_panic(expected = "known issue: very_short_freezes_go_unseen")]
+fn a_step_fails_in_time_on_a_machine_that_runs_only_between_very_short_freezes() {
+    let (mut world, mut client) = started();
+    let call = world.submit(&mut client, "a");
+    (0..100).for_each(|_| freeze(&mut world, PARAMETER, 300));
+    assert!(world.reply(&client, call).is_some(), "known issue: very_short_freezes_go_unseen");
+}
+
+#[test]
+#[should_panic(expected = "known issue: tiny_steps_wait_on_a_lossy_link")]
+fn a_step_fails_in_time_on_a_link_that_keeps_stalling_in_one_direction() {
+    let (mut world, mut client) = started();
+    let call = world.submit(&mut client, "a");
+    for _ in 0..30 {
+        world.pass(seconds(1));
+        let health = Health { stalled: vec![MachineId(1)], ..world.health(0) };
+        world.report(0, Report::Heartbeat(health));
+    }
+    assert!(world.reply(&client, call).is_some(), "known issue: tiny_steps_wait_on_a_lossy_link");
+}
+
 /// Lets `pester` have a turn each second, until an attempt at the step that is running has been left alone for 30 seconds.
 fn finish_beside(world: &mut World, mut pester: impl FnMut(&mut World, Vec<Launch>)) {
     let (mut attempt, began) = ((world.take_launches().remove(0), world.now), world.now);
