@@ -5,7 +5,7 @@ use stepwise_ledger::Ledger;
 use stepwise_protocol::client::{Error, Reply};
 
 use super::{Evidence, Verdict, require};
-use crate::faults::Harm;
+use crate::faults::{DEPOSE, Harm};
 use crate::history::{Ask, Call};
 
 pub fn check(evidence: &Evidence) -> Verdict {
@@ -48,10 +48,10 @@ fn is_fallback(reason: &str) -> bool {
     reason.contains("put back from a backup")
 }
 
-/// Whether a backup that may lack this save came back, in a run where a shard may have been lost too. Any other save is one that the
-/// store or the shards still had.
+/// Whether a backup that may lack this save came back, in a run where a shard may have been lost too. A change of leader loses
+/// none. Any other save is one that the store or the shards still had.
 fn was_erased(evidence: &Evidence, save: &Call) -> bool {
-    evidence.faults.iter().any(|fault| fault.harm == Harm::Steps)
+    evidence.faults.iter().any(|fault| fault.harm == Harm::Steps && fault.name != DEPOSE.name)
         && evidence.erased.iter().any(|erased| save.ended > Some(erased.start) && save.began < erased.end)
 }
 
