@@ -7,8 +7,8 @@ have named the part and waited.
 **Cause.** A save was acknowledged as the deletion of the older manifests began, so a stop could leave one. A whole older manifest beside a newer one
 that lacks parts is how a store that has gone back is recognized.
 
-**Fix.** A save is acknowledged once the store has answered that deletion. If the deletion fails the save still counts, and the next manifest repeats
-it. Until then a missing part can still bring a rollback, which is reported.
+**Fix.** A save is acknowledged once the store has answered that deletion. If the deletion fails, [a mark](bug-undeleted_manifest_passes_for_a_backup.md)
+takes its place.
 
 **Test.** `a_save_is_acknowledged_only_once_the_manifests_from_before_it_are_deleted`, in the coordinator's `tests/repairs.rs`, and the test above.
 

@@ -4,6 +4,7 @@
 //! fences/TOKEN                                   one for each leader, never deleted
 //! manifests/STEM/SERIAL                          the newest describes the workspace with that name,
 //! manifests/STEM/SERIAL.dropped                  or is a tombstone, which says that there is none
+//! manifests/STEM/SERIAL.whole                    says that one was whole, if the older ones could not be deleted
 //! manifests/tombstones/SERIAL                    the newest drops every older workspace that it does not name
 //! manifests/allowances/SERIAL                    the newest has every quota and priority
 //! workspaces/FOLDER/history/SERIAL.FIRST-LAST    steps and their keys
@@ -15,6 +16,7 @@
 //! name contains a fencing token, so none is ever used for two different things. [`super::format`] says what is in
 //! the objects.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -33,6 +35,7 @@ pub const ALLOWANCES: &str = "allowances";
 /// Takes the place of a stem for range tombstones, each of which stands for all the tombstones before it.
 pub const RANGE_TOMBSTONES: &str = "tombstones";
 const TOMBSTONE_SUFFIX: &str = ".dropped";
+const MARK_SUFFIX: &str = ".whole";
 /// The step numbers that a manifest reserves. More are asked for when half are left, so even at 10,000 steps
 /// a second the store can be away for minutes before a step waits for it.
 pub const RESERVED_STEPS: u64 = 10_000_000;
@@ -105,6 +108,19 @@ impl ManifestName {
         let suffix = if self.is_tombstone { TOMBSTONE_SUFFIX } else { "" };
         format!("{}{}{suffix}", manifests_of(&self.stem), self.serial)
     }
+
+    /// The empty object which says that this manifest was shown to be whole, and that the older ones have only failed to be deleted.
+    pub fn mark_path(&self) -> String {
+        self.path() + MARK_SUFFIX
+    }
+}
+
+/// For each stem, the newest of the manifests among these `paths` that has its mark beside it.
+pub fn newest_marked(paths: &[String]) -> BTreeMap<String, Serial> {
+    let marked: BTreeSet<_> = paths.iter().filter_map(|path| path.strip_suffix(MARK_SUFFIX)).collect();
+    let present = paths.iter().filter(|path| marked.contains(path.as_str()));
+    let names: BTreeSet<_> = present.filter_map(|path| ManifestName::parse(path)).collect();
+    names.into_iter().map(|name| (name.stem, name.serial)).collect()
 }
 
 /// The object whose creation claims this token.

@@ -50,7 +50,9 @@ pub(super) struct Inspector {
     failed_reads: u32,
     sweeps: Sweeps,
     /// The calls that delete older manifests, each with the proven one whose saves wait for it.
-    deletions: BTreeMap<StoreCallId, Serial>,
+    deletions: BTreeMap<StoreCallId, ManifestName>,
+    /// The same for the calls that mark a proven manifest, because that deletion has failed.
+    markings: BTreeMap<StoreCallId, Serial>,
 }
 
 /// A manifest that counts.
@@ -105,12 +107,15 @@ struct Salvage {
     was_unsaved: bool,
     /// The newest whole checkpoint in the manifests that have been read.
     best: Option<Arc<SavedState>>,
+    /// Whether no repair will bring another inspection, so that a manifest must follow even if nothing is found.
+    needs_manifest: bool,
 }
 
 impl Inspector {
     pub fn new(id: WorkspaceId) -> Self {
-        let (proven, inspection, waiting, retry_at, failed_reads, sweeps, deletions) = Default::default();
-        Self { id, proven, inspection, waiting, retry_at, failed_reads, sweeps, deletions }
+        let (proven, inspection, waiting, retry_at, failed_reads, sweeps, deletions, markings) =
+            Default::default();
+        Self { id, proven, inspection, waiting, retry_at, failed_reads, sweeps, deletions, markings }
     }
 
     pub fn is_proven(&self) -> bool {
@@ -157,6 +162,12 @@ impl Inspector {
         answer: &StoreResult,
     ) -> Option<Setback> {
         if let Some(manifest) = self.deletions.remove(&call) {
+            self.follow_deletion(cx, &manifest, answer);
+        }
+        if let Some(manifest) = self.markings.remove(&call) {
+            if answer.is_err() {
+                return Some(Setback { needs_manifest: true, ..Setback::default() });
+            }
             self.answer_saves(cx, manifest, None);
         }
         if let Some(proven) = &self.proven {
@@ -187,6 +198,16 @@ impl Inspector {
                 self.put_back(inspection.candidate);
                 None
             }
+        }
+    }
+
+    /// A store that refuses deletions can still take saves. A mark then tells the older manifests from a backup's.
+    fn follow_deletion(&mut self, cx: &mut Context, proven: &ManifestName, answer: &StoreResult) {
+        if answer.is_ok() {
+            self.answer_saves(cx, proven.serial, None);
+        } else {
+            let mark = StoreCall::Create(proven.mark_path(), Vec::new());
+            self.markings.insert(cx.store(Some(self.id), mark), proven.serial);
         }
     }
 
@@ -252,12 +273,13 @@ impl Inspector {
         if let Some(part) = listing.first_missing(metadata) {
             self.answer_saves(cx, metadata.serial, Some(&missing::reason(&part.path)));
             self.forget_proof();
-            let older = names.iter().filter(|name| name.serial < metadata.serial && !name.is_tombstone);
-            let mut salvage = Salvage::new(cx.state(self.id), listing);
-            if salvage.best.is_none() && !salvage.was_unsaved {
-                salvage.unread = older.take(MANIFESTS_READ).cloned().collect();
-            }
+            let salvage = Salvage::new(cx.state(self.id), listing).with_unread(metadata, names, paths);
             return self.salvage(cx, inspection, salvage);
+        }
+        if may_lack_later_checkpoint(cx.state(self.id)) {
+            self.forget_proof();
+            let salvage = Salvage::new(cx.state(self.id), listing).with_unread(metadata, names, paths);
+            return self.salvage(cx, inspection, Salvage { needs_manifest: true, ..salvage });
         }
         let missing_history = inspection.missing_history();
         if !missing_history.is_empty() {
@@ -273,13 +295,13 @@ impl Inspector {
     fn prove(&mut self, cx: &mut Context, candidate: Candidate, manifests: &[String]) {
         let (name, Candidate { metadata, garbage, .. }) = (candidate.name(), candidate);
         self.set_repair(cx, Repair::NotOwed);
-        // Rule: a save waits for the older manifests to be deleted. One that was left would pass for a backup's if a part then went
-        // missing, and its checkpoint would stand in unasked.
+        // Rule: a save waits for the older manifests to be deleted, or for a mark. One that was left would pass for a backup's if a part
+        // then went missing, and its checkpoint would stand in unasked.
         let older = Garbage::manifests_before(&name).among(manifests);
         if older.is_empty() {
             self.answer_saves(cx, metadata.serial, None);
         } else {
-            self.deletions.insert(cx.store(Some(self.id), StoreCall::Delete(older)), metadata.serial);
+            self.deletions.insert(cx.store(Some(self.id), StoreCall::Delete(older)), name.clone());
         }
         garbage.into_iter().for_each(|garbage| self.sweeps.start(cx, self.id, garbage));
         let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);
@@ -302,7 +324,7 @@ impl Inspector {
         self.failed_reads = 0;
         let found =
             salvage.best.take().filter(|best| cx.metadata(self.id).checkpoint(Some(best.serial)).is_none());
-        let needs_manifest = found.is_some();
+        let needs_manifest = found.is_some() || salvage.needs_manifest;
         if let Some(mut state) = found {
             // Its machines may be those of an earlier cluster.
             Arc::make_mut(&mut state).variables.values_mut().for_each(|saved| disown(&mut saved.homes));
@@ -394,7 +416,18 @@ impl Salvage {
             return Self { has_gone_back: *saving.repair() == Repair::Unassessed, ..Self::default() };
         };
         let best = metadata.checkpoint(fallback.checkpoint).filter(|state| listing.holds(state)).cloned();
-        Self { unread: Vec::new(), has_gone_back: true, was_unsaved: fallback.checkpoint.is_none(), best }
+        Self { has_gone_back: true, was_unsaved: fallback.checkpoint.is_none(), best, ..Self::default() }
+    }
+
+    /// Chooses the manifests to read, unless an earlier search has settled the matter. Those before a marked one tell nothing.
+    fn with_unread(mut self, newer: &Metadata, names: &BTreeSet<ManifestName>, paths: &[String]) -> Self {
+        if self.best.is_none() && !self.was_unsaved {
+            let serials =
+                manifest::newest_marked(paths).into_values().max().unwrap_or_default()..newer.serial;
+            let older = names.iter().filter(|name| serials.contains(&name.serial) && !name.is_tombstone);
+            self.unread = older.take(MANIFESTS_READ).cloned().collect();
+        }
+        self
     }
 
     /// Takes in an older manifest. If its base is whole where the newer one's is not, the store went back before that was proven.
@@ -432,6 +465,12 @@ impl Salvage {
         let stranded = missing.map(|(id, _)| id).filter(is_stranded).collect();
         Some(Fallback { checkpoint: whole.map(|whole| whole.serial), stranded })
     }
+}
+
+/// Whether a backup has come back after the workspace had gone back to an older checkpoint, as when the first backup to be tried was
+/// the wrong one. The base checkpoint may be whole in it, and yet it may have a later one that must be kept.
+fn may_lack_later_checkpoint(WorkspaceState { metadata, saving, .. }: &WorkspaceState) -> bool {
+    *saving.repair() == Repair::Unassessed && metadata.checkpoints.last().map(|it| it.serial) > metadata.base
 }
 
 fn folders_of(paths: &[String]) -> BTreeSet<String> {

@@ -12,7 +12,7 @@ use stepwise_ledger::format::{
 use stepwise_ledger::fragments::Fragment;
 use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::manifest::{
-    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, {self},
+    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, {self},
 };
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::workspace::Metadata;
@@ -52,6 +52,8 @@ pub(super) struct Recovery {
     range_tombstone: Option<RangeTombstone>,
     /// The manifests that were listed, by stem.
     listed: BTreeMap<String, BTreeSet<ManifestName>>,
+    /// For some stems, the serial number before which the manifests have only failed to be deleted.
+    marked: BTreeMap<String, Serial>,
     /// The newest manifest of the stem that is being read, if the store lacks its history, and why that will not do.
     unfinished: Option<(Box<Metadata>, String)>,
 }
@@ -232,12 +234,13 @@ impl Recovery {
         wanted.sort_by_key(|name| (name.stem == RANGE_TOMBSTONES, name.stem == ALLOWANCES));
         self.range_tombstone = None;
         self.listed = by_stem;
+        self.marked = manifest::newest_marked(paths);
         cx.record(Change::Fenced(lineage));
         Stage::ReadManifests(wanted)
     }
 
-    /// Follows a manifest whose history is missing. A manifest is deleted once the next has been shown to be whole, so if an older
-    /// one is still there, the store went back as this one was written, and that one is what the store holds.
+    /// Follows a manifest whose history is missing. Once it has been shown to be whole, the older ones are deleted or it is marked. So if
+    /// an older one is still there, the store went back as this one was written, and that one is what the store holds.
     fn try_older_manifest(
         &mut self,
         cx: &mut Context,
@@ -248,7 +251,8 @@ impl Recovery {
         const FLAW: &str = "it is missing";
         let stem = manifest::stem_of_name(&metadata.name);
         let older = self.listed[&stem].iter().rfind(|name| name.serial < metadata.serial);
-        let Some(older) = older.filter(|name| !name.is_tombstone) else {
+        let is_leftover = |name: &ManifestName| Some(&name.serial) < self.marked.get(&stem);
+        let Some(older) = older.filter(|name| !name.is_tombstone && !is_leftover(name)) else {
             return self.skip_damaged(cx, stem, path, FLAW, rest);
         };
         rest.push(older.clone());

@@ -37,7 +37,8 @@ pub struct Orders<'a> {
 }
 
 impl Orders<'_> {
-    /// A shard with nothing to write has no chore, but must be loaded: its old parts were sound then.
+    /// A shard with nothing to write has no chore, but must be loaded: its old parts were sound then. That is not asked of a variable
+    /// whose drop has been undone, since it may never find room.
     pub fn shard_chores(&self, cut: &Cut) -> Vec<ShardChore> {
         let heaviest = heaviest_task_bytes(self.metadata);
         let mut shard_chores = Vec::new();
@@ -50,7 +51,14 @@ impl Orders<'_> {
                 let shard = ShardId { variable, index };
                 let order = may_write.then(|| self.order(shard, entry, heaviest));
                 let chore = order.filter(|order| has_changed || !order.required.is_empty()).map(Chore::Save);
-                shard_chores.push(ShardChore { shard, version: cut.version_of(shard), chore, output: None });
+                if chore.is_some() || !entry.is_returning() {
+                    shard_chores.push(ShardChore {
+                        shard,
+                        version: cut.version_of(shard),
+                        chore,
+                        output: None,
+                    });
+                }
             }
         }
         shard_chores

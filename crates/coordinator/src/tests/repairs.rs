@@ -477,3 +477,93 @@ fn a_save_is_acknowledged_only_once_the_manifests_from_before_it_are_deleted() {
     world.release_deletions();
     assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
 }
+
+/// A world where "a" and then "b" were saved, in a store that takes no deletion.
+fn saved_without_deletions() -> World {
+    let mut world = World::new();
+    world.refuses_deletions = true;
+    let mut client = world.client("run");
+    save_steps(&mut world, &mut client, &["a", "b"]);
+    world
+}
+
+#[test]
+fn a_manifest_that_could_not_be_deleted_does_not_pass_for_a_backup() {
+    for folder in ["/parts/", "/history/"] {
+        for restart in [restart_everything as Fault, lose_log_and_agents] {
+            let mut world = saved_without_deletions();
+            world.refuses_deletions = false;
+            let newest = world.store.keys().rfind(|path| path.contains(folder)).unwrap().clone();
+            let file = world.store.remove_entry(&newest);
+            restart(&mut world);
+            world.pass(seconds(20));
+            world.store.extend(file);
+            assert_eq!(recovered_history(&mut world), ["a", "b"], "{folder}");
+        }
+    }
+}
+
+#[test]
+fn the_backup_of_a_store_that_takes_no_deletions_is_gone_back_to() {
+    let mut world = saved_without_deletions();
+    let mut client = world.client("run");
+    save_steps(&mut world, &mut client, &["c", "d", "e", "f", "g", "h", "i", "j"]);
+    let backup = world.store.clone();
+    save_steps(&mut world, &mut client, &["k", "l", "m", "n", "o", "p"]);
+    world.store = backup;
+    restart_everything(&mut world);
+    assert_eq!(loaded_history(&mut world).len(), 10);
+}
+
+#[test]
+fn a_save_waits_while_the_store_takes_neither_a_deletion_nor_a_mark() {
+    let (mut world, mut client) = busy();
+    (world.refuses_deletions, world.deletions) = (true, Some(Vec::new()));
+    let call = world.send(&mut client, Request::Save);
+    world.pass(seconds(1));
+    world.store_is_full = true;
+    world.release_deletions();
+    assert_eq!(world.reply(&client, call), None);
+    world.store_is_full = false;
+    assert!(matches!(world.wait(&client, call), Ok(Reply::Saved(_))));
+
+    world.refuses_deletions = false;
+    save_steps(&mut world, &mut client, &["c"]);
+    assert_eq!(world.store.keys().filter(|path| path.starts_with(MANIFESTS)).count(), 1);
+}
+
+#[test]
+fn a_backup_that_is_tried_after_an_older_one_keeps_its_checkpoint() {
+    let (mut world, mut client) = resting();
+    let older = world.store.clone();
+    save_steps(&mut world, &mut client, &["b", "c"]);
+    let (wanted, newer) = (save(&mut world, &mut client), world.store.clone());
+    save_steps(&mut world, &mut client, &["d", "e", "f", "g", "h", "i", "j"]);
+    for backup in [older, newer] {
+        world.store = backup;
+        restart_everything(&mut world);
+        world.pass(seconds(15));
+    }
+    let mut client = world.client("operator");
+    world.call(&mut client, Request::Restore(wanted.id)).unwrap();
+    assert_eq!(recovered_history(&mut world), ["a", "b", "c"]);
+}
+
+#[test]
+fn files_that_are_missing_for_a_while_cost_no_save() {
+    for folder in ["/parts/", "/history/", MANIFESTS, "/"] {
+        for (fault, _) in SECOND_FAULTS {
+            let (mut world, mut client) = resting();
+            save_steps(&mut world, &mut client, &["b", "c"]);
+            let away: Store = world.store.extract_if(.., |path, _| path.contains(folder)).collect();
+            world.pass(seconds(7));
+            fault(&mut world);
+            world.pass(seconds(50));
+            world.store.extend(away);
+            world.pass(seconds(10));
+            world.elect();
+            assert_eq!(loaded_history(&mut world), ["a", "b", "c"], "{folder}");
+            assert_eq!(recovered_history(&mut world), ["a", "b", "c"], "{folder}");
+        }
+    }
+}

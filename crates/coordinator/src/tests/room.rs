@@ -192,3 +192,38 @@ fn a_variable_that_a_fault_brings_back_waits_for_its_quota() {
     world.call(&mut other, Request::DropVariable("new".into())).unwrap();
     read(&mut world, "w", "old").unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known issue: late_task_leaves_a_workspace_without_room")]
+fn workspaces_that_shared_tasks_all_find_room_however_late_one_task_is() {
+    let mut world = World::new();
+    for (workspace, units, machine) in [("p", 3, 1), ("q", 4, 0), ("r", 3, 1), ("s", 2, 0)] {
+        save_with(&mut world, workspace, &[("a", units, &[machine])]);
+    }
+    world.agents[1].connection = None;
+    recover(&mut world);
+    world.join(1);
+    world.pass(seconds(60));
+    assert_eq!(units_held(&world), [6, 6], "known issue: late_task_leaves_a_workspace_without_room");
+}
+
+#[test]
+fn a_variable_that_a_fault_brings_back_and_that_has_no_room_holds_up_no_save() {
+    let mut world = World::new();
+    save_with(&mut world, "w", &[("old", 5, &[0])]);
+    let mut client = run_a_step(&mut world);
+    world.call(&mut client, Request::DropVariable("old".into())).unwrap();
+    save_with(&mut world, "later", &[("a", 5, &[0]), ("b", 5, &[1])]);
+    recover(&mut world);
+    let mut client = world.client("other");
+    world.run(&mut client, "b").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+
+    let mut later = open(&mut world, "later");
+    world.call(&mut later, Request::DropWorkspace).unwrap();
+    recover(&mut world);
+    assert_eq!(loads_from_store(&world), 3);
+    read(&mut world, "w", "old").unwrap();
+    let mut client = world.client("reader");
+    assert_eq!(world.history(&mut client), ["b"]);
+}

@@ -44,6 +44,7 @@ impl World {
                     StoreCall::Create(path, _) if self.store_is_full && !path.starts_with(FENCES) => {
                         Err("it is full".into())
                     }
+                    StoreCall::Delete(_) if self.refuses_deletions => Err("access is denied".into()),
                     StoreCall::Get(path) if self.failing.is_some_and(|prefix| path.starts_with(prefix)) => {
                         Err("input/output error".into())
                     }

@@ -76,6 +76,8 @@ pub struct World {
     pub store_is_hung: bool,
     /// It can be read and fenced, and takes no manifest.
     pub store_is_full: bool,
+    /// It fails every deletion.
+    pub refuses_deletions: bool,
     /// The objects whose paths start with this are too large to read.
     pub unreadable: Option<&'static str>,
     /// Every read of those whose paths start with this fails, as on a bad sector.
@@ -171,6 +173,7 @@ impl World {
             store_is_down: false,
             store_is_hung: false,
             store_is_full: false,
+            refuses_deletions: false,
             unreadable: None,
             failing: None,
             stalled: None,
