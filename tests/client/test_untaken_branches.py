@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 
@@ -98,3 +99,60 @@ def test_an_optimizer_in_a_branch_may_train_replicas(session):
     for flag in (False, True):
         step.run({go: flag, x: np.full(3, 2)})
     assert session.read(w) == pytest.approx(-2)
+
+
+def looped_tower(g, name, condition):
+    """A table, and a loop that adds a replicated lookup to its carry wherever `condition(carry)` holds."""
+    table, ids = g.variable(name, (4,), init=1, shards=2), g.input("ids", (None,), "int64")
+
+    def add(total, _):
+        tower = lambda: total + sw.replicate(table.gather, 2)(ids).sum()  # noqa: E731
+        return sw.cond(condition(total), tower, lambda: total), None
+
+    return table, sw.scan(add, g.constant(0, "float32"), length=2)[0]
+
+
+def test_replicas_in_a_loop_run_only_if_a_condition_from_outside_it_holds(session):
+    g = sw.Graph()
+    go = g.input("go", (), "bool")
+    table, loss = looped_tower(g, "looped", lambda _: go)
+    step = session.compile(loss, sw.optim.SGD(0.25, weight_decay=1).minimize(loss))
+    assert [step.run({go: False, "ids": batch}).value for batch in ([0, 1], [-1, -1])] == [0, 0]
+    assert session.read(table).tolist() == [1, 1, 1, 1]
+    assert step.run({go: True, "ids": [1, 3]}).value == 4
+    assert session.read(table).tolist() == [1, 0.25, 1, 0.25]
+
+
+@known_issue("replicas_in_a_loop_run_in_a_branch_that_is_never_taken")
+def test_replicas_in_a_loop_run_only_if_a_condition_on_its_carry_holds():
+    table, loss = looped_tower(sw.Graph(), "looped", lambda total: total > 0)
+    with sw.serial() as session:
+        assert (
+            session.compile(loss, sw.optim.SGD(0.25, weight_decay=1).minimize(loss)).run({"ids": [0]}).value
+            == 0
+        )
+        expect_fixed((session.read(table) == 1).all(), "a row that no branch used has decayed")
+
+
+def beside_an_update(v, x):
+    return sw.group(v.add(1), sw.check(x > 0, "not positive"))
+
+
+def before_replicas(v, x):
+    with v.graph.after(sw.check(x > 0, "not positive")):
+        return v.add(sw.replicate(sw.abs, 2)(x).sum())
+
+
+@pytest.mark.parametrize("branch", [beside_an_update, before_replicas])
+def test_a_check_among_a_branchs_updates_is_made_only_if_it_is_taken(session, branch):
+    g = sw.Graph()
+    v, x = g.variable(branch.__name__, ()), g.input("x", (None,))
+    a, b = g.input("a", (), "bool"), g.input("b", (), "bool")
+    inner = lambda: sw.cond(b, lambda: None, lambda: branch(v, x))  # noqa: E731
+    step = session.compile(updates=sw.cond(a, inner, lambda: None))
+    for feeds in ({a: False, b: False}, {a: False, b: True}, {a: True, b: True}):
+        step.run({**feeds, x: [-1]})
+    with pytest.raises(sw.StepFailed, match="not positive"):
+        step.run({a: True, b: False, x: [-1]})
+    step.run({a: True, b: False, x: [1]})
+    assert session.read(v) == 1

@@ -50,6 +50,30 @@ def test_updates_of_one_state_under_conditions_fail_only_a_step_in_which_both_ho
         assert (session.read("w/adagrad") == 6).all()
 
 
+class Assigning(sw.optim.Optimizer):
+    def update(self, variable, rows, gradient):
+        return [rows.assign(variable, rows.read(variable) - gradient)]
+
+
+@pytest.mark.parametrize("use", [lambda w: w, lambda w: w[[0, 1]]], ids=["dense", "sparse"])
+def test_an_optimizer_may_not_assign_what_another_has_added_to_in_the_step(use):
+    w = table()
+    before, assigning, after = (
+        optimizer.minimize(use(w).sum()) for optimizer in (sw.optim.SGD(2), Assigning(1), sw.optim.SGD(4))
+    )
+    with sw.when(go := w.graph.input("go", (), "bool")):
+        sometimes = Assigning(1).minimize(use(w).sum())
+    with sw.serial() as session:
+        with pytest.raises(sw.GraphError, match="both change 'w'"):
+            session.compile(updates=[before, assigning])
+        session.compile(updates=[assigning, after]).run()
+        step = session.compile(updates=[before, after, sometimes])
+        step.run({go: False})
+        with pytest.raises(sw.StepFailed, match="both change 'w'"):
+            step.run({go: True})
+        assert (session.read(w) == -10).all()
+
+
 def one_step(optimizer, state=None, value=0):
     """The variable after a step in which half of its gradient is 0, or None if the step failed."""
     w = table()

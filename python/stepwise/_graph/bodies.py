@@ -66,7 +66,7 @@ def emit_cond(pred: Tensor, results: list[list[Tensor]], watcher: Watcher) -> li
     nodes = host([pred, *itertools.chain(*results)])
     region = _Region(nodes, nodes.traced_since(watcher, itertools.chain(*results)))
     # Replicas that go their own ways must all cross. In a loop, crossings are made once, before it.
-    guards_crossings = pred.replicas is None and not conditions.in_loop.get()
+    guards_crossings = pred.replicas is None and not _varies_in_loop(nodes, pred)
     sides = [region.outside_work(body, guards_crossings) for body in results]
 
     def guarded(node: int, operand: Tensor, blank: Tensor) -> Tensor:
@@ -81,6 +81,13 @@ def emit_cond(pred: Tensor, results: list[list[Tensor]], watcher: Watcher) -> li
             is_used = sw.where(pred, *(int(node in side) for side in sides))
             region.fetch(work, sw.repeat(distinct, is_used, 0), positions)
     return region.emit("Cond", [pred], [], results)
+
+
+def _varies_in_loop(nodes: Nodes, x: Tensor) -> bool:
+    if not conditions.in_loop.get():
+        return False
+    inputs = nodes.native.prune([], [nodes.value(x)], []).inputs()
+    return any(name.startswith(PARAMETER) for name, _ in inputs)
 
 
 def _blank(like: Tensor, shape: Sequence[int | Tensor | None] | None = None) -> Tensor:

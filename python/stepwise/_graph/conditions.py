@@ -16,6 +16,8 @@ current: ContextVar[Tensor | None] = ContextVar("condition", default=None)
 """What must hold for an update that is made now to apply."""
 enclosing: ContextVar[frozenset[Tensor]] = ContextVar("enclosing", default=frozenset())
 """The condition of each block that `current` is made of."""
+branches: ContextVar[tuple[Tensor, ...]] = ContextVar("branches", default=())
+"""The condition of each branch of `sw.cond` that is being traced."""
 in_loop: ContextVar[bool] = ContextVar("in_loop", default=False)
 """Whether the body of a loop is being traced."""
 

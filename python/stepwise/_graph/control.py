@@ -44,7 +44,7 @@ def cond(pred: Like, true_fn: Callable[..., Any], false_fn: Callable[..., Any], 
 
 
 def _trace_branch(condition: Tensor, function: Callable[..., Any], operands: tuple[Any, ...]) -> Any:
-    with when(condition):
+    with when(condition), setting(conditions.branches, (*conditions.branches.get(), condition)):
         result = function(*operands)
         require_conditions(trees.leaves(result), "cond")
     return result

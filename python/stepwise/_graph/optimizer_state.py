@@ -15,52 +15,68 @@ from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import Update
 
 
-class _Assignment(NamedTuple):
+class _Change(NamedTuple):
     writer: Hashable
     node: int
+    assigns: bool
     condition: Tensor | None
     origin: str
 
 
 class StateWriters:
-    """What a graph's optimizers assign. Each starts from the state before the step, so the last would win."""
+    """What a graph's optimizers change. Each starts from the state before the step, so the last would win."""
 
     def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
-        self._assignments: dict[str, list[_Assignment]] = defaultdict(list)
+        self._changes: dict[str, list[_Change]] = defaultdict(list)
 
     def note(self, writer: Hashable, updates: Iterable[Any]) -> None:
-        """Records the assignments among updates that `writer` has just made."""
+        """Records the updates that `writer` has just made."""
         for update in updates:
-            for node, name in update._assigned.items() if isinstance(update, Update) else ():
-                self._assignments[name].append(
-                    _Assignment(writer, node, conditions.current.get(), user_line())
+            for node, (name, assigns) in update._changes.items() if isinstance(update, Update) else ():
+                self._changes[name].append(
+                    _Change(writer, node, assigns, conditions.current.get(), user_line())
                 )
 
     def checks(self, fed: list[Value], roots: list[int]) -> list[int]:
-        """Refuses a step with two writers of one state. If that depends on conditions, it gives checks."""
-        shared = [(name, it) for name, made in self._assignments.items() if len(made) > 1 for it in made]
+        """Refuses a step in which one writer would undo another. If conditions decide, it gives checks."""
+        shared = [(name, it) for name, made in self._changes.items() if _may_clash(made) for it in made]
         if not shared:
             return []
         uses = self._nodes.native.uses(fed, roots, [(it.node, it.node + 1) for _, it in shared])
-        writers: dict[str, dict[Hashable, _Assignment]] = defaultdict(dict)
-        for (name, assignment), is_used in zip(shared, uses, strict=True):
+        used: dict[str, list[_Change]] = defaultdict(list)
+        for (name, change), is_used in zip(shared, uses, strict=True):
             if is_used:
-                writers[name][assignment.writer] = assignment
+                used[name].append(change)
         # One check serves all the state that the same writers share.
-        rivals = {tuple(made): (name, list(made.values())) for name, made in writers.items() if len(made) > 1}
+        rivals = {
+            (last.writer, *(it.writer for it in undone)): (name, last, undone)
+            for name, made in used.items()
+            for last in made
+            if last.assigns and (undone := [it for it in made if _undoes(last, it)])
+        }
         with self._nodes.scoped(**Scope()._asdict()):
-            checks = [contextvars.Context().run(_at_most_one, *rival) for rival in rivals.values()]
+            checks = [contextvars.Context().run(_undoes_none, *rival) for rival in rivals.values()]
             return [self._nodes.value(check)[0] for check in checks]
 
 
-def _at_most_one(name: str, assignments: list[_Assignment]) -> Tensor:
+def _may_clash(changes: list[_Change]) -> bool:
+    return len(changes) > 1 and any(it.assigns for it in changes)
+
+
+def _undoes(assignment: _Change, other: _Change) -> bool:
+    return other.node < assignment.node and other.writer != assignment.writer
+
+
+def _undoes_none(name: str, last: _Change, undone: list[_Change]) -> Tensor:
+    certain = [it for it in undone if it.condition is None]
+    first = (certain or undone)[0]
     message = (
-        f"the optimizers at {assignments[0].origin} and {assignments[1].origin} both assign {name!r:.200} "
-        "in one step, so one would overwrite the other. Add the losses and minimize once, or take turns"
+        f"the optimizers at {first.origin} and {last.origin} both {'assign' if first.assigns else 'change'} "
+        f"{name!r:.200} in one step, so one would overwrite the other. Add the losses and minimize once, or "
+        "take turns"
     )
-    held = [it.condition for it in assignments if it.condition is not None]
-    always = len(assignments) - len(held)
-    if always > 1:
+    if certain and last.condition is None:
         raise graph_error("compile", message)
-    return sw.check(sw.stack(held).sum() + always <= 1, message)
+    clashes = True if certain else sw.stack([it.condition for it in undone]).any()
+    return sw.check(~sw.logical_and(clashes, True if last.condition is None else last.condition), message)

@@ -22,8 +22,8 @@ class Update:
         self._nodes, self._members, self._description = nodes, tuple(members), description
         # The conditions that every one of its changes was made under.
         self._conditions = conditions.enclosing.get()
-        # The name of the variable that each of its assignments replaces, by node.
-        self._assigned: dict[int, str] = {}
+        # By node, the name of the variable that each change is to, and whether it is an assignment.
+        self._changes: dict[int, tuple[str, bool]] = {}
 
     def _settle(self) -> Nodes:
         return self._nodes
@@ -43,7 +43,7 @@ def group(*updates: Any) -> Update:
     grouped = Update(nodes, members, f"group of {len(members)}")
     if parts := [effect for effect in effects if isinstance(effect, Update)]:
         grouped._conditions = frozenset.intersection(*(part._conditions for part in parts))
-        grouped._assigned = {node: name for part in parts for node, name in part._assigned.items()}
+        grouped._changes = {node: change for part in parts for node, change in part._changes.items()}
     return grouped
 
 

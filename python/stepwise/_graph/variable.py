@@ -114,8 +114,7 @@ class Variable(Tensor):
         inputs = [self._nodes.value(operand) for operand in operands]
         node, _, _ = self._nodes.add(encode({"Update": [self._index, kind]}), inputs)
         update = Update(self._nodes, [node], f"{kind} to {self.name!r}")
-        if kind in ("Assign", "ScatterAssign"):
-            update._assigned[node] = self.name
+        update._changes[node] = (self.name, kind in ("Assign", "ScatterAssign"))
         return update
 
     def _ids(self, rows: Any, verb: str) -> Tensor:

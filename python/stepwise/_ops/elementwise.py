@@ -155,11 +155,15 @@ def stop_gradient(x: Like) -> Tensor:
 def check(condition: Like, message: str, value: Like | None = None) -> Tensor:
     """Passes `value` through if the condition is true everywhere, or else fails the step with `message`.
 
-    It is made only in a step that needs its result. Without a value, list it among the step's updates.
+    It is made only in a step that needs its result. Without a value, list it among the step's updates, or
+    among those of a branch of `sw.cond`, where it is made only if that is taken.
     """
-    condition = tensor(condition, "check")
+    condition = required = tensor(condition, "check")
+    if value is None and condition.dtype == dtypes.bool_:
+        for is_taken in conditions.branches.get():
+            required = required | ~is_taken
     return pure(
-        "check", condition, condition if value is None else tensor(value, "check"), message=str(message)
+        "check", required, condition if value is None else tensor(value, "check"), message=str(message)
     )
 
 
