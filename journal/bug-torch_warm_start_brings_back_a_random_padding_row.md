@@ -12,5 +12,5 @@ that.
 
 **Cost.** The stored initializer has a new optional field, in version 4 of the format. A table that 0.2 made still holds its
 random row, whose values follow from the variable's name. A lookup that finds those values fails its step and says how to zero
-the row, as `test_a_random_padding_row_from_the_last_release_fails_the_step_until_it_is_zeroed` shows. It is not masked, since
+the row, as `tests/with_torch/test_old_padding_rows.py` shows. It is not masked, since
 a user who passed the module's own distribution as `init` has the same values and may mean them.

@@ -98,6 +98,23 @@ def test_draws_that_cannot_be_repeated_are_not_taken_for_a_difference(draw):
     load(Around(lambda _, h: h * draw(h)))
 
 
+@pytest.mark.parametrize(
+    "order",
+    [
+        lambda x: torch.rand_like(x).argsort(1),
+        lambda x: torch.rand_like(x).topk(4).indices,
+        lambda x: (x > 0).long().sort(descending=True).indices,
+        lambda x: (x > 0).long().topk(4, 1, largest=False, sorted=False).indices,
+    ],
+)
+def test_ties_whose_order_pytorch_leaves_open_are_not_taken_for_a_difference(order):
+    def shuffled(_, h):
+        wide = h.repeat(1, 16)
+        return wide.cumsum(1).gather(1, order(wide)[:, :4])
+
+    load(Around(shuffled), torch.randn(5, 4))
+
+
 def test_the_module_the_example_and_the_random_state_are_left_as_they_were():
     outside = nn.Linear(4, 4)
 

@@ -3,12 +3,14 @@
 The examples here are on the meta device, so that the comparison at `load` cannot stand in for a translation.
 """
 
+import contextlib
 import copy
 import itertools
 
 import numpy as np
 import pytest
 import torch
+from known_issues import expect_fixed, known_issue
 from torch import nn
 from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint
@@ -163,6 +165,21 @@ def test_a_module_that_is_loaded_to_evaluate_reads_the_buffer_that_training_chan
         np.testing.assert_allclose(step.run().value, module(torch.ones(5, 4)).detach(), atol=1e-6)
 
 
+@known_issue("torch_unsaved_buffer_is_a_constant_in_another_graph")
+def test_another_graph_reads_the_buffer_that_only_other_arguments_change():
+    class Counting(Around):
+        def forward(self, x, counts=False):
+            return x * (self.state.add_(1) if counts else self.state)
+
+    def call(**arguments):
+        model = sw.torch.load(Counting(None, not_persistent), EXAMPLE, sw.Graph())
+        return model(model.graph.constant(np.ones((5, 4))), **arguments)
+
+    with sw.serial() as session:
+        assert session.compile(call(counts=True)).run().value.all()
+        expect_fixed(session.compile(call()).run().value.all(), "it read the buffer's first value")
+
+
 def test_a_state_dict_that_would_lack_what_was_trained_is_refused():
     model = sw.torch.load(Around(running_mean, saved_as_a_copy), EXAMPLE, sw.Graph())
     with pytest.raises(sw.GraphError, match=r"below\.weight"):
@@ -240,10 +257,41 @@ def changed_once_nothing_needs_it(_, h):
     return h * (h + 1).detach().sigmoid_()
 
 
+def averaged_through_data(self, h):
+    self.state.data.mul_(0.5).add_(h.mean(0))
+    return h - self.state
+
+
+def filled_through_a_detached_alias(_, h):
+    target = torch.zeros(h.shape)
+    target.detach()[:, :2] = h[:, 2:]
+    return h * target
+
+
+def detached_and_then_filled(_, h):
+    target = torch.zeros(h.shape)
+    alias = target.detach()
+    target += h
+    return target + alias.square()
+
+
+def perturbed_by_its_own_gradient(self, h):
+    if not self.training:
+        return h
+    return h + torch.autograd.grad(h.square().sum(), self.below.bias, retain_graph=True)[0] / 9
+
+
+def penalized_by_its_own_gradient(self, h):
+    if not self.training:
+        return h
+    return h + torch.autograd.grad(h.square().sum(), self.below.bias, create_graph=True)[0] / 9
+
+
 STOPS = [
     no_grad_in_autocast, inference_mode, slice_under_no_grad, enabled_again, frozen_for_a_call,
     filled_and_then_detached, detached_in_place, converted_to_no_effect, changed_once_nothing_needs_it,
-    frozen_and_then_filled, shaped_like_an_activation,
+    frozen_and_then_filled, shaped_like_an_activation, averaged_through_data, filled_through_a_detached_alias,
+    detached_and_then_filled, perturbed_by_its_own_gradient, penalized_by_its_own_gradient,
 ]  # fmt: skip
 
 
@@ -262,6 +310,14 @@ def test_gradients_stop_where_they_do_in_pytorch(middle):
 )
 def test_a_write_behind_autograds_back_is_refused(write):
     assert_refused(Around(lambda _, h: (write(h), h)[1]), r"write x \+ \(changed - x\)\.detach\(\)")
+
+
+def test_a_detached_alias_that_has_gained_a_gradient_of_its_own_is_refused_if_it_is_used():
+    assert_refused(Around(lambda _, h: torch.zeros(h.shape).detach().add_(h)), "detached tensor is changed")
+
+
+def test_a_backward_pass_inside_the_forward_pass_is_refused():
+    assert_refused(Around(lambda _, h: (h.sum().backward(retain_graph=True), h)[1]), "calls backward")
 
 
 def test_a_reentrant_checkpoint_trains():
@@ -381,6 +437,10 @@ def test_a_branch_on_a_length_is_checked_under_a_condition(call):
         (lambda x: x.sum() + (0 if x.size(0) < 7 else 9), set()),
         (lambda x: x.sum() / max(len(x), 1), {0}),
         (lambda x: (x[:, None] * x).sum(), set()),
+        (lambda x: x.sum() / max(len(x) - 1, 1), set()),
+        (lambda x: x.sum() * min(len(x), 3), set()),
+        (lambda x: x[:, None].expand(-1, 2).squeeze(0).sum(0).square().sum(), {1}),
+        (lambda x: torch.squeeze(x[None, :, None], dim=(0, -1)).sum(), set()),
     ],
 )
 def test_a_length_of_0_or_1_fails_the_step_just_if_it_takes_another_branch(function, refused):
@@ -392,6 +452,19 @@ def test_a_length_of_0_or_1_fails_the_step_just_if_it_takes_another_branch(funct
                 step.run({"x": np.ones(length)})
         else:
             assert step.run({"x": np.ones(length)}).value == function(torch.ones(length))
+
+
+@known_issue("torch_own_tests_for_a_length_of_one_are_unchecked")
+@pytest.mark.parametrize(
+    "function", [lambda x: x.squeeze().softmax(0).sum(), lambda x: x.sum() / x[:2].size(0)]
+)
+def test_a_length_of_1_that_pytorch_itself_treats_apart_is_right_or_fails_the_step(function):
+    g, row = sw.Graph(), torch.ones(1, 4)
+    model = sw.torch.load(Function(function), torch.ones(3, 4), g)
+    step = sw.serial().compile(model(g.input("x", (None, 4))))
+    with contextlib.suppress(sw.StepFailed):
+        value = step.run({"x": row}).value
+        expect_fixed(np.allclose(value, function(row)), f"it gave {value}")
 
 
 def test_a_step_that_would_put_nan_in_a_buffer_fails_and_can_be_skipped():
@@ -465,21 +538,3 @@ def test_the_padding_row_of_a_large_table_is_zero_in_its_checkpoint_and_in_a_war
         warm = rows(lambda name, own: sw.init.from_checkpoint("monday", name))
         assert before[0].all() and not monday.read("weight", [299_998]).any()
         np.testing.assert_array_equal(cluster.session("tuesday").compile(warm).run().value, before)
-
-
-@pytest.mark.parametrize("is_warm_start", [False, True])
-@pytest.mark.filterwarnings("ignore:.*initializer")
-def test_a_random_padding_row_from_the_last_release_fails_the_step_until_it_is_zeroed(is_warm_start):
-    g, module = sw.Graph(), nn.Embedding(300_000, 4, padding_idx=3, device="meta")
-    init = {"weight": sw.init.from_checkpoint("old")} if is_warm_start else None
-    model = sw.torch.load(module, torch.zeros(2, dtype=torch.long), g, init=init)
-    rows, table = model(g.constant([2, 3])), model.variables["weight"]
-    assert isinstance(sw.grad(rows.sum(), table), sw.SparseRows)
-    with sw.serial("old") as old, sw.serial("new") as new:
-        old.read(sw.Graph().variable("weight", table.shape, init=sw.init.normal()), [0])
-        old.save()
-        session = new if is_warm_start else old
-        with pytest.raises(sw.StepFailed, match=r"scatter_assign\(\[3\], 0\)"):
-            session.compile(rows).run()
-        session.compile(updates=table.scatter_assign([3], 0)).run()
-        assert session.compile(rows).run().value.any(1).tolist() == [True, False]

@@ -5,7 +5,7 @@ from __future__ import annotations
 import warnings
 import zlib
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
 
@@ -68,6 +68,8 @@ class Graph:
         self._datasets: list[Dataset] = []
         self._initializers: dict[str, Any] = {}
         """A digest of what each variable was declared to start as."""
+        self._older_initializers: dict[str, Callable[..., bool]] = {}
+        """For some variables, whether a session has them as an older release declared them, given a step."""
         self._losses: set[Tensor] = set()
         """What optimizers have been asked to minimize."""
         self._state_writers = StateWriters(self._nodes)

@@ -43,10 +43,16 @@ class Variant:
         self.overwritten = set(built.native.assigned_variables()).difference(built.native.read_variables())
         self.handle, self.explanation = session._compile(built, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
-        side_effects = () if built.graph is None else built.graph._side_effects
-        if unused := [it for it in self.explanation.unused_initializers if it not in side_effects]:
+        if unused := [it for it in self.explanation.unused_initializers if not self._expects(session, it)]:
             advice = "To start afresh, use session.drop(name) or another workspace"
             warn_of_unused_initializers(unused, f"the workspace has it already. {advice}")
+
+    def _expects(self, session: Session, name: str) -> bool:
+        """Whether it is no mistake of the user's that a variable began with another initializer."""
+        graph = self.built.graph
+        assert graph is not None, "a step that has variables is of a graph"
+        is_older = graph._older_initializers.get(name)
+        return name in graph._side_effects or (is_older is not None and is_older(session, self.built))
 
 
 class Work(NamedTuple):

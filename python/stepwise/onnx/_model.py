@@ -17,7 +17,7 @@ from stepwise._graph.origin import graph_error
 from stepwise.onnx._bags import with_bags_pooled
 from stepwise.onnx._support import UnsupportedModel, survey
 from stepwise.onnx._tracer import Tracer
-from stepwise.onnx._training import NEEDS_WORD, dangers, removals
+from stepwise.onnx._training import NEEDS_WORD, dangers, removals, untracked_blocks
 from stepwise.onnx._values import DTYPES, Value, as_tensor
 from stepwise.onnx._weights import parameters, shard_tables
 
@@ -54,7 +54,7 @@ def load(
             Whatever is given, an optimizer refuses a model whose file shows that it would train wrongly.
         padding_idx: For tables by name, the row that gets no gradient. Needed only if the file does not say.
         frozen_batch_norm: Allows training around `BatchNormalization` whose statistics stay as they are.
-        without_detach: Says that the source had no `detach`, where the exporter may have removed one.
+        without_detach: Says that the source had no `detach` or `no_grad`, where the file leaves a doubt.
         prefix: Goes before each variable's name, to keep two models apart in one workspace.
         dropout_counter: An integer scalar that differs in each step. `Dropout` needs it in training mode.
     """
@@ -117,6 +117,7 @@ class Model:
         )
         found = dangers(proto, self._arrays, training.frozen_batch_norm)
         found += removals(proto, trainable not in (None, True), training.without_detach)
+        found += [] if training.without_detach else untracked_blocks(proto, self._trainable)
         self._refusal = "; ".join(found) + _USE_TORCH if found else NEEDS_WORD if trainable is None else None
         self._weights = [
             name

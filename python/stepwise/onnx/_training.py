@@ -23,6 +23,9 @@ NEEDS_WORD = (
 )
 
 _CALL = "pkg.torch.onnx.fx_node"
+_STACK = "pkg.torch.onnx.stack_trace"
+# The exporter traces a block again, so its calls come from generated code and not from the model's.
+_IN_A_BLOCK = 'File "<eval_with_key>'
 _EMBEDDING = re.compile(r"target=torch\.ops\.aten\.embedding\.default\]\(args = \((.*)\), kwargs")
 _STATISTICS = ("running_mean", "running_var", "num_batches_tracked")
 _UNOPTIMIZED = "export it with optimize=False"
@@ -84,6 +87,21 @@ def removals(proto: ModelProto, lists_weights: bool, without_detach: bool) -> li
             "or pass without_detach=True if the model has none"
         )
     return found
+
+
+def untracked_blocks(proto: ModelProto, trained: Collection[str]) -> list[str]:
+    """What a `no_grad` block may have stopped. Its nodes show only that they were in some kind of block."""
+    reached = set(trained)
+    for node in walk(proto.graph.node):
+        if node.op_type in ("Shape", "Size") or is_detach(node) or reached.isdisjoint(node.input):
+            continue
+        if _IN_A_BLOCK in note(node, _STACK):
+            return [
+                f"the node {node.name!r} was under no_grad or autocast, and the file does not say which: use "
+                "detach in place of no_grad, or pass without_detach=True if the model has neither"
+            ]
+        reached.update(node.output)
+    return []
 
 
 def _removed_calls(proto: ModelProto) -> list[str]:

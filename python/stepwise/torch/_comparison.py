@@ -310,13 +310,28 @@ class _Steady(TorchDispatchMode):
             if x is not None and x.layout == torch.strided and storage_of(x) not in self._known:
                 self._known.add(storage_of(x))
                 self._contents.append((x.untyped_storage(), x.untyped_storage().clone()))
-        result = (
-            _steady(op, args, kwargs) if torch.Tag.nondeterministic_seeded in op.tags else op(*args, **kwargs)
-        )
+        draws = torch.Tag.nondeterministic_seeded in op.tags
+        result = _steady(op, args, kwargs) if draws else _STABLE.get(op, op)(*args, **kwargs)
         if not any(it.alias_info for it in op._schema.returns):
             given = {storage_of(x) for x in tree_leaves(args) if torch.is_tensor(x)}
             self._known |= {storage_of(x) for x in tree_leaves(result) if torch.is_tensor(x)} - given
         return result
+
+
+def _stable_sort(x: torch.Tensor, dim: int = -1, descending: bool = False, **_: Any) -> Any:
+    return aten.sort.stable(x, stable=True, dim=dim, descending=descending)
+
+
+def _stable_topk(x: torch.Tensor, k: int, dim: int = -1, largest: bool = True, _sorted: bool = True) -> Any:
+    return tuple(it.narrow(dim, 0, k).clone() if it.ndim else it for it in _stable_sort(x, dim, largest))
+
+
+# PyTorch leaves the order of ties open, and a translation keeps it. Steady draws are all ties.
+_STABLE: dict[Any, Any] = {
+    aten.sort.default: _stable_sort,
+    aten.sort.stable: _stable_sort,
+    aten.topk.default: _stable_topk,
+}
 
 
 def _steady(op: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:

@@ -51,6 +51,10 @@ class _Marker:
         """Those of them that autograd has cut off. Each is an alias, so it is stopped where it is used."""
         self._bases: dict[fx.Node, fx.Node] = {}
         """For an alias, the node that made its memory."""
+        self._detaches: dict[fx.Node, fx.Node] = {}
+        """For an alias that comes from its base through a `detach`, the last of those."""
+        self._detached_writes: dict[fx.Node | None, fx.Node] = {}
+        """For a `detach`, a write that gave its result a gradient, which the base itself lacks."""
         self._hidden_writes: dict[fx.Node, fx.Node] = {}
         """For the base of memory that has a gradient, a write to it that autograd did not see."""
         self._depth = 0
@@ -88,15 +92,21 @@ class _Marker:
 
     def _equate(self, node: fx.Node, same: Any) -> None:
         self._bases[node] = self._bases.get(same, same)
+        if same in self._detaches:
+            self._detaches[node] = self._detaches[same]
         for group in (self.has_gradient, self._stopped):
             if same in group:
                 group.add(node)
 
     def _visit_call(self, node: fx.Node, is_tracked: bool) -> None:
         shared = node.args[0] if _shares_memory(node) else None
+        if is_tracked and shared is not None and self._fills_detached(node, shared):
+            # The base must gain no gradient. The alias does, and so may not be used again.
+            self._detached_writes[self._detaches[shared]] = node
+            is_tracked = False
         self._use(node, shared, is_tracked)
         if shared is not None:
-            self._bases[node] = self._bases.get(shared, shared)
+            self._note_alias(node, shared)
         sources = self.has_gradient.intersection(_differentiable_operands(node))
         if not sources or not _may_be_float(node):
             return
@@ -107,7 +117,9 @@ class _Marker:
         if shared not in sources:
             # What a gradient is written into has one from then on, under all its names.
             base = self._bases[node]
-            self.has_gradient.update([base], (it for it, its in self._bases.items() if its is base))
+            aliases = [it for it, its in self._bases.items() if its is base]
+            self.has_gradient.update([base], aliases)
+            self._stopped.update(self._detaches.keys() & aliases)
         elif shared in self._stopped or not is_tracked:
             # A write gives the tensor itself, which keeps what gradient it has.
             if shared in self._stopped or not is_write:
@@ -115,14 +127,30 @@ class _Marker:
             if node.target is aten.detach_.default:
                 self._stopped.add(shared)
             if is_write and sources - self._stopped - {shared}:
-                self.problems.append(
-                    (node, "a detached tensor is changed in place by one that has a gradient")
-                )
+                self.problems.append((node, _DETACHED_WRITE))
             elif is_write and torch.Tag.inplace_view not in node.target.tags:
                 self._hidden_writes[self._bases[node]] = node
 
+    def _note_alias(self, node: fx.Node, shared: fx.Node) -> None:
+        self._bases[node] = self._bases.get(shared, shared)
+        if node.target in (aten.detach.default, aten.data.default):
+            self._detaches[node] = node
+        elif shared in self._detaches:
+            self._detaches[node] = self._detaches[shared]
+
+    def _fills_detached(self, node: fx.Node, shared: fx.Node) -> bool:
+        """Whether it writes a gradient through a detached alias, into memory that has none."""
+        if shared not in self._detaches or shared in self.has_gradient:
+            return False
+        return any(
+            it in self.has_gradient and it not in self._stopped for it in _differentiable_operands(node)
+        )
+
     def _use(self, node: fx.Node, shared: fx.Node | None, is_tracked: bool) -> None:
         """Stops the gradients that autograd would not pass from a node to its operands."""
+        for source in _differentiable_operands(node) if is_tracked else ():
+            if source is not shared and (write := self._detached_writes.get(self._detaches.get(source))):
+                self.problems.append((write, _DETACHED_WRITE))
         for source in node.all_input_nodes:
             if source not in self.has_gradient or not isinstance(source.meta.get("val"), torch.Tensor):
                 continue
@@ -136,6 +164,7 @@ class _Marker:
                 node.replace_input_with(source, stop)
 
 
+_DETACHED_WRITE = "a detached tensor is changed in place by one that has a gradient"
 _HIDDEN_WRITE = (
     "a tensor that has a gradient is changed in place under no_grad, or through .data or detach: write "
     "x + (changed - x).detach() instead"

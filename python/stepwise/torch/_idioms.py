@@ -14,6 +14,7 @@ from unittest import mock
 
 import torch
 from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
 
 from stepwise.torch._convert import is_torchs_own
 
@@ -25,7 +26,7 @@ class Idioms(TorchFunctionMode):
 
     `stand_ins` has the tensor that is traced for each weight, by the weight's id. The exporter puts those
     only where weights are registered, and a list or a closure would still give the weight itself.
-    A `max` or `min` of lengths is added to `compared`, as in `noting_comparisons`.
+    What `max`, `min` and `squeeze` assume of lengths is added to `compared`, as in `noting_comparisons`.
     """
 
     def __init__(self, stand_ins: Mapping[int, torch.Tensor], compared: list[tuple[str, Any, Any]]) -> None:
@@ -54,11 +55,21 @@ class Idioms(TorchFunctionMode):
             self._frozen.add(id(x))
         return x
 
+    def _extreme(self, function: Any, caller: FrameType, a: Any, b: Any) -> Any:
+        """A `max` or `min` is computed by each step, unless the exporter has settled on one operand."""
+        result = function(a, b)
+        if _formula(result) in (_formula(a), _formula(b)):
+            _note(self._compared, caller, "ge", a, b)
+        return result
+
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if function in (torch.Tensor.requires_grad_, torch.Tensor.requires_grad.__set__):
             return self._set_requires_grad(*args, **(kwargs or {}))
         if function in (torch.sym_max, torch.sym_min):
-            _note(self._compared, sys._getframe(1), "ge", *args)
+            return self._extreme(function, sys._getframe(1), *args)
+        if function in (torch.squeeze, torch.Tensor.squeeze, torch.Tensor.squeeze_):
+            for length in _squeezed_lengths(*args, **(kwargs or {})):
+                _note(self._compared, sys._getframe(1), "eq", length, 1)
         if function is torch._C._set_grad_enabled:
             self.is_grad_enabled = args[0]
         args, kwargs = _map_tensors(self.traced, (args, kwargs))
@@ -68,6 +79,10 @@ class Idioms(TorchFunctionMode):
             raise NotImplementedError("assigning to .data has no translation")
         if function is torch.Tensor.register_hook:
             raise NotImplementedError("a backward hook has no translation")
+        if function in (torch.Tensor.backward, torch.autograd.backward):
+            raise NotImplementedError("its forward pass calls backward: return the loss instead")
+        if function is torch.autograd.grad and not (kwargs or {}).get("create_graph"):
+            return _map_tensors(torch.Tensor.detach, function(*args, **(kwargs or {})))
         if function is torch.Tensor.__bool__ and args[0].numel() == 1:
             caller = sys._getframe(1)
             file, line = caller.f_code.co_filename, caller.f_lineno
@@ -78,6 +93,16 @@ class Idioms(TorchFunctionMode):
         if torch.is_grad_enabled() or _needs_the_tensor_itself(function):
             return function(*args, **(kwargs or {}))
         return _call_detached(function, args, kwargs or {})
+
+
+def _formula(length: Any) -> Any:
+    return length.node.expr if isinstance(length, torch.SymInt | torch.SymFloat) else length
+
+
+def _squeezed_lengths(input: torch.Tensor, *axes: Any, dim: Any = (), axis: Any = ()) -> list[torch.SymInt]:
+    """The lengths that vary, of the axes that a call of `squeeze` names. It drops each that is 1."""
+    lengths = [input.size(at) for at in tree_leaves((axes, dim, axis))] if input.ndim else []
+    return [length for length in lengths if isinstance(length, torch.SymInt)]
 
 
 def _call_detached(function: Any, args: Any, kwargs: Any) -> Any:

@@ -14,6 +14,7 @@ import stepwise as sw
 from stepwise._graph import dtypes
 from stepwise._graph.origin import graph_error
 from stepwise.torch._calls import Calls
+from stepwise.torch._padding import OldPadding
 from stepwise.torch._program import UnsupportedModel
 from stepwise.torch._rules import RULES
 
@@ -87,11 +88,11 @@ class Model:
         """None while it follows the module's own modes."""
         self.variables: dict[str, sw.Variable] = {}
         """Its parameters and buffers, by their names in the module. Tied ones are one variable."""
-        self._old_padding: dict[str, float] = {}
+        self._old_padding: dict[str, OldPadding] = {}
         self._declare(shards, init, prefix)
         seed = zlib.crc32(prefix.encode()) << 32 ^ seed
         self._calls = Calls(graph, self.variables, prefix, seed)
-        self._calls.old_padding = self._old_padding
+        self._calls.old_padding = {name: it.first_element for name, it in self._old_padding.items()}
 
     def __repr__(self) -> str:
         return f"Model({type(self._module).__name__}, {len(self.parameters())} trainable variables)"
@@ -167,6 +168,8 @@ class Model:
         if missing := [variable for variable in saved.values() if variable.name not in existing]:
             # Compiling anything that uses a variable creates it. This fetches none of their rows.
             session.compile([it[np.zeros(0, np.int64)] if it.ndim else it for it in missing])
+        for name in self._old_padding.keys() & {variable.name for variable in saved.values()}:
+            self._old_padding[name].refuse_if_random(session)
         return saved
 
     def _declare(
@@ -175,7 +178,7 @@ class Model:
         init: Mapping[str, Any] | Callable[[str, Any], Any],
         prefix: str,
     ) -> None:
-        from stepwise.torch._weights import dtype_name, first_value, old_padding
+        from stepwise.torch._weights import dtype_name, first_value
 
         weights, problems, declarations = self._tracer.weights, [], []
         counts = shards if isinstance(shards, Mapping) else dict.fromkeys(self._tracer.tables, shards)
@@ -203,16 +206,24 @@ class Model:
                 problems.append(
                     f"{name!r} is on the meta device, and nothing says what it starts as: pass init="
                 )
-            elif getattr(default, "zero_row", None) is not None and (
-                first is default or isinstance(first, sw.init.Import)
-            ):
-                self._old_padding[prefix + name] = old_padding(prefix + name, tensor, default)
             count = next((counts[it] for it in names if it in counts), 1)
-            declarations.append((names, tensor, first, min(count, max(1, len(tensor) if tensor.ndim else 1))))
+            count = min(count, max(1, len(tensor) if tensor.ndim else 1))
+            declarations.append((names, tensor, default, first, count))
         if problems:
             raise UnsupportedModel(problems)
-        for names, tensor, first, count in declarations:
+        for names, tensor, default, first, count in declarations:
             shape, dtype = tuple(tensor.shape), dtype_name(tensor.dtype)
             variable = self.graph.variable(prefix + names[0], shape, dtype, first, count)
             variable.trainable = tensor.requires_grad
             self.variables |= dict.fromkeys(names, variable)
+            self._watch_padding(names[0], default, first)
+
+    def _watch_padding(self, name: str, default: Any, first: Any) -> None:
+        from torch.nn import EmbeddingBag
+
+        may_be_old = first is default or isinstance(first, sw.init.Import)
+        if may_be_old and getattr(default, "zero_row", None) is not None:
+            table, owner = self.variables[name], self._module.get_submodule(name.rpartition(".")[0])
+            padding = OldPadding(table, default, first, not isinstance(owner, EmbeddingBag))
+            self._old_padding[table.name] = padding
+            self.graph._older_initializers[table.name] = padding.explains_initializer

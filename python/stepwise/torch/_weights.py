@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import contextvars
 import copy
 import dataclasses
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -130,18 +129,6 @@ def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Any
     if not recorder.tensor.is_meta:
         return to_array(recorder.tensor)
     return _distribution(recorder.writes, getattr(owner, "padding_idx", None))
-
-
-def old_padding(name: str, table: torch.Tensor, init: Any) -> float:
-    """The first element that release 0.2, whose initializers zeroed no row, gave a table's padding row."""
-    shape, whole = (init.zero_row + 1, *table.shape[1:]), dataclasses.replace(init, zero_row=None)
-
-    def read() -> float:
-        variable = sw.Graph().variable(name, shape, dtype_name(table.dtype), whole)
-        with sw.serial("an old padding row") as session:
-            return float(session.read(variable, [init.zero_row]).flat[0])
-
-    return contextvars.Context().run(read)
 
 
 def _scratch(tensor: torch.Tensor) -> torch.Tensor:

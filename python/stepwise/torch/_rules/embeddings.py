@@ -16,6 +16,14 @@ TABLE_OPERATIONS = (
 _SUM, _MEAN, _MAX = range(3)
 
 
+def old_padding_message(table: str, row: int) -> str:
+    return (
+        f"the padding row of {table!r} still has the random values that release 0.2 left there and hid: zero "
+        f"it with the update model.variables[...].scatter_assign([{row}], 0), and save. If the values are "
+        "meant, give the table a distribution in init="
+    )
+
+
 @rule("embedding")
 def embedding(table: Tensor, ids: Tensor, padding: int, scales_by_frequency: bool, *, call: Call) -> Tensor:
     rows = rows_of(table, ids)
@@ -25,12 +33,8 @@ def embedding(table: Tensor, ids: Tensor, padding: int, scales_by_frequency: boo
     if padding < 0:
         return rows
     if isinstance(table, sw.Variable) and call.context.old_padding.get(table.name):
-        message = (
-            f"the padding row of {table.name!r} still has the random values that release 0.2 left there and "
-            f"hid: zero it with the update model.variables[...].scatter_assign([{padding}], 0), and save"
-        )
         is_old = (ids == padding) & (rows[..., 0] == call.context.old_padding[table.name])
-        rows = checked(~is_old, message, rows)
+        rows = checked(~is_old, old_padding_message(table.name, padding), rows)
     return sw.where((ids == padding)[..., None], sw.stop_gradient(rows), rows)
 
 

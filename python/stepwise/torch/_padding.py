@@ -1,0 +1,67 @@
+"""Finds the padding rows that release 0.2 left random, and hid wherever it read them.
+
+A padding row that is not zero may well be meant, so one is refused only if it shows that it came from there.
+"""
+
+from __future__ import annotations
+
+import contextvars
+import dataclasses
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+import stepwise as sw
+from stepwise._graph.origin import graph_error
+from stepwise._session.built import BuiltStep, build_step
+from stepwise.torch._rules.embeddings import old_padding_message
+
+if TYPE_CHECKING:
+    from stepwise.init import Import, Initializer
+
+
+class OldPadding:
+    """The padding row of one table on the meta device, whose module would initialize it with `own`."""
+
+    def __init__(
+        self, table: sw.Variable, own: Initializer, first: Initializer | Import, is_read: bool
+    ) -> None:
+        """`first` is what the table is declared to start as. A bag's padding row is never read."""
+        assert own.zero_row is not None
+        self._table, self._row, self._is_read = table, own.zero_row, is_read
+        self._old_init, self._is_own = dataclasses.replace(own, zero_row=None), first is own
+        source = first.source(table.name).get("Checkpoint", {}) if isinstance(first, sw.init.Import) else {}
+        self.first_element = contextvars.Context().run(self._draw, source.get("variable", table.name))
+        """How the row would begin if 0.2 had drawn it, and nothing had changed it since."""
+
+    def explains_initializer(self, session: sw.Session, step: BuiltStep) -> bool:
+        """Whether 0.2 made the workspace's table. If so, a step is refused that would read a random row."""
+        if not self._has_old_initializer(session):
+            return False
+        lookup = f"gather from '{self._table.name}'"
+        if any(name == lookup for name, _ in step.native.operations()):
+            self.refuse_if_random(session)
+        return True
+
+    def refuse_if_random(self, session: sw.Session) -> None:
+        """Weight decay may have changed the row, and then only the table's initializer shows its origin."""
+        if not self._is_read or not (row := session.read(self._table, [self._row])).any():
+            return
+        if row.flat[0] == self.first_element or self._has_old_initializer(session):
+            raise graph_error("PyTorch module", old_padding_message(self._table.name, self._row))
+
+    def _has_old_initializer(self, session: sw.Session) -> bool:
+        return self._is_own and contextvars.Context().run(self._accepts_old_initializer, session)
+
+    def _accepts_old_initializer(self, session: sw.Session) -> bool:
+        table = self._table
+        twin = sw.Graph().variable(table.name, table.shape, table.dtype, self._old_init, table.shards)
+        handle, explanation = session._compile(build_step(twin[np.zeros(0, np.int64)]), "cost")
+        session._release(handle)
+        return not explanation.unused_initializers
+
+    def _draw(self, name: str) -> float:
+        shape = (self._row + 1, *self._table.shape[1:])
+        variable = sw.Graph().variable(name, shape, self._table.dtype, self._old_init)
+        with sw.serial("an old padding row") as session:
+            return float(session.read(variable, [self._row]).flat[0])

@@ -1,0 +1,92 @@
+"""Release 0.2 left the padding row of a large table random, and hid that wherever the row was read."""
+
+import contextlib
+
+import numpy as np
+import pytest
+import torch
+from known_issues import expect_fixed, known_issue
+from torch import nn
+
+import stepwise as sw
+
+pytestmark = pytest.mark.filterwarnings("error:.*initializer")
+
+SHAPE = (300_000, 4)
+ADVICE = r"scatter_assign\(\[3\], 0\)"
+
+
+@pytest.fixture
+def old():
+    with sw.serial("old") as session:
+        yield session
+
+
+def make_table(session, init=None, decay=1.0, name="weight"):
+    """Saves a table, by default as 0.2 made it. Weight decay has scaled its padding row."""
+    table = sw.Graph().variable(name, SHAPE, init=init or sw.init.normal())
+    session.compile(updates=table.scatter_assign([3], table[[3]] * decay)).run()
+    session.save()
+
+
+def load(init=None, kind=nn.Embedding):
+    """A model, and the sum of the magnitudes that it gives for a plain id and for the padding."""
+    g, module = sw.Graph(), kind(*SHAPE, padding_idx=3, device="meta")
+    model = sw.torch.load(module, torch.zeros(2, 1, dtype=torch.long), g, init=init and {"weight": init})
+    return model, abs(model(g.constant([[2], [3]]))).reshape(2, -1).sum(1)
+
+
+def assert_refused_until_zeroed(session, model, rows, error, tmp_path):
+    table = model.variables["weight"]
+    assert isinstance(sw.grad(rows.sum(), table), sw.SparseRows)
+    with pytest.raises(error, match=ADVICE):
+        session.compile(rows).run()
+    for export in (model.state_dict, lambda it: model.save_weights(it, tmp_path / "weights.safetensors")):
+        with pytest.raises(sw.GraphError, match=ADVICE):
+            export(session)
+    session.compile(updates=table.scatter_assign([3], 0)).run()
+    assert (session.compile(rows).run().value > 0).tolist() == [True, False]
+    assert not model.state_dict(session)["weight"][3].any()
+
+
+@pytest.mark.parametrize("decay", [1.0, 0.9])
+def test_a_workspace_with_such_a_row_is_refused_until_it_is_zeroed(old, decay, tmp_path):
+    make_table(old, decay=decay)
+    assert_refused_until_zeroed(old, *load(), sw.GraphError, tmp_path)
+
+
+def test_so_is_one_on_a_cluster(tmp_path):
+    with sw.local(1, 1) as cluster, cluster.session("old") as session:
+        make_table(session, decay=0.9)
+        assert_refused_until_zeroed(session, *load(), sw.GraphError, tmp_path)
+
+
+@pytest.mark.parametrize("name", ["weight", "tower/weight"])
+def test_a_warm_start_from_such_a_row_fails_until_it_is_zeroed(old, name, tmp_path):
+    make_table(old, name=name)
+    with sw.serial("new") as new:
+        assert_refused_until_zeroed(new, *load(sw.init.from_checkpoint("old", name)), sw.StepFailed, tmp_path)
+
+
+@known_issue("torch_warm_start_brings_back_a_decayed_padding_row")
+def test_a_warm_start_from_such_a_row_that_has_decayed_is_right_or_fails(old):
+    make_table(old, decay=0.9)
+    with sw.serial("new") as new, contextlib.suppress(sw.Error):
+        padding = new.compile(load(sw.init.from_checkpoint("old"))[1]).run().value[1]
+        expect_fixed(padding == 0, f"the padding row has a size of {padding}")
+
+
+def test_a_padding_row_that_the_user_asked_for_is_kept(old):
+    make_table(old, sw.init.normal(std=0.01))
+    with pytest.warns(UserWarning, match="initializer of 'weight' has changed"):
+        assert old.compile(load()[1]).run().value.all()
+    with sw.serial("new") as new:
+        assert new.compile(load(sw.init.from_checkpoint("old"))[1]).run().value.all()
+    with sw.serial("meant") as meant:
+        make_table(meant)
+        assert meant.compile(load(sw.init.normal())[1]).run().value.all()
+
+
+def test_a_bag_never_reads_its_padding_row_and_so_goes_on(old):
+    make_table(old)
+    np.testing.assert_array_equal(old.compile(load(kind=nn.EmbeddingBag)[1]).run().value > 0, [True, False])
