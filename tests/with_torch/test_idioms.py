@@ -258,8 +258,10 @@ def changed_once_nothing_needs_it(_, h):
 
 
 def averaged_through_data(self, h):
-    self.state.data.mul_(0.5).add_(h.mean(0))
-    return h - self.state
+    self.state.data.mul_(0.5).add_(h.mean(0)).add_(self.gate)
+    scaled = self.state.data * h
+    self.previous.data[:2] = h[0, :2]
+    return scaled - self.state + self.previous
 
 
 def filled_through_a_detached_alias(_, h):

@@ -256,7 +256,7 @@ def is_torchs_own(filename: str) -> bool:
 
 def origin_of(node: fx.Node) -> str:
     """The module and the line that a node comes from."""
-    path, kind = list(node.meta.get("nn_module_stack", {"": ("", "")}).values())[-1]
+    path, kind = list((node.meta.get("nn_module_stack") or {"": ("", "")}).values())[-1]
     name = path.removeprefix(PREFIX.rstrip(".")).lstrip(".")
     module = f"{name or 'the module'} ({str(kind).rpartition('.')[2]})"
     frames = re.findall(r'File "([^"]+)", line (\d+)', node.meta.get("stack_trace") or "")

@@ -113,7 +113,7 @@ class _Marker:
         self.has_gradient.add(node)
         if shared is None:
             return
-        is_write = node.target not in (operator.getitem, *_DETACHES) and node.target._schema.is_mutable
+        is_write = _is_write(node)
         if shared not in sources:
             # What a gradient is written into has one from then on, under all its names.
             base = self._bases[node]
@@ -140,7 +140,7 @@ class _Marker:
 
     def _fills_detached(self, node: fx.Node, shared: fx.Node) -> bool:
         """Whether it writes a gradient through a detached alias, into memory that has none."""
-        if shared not in self._detaches or shared in self.has_gradient:
+        if shared not in self._detaches or shared in self.has_gradient or not _is_write(node):
             return False
         return any(
             it in self.has_gradient and it not in self._stopped for it in _differentiable_operands(node)
@@ -177,6 +177,10 @@ def _differentiable_operands(node: fx.Node) -> list[fx.Node]:
     if name.endswith("_like") or name.startswith("new_"):
         return []
     return node.all_input_nodes[:1] if name.endswith("_as") else node.all_input_nodes
+
+
+def _is_write(alias: fx.Node) -> bool:
+    return alias.target not in (operator.getitem, *_DETACHES) and alias.target._schema.is_mutable
 
 
 def _may_be_float(node: fx.Node) -> bool:
