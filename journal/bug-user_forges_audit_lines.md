@@ -9,4 +9,5 @@ an `Open` that had been refused.
 connection is bound to.
 
 **Test.** `test_the_message_of_a_failed_step_is_no_line_of_the_log`, in `tests/cluster/test_security.py`, and
-`a_drop_is_logged_under_the_sessions_workspace_and_not_one_that_was_refused`, in the master's `audit.rs`.
+`a_drop_is_logged_under_the_sessions_workspace_and_not_one_that_was_refused`, in the master's `audit.rs`. The program that first showed the bug writes
+`Open` by hand, and reaches its case only once that has the new field `is_named`. It then finds no forged line and no wrong workspace.

@@ -21,8 +21,15 @@ pub(crate) struct Audit(HashMap<ConnectionId, Caller>);
 struct Caller {
     user: String,
     address: SocketAddr,
-    /// The calls that have been logged and not yet answered.
-    unanswered: HashMap<CallId, Call>,
+    unanswered: HashMap<CallId, Unanswered>,
+}
+
+/// The calls that wait under one number. Only a hostile client has more than one, and their answers cannot be told apart.
+#[derive(Default)]
+struct Unanswered {
+    count: usize,
+    /// The call, if it has been logged and no other has shared its number.
+    logged: Option<Call>,
 }
 
 struct Call {
@@ -43,11 +50,8 @@ impl Audit {
 
     /// Logs a request. `session_in` is the workspace in which the connection has its session, as the leader has bound it.
     pub fn asked(&mut self, id: ConnectionId, call: CallId, request: &Request, session_in: Option<&str>) {
-        let Some((action, caller)) =
-            action_of(request).and_then(|action| Some((action, self.0.get_mut(&id)?)))
-        else {
-            return;
-        };
+        let Some(caller) = self.0.get_mut(&id) else { return };
+        let Some(action) = action_of(request) else { return caller.await_answer(call, None) };
         let (workspace, details) = match request {
             Request::Open(open) => {
                 let workspace = shortened(&open.workspace);
@@ -58,12 +62,17 @@ impl Audit {
         };
         let asked = Call { action, workspace, details };
         caller.log(&asked, "asked");
-        caller.unanswered.insert(call, asked);
+        caller.await_answer(call, Some(asked));
+    }
+
+    /// Notes a request that was refused unread. It has an answer like any other.
+    pub fn refused_unread(&mut self, id: ConnectionId, call: CallId) {
+        self.0.get_mut(&id).into_iter().for_each(|caller| caller.await_answer(call, None));
     }
 
     pub fn answered(&mut self, id: ConnectionId, call: CallId, outcome: &Result<Reply, Error>) {
         let Some(caller) = self.0.get_mut(&id) else { return };
-        let Some(asked) = caller.unanswered.remove(&call) else { return };
+        let Some(asked) = caller.take_answered(call) else { return };
         match outcome {
             Ok(_) => caller.log(&asked, "done"),
             Err(error @ Error::Unconfirmed(_)) => caller.log(&asked, &format!("unknown: {error}")),
@@ -73,6 +82,25 @@ impl Audit {
 }
 
 impl Caller {
+    fn await_answer(&mut self, call: CallId, asked: Option<Call>) {
+        let unanswered = self.unanswered.entry(call).or_default();
+        unanswered.count += 1;
+        if unanswered.count == 1 {
+            unanswered.logged = asked;
+            return;
+        }
+        for confused in unanswered.logged.take().into_iter().chain(asked) {
+            self.log(&confused, "unknown: the client gave two calls one number");
+        }
+    }
+
+    /// The logged call that an answer is for, if that is certain.
+    fn take_answered(&mut self, call: CallId) -> Option<Call> {
+        let unanswered = self.unanswered.get_mut(&call)?;
+        unanswered.count -= 1;
+        if unanswered.count > 0 { None } else { self.unanswered.remove(&call)?.logged }
+    }
+
     fn log(&self, Call { action, workspace, details }: &Call, outcome: &str) {
         let (user, from) = (self.user.as_str(), self.address);
         tracing::info!(target: "stepwise::audit", user, %from, action, workspace, details, outcome, "audit");
@@ -137,6 +165,30 @@ mod tests {
         audit.asked(id, CallId(1), &Request::Open(decoy), None);
         audit.answered(id, CallId(1), &Err(Error::Invalid("a run needs a name".into())));
         audit.asked(id, CallId(2), &Request::DropWorkspace, Some("real"));
-        assert_eq!(audit.0[&id].unanswered[&CallId(2)].workspace, "real");
+        assert_eq!(audit.0.get_mut(&id).unwrap().take_answered(CallId(2)).unwrap().workspace, "real");
+    }
+
+    #[test]
+    fn no_call_is_given_the_outcome_of_another_with_its_number() {
+        let (mut audit, id, call) = (Audit::default(), ConnectionId(1), CallId(7));
+        audit.connected(id, Some("mallory"), ([127, 0, 0, 1], 1).into());
+        let (drop, end, ping) = (Request::DropWorkspace, Request::EndRun, Request::Ping);
+        let answer =
+            |audit: &mut Audit| audit.0.get_mut(&id).unwrap().take_answered(call).map(|it| it.action);
+        for requests in [[&drop, &ping], [&ping, &drop], [&drop, &end]] {
+            requests.into_iter().for_each(|request| audit.asked(id, call, request, Some("w")));
+            assert_eq!([answer(&mut audit), answer(&mut audit)], [None, None]);
+        }
+        audit.asked(id, call, &drop, Some("w"));
+        audit.refused_unread(id, call);
+        assert_eq!([answer(&mut audit), answer(&mut audit)], [None, None]);
+
+        audit.asked(id, call, &drop, Some("w"));
+        assert_eq!(
+            answer(&mut audit),
+            Some("drop workspace"),
+            "a number that was answered may be used again"
+        );
+        assert!(audit.0[&id].unanswered.is_empty());
     }
 }

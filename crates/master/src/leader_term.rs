@@ -143,6 +143,10 @@ impl LeaderTerm {
                 self.audit.asked(*id, *call, request, self.coordinator.workspace_of(*id));
                 true
             }
+            Input::Refused(id, call, _) => {
+                self.audit.refused_unread(*id, *call);
+                true
+            }
             Input::Request(id, ..) | Input::Report(id, _) => self.links.contains_key(id),
             Input::Disconnected(id) => {
                 self.audit.disconnected(*id);
