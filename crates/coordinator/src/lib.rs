@@ -94,7 +94,8 @@ impl Coordinator {
         } else {
             Change::Found(ClusterId(cx.leadership.seed))
         });
-        if cx.ledger.bootstrap != cx.leadership.bootstrap {
+        cx.members.follows_election = cx.ledger.bootstrap == cx.leadership.bootstrap;
+        if !cx.members.follows_election {
             cx.record(Change::Resumed { bootstrap: cx.leadership.bootstrap });
         }
         cx.inherit_absences();

@@ -16,6 +16,11 @@ pub struct Agents {
 }
 
 impl Agents {
+    /// Whether this agent has the name.
+    pub fn is_holder(&self, agent: Incarnation) -> bool {
+        self.holder == Some(agent)
+    }
+
     /// Whether this agent was replaced, or has run beside the one that has the name.
     pub fn is_namesake(&self, agent: Incarnation) -> bool {
         self.namesakes.contains(&agent)

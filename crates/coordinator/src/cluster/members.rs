@@ -47,6 +47,8 @@ pub(crate) struct Members {
     pub arrivals_by_machine: BTreeMap<MachineId, Wave>,
     /// Whether each machine that was present in the last term has joined, or has had time to.
     pub assembled: bool,
+    /// Whether this term follows an election, and not a restart of the masters.
+    pub follows_election: bool,
     /// Whether the last search for new homes left some shard without one.
     pub lacks_room: bool,
     /// When a machine from an earlier term last found this leader for the first time.

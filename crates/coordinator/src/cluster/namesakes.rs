@@ -30,7 +30,18 @@ impl Context {
         if is_taken {
             self.note_turned_away(id, agent);
         }
-        is_taken
+        is_taken || self.awaits_another(id, agent)
+    }
+
+    /// Whether the agent that has a machine's shards may still be looking for this leader. After a restart of the masters it has
+    /// most likely been restarted too, and is not waited for.
+    fn awaits_another(&mut self, id: MachineId, agent: Incarnation) -> bool {
+        let entry = &self.ledger.machines[id.index()];
+        self.members.follows_election
+            && entry.presence == Presence::Present
+            && self.members.machines[id.index()].heard.is_none()
+            && !entry.agents.is_holder(agent)
+            && self.has_any_copy(id)
     }
 
     fn note_turned_away(&mut self, id: MachineId, agent: Incarnation) {

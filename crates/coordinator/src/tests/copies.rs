@@ -143,9 +143,11 @@ fn a_witness_that_has_yet_to_find_the_leader_keeps_its_place_while_a_restarted_o
         |world: &World| Vec::from_iter(world.ledger.workspaces[&WorkspaceId(0)].witnesses.clone());
     let before = witnesses(&world);
     world.agents[before[0].machine.index()].connection = None;
-    world.reboot(before[1].machine.index());
     world.store_is_down = true;
     world.elect();
+    world.disconnect(before[1].machine.index());
+    world.reboot(before[1].machine.index());
+    world.join(before[1].machine.index());
     world.pass(TICK);
     assert!(!world.coordinator.cx.members.assembled);
     let after = witnesses(&world);

@@ -80,3 +80,21 @@ fn an_agent_that_restarts_waits_only_until_its_old_connection_is_given_up() {
     }
     assert!(world.admits_namesake(PARAMETER, STRANGER));
 }
+
+#[test]
+fn an_agent_that_restarts_during_an_election_waits_only_while_the_others_assemble() {
+    let (mut world, _) = replaced(PARAMETER);
+    elect_without(&mut world, PARAMETER);
+    world.pass(seconds(5));
+    assert!(world.admits_namesake(PARAMETER, STRANGER));
+}
+
+#[test]
+fn a_second_agent_that_is_started_during_an_election_does_not_take_the_name() {
+    let (mut world, mut client) = replaced(PARAMETER);
+    elect_without(&mut world, PARAMETER);
+    assert!(!world.admits_namesake(PARAMETER, STRANGER));
+    world.join(PARAMETER);
+    world.reconnect(&mut client);
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
+}
