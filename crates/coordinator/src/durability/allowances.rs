@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::{decode_allowances, encode_allowances};
-use stepwise_ledger::manifest::{ManifestName, Serial};
+use stepwise_ledger::manifest::{ALLOWANCES, ManifestName, Serial, manifests_of};
 use stepwise_protocol::client::{Allowance, Error, Reply, Subject};
 
 use super::fence::FencedWrite;
@@ -29,6 +29,8 @@ use crate::outbox::Caller;
 const WAITING: usize = 1024;
 /// How often the newest file of allowances is read back from the store.
 const READ_BACK_EVERY: Duration = Duration::from_secs(5);
+/// A file counts as damaged once so many reads of it in a row have failed, on a store that can be listed.
+const MOST_FAILED_READS: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct AllowanceWriter {
@@ -39,9 +41,10 @@ pub(super) struct AllowanceWriter {
     writing: Option<FencedWrite>,
     sweeps: Vec<Sweep>,
     retry_at: Duration,
-    /// The call that reads a file back, and that file's serial number.
+    /// The call that reads a file back, or lists what is left without it, and that file's serial number.
     reading: Option<(StoreCallId, Serial)>,
     read_back_at: Duration,
+    failed_reads: u32,
 }
 
 #[derive(Debug)]
@@ -125,10 +128,8 @@ impl AllowanceWriter {
     pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
         if let Some((_, serial)) = self.reading.take_if(|(reading, _)| *reading == call) {
             self.read_back_at = cx.now + READ_BACK_EVERY;
-            if let Ok(StoreOutput::Got(bytes)) = answer
-                && Some(serial) == newest_file(cx)
-            {
-                self.check_file(cx, serial, bytes.as_deref());
+            if Some(serial) == newest_file(cx) {
+                self.take_read_back(cx, serial, answer);
             }
             return self.advance(cx);
         }
@@ -150,6 +151,32 @@ impl AllowanceWriter {
         self.advance(cx);
     }
 
+    fn take_read_back(&mut self, cx: &mut Context, serial: Serial, answer: &StoreResult) {
+        let has_failed = answer.is_err() && cx.audit.failure().is_none();
+        self.failed_reads = if has_failed { self.failed_reads + 1 } else { 0 };
+        match answer {
+            Ok(StoreOutput::Got(bytes)) => self.check_file(cx, serial, bytes.as_deref()),
+            Ok(StoreOutput::Listed(paths)) => self.go_on_without_file(cx, serial, paths),
+            Err(_) if self.failed_reads < MOST_FAILED_READS => {}
+            _ => {
+                self.failed_reads = 0;
+                self.check_file(cx, serial, Some(&[]));
+            }
+        }
+    }
+
+    /// Follows the end of a damaged file. If a backup has taken its place, that may have the only copy of older revocations.
+    fn go_on_without_file(&mut self, cx: &mut Context, damaged: Serial, paths: &[String]) {
+        let left = paths.iter().filter_map(|path| Some(ManifestName::parse(path)?.serial)).max();
+        let unread = left.filter(|&serial| Some(serial) > cx.ledger.allowances_stored);
+        cx.record(Change::AllowancesDamaged(unread));
+        if unread.is_none() {
+            // A later leader then knows that the store lacks the log's allowances.
+            cx.record(Change::AllowancesStored(damaged));
+            self.is_stale = true;
+        }
+    }
+
     /// Acts on what the newest file holds, or on its being gone.
     fn check_file(&mut self, cx: &mut Context, serial: Serial, bytes: Option<&[u8]>) {
         match (cx.ledger.damaged_allowances, bytes.map(decode_allowances)) {
@@ -157,13 +184,16 @@ impl AllowanceWriter {
             // The audit sees to a file that is missing.
             (None, _) | (Some(_), Some(Err(_))) => {}
             (Some(_), Some(Ok(stored))) => {
-                let revoked = Vec::from_iter(cx.revoked_users().map(String::from));
+                // If the log has never had a file, all of its allowances were set after this one.
+                let mut newer = cx.ledger.allowances.clone();
+                newer.retain(|_, allowance| allowance.is_revoked || cx.ledger.allowances_stored.is_none());
                 replace_allowances(cx, serial, stored);
-                self.restore_revocations(cx, revoked);
+                for (subject, allowance) in newer {
+                    self.is_stale |= cx.allow(subject, allowance).is_ok();
+                }
             }
             (Some(_), None) => {
-                cx.record(Change::AllowancesDamaged(None));
-                self.is_stale = true;
+                self.reading = Some((cx.store(None, StoreCall::List(manifests_of(ALLOWANCES))), serial));
             }
         }
     }

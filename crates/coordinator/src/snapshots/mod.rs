@@ -24,7 +24,7 @@ use self::chore_batches::{ChoreBatchId, ChoreBatches};
 use self::reads::Reads;
 pub use self::reads::describe_variables;
 use self::repairs::RepairTimer;
-pub use self::save_queue::Purpose;
+pub use self::save_queue::{Purpose, Reshard};
 use self::save_queue::{Save, Saves, Stage};
 pub use self::saves::WrittenReshard;
 use self::scrub::Scrubber;

@@ -28,8 +28,16 @@ pub enum Purpose {
     Checkpoint,
     /// It goes on in stages until every row has been rewritten densely by a save that is newer than this.
     Full(Serial),
-    /// The named variables are to have that many shards. It rewrites everything, and so rests on no older save.
-    Reshard(Vec<(String, u32)>),
+    /// It rewrites everything, and so rests on no older save.
+    Reshard(Reshard),
+}
+
+#[derive(Debug)]
+pub struct Reshard {
+    /// How many shards each named variable is to have.
+    pub counts: Vec<(String, u32)>,
+    /// Who asked for it. It outlasts the session that did.
+    pub user: Option<String>,
 }
 
 #[derive(Debug)]
@@ -198,6 +206,12 @@ impl Snapshots {
             .find(|(own, old)| *own == session && old.call == caller.call)
             .map(|it| it.1 = caller)
             .is_some()
+    }
+
+    /// The user who asked for the first save, if that is a reshard's.
+    pub fn resharding_user(&self) -> Option<&str> {
+        let Purpose::Reshard(reshard) = &self.saves.queue.front()?.purpose else { return None };
+        reshard.user.as_deref()
     }
 
     /// The serial number that names the parts of the save under way.

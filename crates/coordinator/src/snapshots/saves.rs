@@ -207,10 +207,10 @@ impl Snapshots {
                 keep_dropped_variables(cx.state(self.id), &mut written)
             }
             Purpose::Checkpoint => {}
-            Purpose::Reshard(counts) => {
+            Purpose::Reshard(reshard) => {
                 return Conclusion::Reshard(WrittenReshard {
                     written: Arc::new(written),
-                    counts: counts.clone(),
+                    counts: reshard.counts.clone(),
                 });
             }
             &Purpose::Full(since) => {

@@ -183,6 +183,10 @@ impl Steps {
         &self.sessions[&id].run
     }
 
+    pub fn user_of(&self, id: SessionId) -> Option<&str> {
+        self.sessions[&id].user.as_deref()
+    }
+
     /// Whether a session has queued anything on its present connection.
     pub fn has_queued(&self, id: SessionId) -> bool {
         self.sessions[&id].has_queued

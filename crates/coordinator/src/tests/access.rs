@@ -8,6 +8,7 @@ use stepwise_protocol::watch::Watch;
 
 use super::sharing::{adding_to, client_of, reading_v};
 use super::world::{Client, Outcome, World, seconds};
+use crate::Input;
 
 fn share(world: &mut World, owner: &mut Client, users: &[&str]) {
     world.call(owner, Request::Share(users.iter().map(|&user| user.into()).collect())).unwrap();
@@ -213,4 +214,92 @@ fn a_connections_workspace_is_the_one_that_it_opened_and_not_one_that_it_was_ref
     let open = Request::Open(client.open.clone());
     world.call(&mut client, open).unwrap();
     assert_eq!(world.coordinator.workspace_of(client.connection), Some("w"));
+}
+
+fn limit_records(world: &mut World, user: &str) -> Outcome {
+    let limits = Allowance { limits: [(Limit::RecordBytes, 1 << 20)].into(), ..Allowance::default() };
+    call_as(world, None, Request::Allow(Subject::User(user.into()), limits))
+}
+
+fn is_limited(world: &World, user: &str) -> bool {
+    world.coordinator.limit(Some(user), Limit::RecordBytes) == 1 << 20
+}
+
+#[test]
+fn a_backups_allowances_take_the_place_of_a_damaged_file() {
+    for has_election in [false, true] {
+        let (mut world, ..) = shared_workspace();
+        call_as(&mut world, None, Request::Revoke("eve".into())).unwrap();
+        limit_records(&mut world, "ada").unwrap();
+        let backup = world.store.clone().into_iter().filter(|(path, _)| path.contains("allowances"));
+        let (path, _) = damage_allowances(&mut world);
+        lose_log_and_agents(&mut world);
+        limit_records(&mut world, "bob").unwrap_err();
+
+        world.store.remove(&path);
+        world.store.extend(backup);
+        if has_election {
+            world.elect();
+        }
+        world.pass(seconds(12));
+        lose_log_and_agents(&mut world);
+        assert!(matches!(call_as(&mut world, Some("eve"), Request::Status), Err(Error::Denied(_))));
+        assert!(is_limited(&world, "ada") && is_limited(&world, "bob") && !is_denied(&mut world, "ada"));
+    }
+}
+
+#[test]
+fn allowances_that_were_set_again_reach_the_store_though_the_leader_falls_as_the_damage_ends() {
+    let (mut world, ..) = shared_workspace();
+    let (path, _) = damage_allowances(&mut world);
+    lose_log_and_agents(&mut world);
+    limit_records(&mut world, "ada").unwrap_err();
+    world.store.remove(&path);
+    world.store_is_full = true;
+    world.pass(seconds(6));
+    world.store_is_full = false;
+    world.elect();
+    world.pass(seconds(6));
+    lose_log_and_agents(&mut world);
+    assert!(is_limited(&world, "ada"));
+}
+
+#[test]
+fn allowances_that_cannot_be_read_back_are_written_again() {
+    for is_bad_sector in [false, true] {
+        let (mut world, ..) = shared_workspace();
+        let (path, _) = damage_allowances(&mut world);
+        *(if is_bad_sector { &mut world.failing } else { &mut world.unreadable }) = Some(path.leak());
+        world.pass(seconds(20));
+        lose_log_and_agents(&mut world);
+        assert!(!is_denied(&mut world, "ada") && is_denied(&mut world, "mallory"));
+        open_as(&mut world, Some("ada"), None).unwrap();
+    }
+}
+
+#[test]
+fn no_reshard_is_finished_for_a_user_whose_access_has_ended() {
+    for case in 0..8 {
+        let [is_loading, has_left, is_revoked] = [1, 2, 4].map(|bit| case & bit > 0);
+        let (mut world, mut ada, mut mallory) = shared_workspace();
+        *(if is_loading { &mut world.loads } else { &mut world.saves }) = Some(Vec::new());
+        for shards in [4, 3] {
+            world.send(&mut mallory, Request::Reshard(vec![("v".into(), shards)]));
+        }
+        world.pass(seconds(1));
+        assert!(world.loads.iter().chain(&world.saves).any(|held| !held.is_empty()));
+        if has_left {
+            world.input(Input::Disconnected(mallory.connection));
+        }
+        match is_revoked {
+            true => drop(call_as(&mut world, None, Request::Revoke("mallory".into())).unwrap()),
+            false => share(&mut world, &mut ada, &[]),
+        }
+        world.release_saves();
+        world.release_loads();
+        world.pass(seconds(5));
+        world.run(&mut ada, "second").expect("her step is compiled for two shards");
+        world.call(&mut ada, Request::Save).unwrap();
+        world.call(&mut ada, Request::Reshard(vec![("v".into(), 4)])).unwrap();
+    }
 }

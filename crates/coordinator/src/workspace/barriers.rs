@@ -12,7 +12,7 @@ use super::Workspace;
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::sharing::budget::{USER_NAME_BYTES, record_bytes_of_users};
-use crate::snapshots::{Purpose, describe_variables};
+use crate::snapshots::{Purpose, Reshard, describe_variables};
 use crate::steps::Barrier;
 
 /// The most committed steps that one answer to a request for history lists.
@@ -151,7 +151,8 @@ impl Workspace {
     ) -> Outcome {
         self.steps.check_losses(cx, session)?;
         if self.shards.check_reshard(cx, &counts)? {
-            return self.save(cx, session, caller, Purpose::Reshard(counts));
+            let user = self.steps.user_of(session).map(Into::into);
+            return self.save(cx, session, caller, Purpose::Reshard(Reshard { counts, user }));
         }
         self.durability.reply_when_published(cx, caller, Reply::Done);
         Ok(None)

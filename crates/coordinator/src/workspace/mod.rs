@@ -185,6 +185,7 @@ impl Workspace {
 
     fn advance_snapshots(&mut self, cx: &mut Context) {
         self.snapshots.advance_reads(cx, &mut self.shards);
+        self.give_up_reshards_without_access(cx);
         while self.snapshots.has_saves()
             && let present = self.steps.pins_of_present(cx)
             && let Some(reshard) = self.snapshots.advance_saves(
@@ -202,6 +203,19 @@ impl Workspace {
         self.note_waits(cx, waits);
         self.snapshots.watch_store(cx, &mut self.durability);
         self.snapshots.advance_scrub(cx, &mut self.durability);
+    }
+
+    /// A reshard would stop the other users' steps from compiling, so none is finished for a user whose access has ended.
+    fn give_up_reshards_without_access(&mut self, cx: &mut Context) {
+        while let user @ Some(_) = self.snapshots.resharding_user()
+            && (!cx.metadata(self.id).admits(user) || cx.check_standing(user).is_err())
+        {
+            if self.shards.dismiss_successors(cx) {
+                self.end_epoch(cx);
+            }
+            let denied = Error::Denied("the user who asked for the reshard no longer has access".into());
+            self.snapshots.finish_first_save(cx, &mut self.durability, Err(denied));
+        }
     }
 
     /// Loads the new shards from a reshard's save, and then records both together. Gives its outcome once it has one.
