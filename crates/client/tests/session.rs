@@ -574,3 +574,18 @@ fn a_read_that_keeps_starting_again_has_one_patience_for_all_its_attempts() {
     world.pass(20);
     assert!(!world.outcomes.contains_key(&next), "the next read starts afresh");
 }
+
+#[test]
+#[should_panic(expected = "known issue: one_request_can_stop_each_leader_in_turn")]
+fn a_request_on_which_two_leaders_have_stopped_is_not_sent_to_the_last() {
+    let mut world = World::new();
+    let call = world.call(Request::Variables);
+    let was_sent = |world: &World| world.seen.iter().any(|seen| seen.1 == call);
+    for next in ["b", "c"] {
+        assert!(was_sent(&world));
+        world.frozen.push(std::mem::replace(&mut world.leader, next));
+        world.seen.clear();
+        world.pass(3);
+    }
+    assert!(!was_sent(&world), "known issue: one_request_can_stop_each_leader_in_turn");
+}

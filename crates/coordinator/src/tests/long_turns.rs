@@ -302,3 +302,22 @@ fn a_missing_part_does_not_have_every_checkpoint_composed() {
     assert!(metadata.checkpoints.iter().all(|state| saving.damage_in(state).is_some() == needs(state)));
     assert!(metadata.checkpoints.iter().any(|state| needs(state)) && !needs(metadata.base().unwrap()));
 }
+
+#[test]
+#[should_panic(expected = "known issue: lost_log_waits_for_every_history")]
+fn recovery_from_a_lost_log_serves_a_session_before_it_has_gone_through_the_history() {
+    const STEPS: u64 = 50_000;
+    let mut world = World::new();
+    let mut client = world.client("run");
+    add_history(&mut world, (1..=STEPS).map(|step| format!("batch-{step}")));
+    world.elect();
+    world.reconnect(&mut client);
+    world.run(&mut client, "last").unwrap();
+    save(&mut world, &mut client);
+
+    let mut neighbour = world.stranger("run", None);
+    neighbour.open.workspace = "other".into();
+    let work = work_of(|| (world.resume(Default::default()), world.open(&mut neighbour).unwrap()));
+    assert!(state(&mut world).metadata.saved_step() > StepNumber(STEPS), "the history was saved");
+    assert!(work < STEPS / 5, "known issue: lost_log_waits_for_every_history");
+}
