@@ -567,3 +567,21 @@ fn files_that_are_missing_for_a_while_cost_no_save() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: going_back_to_a_backup_undoes_a_standing_drop")]
+fn going_back_to_a_backup_undoes_no_drop_that_came_before_the_lost_steps() {
+    let (mut world, mut client) = busy();
+    compile(&mut world, &mut client, "dropped", Tensor::scalar(0i64), 4);
+    save(&mut world, &mut client);
+    let backup = world.store.clone();
+    world.call(&mut client, Request::DropVariable("dropped".into())).unwrap();
+    save_steps(&mut world, &mut client, &["c"]);
+    world.store = backup;
+    restart_everything(&mut world);
+    assert_eq!(loaded_history(&mut world), ["a", "b"]);
+    let mut reader = world.client("reader");
+    let Ok(Reply::Losses(losses)) = world.call(&mut reader, Request::Losses) else { panic!() };
+    let undone = &losses.last().unwrap().undone_drops;
+    assert!(undone.is_empty(), "known issue: going_back_to_a_backup_undoes_a_standing_drop");
+}
