@@ -1,11 +1,12 @@
-# Drops of a variable that is in use restart every step
+# Drops of a variable that was in use restarted every step
 
-**How it showed.** In seed 9002199 of the simulator's `relapses`, as it then was, a client kept dropping a variable that running steps used. With no fault, one step went through five new epochs and
-committed after 47 s. In a scripted test, a step that needs a minute gets `Unavailable`, though only another session's steps use the variable.
+**How it showed.** In a scripted test, a step that needed a minute got `Unavailable` beside repeated drops of a variable that only another session's steps used.
 
-**Cause.** If any running step uses the variable, its drop ends the epoch, which restarts all of the workspace's steps. The drop waits only until a protected step has run for 12 s, since saves wait behind it.
+**Cause.** If any running step used the variable, its drop ended the epoch at once, and all of the workspace's steps were charged with that.
 
-**Still open.** This is what [the fix for other drops](bug-drops_starve_a_long_step.md) leaves. The fix left to try is to withdraw only the attempts that use the variable, as is done with one that is
-refused memory, and to put off the end of the epoch. That would not help a long step that uses the variable itself.
+**Fix.** Only the attempts that use the variable are withdrawn and charged, and the end of the epoch waits for a protected step that is ahead of them.
+[A long step that uses the variable itself](bug-drops_of_its_own_variable_wear_a_long_step_out.md) is not helped.
 
-**Test.** `a_long_step_finishes_beside_drops_of_a_variable_that_another_step_is_using`, in the coordinator's `tests/stalls.rs`, is expected to fail.
+**Test.** `a_long_step_finishes_beside_drops_of_a_variable_that_another_step_is_using`, in the coordinator's `tests/stalls.rs`.
+
+**Cost.** The withdrawn steps wait for the protected one, as the steps behind a failed step do.

@@ -18,6 +18,7 @@ use super::Steps;
 use super::order::Slot;
 use super::sessions::{PendingRequest, RequestKind};
 use crate::context::Context;
+use crate::outbox::Caller;
 use crate::wait::Patience;
 
 /// A step that has been restarted this often is protected.
@@ -86,6 +87,21 @@ impl Steps {
         self.aborted_slots.has_dropped = true;
     }
 
+    /// Withdraws the attempts that use a variable which has been dropped, and gives each one's caller and when it was launched.
+    pub fn withdraw_users_of(&mut self, variable: VariableId, now: Duration) -> Vec<(Caller, Duration)> {
+        let mut users = Vec::new();
+        for Slot { pending, attempt } in &mut self.order.slots {
+            if let Some(attempt) = attempt.as_mut().filter(|it| it.route.variables.contains(&variable))
+                && !pending.is_aborted_slot()
+            {
+                attempt.is_withdrawn = true;
+                self.aborted_slots.note_left(now);
+                users.push((pending.caller, attempt.launched));
+            }
+        }
+        users
+    }
+
     /// Takes the step out of a slot, so that its attempt can never commit.
     pub(super) fn abort_slot(&mut self, cx: &Context, at: usize) -> PendingRequest {
         self.aborted_slots.note_left(cx.now);
@@ -109,7 +125,7 @@ impl Steps {
             || (since.is_some() || has_dropped) && !ahead.any(|slot| is_protected(slot, cx.now))
     }
 
-    /// Whether the drop of a variable should wait for a protected step. If a running step uses the variable, the epoch must end
+    /// Whether the drop of a variable should wait for a protected step. If a running step uses the variable, the epoch may end
     /// with the drop. Saves wait for drops, so that is put off only for steps that were launched before it and have not run for long.
     pub fn must_delay_drop(&self, variable: VariableId, now: Duration) -> bool {
         let is_drop = |slot: &Slot| matches!(slot.pending.barrier(), Some(Request::DropVariable(_)));

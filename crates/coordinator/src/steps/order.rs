@@ -67,7 +67,7 @@ pub struct Attempt {
     pub outcome: Option<Result<Vec<Tensor>, Failure>>,
     /// The number set aside for it, if it only reads and a writer has overtaken it.
     pub reserved_number: Option<StepNumber>,
-    /// Whether it was refused memory, and its step only waits for the next epoch.
+    /// Whether it was refused memory or uses a dropped variable, and its step only waits for the next epoch.
     pub is_withdrawn: bool,
 }
 

@@ -197,18 +197,41 @@ fn a_long_step_finishes_beside_a_flapping_machine_that_it_does_not_use() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: drops_of_a_variable_in_use_restart_every_step")]
 fn a_long_step_finishes_beside_drops_of_a_variable_that_another_step_is_using() {
     let (mut world, mut near, mut far) = apart();
-    let (mut dropper, mut drops) = (world.client("dropper"), 0);
+    let (mut dropper, mut last) = (world.client("dropper"), None);
     let outcome = long_step_under(&mut world, &mut near, |world| {
-        drops += 1;
-        world.submit(&mut far, &drops.to_string());
+        let key = format!("{:?}", world.now);
+        last = Some(world.submit(&mut far, &key));
         world.pass(seconds(1));
-        assert_eq!(world.call(&mut dropper, Request::DropVariable("far".into())), Ok(Reply::Done));
+        let dropped = world.call(&mut dropper, Request::DropVariable("far".into()));
+        assert!(matches!(dropped, Ok(Reply::Done) | Err(Error::Invalid(_))), "{dropped:?}");
     });
-    assert!(matches!(outcome, Ok(_) | Err(Error::Unavailable(_))), "{outcome:?}");
-    assert!(outcome.is_ok(), "known issue: drops_of_a_variable_in_use_restart_every_step");
+    assert!(outcome.is_ok(), "{outcome:?}");
+
+    // The withdrawn attempts wrote to the variable that was dropped, so only new ones may commit.
+    world.pass(seconds(1));
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    assert!(world.wait(&far, last.unwrap()).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "known issue: drops_of_its_own_variable_wear_a_long_step_out")]
+fn a_long_step_finishes_beside_drops_of_its_own_variable() {
+    let (mut world, mut client) = started();
+    let mut dropper = world.client("dropper");
+    let (call, mut launched) = (world.submit(&mut client, "long"), world.now);
+    while world.now - launched < seconds(60) {
+        world.pass(seconds(15));
+        world.send(&mut dropper, Request::DropVariable("v".into()));
+        world.pass(seconds(1));
+        if !world.take_launches().is_empty() {
+            launched = world.now;
+        }
+        let has_failed = matches!(world.reply(&client, call), Some(Err(Error::Unavailable(_))));
+        assert!(!has_failed, "known issue: drops_of_its_own_variable_wear_a_long_step_out");
+        assert!(world.now < seconds(600), "it has no outcome");
+    }
 }
 
 #[test]

@@ -226,10 +226,11 @@ impl Workspace {
 
     /// Tasks let a dropped variable go when they enter the next epoch. That waits for a protected step that does not use it.
     fn end_epoch_after_drop(&mut self, cx: &mut Context, variable: VariableId) {
-        if self.steps.is_using(variable) {
+        for (caller, launched) in self.steps.withdraw_users_of(variable, cx.now) {
             // The drop has waited for any step that could finish soon.
-            self.note_restarts(cx, LONG_ATTEMPT);
-            return self.end_epoch_for_free(cx);
+            if cx.now - launched >= LONG_ATTEMPT {
+                self.accounts.note_undone(caller, launched, cx.now);
+            }
         }
         self.steps.note_dropped_variable();
         if self.steps.must_clear_aborted_slots(cx) {

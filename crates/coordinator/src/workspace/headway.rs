@@ -128,12 +128,9 @@ impl Workspace {
         }
     }
 
-    /// Charges the running steps with the end of their epoch, if they have run for `at_least` this long.
-    pub(super) fn note_restarts(&mut self, cx: &Context, at_least: Duration) {
-        let attempts = self.steps.first_attempts_of_sessions();
-        for (caller, launched, is_first_attempt) in
-            attempts.filter(|&(_, launched, _)| cx.now - launched >= at_least)
-        {
+    /// Charges the running steps with the end of their epoch.
+    pub(super) fn note_restarts(&mut self, cx: &Context) {
+        for (caller, launched, is_first_attempt) in self.steps.first_attempts_of_sessions() {
             let is_excused = is_first_attempt && cx.now - launched < LONG_ATTEMPT;
             let since = if is_excused { launched.max(cx.now.saturating_sub(UNNOTICED)) } else { launched };
             self.accounts.note_undone(caller, since, cx.now);

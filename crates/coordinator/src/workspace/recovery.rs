@@ -66,7 +66,7 @@ impl Workspace {
 
     /// Drops all uncommitted work, and charges the running steps with that. They go back to their queues.
     pub(super) fn end_epoch(&mut self, cx: &mut Context) {
-        self.note_restarts(cx, Duration::ZERO);
+        self.note_restarts(cx);
         self.end_epoch_for_free(cx);
     }
 
