@@ -17,7 +17,7 @@ such allocations that a reading of `tensor`, `graph::ops`, `worker`, `shard` and
 | The rows that a write lists on a stand-in (`large_rows::new_value`) | Reserved |
 | The rows that a write lists on a shard | Measured between its slices, as before |
 | [An upload's buffers](bug-upload_writes_escape_task_memory.md) | Charged when they are made |
-| [Snapshots, and each one's copy of a write](bug-waiting_saves_escape_task_memory.md) | Counted, and reserved by the write |
+| [Snapshots, and each one's copy of a write](bug-waiting_saves_escape_task_memory.md) | Counted, and reserved by the write. [Later pins](bug-pins_behind_a_staged_write_escape_task_memory.md) are open |
 | [A warm start's source and drafts](bug-warm_starts_at_once_escape_task_memory.md) | Bounded, and they take turns |
 | Parts that are being read or saved | Bounded beside the limit, as before. A load or an upload may also hold a few that came out of order |
 | The header of a safetensors file | At most 32 MiB of text, for each range that is being copied |

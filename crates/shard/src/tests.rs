@@ -426,3 +426,26 @@ fn a_rollback_past_any_slice_of_a_spilled_write_loads_the_shard() {
         assert!(!spilling.shard.restore(Spilling::version(0), Spilling::version(9)));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: pins_behind_a_staged_write_escape_task_memory")]
+fn a_write_has_room_for_the_versions_that_are_pinned_after_it_is_staged() {
+    const LENGTH: usize = 1 << 14;
+    const PINS: u64 = 16;
+    let mut shard = Shard::new(FIRST, vector(&vec![0; LENGTH]), Version::default());
+    for ticket in 1..=PINS {
+        let (version, count) = (
+            Version { ticket: Ticket(ticket), ..Version::default() },
+            if ticket < PINS { 1 } else { LENGTH },
+        );
+        shard.reserve_for_snapshots(version, || count).unwrap();
+        shard
+            .stage(version, &[UpdateKind::ScatterAdd], &mut [ids(0..count), vector(&vec![1; count])])
+            .unwrap();
+    }
+    let has_reserved = !shard.snapshot_room.is_empty();
+    let pins = (0..PINS).map(Ticket).collect();
+    shard.fold(&Watermark { committed: Ticket(PINS), pins, ..Watermark::default() });
+    let is_small = shard.past_bytes().0 < 4 * shard.value().bytes().len();
+    assert!(has_reserved || is_small, "known issue: pins_behind_a_staged_write_escape_task_memory");
+}

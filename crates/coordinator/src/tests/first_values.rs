@@ -172,10 +172,7 @@ fn a_task_hears_of_each_attempt_at_a_range_that_is_given_up() {
     }
 }
 
-#[test]
-fn many_tiny_ranges_are_copied_together_and_their_progress_renews_patience() {
-    let mut world = World::new();
-    let mut client = world.client("run");
+fn many_tiny_imports() -> Request {
     let source = ImportSource::File { path: "/models/tiny.safetensors".into(), tensor: "t".into() };
     let import = Import { source, rest: Initializer::Value(Tensor::scalar(0i64)) };
     let like = adding("new", Tensor::scalar(0i64), 4).graph.variables()[0].clone();
@@ -187,9 +184,37 @@ fn many_tiny_ranges_are_copied_together_and_their_progress_renews_patience() {
         reads.push(graph.add(Op::Read(variable), &[], Default::default()).unwrap().into());
     }
     let step = Box::new(Step::prune(&graph, &[], &reads, &[]).unwrap());
+    Request::Compile(CompiledId(1), step, Placer::Cost)
+}
+
+/// The task keeps the buffers of a range that has failed, so it might have no room to begin others in its place.
+#[test]
+fn ranges_that_the_store_has_failed_keep_their_turns() {
+    let mut world = World::new();
+    let mut client = world.client("run");
     world.pass(seconds(5));
     world.loads = Some(Vec::new());
-    let call = world.send(&mut client, Request::Compile(CompiledId(1), step, Placer::Cost));
+    let call = world.send(&mut client, many_tiny_imports());
+    world.pass(seconds(8));
+    let failed = world.loads.replace(Vec::new()).unwrap();
+    for (machine, order) in &failed {
+        world.report(*machine, Report::Chore(order.id, Err(ChoreError::Store("it is down".into()))));
+    }
+    world.pass(seconds(3));
+    let given = world.loads.as_ref().unwrap();
+    assert_eq!((failed.len(), given.len()), (64, 64));
+    assert!(failed.iter().all(|(_, old)| given.iter().any(|(_, new)| new.chore == old.chore)));
+    world.release_loads();
+    assert!(world.wait(&client, call).is_ok());
+}
+
+#[test]
+fn many_tiny_ranges_are_copied_together_and_their_progress_renews_patience() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.pass(seconds(5));
+    world.loads = Some(Vec::new());
+    let call = world.send(&mut client, many_tiny_imports());
     world.pass(seconds(8));
     assert_eq!(world.loads.as_ref().unwrap().len(), 2 * 32);
 

@@ -117,6 +117,19 @@ impl Job {
         self.tenant == tenant && self.import().is_some_and(|import| !import.has_begun())
     }
 
+    /// Whether it has not begun, and needs the file or the store that has just failed another job.
+    fn shares_failure_of(&self, failed: &Self) -> bool {
+        let failed_file = failed.import().filter(|import| !import.has_begun()).and_then(Import::file);
+        match &self.work {
+            Work::Save(save) => !save.has_begun() && failed_file.is_none(),
+            Work::Import(import) => {
+                let needs_it = failed_file.is_none() || import.file() == failed_file;
+                failed.import().is_some() && self.is_waiting_import_of(failed.tenant) && needs_it
+            }
+            Work::Load(..) => false,
+        }
+    }
+
     /// Whether it waits to be asked for again when it loses its leader or its store. An import outlasts only its store.
     fn is_resumable(&self) -> bool {
         self.is_load() || self.is_save()
@@ -553,8 +566,7 @@ impl Chores {
         answer(&std::mem::take(chores), &outcome, outputs);
         let job = &self.jobs[position];
         if (job.is_resumable() || job.import().is_some()) && matches!(outcome, Err(ChoreError::Store(_))) {
-            let importer = job.import().map(|_| job.tenant);
-            self.hold_back(importer, &outcome, outputs);
+            self.hold_back(position, &outcome, outputs);
             return None;
         }
         let job = self.jobs.remove(position)?;
@@ -565,19 +577,16 @@ impl Chores {
         job.is_load().then_some((job.shard.0, job.shard.1, job.version))
     }
 
-    /// The saves that have not begun share the store's failure. Otherwise each would fill its buffers and then wait. So do the
-    /// imports that wait behind a failed one of `importer`'s.
+    /// The jobs that have not begun share a failure that they would meet too. Otherwise each would fill its buffers and then wait.
     fn hold_back(
         &mut self,
-        importer: Option<u32>,
+        failed: usize,
         failure: &Result<ChoreOutput, ChoreError>,
         outputs: &mut Vec<TaskOutput>,
     ) {
-        for job in &mut self.jobs {
-            if matches!(&job.work, Work::Save(save) if !save.has_begun())
-                || importer.is_some_and(|tenant| job.is_waiting_import_of(tenant))
-            {
-                answer(&std::mem::take(&mut job.chores), failure, outputs);
+        for position in 0..self.jobs.len() {
+            if self.jobs[position].shares_failure_of(&self.jobs[failed]) {
+                answer(&std::mem::take(&mut self.jobs[position].chores), failure, outputs);
             }
         }
     }

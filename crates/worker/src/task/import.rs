@@ -42,6 +42,8 @@ pub(super) struct Import {
     failure: Option<ChoreError>,
     has_news: bool,
     has_begun: bool,
+    /// Whether `failure` is its file's, and not the checkpoint store's.
+    has_file_failed: bool,
 }
 
 /// The source's rows from `next_row` on.
@@ -86,10 +88,11 @@ impl Import {
             failure,
             has_news,
             has_begun,
+            has_file_failed: false,
         }
     }
 
-    /// Whether it holds any memory yet.
+    /// Whether it has a turn. It gives that up when its file fails, since it then keeps only its draft.
     pub(super) fn has_begun(&self) -> bool {
         self.has_begun
     }
@@ -105,6 +108,11 @@ impl Import {
         (rows.min(read_rows) + rows.min(written_rows)) * self.row_bytes()
     }
 
+    /// The file that it reads, unless its source is a checkpoint.
+    pub(super) fn file(&self) -> Option<&str> {
+        if let ImportFrom::File { path, .. } = &self.order.from { Some(path) } else { None }
+    }
+
     pub(super) fn order(&self) -> &ImportOrder {
         &self.order
     }
@@ -112,6 +120,7 @@ impl Import {
     /// It is asked for again after the store has failed.
     pub(super) fn resume(&mut self) {
         self.failure.take_if(|failure| matches!(failure, ChoreError::Store(_)));
+        self.has_file_failed = false;
         if let Input::Loading(load) = &mut self.input {
             load.resume();
         }
@@ -135,7 +144,7 @@ impl Import {
                 Input::Held { rows, is_last }
             }
             Err(error) => {
-                self.failure = Some(error);
+                (self.failure, self.has_file_failed) = (Some(error), true);
                 Input::Unread
             }
         };
@@ -182,6 +191,7 @@ impl Import {
         outputs: &mut Vec<TaskOutput>,
     ) -> Poll<Result<ChoreOutput, ChoreError>> {
         if let Some(failure) = self.failure.take() {
+            self.has_begun &= !std::mem::take(&mut self.has_file_failed);
             return Poll::Ready(Err(failure));
         }
         self.has_begun = true;

@@ -1,7 +1,7 @@
 //! A load that is interrupted, and reads, saves and rewinds that take turns.
 
 use stepwise_protocol::client::Priority;
-use stepwise_protocol::control::{ChoreOutput, Recipe, SaveOrder, Source};
+use stepwise_protocol::control::{ChoreOutput, ImportFrom, ImportOrder, Recipe, SaveOrder, Source};
 use stepwise_protocol::{ChoreId, Rows, Ticket, Version};
 use stepwise_tensor::{DType, Tensor};
 
@@ -192,4 +192,50 @@ fn a_copy_that_begins_to_lag_is_rewound_in_slices() {
     assert_eq!(task.shards[&(WORKSPACE, SHARD)].head().ticket, Ticket(2));
     (0..3).for_each(|_| task.advance_chores());
     assert_eq!(task.lagging.take((WORKSPACE, SHARD)).unwrap().head(), VERSION);
+}
+
+/// Asks for a range of a file. Two of them do not fit in a small task's buffers together.
+fn ask_to_import(task: &mut Task, id: u64, path: &str) {
+    let order = ImportOrder {
+        prefix: format!("{id}/"),
+        dtype: DType::I64,
+        shape: vec![1 << 22],
+        rows: 0..1 << 22,
+        init: stepwise_graph::Initializer::Value(Tensor::scalar(0i64)),
+        from: ImportFrom::File { path: path.into(), tensor: "t".into() },
+    };
+    give(task, (WORKSPACE, 0, Priority::Normal), ChoreId(id), Chore::Import(Box::new(order)));
+}
+
+/// Fails each read of the file "bad", and answers no other. Gives the files that were read, and the chores that ended.
+fn fail_bad_file(task: &mut Task) -> (Vec<String>, Vec<u64>) {
+    let (mut read, mut ended) = (Vec::new(), Vec::new());
+    for _ in 0..20 {
+        task.advance_chores();
+        for output in task.outputs() {
+            match output {
+                TaskOutput::ReadFile(job, TensorRead { path, .. }, _) => {
+                    if path == "bad" {
+                        task.file_read(job, Err(ChoreError::Store("it does not answer".into())));
+                    }
+                    read.push(path);
+                }
+                TaskOutput::Agent(FromTask::Chore(id, _)) => ended.push(id.0),
+                _ => {}
+            }
+        }
+    }
+    (read, ended)
+}
+
+#[test]
+fn a_file_that_fails_neither_fails_nor_holds_up_the_copies_of_other_files() {
+    let mut task = Task::default();
+    task.chores.limit_memory(128 << 20);
+    [(1, "bad"), (2, "bad"), (3, "good")]
+        .into_iter()
+        .for_each(|(id, path)| ask_to_import(&mut task, id, path));
+    assert_eq!(fail_bad_file(&mut task), (vec!["bad".into(), "good".into()], vec![1, 2]));
+    ask_to_import(&mut task, 1, "bad");
+    assert_eq!(fail_bad_file(&mut task), (vec![], vec![]), "it must wait for a turn again");
 }

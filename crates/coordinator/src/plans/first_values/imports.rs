@@ -56,8 +56,12 @@ struct Job {
     done: usize,
     /// Each of the others is running, or is listed in one of these. So no look at the copy goes through them all.
     queued: BTreeMap<TaskId, VecDeque<usize>>,
-    /// Those that have met trouble, in the order of the times at which they are queued again.
+    /// Those that no task has room for, in the order of the times at which they are queued again.
     resting: VecDeque<(Duration, usize)>,
+    /// Those that have met trouble, in the order of the times at which they are asked for again.
+    ///
+    /// Rule: they keep their turns, since their tasks keep their buffers and may have no room to begin others.
+    paused: VecDeque<(Duration, usize)>,
     running: BTreeMap<TaskId, Running>,
     /// What the first range to be done found each file to be.
     stamps: BTreeMap<String, u64>,
@@ -179,7 +183,6 @@ impl Imports {
         }
         let (step, index) = self.chores.remove(&chore).expect("it is awaited");
         let job = self.jobs.get_mut(&step).expect("cancelling a copy forgets its chores");
-        job.end_turn(index);
         let blame = |job: &Job, why| {
             job.ranges[index].variable.blame(format!("its first value cannot be read: {why}"))
         };
@@ -193,16 +196,17 @@ impl Imports {
             Err(ChoreError::Invalid(why)) => Some(Error::Graph(blame(job, why))),
             Err(ChoreError::Damaged(why)) => Some(Error::Checkpoint(blame(job, why).to_string())),
             other => {
-                job.resting.push_back((now + STORE_RETRY, index));
+                job.paused.push_back((now + STORE_RETRY, index));
                 job.trouble = other.err().map(|error| match (error, &job.ranges[index].order.from) {
                     (ChoreError::Store(why), ImportFrom::File { .. }) => {
                         format!("its file or the checkpoint store failed: {why}")
                     }
                     (error, _) => error.to_string(),
                 });
-                None
+                return;
             }
         };
+        job.end_turn(index);
         if let Some(error) = failure {
             job.failure.get_or_insert((error, now));
         }
@@ -267,7 +271,7 @@ impl Imports {
 
 impl Job {
     fn new(serial: Serial, now: Duration) -> Self {
-        let (variables, ranges, queued, resting, running, stamps) = Default::default();
+        let (variables, ranges, queued, resting, paused, running, stamps) = Default::default();
         Self {
             serial,
             variables,
@@ -276,6 +280,7 @@ impl Job {
             done: 0,
             queued,
             resting,
+            paused,
             running,
             stamps,
             wanted_at: now,
@@ -356,8 +361,8 @@ impl Job {
         while let Some((_, index)) = self.resting.pop_front_if(|(until, _)| *until <= cx.now) {
             self.queue(index);
         }
+        let (mut sent, slots) = (self.resume_due(cx, workspace), cx.store_slots(workspace));
         self.leave_absent_tasks(cx, workspace);
-        let (mut sent, slots) = (Vec::new(), cx.store_slots(workspace));
         for (&task, queue) in &mut self.queued {
             if !self.running.contains_key(&task) && self.running.len() >= slots {
                 continue;
@@ -370,6 +375,20 @@ impl Job {
             }
         }
         self.queued.retain(|_, queue| !queue.is_empty());
+        sent
+    }
+
+    /// Asks again for the paused ranges that are due, or queues them if their tasks are absent.
+    fn resume_due(&mut self, cx: &mut Context, workspace: WorkspaceId) -> Vec<(usize, ChoreId)> {
+        let mut sent = Vec::new();
+        while let Some((_, index)) = self.paused.pop_front_if(|(until, _)| *until <= cx.now) {
+            if cx.outage(self.ranges[index].task).is_some() {
+                self.end_turn(index);
+                self.queue(index);
+            } else {
+                sent.push((index, self.ranges[index].begin_attempt(cx, workspace)));
+            }
+        }
         sent
     }
 
