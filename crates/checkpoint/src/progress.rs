@@ -5,10 +5,10 @@
 
 use std::io;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body::{Body, Frame, SizeHint};
@@ -19,6 +19,8 @@ use object_store::{ClientConfigKey as Key, ClientOptions};
 const SILENCE: Duration = Duration::from_secs(15);
 /// How many times a request's progress is looked at within [`SILENCE`].
 const CHECKS: u32 = 15;
+/// For this long after a write to S3 has succeeded only after a long silence, others may be as silent.
+const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(600);
 /// A write to S3 shows its progress in pieces of this size.
 pub(crate) const PIECE_BYTES: usize = 64 << 10;
 
@@ -33,9 +35,13 @@ impl Progress {
 
     /// Waits for the request, unless it falls silent.
     pub async fn watch<T>(&self, request: impl Future<Output = T>) -> Option<T> {
+        self.watch_for(CHECKS, request).await
+    }
+
+    async fn watch_for<T>(&self, checks: u32, request: impl Future<Output = T>) -> Option<T> {
         // Silence is counted in checks and not by the clock, so a process that was paused blames no one.
         let (mut request, mut seen, mut silent_checks) = (pin!(request), 0, 0);
-        while silent_checks < CHECKS {
+        while silent_checks < checks {
             if let Ok(outcome) = tokio::time::timeout(SILENCE / CHECKS, &mut request).await {
                 return Some(outcome);
             }
@@ -43,6 +49,63 @@ impl Progress {
             silent_checks = if std::mem::replace(&mut seen, now) == now { silent_checks + 1 } else { 0 };
         }
         None
+    }
+}
+
+/// Tells a link whose buffers take long to drain from a server that has stopped. Both take a write's last byte, and then say nothing.
+///
+/// One write that has been given up is left to go on. If it succeeds after all, later ones may be silent for longer.
+#[derive(Clone, Default)]
+pub(crate) struct SlowWrites(Arc<Mutex<Allowance>>);
+
+#[derive(Default)]
+struct Allowance {
+    is_following_one: bool,
+    /// How many more checks a write may be silent for, and when a write last needed that.
+    extra: Option<(u32, Instant)>,
+}
+
+impl SlowWrites {
+    /// Waits for a write that may safely land late, unless it falls silent.
+    pub async fn watch<T: Send + 'static>(
+        &self,
+        progress: Progress,
+        write: impl Future<Output = io::Result<T>> + Send + 'static,
+    ) -> Option<io::Result<T>> {
+        let extra = self.lock().extra.filter(|(_, at)| at.elapsed() < SLOWNESS_REMEMBERED);
+        let (mut write, began) = (Box::pin(write), Instant::now());
+        let outcome = progress.watch_for(CHECKS + extra.map_or(0, |(checks, _)| checks), &mut write).await;
+        let mut allowance = self.lock();
+        match outcome {
+            Some(Ok(_)) if began.elapsed() > SILENCE => allowance
+                .extra
+                .iter_mut()
+                .filter(|_| extra.is_some())
+                .for_each(|(_, at)| *at = Instant::now()),
+            Some(_) => {}
+            None => {
+                allowance.extra.take_if(|_| extra.is_some());
+                if !std::mem::replace(&mut allowance.is_following_one, true) {
+                    tokio::spawn(self.clone().follow(write, began));
+                }
+            }
+        }
+        outcome
+    }
+
+    /// The HTTP client's own limit ends the write, if nothing else does.
+    async fn follow<T>(self, write: impl Future<Output = io::Result<T>>, began: Instant) {
+        let has_succeeded = write.await.is_ok();
+        let mut allowance = self.lock();
+        allowance.is_following_one = false;
+        if has_succeeded {
+            let checks = began.elapsed().div_duration_f64(SILENCE / CHECKS) as u32;
+            allowance.extra = Some((checks, Instant::now()));
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Allowance> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -375,3 +375,17 @@ async fn a_write_goes_on_while_its_last_bytes_are_still_leaving_the_buffers() {
         panic!("known issue: write_that_drains_slowly_is_given_up");
     }
 }
+
+#[tokio::test]
+async fn a_write_that_drains_slowly_succeeds_when_it_is_tried_again() {
+    const BYTES: usize = 400 << 10;
+    let piece =
+        Piece { rows: Rows::Range(0..BYTES), values: Tensor::private(DType::Bool, &[BYTES]).unwrap() };
+    let store = store_that_takes(BYTES / 20, BYTES).await;
+    for attempt in 0..5 {
+        if store.write_part(&format!("part-{attempt}"), &piece).await.is_ok() {
+            return;
+        }
+    }
+    panic!("every try was given up");
+}
