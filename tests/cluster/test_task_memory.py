@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from known_issues import expect_fixed, known_issue
 
@@ -56,6 +58,24 @@ def test_a_step_that_needs_more_than_was_counted_moves_to_a_larger_task_or_is_re
         for _ in range(2):
             with pytest.raises(sw.PlacementError, match="task_memory"):
                 pinned.run({"count": 1})
+
+
+def test_a_step_that_a_datasets_windows_crowd_out_is_not_called_unplaceable(tmp_path):
+    pq.write_table(pa.table({"x": np.zeros(3_000_000)}), tmp_path / "part.parquet", row_group_size=100_000)
+    g = sw.Graph()
+    data = sw.data.parquet(g, "data", tmp_path, {"x": "float64"}, batch_size=64, seed=1, window=3_000_000)
+    with g.place(kind="compute"):
+        total = data.batch()["x"].sum()
+    with (
+        sw.local(1, 1, compute_memory="128MiB", read_roots=tmp_path) as cluster,
+        cluster.session() as session,
+    ):
+        large = session.compile(transposed(4000, kind="compute"))
+        large.run({"count": 1})
+        reading = session.compile(total)
+        reading.run()
+        error = large.submit({"count": 1}).exception()
+        assert error is None or (isinstance(error, sw.StepFailed) and "task_memory" in str(error)), error
 
 
 def test_a_step_with_an_open_batch_moves_too_if_its_fixed_tensors_are_large():

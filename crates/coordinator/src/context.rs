@@ -1,7 +1,7 @@
 //! What every part of the coordinator works with.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -69,6 +69,10 @@ pub(super) struct Context {
     pub isolated: BTreeMap<WorkspaceId, Vec<TaskId>>,
     /// The workspaces in which a step is to run alone, because it was refused memory.
     pub lone_turns: BTreeMap<WorkspaceId, LoneTurn>,
+    /// The workspaces whose shards keep old versions for a save or a read.
+    pub pinning: BTreeSet<WorkspaceId>,
+    /// The tasks of each installed plan that reads a dataset. They may keep its windows between steps.
+    pub data_readers: BTreeMap<PlanId, Vec<TaskId>>,
     /// The change counts that are not yet durable, each with its record's position.
     raised: VecDeque<(u64, WorkspaceId, ChangeCount)>,
     last_id: u64,
@@ -106,6 +110,8 @@ impl Context {
             plans_installed: 0,
             isolated: BTreeMap::new(),
             lone_turns: BTreeMap::new(),
+            pinning: BTreeSet::new(),
+            data_readers: BTreeMap::new(),
             raised: VecDeque::new(),
             last_id: 0,
         }
@@ -117,6 +123,13 @@ impl Context {
 
     pub fn metadata(&self, id: WorkspaceId) -> &Metadata {
         &self.state(id).metadata
+    }
+
+    /// Whether a task may be short of memory only for now: for the old versions that a save or a read keeps, or a dataset's windows.
+    pub fn may_regain_memory(&self, task: TaskId) -> bool {
+        let mut entries = self.pinning.iter().flat_map(|&id| self.metadata(id).catalog.values());
+        entries.any(|entry| entry.holdings().any(|(_, holder)| holder == task))
+            || self.data_readers.values().flatten().any(|&reader| reader == task)
     }
 
     pub fn record(&mut self, change: Change) {

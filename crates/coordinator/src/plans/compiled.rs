@@ -76,6 +76,10 @@ impl Compiled {
         TouchedRows::new(self.fed_ids.evaluate(feeds))
     }
 
+    pub fn reads_data(&self) -> bool {
+        self.step.graph.nodes().iter().any(|node| matches!(node.op, Op::Pure(Pure::ReadBatch(_))))
+    }
+
     /// Whether every run of it makes tensors of the same sizes, so that no batch can be blamed for its needing too much.
     pub fn has_fixed_sizes(&self) -> bool {
         self.step.graph.nodes().iter().all(|node| {

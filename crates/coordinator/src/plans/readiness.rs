@@ -83,6 +83,9 @@ impl Plans {
         let (route, is_installed) = (installation.route.clone(), installation.unanswered.is_empty());
         if cx.installs.insert(route.plan, self.id).is_none() {
             cx.reserve_for_plan(route.plan, |task| route.uses(task), route.most_in_flight);
+            if self.entries[&fingerprint].compiled.reads_data() {
+                cx.data_readers.insert(route.plan, route.tasks().collect());
+            }
         }
         route.machines.iter().for_each(|&machine| shards.enter(cx, machine));
         Wait::gravest(

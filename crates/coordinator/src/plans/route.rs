@@ -81,6 +81,7 @@ impl Route {
 
     pub(super) fn uninstall(&self, cx: &mut Context) {
         cx.installs.remove(&self.plan);
+        cx.data_readers.remove(&self.plan);
         cx.demand.remove(self.plan);
         self.machines
             .iter()

@@ -2,7 +2,7 @@
 
 use stepwise_graph::NodeId;
 use stepwise_program::{MachineId, Placer, TaskId};
-use stepwise_protocol::client::{CompiledId, Error, Request};
+use stepwise_protocol::client::{CompiledId, Error, Move, Reply, Request};
 use stepwise_protocol::control::Report;
 use stepwise_protocol::step::{Failure, Launch, Shortage};
 use stepwise_tensor::Tensor;
@@ -110,4 +110,109 @@ fn a_step_that_fits_nowhere_is_refused_and_may_still_run_later() {
         world.launches = None;
         world.run(&mut client, "later").unwrap();
     }
+}
+
+#[test]
+fn a_workspace_that_is_dropped_during_a_lone_turn_holds_nobody_up() {
+    let (mut world, mut client) = started();
+    let (mut dropper, mut neighbour) = (world.client("dropper"), neighbour(&mut world, "another"));
+    world.take_launches();
+    world.submit(&mut client, "large");
+    let launch = only_launch(&mut world);
+    refuse(&mut world, &launch, true);
+    only_launch(&mut world);
+    world.launches = None;
+    world.call(&mut dropper, Request::DropWorkspace).unwrap();
+    let call = world.submit(&mut neighbour, "second");
+    world.pass(seconds(1));
+    assert!(matches!(world.reply(&neighbour, call), Some(Ok(_))));
+}
+
+#[test]
+fn a_lone_turn_ends_with_a_cancel_or_an_election() {
+    for refusals in 1..6 {
+        for is_election in [false, true] {
+            let (mut world, mut client) = started();
+            let mut neighbour = neighbour(&mut world, "another");
+            world.take_launches();
+            let call = world.submit(&mut client, "large");
+            for _ in 0..refusals {
+                world.pass(seconds(2));
+                let launch = only_launch(&mut world);
+                refuse(&mut world, &launch, true);
+            }
+            if is_election {
+                world.elect();
+                world.reconnect(&mut client);
+                world.reconnect(&mut neighbour);
+            } else {
+                world.call(&mut client, Request::Cancel(call)).unwrap();
+                assert!(world.wait(&client, call).is_err());
+            }
+            world.launches = None;
+            let began = world.now;
+            world.run(&mut neighbour, "second").unwrap();
+            assert!(world.now - began < seconds(2));
+            assert_eq!(world.history(&mut client), ["first"]);
+        }
+    }
+}
+
+#[test]
+fn a_long_step_finishes_beside_steps_that_fit_only_alone() {
+    for (short, backlog) in [(1, 1), (3, 1), (1, 4), (3, 4)] {
+        let (mut world, mut client) = started();
+        let mut neighbour = neighbour(&mut world, "w");
+        world.take_launches();
+        let long = world.submit(&mut neighbour, "long");
+        let (mut running, began) = (vec![(only_launch(&mut world), world.now)], world.now);
+        let (long_plan, mut calls, mut keys) = (running[0].0.plan, Vec::new(), 0..);
+        let outcome = loop {
+            assert!(world.now - began < seconds(1000), "the long step is starved: {short} {backlog}");
+            calls.retain(|&call| world.reply(&client, call).map(|it| it.unwrap()).is_none());
+            while calls.len() < backlog {
+                calls.push(world.submit(&mut client, &keys.next().unwrap().to_string()));
+            }
+            running.extend(world.take_launches().into_iter().map(|launch| (launch, world.now)));
+            let epoch = running.iter().map(|(launch, _)| launch.key.epoch).max();
+            running.retain(|(launch, _)| Some(launch.key.epoch) == epoch);
+            world.pass(seconds(1));
+            let is_crowded = running.iter().any(|(launch, _)| launch.plan == long_plan);
+            for (launch, at) in std::mem::take(&mut running) {
+                match (launch.plan == long_plan, world.now - at) {
+                    (true, ran_for) if ran_for >= seconds(60) => world.stage(&launch),
+                    (false, _) if is_crowded => refuse(&mut world, &launch, true),
+                    (false, ran_for) if ran_for >= seconds(short) => world.stage(&launch),
+                    _ => running.push((launch, at)),
+                }
+            }
+            if let Some(outcome) = world.reply(&neighbour, long) {
+                break outcome;
+            }
+        };
+        outcome.unwrap();
+    }
+}
+
+#[test]
+fn a_step_is_not_called_unplaceable_while_another_workspace_keeps_old_versions_on_its_task() {
+    let (mut world, mut client) = started();
+    let mut neighbour = neighbour(&mut world, "another");
+    let (shards, to) = (vec![("other".into(), 0)], Some(format!("task-{PARAMETER}")));
+    world.call(&mut neighbour, Request::Move(Move { shards, to })).unwrap();
+    let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut neighbour, Request::Pin) else { panic!() };
+    let mut refuse_all = |world: &mut World, key| {
+        world.take_launches();
+        let call = world.submit(&mut client, key);
+        for _ in 0..20 {
+            world.take_launches().iter().for_each(|launch| refuse(world, launch, false));
+            world.pass(seconds(1));
+        }
+        world.wait(&client, call)
+    };
+    let outcome = refuse_all(&mut world, "beside the pin");
+    assert!(matches!(outcome, Err(Error::StepFailed(_))), "{outcome:?}");
+    world.call(&mut neighbour, Request::Unpin(snapshot)).unwrap();
+    let outcome = refuse_all(&mut world, "alone");
+    assert!(matches!(outcome, Err(Error::Placement(_))), "{outcome:?}");
 }

@@ -6,7 +6,7 @@ use stepwise_graph::{NodeId, Step};
 use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::client::{CallId, CompiledId, Error, Move, Reply, Request, Submit};
 use stepwise_protocol::control::{Health, Report};
-use stepwise_protocol::stalls::Work;
+use stepwise_protocol::stalls::{Headway, Waiter, Work};
 use stepwise_protocol::step::{Failure, Launch};
 use stepwise_tensor::Tensor;
 
@@ -446,4 +446,46 @@ fn drops_of_its_own_variable_let_a_short_step_finish_and_wear_a_long_one_out() {
         };
         assert_eq!(outcome.is_ok(), finishes, "{outcome:?}");
     }
+}
+
+/// Once a minute, the machine that holds "far" is lost and comes back at once.
+fn lose_far_now_and_then(world: &mut World, far: &mut Client, times: usize) {
+    for round in 0..times {
+        world.pass(seconds(60));
+        world.launches = None;
+        world.run(far, &format!("round {round}")).unwrap();
+        world.disconnect(1);
+        world.join(1);
+    }
+    world.pass(seconds(60));
+}
+
+#[test]
+fn a_long_move_outlasts_a_few_faults_elsewhere() {
+    let (mut world, mut near, mut far) = apart();
+    world.holds_copies = true;
+    let to = Some(format!("task-{COMPUTE}"));
+    let call = world.send(&mut near, Request::Move(Move { shards: vec![("v".into(), 0)], to }));
+    lose_far_now_and_then(&mut world, &mut far, 4);
+    assert_eq!(world.reply(&near, call), None);
+}
+
+#[test]
+fn a_long_search_for_a_plan_outlasts_a_few_faults_but_not_ten() {
+    let (mut world, mut near, _) = apart();
+    world.pass(seconds(20));
+    world.plans = Some(Vec::new());
+    let compile = world.send(&mut near, Request::Compile(CompiledId(1), Box::new(reading_v()), Placer::Cost));
+    let waiter = Waiter { call: compile, began: world.now, is_step: false };
+    for faults in 0..10 {
+        let Headway { stalls, now, .. } = world.headway(&mut near);
+        assert!(
+            stalls.stalled_for(waiter, now) < seconds(15) && !stalls.is_worn_out(waiter),
+            "after {faults}"
+        );
+        world.disconnect(1);
+        world.join(1);
+        world.pass(seconds(60));
+    }
+    assert!(world.reply(&near, compile).is_none() && world.headway(&mut near).stalls.is_worn_out(waiter));
 }

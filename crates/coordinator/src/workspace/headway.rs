@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stepwise_protocol::client::{Error, STEADY};
+use stepwise_protocol::client::{CallId, Error, STEADY};
 use stepwise_protocol::stalls::{EVERY_CALL, Headway, LONG_ATTEMPT, Stalls, UNNOTICED, Waiter};
 
 use super::Workspace;
@@ -21,6 +21,8 @@ use crate::wait::{Stall, Wait};
 const MOST_STALLED: Duration = Duration::from_secs(19);
 /// No call is given up for its stalls until it is this old.
 const LEAST_WAIT: Duration = Duration::from_secs(24);
+/// A wait that goes on for this long after the last fault is for work, and not for the recovery from that fault.
+const LONGEST_RECOVERY: Duration = Duration::from_secs(15);
 /// The queued steps are checked for shards that are out of reach at every tick, unless their feeds are so large that the leader
 /// would go through more than this in a second.
 const CHECKED_BYTES_A_SECOND: f64 = 64e6;
@@ -39,10 +41,35 @@ pub(super) struct Accounts {
 #[derive(Debug, Default)]
 struct Account {
     stalls: Stalls,
+    /// Each call's waits that came soon after a fault, and are so far taken to have been for the recovery from it.
+    recoveries: BTreeMap<CallId, Stalls>,
     /// Its waits for the store. The leader's requests to the store have limits of their own, so only the client acts on these.
     store_stalls: Stalls,
     /// The latest cause, to explain giving up.
     why: String,
+}
+
+impl Account {
+    /// All that the leader itself acts on.
+    fn charges(&self) -> Stalls {
+        let mut charges = self.stalls.clone();
+        self.recoveries.values().for_each(|waits| charges.add(waits, |time| time));
+        charges
+    }
+
+    fn firsts(&self) -> impl Iterator<Item = CallId> {
+        self.stalls.firsts().chain(self.recoveries.keys().copied())
+    }
+
+    /// Forgets the stalls that no longer count, and says whether any charge is left.
+    fn keep_recent(&mut self, now: Duration) -> bool {
+        let keep_recent = |stalls: &mut Stalls| {
+            stalls.forget_old(now);
+            !stalls.is_empty()
+        };
+        self.recoveries.retain(|_, waits| keep_recent(waits));
+        keep_recent(&mut self.stalls) | keep_recent(&mut self.store_stalls) | !self.recoveries.is_empty()
+    }
 }
 
 impl Accounts {
@@ -63,9 +90,9 @@ impl Accounts {
 
     /// The error for a call, if it is time to give it up.
     pub fn verdict(&self, connection: ConnectionId, waiter: Waiter, now: Duration) -> Option<Error> {
-        let Account { stalls, why, .. } = self.by_connection.get(&connection)?;
-        let is_spent = now - waiter.began >= LEAST_WAIT
-            && (stalls.stalled_for(waiter, now) >= MOST_STALLED || stalls.is_worn_out(waiter));
+        let account = self.by_connection.get(&connection).filter(|_| now - waiter.began >= LEAST_WAIT)?;
+        let (charges, why) = (account.charges(), &account.why);
+        let is_spent = charges.stalled_for(waiter, now) >= MOST_STALLED || charges.is_worn_out(waiter);
         is_spent.then(|| Error::Unavailable(format!("the call got nowhere for too long: {why}")))
     }
 
@@ -82,10 +109,20 @@ impl Accounts {
         self.stalls_of(caller.connection, &why).note_lone_stall(caller.call, since..now);
     }
 
-    /// Any wait soon after a fault is taken to be for the recovery from it.
+    /// Any wait soon after a fault is taken to be for the recovery from it, unless it goes on for much longer. It is then long work,
+    /// which the fault may have undone.
     fn note_wait_for_recovery(&mut self, caller: Caller, now: Duration) {
         if now - self.fault_at < STEADY {
-            self.note_stall(caller, self.fault_at.max(now.saturating_sub(2 * TICK)), INTERRUPTED, now);
+            let account = self.by_connection.entry(caller.connection).or_default();
+            let since = self.fault_at.max(now.saturating_sub(2 * TICK));
+            INTERRUPTED.clone_into(&mut account.why);
+            account.recoveries.entry(caller.call).or_default().note_stall(caller.call, since..now);
+        } else if now - self.fault_at >= LONGEST_RECOVERY
+            && let Some(account) = self.by_connection.get_mut(&caller.connection)
+            && account.recoveries.remove(&caller.call).is_some()
+        {
+            // Its own restart by that fault, if it had one, is the same setback.
+            account.stalls.note_undone(caller.call, self.fault_at.saturating_sub(TICK)..now);
         }
     }
 
@@ -106,7 +143,7 @@ impl Workspace {
     pub fn headway(&self, cx: &Context, connection: ConnectionId) -> Headway {
         let mut stalls = Stalls::default();
         if let Some(account) = self.accounts.by_connection.get(&connection) {
-            stalls.clone_from(&account.stalls);
+            stalls = account.charges();
             stalls.add(&account.store_stalls, |time| time);
         }
         Headway { work: self.work_of(cx, connection), stalls, now: cx.now }
@@ -158,11 +195,8 @@ impl Workspace {
             .for_each(|(caller, since, why)| self.accounts.note_stall(*caller, *since, why, cx.now));
         if !self.accounts.by_connection.is_empty() {
             let open: BTreeSet<_> = self.steps.connections().map(|(connection, _)| connection).collect();
-            self.accounts.by_connection.retain(|connection, Account { stalls, store_stalls, .. }| {
-                stalls.forget_old(cx.now);
-                store_stalls.forget_old(cx.now);
-                open.contains(connection) && !(stalls.is_empty() && store_stalls.is_empty())
-            });
+            let accounts = &mut self.accounts.by_connection;
+            accounts.retain(|connection, account| open.contains(connection) && account.keep_recent(cx.now));
         }
     }
 
@@ -189,9 +223,8 @@ impl Workspace {
     /// Fails the calls in the queues and in the order that have had too many stalls. A step takes its session's later steps along.
     pub(super) fn give_up_spent_calls(&mut self, cx: &mut Context) {
         let (accounts, now) = (&self.accounts, cx.now);
-        let firsts = |connection| {
-            accounts.by_connection.get(&connection).into_iter().flat_map(|account| account.stalls.firsts())
-        };
+        let firsts =
+            |connection| accounts.by_connection.get(&connection).into_iter().flat_map(Account::firsts);
         let verdict = |connection, waiter| accounts.verdict(connection, waiter, now);
         for (session, call, error) in self.steps.spent_calls(firsts, verdict) {
             self.steps.refuse_spent(cx, session, call, error);

@@ -203,6 +203,11 @@ impl Workspace {
         self.note_waits(cx, waits);
         self.snapshots.watch_store(cx, &mut self.durability);
         self.snapshots.advance_scrub(cx, &mut self.durability);
+        if self.snapshots.pins().next().is_some() {
+            cx.pinning.insert(self.id);
+        } else {
+            cx.pinning.remove(&self.id);
+        }
     }
 
     /// A reshard would stop the other users' steps from compiling, so none is finished for a user whose access has ended.
@@ -286,6 +291,7 @@ impl Workspace {
         callers.extend(self.monitor.caller());
         let mut begun = self.durability.close(cx);
         begun.extend(self.shards.callers());
+        cx.pinning.remove(&self.id);
         cx.record(Change::DropWorkspace(self.id));
         callers.into_iter().for_each(|caller| cx.out.refuse(caller, error.clone()));
         for caller in begun {

@@ -162,7 +162,10 @@ impl Workspace {
             && shortage.task.is_some_and(|task| self.plans.plan_with_less_of(planned.fingerprint, task))
         {
             self.steps.retry_alone(cx, &failed, true);
-        } else if was_alone && planned.has_fixed_sizes() {
+        } else if was_alone
+            && planned.has_fixed_sizes()
+            && !shortage.task.is_some_and(|task| cx.may_regain_memory(task))
+        {
             self.steps.fail_for_now(cx, failed, Error::Placement);
         } else {
             self.blame_step(cx, failed);
