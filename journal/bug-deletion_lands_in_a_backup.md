@@ -10,3 +10,5 @@ it: neither S3 nor a folder deletes one object on the condition that another exi
 Deleting later only moves the window.
 
 **Test.** `a_deletion_that_is_on_its_way_spares_a_backup_that_comes_back`, in the coordinator's `tests/repairs.rs`, is expected to fail.
+The simulator leaves out just these deletions: those that reach the store after a backup has come back, if the leader's last listing of their files or of
+their workspace's manifests was made before that. Every other deletion takes effect.
