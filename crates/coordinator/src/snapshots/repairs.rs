@@ -61,7 +61,8 @@ impl Snapshots {
         if !self.repair_timer.is_due(state.saving.is_repair_owed(), cx.now) || !can_save {
             return;
         }
-        let absent = shards.absent_variables(cx);
+        let mut absent = shards.absent_variables(cx);
+        absent.retain(|&variable| !is_returning_whole(state, variable));
         if !absent.iter().all(|&variable| has_only_its_first_value(&state.metadata, variable)) {
             return;
         }
@@ -79,6 +80,13 @@ impl Snapshots {
 /// A checkpoint loses nothing by leaving such a variable out, so one that cannot be loaded holds up no repair of the others.
 fn has_only_its_first_value(metadata: &Metadata, variable: VariableId) -> bool {
     metadata.catalog.get(&variable).is_none_or(Entry::is_pristine) && !metadata.is_saved(variable)
+}
+
+/// A save keeps such a variable's layers without loading it, so one that finds no room holds up no repair of the others.
+fn is_returning_whole(state: &WorkspaceState, variable: VariableId) -> bool {
+    state.metadata.catalog.get(&variable).is_some_and(Entry::is_returning)
+        && state.metadata.is_saved(variable)
+        && !is_damaged(state, variable)
 }
 
 fn is_damaged(WorkspaceState { metadata, saving, .. }: &WorkspaceState, variable: VariableId) -> bool {

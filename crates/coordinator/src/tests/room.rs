@@ -227,3 +227,26 @@ fn a_variable_that_a_fault_brings_back_and_that_has_no_room_holds_up_no_save() {
     let mut client = world.client("reader");
     assert_eq!(world.history(&mut client), ["b"]);
 }
+
+#[test]
+fn a_variable_that_a_fault_brings_back_and_that_has_no_room_holds_up_no_repair() {
+    let mut world = World::new();
+    save_with(&mut world, "w", &[("old", 5, &[0])]);
+    let mut client = run_a_step(&mut world);
+    world.call(&mut client, Request::DropVariable("old".into())).unwrap();
+    save_with(&mut world, "later", &[("a", 5, &[0]), ("b", 5, &[1])]);
+    recover(&mut world);
+    let (mut client, backup) = (world.client("other"), world.store.clone());
+    world.run(&mut client, "b").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    world.store = backup;
+    world.pass(seconds(20));
+
+    recover(&mut world);
+    let mut later = open(&mut world, "later");
+    world.call(&mut later, Request::DropWorkspace).unwrap();
+    recover(&mut world);
+    read(&mut world, "w", "old").unwrap();
+    let mut client = world.client("reader");
+    assert_eq!(world.history(&mut client), ["b"]);
+}
