@@ -6,6 +6,7 @@ The examples here are on the meta device, so that the comparison at `load` canno
 import contextlib
 import copy
 import itertools
+import warnings
 
 import numpy as np
 import pytest
@@ -178,6 +179,22 @@ def test_another_graph_reads_the_buffer_that_only_other_arguments_change():
     with sw.serial() as session:
         assert session.compile(call(counts=True)).run().value.all()
         expect_fixed(session.compile(call()).run().value.all(), "it read the buffer's first value")
+
+
+@known_issue("torch_state_in_a_list_is_frozen")
+def test_a_counter_in_a_list_advances_or_is_noticed():
+    def count(self, h):
+        self.calls[0] += 1
+        return h * self.calls[0]
+
+    with warnings.catch_warnings(record=True) as warned, contextlib.suppress(sw.GraphError):
+        warnings.simplefilter("always")
+        model = sw.torch.load(Around(count, lambda it: setattr(it, "calls", [0])), EXAMPLE, sw.Graph())
+        with sw.serial() as session:
+            step = session.compile(model(model.graph.constant(np.ones((5, 4)))))
+            has_advanced = (step.run().value != step.run().value).any()
+        is_noticed = any("calls" in str(warning.message) for warning in warned)
+        expect_fixed(has_advanced or is_noticed, "the counter stood still, in silence")
 
 
 def test_a_state_dict_that_would_lack_what_was_trained_is_refused():
