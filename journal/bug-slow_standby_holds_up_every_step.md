@@ -12,4 +12,5 @@ remains](bug-slow_standby_with_no_replacement_holds_up_steps.md).
 
 **Test.** `a_standby_that_is_very_slow_is_replaced_before_it_is_dropped`, in the coordinator's `tests/remedies.rs`.
 
-**Cost.** A slow spell can now cost the making of new copies. The same sixteen steps took 16 s.
+**Cost.** A slow spell can now cost the making of new copies. The same sixteen steps took 16 s in one run, and 56 s in another on a
+heavily loaded machine, which the program that first showed the bug still counts against it. Steps wait for the slow copy until its replacement is whole.

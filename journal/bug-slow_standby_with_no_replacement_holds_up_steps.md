@@ -1,7 +1,8 @@
 # A slow standby that nothing can replace holds up steps
 
 **How it showed.** As [the slow standby](bug-slow_standby_holds_up_every_step.md) did, in a cluster with no other parameter machine to take its copy.
-Steps commit, but at its pace.
+Steps commit, but at its pace. They also do
+so while a replacement is being made.
 
 **Cause.** A commit waits for every copy, and a slow copy is dropped only once another has taken its place.
 

@@ -1,0 +1,26 @@
+# What the fixes cost
+
+Each bug's own entry has its cost, and [the changelog](../CHANGELOG.md) has the changes of format, protocol and behaviour.
+
+## The main job
+
+`stepwise bench larkspur --seconds 20 --save-every 10`, at full size on one box of 32 cores, with the two commits in turn:
+
+| | First run | Second run | Third run |
+|---|---|---|---|
+| `6402de0`, steps a minute | 1,875 | 2,172 | 2,245 |
+| `105dd48` | 2,428 | 2,267 | 2,305 |
+
+The box's host was busy, and most of all in the first run, so both are well below their usual rate. These runs show no cost, and are too noisy to show a
+gain. Large saves, recovery and real machines were not timed again.
+
+## The programs that first showed the bugs
+
+At `a79d5ef`, on a heavily loaded machine, 125 of the 130 passed.
+
+| Program | Result | Why |
+|---|---|---|
+| [`slow_standby_holds_up_every_step`](bug-slow_standby_holds_up_every_step.md) | Shows | It is fixed only in part. The standby was replaced, but the steps took 56 s |
+| [`hung_spill_disk_hangs_steps_for_ever`](bug-hung_spill_disk_hangs_steps_for_ever.md) | Shows | It looks at the write after 7 s, and the error comes after 19 |
+| [`new_variable_lands_on_a_drained_machine`](bug-new_variable_lands_on_a_drained_machine.md) | Misses its case | It drains the only parameter machine, so the compile now fails |
+| [`one_graph_freezes_the_masters`](bug-one_graph_freezes_the_masters.md), [`user_forges_audit_lines`](bug-user_forges_audit_lines.md) | Miss their cases | They write the old protocol by hand. Both pass with the new byte of `Open` added |
