@@ -116,6 +116,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 ## Bugs that are still open
 
+- [Calls can end late under a fault that repeats](bug-calls_end_late_under_a_fault_that_repeats.md)
 - [A deletion that is on its way lands in a backup](bug-deletion_lands_in_a_backup.md)
 - [Drops of its own variable wear a long step out](bug-drops_of_its_own_variable_wear_a_long_step_out.md)
 - [`fit` accepts an inexact loss that undid an earlier program's write](bug-fit_accepts_an_inexact_loss_of_an_earlier_programs_write.md)
@@ -134,6 +135,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Replicas in a loop run even if the loop never takes their branch](bug-replicas_in_a_loop_run_in_a_branch_that_is_never_taken.md)
 - [The silent files of very many sessions fail in turn](bug-silent_files_of_very_many_sessions_fail_in_turn.md)
 - [A slow standby that nothing can replace holds up steps](bug-slow_standby_with_no_replacement_holds_up_steps.md)
+- [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md)
 - [A step of varying size stays on a task that is too small](bug-step_of_varying_size_stays_on_a_task_that_is_too_small.md)
 - [Tiny steps waited for over 30 s on a lossy link](bug-tiny_steps_wait_on_a_lossy_link.md)
 - [PyTorch's own tests for a length of 1 are not checked](bug-torch_own_tests_for_a_length_of_one_are_unchecked.md)

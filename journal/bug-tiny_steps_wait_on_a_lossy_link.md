@@ -11,7 +11,7 @@ shard's machine, one step got its error after 45.8 s.
 committed after 31.6 s. Each step of its session sent 64 kB, and it is not known how much of that wait was for those tensors, which the bound allows, and how much was silence. The fix left to try is to count
 one end's report when the other end has been answering its pings.
 
-Seed 9002230 of the simulator's `relapses` may be the same bug. Two machines are cut apart about once a second, and a step gets its error after 40.3 s. For 14 s of that it was charged with no stall,
+[Seed 9002230](bug-calls_end_late_under_a_fault_that_repeats.md) of the simulator's `relapses` may be the same bug. Two machines are cut apart about once a second, and a step gets its error after 40.3 s. For 14 s of that it was charged with no stall,
 since the attempt then under way lasted long enough to count as a setback.
 
 **Test.** In the coordinator's `tests/stalls.rs`, `a_link_that_keeps_stalling_is_charged_to_the_steps_that_cross_it` shows what is fixed, and
