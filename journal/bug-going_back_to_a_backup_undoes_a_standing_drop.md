@@ -6,7 +6,9 @@ loss names it in `undone_drops`, and it can be dropped again.
 
 **Cause.** The ledger lists the standing drops only for the base checkpoint. A rollback to any other clears that list, as a restore does.
 
-**Still open.** No fix was tried. The backup's manifest lists the drops that it had seen, but not those made after it was taken. The log would have to
-remember the step of each drop, even once no kept checkpoint has the variable.
+**Fix.** The ledger [remembers the step that each drop followed](bug-replay_uses_the_successor_of_an_unsaved_variable.md), even once no kept checkpoint has the variable.
+A drop stands if that is the step of the checkpoint which the fault goes back to.
 
-**Test.** `going_back_to_a_backup_undoes_no_drop_that_came_before_the_lost_steps`, in the coordinator's `tests/repairs.rs`, is expected to fail.
+**Test.** `going_back_to_a_backup_undoes_no_drop_that_came_before_the_lost_steps`, in the coordinator's `tests/repairs.rs`.
+
+**Cost.** That of the list. A drop that several thousand later ones have pushed out of it is undone and named, as before.

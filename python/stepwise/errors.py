@@ -119,9 +119,11 @@ class Loss:
     folder: str | None = field(default=None, repr=False, compare=False)
     """Tells that workspace from any other that has had its name."""
     undone_drops: list[str] = field(default_factory=list)
-    """The dropped variables that it brought back, each in place of any later one of its name.
+    """The names whose drops it undid. No later variable has any of those names now.
 
     A restore undoes every drop since its checkpoint, and a failure those that followed an undone step.
+    A variable of the checkpoint is back. Any other is named only if a step had used it, and is made afresh
+    by the next step that declares it.
     """
 
     @classmethod

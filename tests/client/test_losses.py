@@ -1,7 +1,6 @@
 """What a session is told of rollbacks and of its history is true, and is of its own workspace."""
 
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 from stepwise._session import control
@@ -150,7 +149,6 @@ def test_a_retry_whose_variant_cannot_be_compiled_is_not_told_that_it_was_not_ap
         assert session.read("total") == 1
 
 
-@known_issue("replay_uses_the_successor_of_an_unsaved_variable")
 def test_a_step_that_is_run_again_does_not_use_a_variable_that_was_made_after_it(cluster):
     with cluster.session("successor") as session:
         g = sw.Graph()
@@ -160,6 +158,7 @@ def test_a_step_that_is_run_again_does_not_use_a_variable_that_was_made_after_it
         step.run(key="first")
         session.drop("amount")
         session.read(sw.Graph().variable("amount", (), "int64", init=100))
-        assert session.restore(checkpoint).keys_to_redo == ["first"]
+        loss = session.restore(checkpoint)
+        assert (loss.keys_to_redo, loss.undone_drops) == (["first"], ["amount"])
         step.run(key="first")
-        expect_fixed(session.read(total) == 1, "the step added the later variable")
+        assert session.read(total) == 1

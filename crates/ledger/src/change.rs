@@ -129,6 +129,8 @@ pub enum Edit {
     Holders(ShardId, Vec<TaskId>),
     /// How many copies a variable's shards should have.
     Copies(VariableId, u32),
+    /// The step that commits next is the first to read or write these variables.
+    FirstUse(Vec<VariableId>),
     /// The variable is gone from the catalog. Checkpoints keep it.
     DropVariable(VariableId),
     /// The variable is now divided among these tasks. Its value is the base checkpoint's, under this version.
@@ -214,6 +216,7 @@ impl Edit {
             Self::BeginUpload(..) | Self::EndUpload(_) => false,
             // No client hears of these.
             Self::Precedent(..)
+            | Self::FirstUse(_)
             | Self::Serial
             | Self::Saving(_)
             | Self::Archived(..)

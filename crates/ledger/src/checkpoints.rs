@@ -180,7 +180,6 @@ impl Metadata {
                 entry.saved = saved.version;
             }
         }
-        self.standing_drops.retain(|id| state.variables.contains_key(id));
         self.base = Some(state.serial);
         self.checkpoints.retain(|older| !older.is_interim);
         let keep = keep.max(1) + usize::from(state.is_interim);

@@ -23,6 +23,7 @@ pub mod saved;
 pub mod saving;
 pub mod sessions;
 pub mod shard_versions;
+pub mod variable_drops;
 pub mod workspace;
 
 use std::collections::BTreeMap;

@@ -24,6 +24,7 @@ use super::packed::Series;
 use super::precedents::Precedents;
 use super::saving::Saving;
 use super::sessions::Sessions;
+use super::variable_drops::VariableDrops;
 
 /// The most that one step's fetches may weigh and still be kept with its key: 64 KiB, and their overhead.
 pub const KEPT_BYTES_A_STEP: usize = 68 << 10;
@@ -68,6 +69,8 @@ pub struct WorkspaceState {
     pub drop_change_count: ChangeCount,
     /// The variables that no manifest has yet, each with the change count just after it was created.
     pub unpublished_variables: BTreeMap<VariableId, ChangeCount>,
+    /// The variables that no step has read or written. The store does not have this, so after a recovery there are none.
+    pub unused_variables: BTreeSet<VariableId>,
     /// Each hears of a step before any client does, unless the store has.
     pub witnesses: BTreeSet<Witness>,
     /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
@@ -149,8 +152,8 @@ pub struct Metadata {
     pub checkpoints: Vec<Arc<SavedState>>,
     /// The checkpoint last saved or restored: the next save's parent, and where a rollback goes.
     pub base: Option<Serial>,
-    /// The variables of that checkpoint which were dropped before any step had followed it. Only a restore brings them back.
-    pub standing_drops: BTreeSet<VariableId>,
+    /// The drops of variables that a rollback may have to undo, or to leave standing.
+    pub drops: VariableDrops,
     /// The files of history in the store, in order.
     pub archives: Vec<Archive>,
 }
@@ -190,7 +193,7 @@ pub struct LossEntry {
     pub exact: bool,
     /// What clients are told of the cause.
     pub reason: String,
-    /// The names of the dropped variables that it brought back.
+    /// The names of the variables whose drops it undid.
     pub undone_drops: Vec<String>,
 }
 
@@ -275,19 +278,6 @@ impl Metadata {
     pub fn is_stale(&self, acknowledged: Generation) -> bool {
         self.last_loss() > acknowledged
     }
-
-    /// Brings back the base checkpoint's dropped variables, in place of any others of their names, and gives the names.
-    ///
-    /// Rule: a fault undoes only the drops that came after a step which it undoes. That step may need the variable when it
-    /// is run again, whereas the steps after an earlier drop would run again on a variable that they never had.
-    fn undo_drops(&mut self, version: Version) -> Vec<String> {
-        let Some(base) = self.base().cloned() else { return Vec::new() };
-        let dropped = self.dropped_since(&base).filter(|(id, _)| !self.standing_drops.contains(id));
-        let returning: Vec<_> = dropped.map(|(id, saved)| (id, Entry::returning(saved, version))).collect();
-        let names = returning.iter().map(|(_, entry)| entry.name().into()).collect();
-        returning.into_iter().for_each(|(id, entry)| self.catalog.insert(id, entry));
-        names
-    }
 }
 
 impl WorkspaceState {
@@ -312,6 +302,7 @@ impl WorkspaceState {
             loss_change_count: ChangeCount(0),
             drop_change_count: ChangeCount(0),
             unpublished_variables: BTreeMap::new(),
+            unused_variables: BTreeSet::new(),
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
             fetches: KeptFetches::default(),
@@ -451,6 +442,7 @@ impl WorkspaceState {
                     .catalog
                     .insert(metadata.next_variable, Entry::new(declaration.clone(), homes.clone(), version));
                 self.unpublished_variables.insert(metadata.next_variable, self.change_count);
+                self.unused_variables.insert(metadata.next_variable);
                 metadata.next_variable = metadata.next_variable.next();
             }
             Edit::MoveVariable(id, homes) => {
@@ -470,16 +462,11 @@ impl WorkspaceState {
                 }
             }
             Edit::DropVariable(id) => {
-                metadata.catalog.remove(id);
+                metadata.drop_variable(*id, !self.unused_variables.remove(id));
                 self.unpublished_variables.remove(id);
                 self.drop_change_count = self.change_count;
-                if metadata
-                    .base()
-                    .is_some_and(|base| base.variables.contains_key(id) && base.step == metadata.head)
-                {
-                    metadata.standing_drops.insert(*id);
-                }
             }
+            Edit::FirstUse(ids) => ids.iter().for_each(|id| _ = self.unused_variables.remove(id)),
             Edit::Reshard(division, version) => {
                 let entry =
                     metadata.catalog.get_mut(&division.variable).expect("only what exists is resharded");
@@ -599,23 +586,17 @@ impl WorkspaceState {
         let metadata = &mut self.metadata;
         assert!(rollback.generation > metadata.generation, "generations only grow");
         metadata.generation = rollback.generation;
-        if rollback.is_restore || metadata.base != rollback.checkpoint {
-            metadata.standing_drops.clear();
-        }
         metadata.base = rollback.checkpoint;
         let (from, to) = (metadata.head, metadata.saved_step());
         metadata.head = to;
         if let Some(reason) = rollback.reason.clone() {
             self.loss_change_count = self.change_count;
-            let undone_drops = metadata.undo_drops(version);
-            metadata.losses.push(LossEntry {
-                generation: rollback.generation,
-                from,
-                to,
-                exact: rollback.exact,
-                reason,
-                undone_drops,
-            });
+            let RollBack { generation, exact, is_restore, .. } = *rollback;
+            let mut loss = LossEntry { generation, from, to, exact, reason, undone_drops: Vec::new() };
+            metadata.undo_drops(&mut loss, &self.history, is_restore, version);
+            metadata.losses.push(loss);
+            // The log may lack the step that used one.
+            self.unused_variables.retain(|id| exact && metadata.catalog.contains_key(id));
         }
         for entry in metadata.catalog.values_mut() {
             (entry.version, entry.loaded, entry.saved) = (version, version, version);

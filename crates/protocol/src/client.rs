@@ -537,7 +537,7 @@ pub struct Loss {
     pub exact: bool,
     /// What happened.
     pub reason: String,
-    /// The dropped variables that it brought back, each in place of any later one of its name.
+    /// The names whose drops it undid. Each is now that of the checkpoint's variable, or is free.
     pub undone_drops: Vec<String>,
 }
 

@@ -316,7 +316,7 @@ class Loop:
             message = f"a rollback also undid {others} steps that are not this loop's; see session.losses()"
             warnings.warn(message, RuntimeWarning, stacklevel=1)
         if loss.undone_drops and not self._replaced_variables([loss]):
-            message = f"a rollback also brought back the dropped variables {loss.undone_drops}"
+            message = f"a rollback also undid the drops of the variables {loss.undone_drops}"
             warnings.warn(message, RuntimeWarning, stacklevel=1)
 
     def _recover(self) -> None:

@@ -248,7 +248,7 @@ class Session(ABC):
     def drop(self, variable: Variable | str) -> None:
         """Removes a variable from the workspace, after the session's earlier steps.
 
-        A rollback that undoes one of those steps brings it back, and names it in `Loss.undone_drops`.
+        A rollback that undoes one of those steps undoes the drop too, as `Loss.undone_drops` explains.
         """
         self._drop(name := name_of(variable))
         self._notes.drops.add(name)

@@ -4,7 +4,7 @@ import contextlib
 import copy
 import dataclasses
 from collections import Counter
-from collections.abc import Callable, Container
+from collections.abc import Callable, Collection
 from typing import Any
 
 import numpy as np
@@ -38,6 +38,9 @@ class Walker:
         self.now, self.saved = State(), State()
         self.saves: dict[str, State] = {}
         self.keys = 0
+        self.drops: list[tuple[str, int, list[tuple[int, str]]]] = []
+        """The name and serial number of each dropped variable, and the steps that stood then."""
+        self.used: set[int] = set()
 
     def insist(self, work: Callable[[], Any]) -> Any:
         for _ in range(5):
@@ -55,9 +58,18 @@ class Walker:
             self.go_back(loss.undone_drops)
         self.insist(lambda: self.session.acknowledge(lost))
 
-    def go_back(self, undone_drops: Container[str]) -> None:
-        """A variable that the checkpoint lacks stays, and returns to its first value."""
-        live = self.now.live | {name: it for name, it in self.saved.live.items() if name in undone_drops}
+    def go_back(self, undone_drops: Collection[str], is_restore: bool = False) -> None:
+        """A variable that the checkpoint lacks returns to its first value, unless it replaced a namesake."""
+        saved, undone = self.saved.live, set(self.now.history) - set(self.saved.history)
+        late = [(name, serial) for name, serial, steps in self.drops if steps and steps[-1] in undone]
+        live = {name: it for name, it in self.now.live.items() if name not in undone_drops}
+        live |= {name: it for name, it in saved.items() if is_restore or (name, it) in late}
+        for name, serial in late:
+            is_hidden = serial in self.used and live.get(name, 0) > serial and live[name] != saved.get(name)
+            self.site.expect("catalog", not is_hidden, f"a step that is run again would use a later {name}")
+        for name in undone_drops:
+            is_due = name in dict(late) or (is_restore and name in saved)
+            self.site.expect("catalog", is_due, f"the drop of {name} followed no undone step, yet was undone")
         steps = Counter({serial: self.saved.steps[serial] for serial in live.values()})
         self.now = State(live, steps, list(self.saved.history))
 
@@ -78,6 +90,7 @@ class Walker:
             result = self.insist(lambda: self.session.compile(updates=self.update(serial)).run(key=key))
             self.now.history.append((result.step, key))
             self.now.steps[serial] += 1
+            self.used.add(serial)
 
     def update(self, serial: int) -> object:
         """The variable is declared with as many shards as it has now."""
@@ -104,6 +117,7 @@ class Walker:
         if self.now.live:
             name = self.rng.choice(sorted(self.now.live))
             self.insist(lambda: self.session.drop(name))
+            self.drops.append((name, self.now.live[name], list(self.now.history)))
             del self.now.steps[self.now.live.pop(name)]
 
     def save(self) -> None:
@@ -114,9 +128,9 @@ class Walker:
         if kept := [it.id for it in self.insist(self.session.checkpoints) if it.id in self.saves]:
             chosen = self.rng.choice(kept)
             with contextlib.suppress(sw.PlacementError):
-                self.insist(lambda: self.session.restore(chosen, progress=False))
+                loss = self.insist(lambda: self.session.restore(chosen, progress=False))
                 self.saved = self.saves[chosen]
-                self.go_back(self.saved.live)
+                self.go_back(loss.undone_drops, is_restore=True)
 
     def fault(self) -> None:
         cluster = self.site.cluster

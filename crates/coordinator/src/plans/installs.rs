@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_graph::Sharding;
+use stepwise_graph::{Sharding, Variable};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Plan, Precedent};
 use stepwise_program::{Homes, MachineId, MachinePlan, Program, TaskId};
@@ -97,6 +97,11 @@ impl Layout {
     fn has_same_shards(&self, metadata: &Metadata) -> bool {
         let mut variables = self.variables.iter().zip(&self.shardings);
         variables.all(|(id, sharding)| metadata.catalog.get(id).is_some_and(|it| it.sharding() == *sharding))
+    }
+
+    /// Whether its variables, which must be there, still go by the names that its step declares. A rollback can rename one.
+    fn has_same_names(&self, metadata: &Metadata, declared: &[Variable]) -> bool {
+        self.variables.iter().zip(declared).all(|(id, it)| metadata.catalog[id].name() == it.name)
     }
 
     fn matches(&self, metadata: &Metadata) -> bool {
@@ -322,12 +327,20 @@ impl Plans {
         let metadata = cx.metadata(self.id);
         for entry in self.entries.values_mut() {
             (entry.refusal, entry.tuning.trial) = (None, None);
-            if let Some(layout) = entry.layout.take_if(|layout| !layout.matches(metadata)) {
+            let declared = entry.compiled.step.graph.variables();
+            let is_stale = |it: &mut Layout| !it.matches(metadata) || !it.has_same_names(metadata, declared);
+            if let Some(layout) = entry.layout.take_if(is_stale) {
                 self.retired.extend(entry.spoil(cx.now));
                 entry.outdated = Some(layout);
             }
             let is_large = entry.precedent.is_some();
-            let can_be_patched = |it: &Layout| is_large && !it.is_outline && it.has_same_shards(metadata);
+            let declared = entry.compiled.step.graph.variables();
+            let can_be_patched = |it: &Layout| {
+                is_large
+                    && !it.is_outline
+                    && it.has_same_shards(metadata)
+                    && it.has_same_names(metadata, declared)
+            };
             if entry.outdated.take_if(|layout| !can_be_patched(layout)).is_some() {
                 entry.base = None;
             }

@@ -52,7 +52,7 @@ pub fn record_bytes_of_metadata(metadata: &Metadata) -> u64 {
     let undone_drops = metadata.losses.iter().flat_map(|loss| &loss.undone_drops);
     let names: usize = undone_drops.map(|name| size_of::<String>() + name.len()).sum();
     variables.sum::<u64>()
-        + RECORD_COPIES * (entries * ENTRY_BYTES + names as u64)
+        + RECORD_COPIES * (entries * ENTRY_BYTES + (names + metadata.drops.bytes()) as u64)
         + record_bytes_of_users(metadata.shared.len())
 }
 

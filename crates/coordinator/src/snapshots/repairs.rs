@@ -95,10 +95,9 @@ fn is_damaged(WorkspaceState { metadata, saving, .. }: &WorkspaceState, variable
 
 /// Whether a rollback would undo the drop of a variable that cannot be loaded.
 fn would_bring_back_damage(WorkspaceState { metadata, saving, .. }: &WorkspaceState) -> bool {
-    let Some(base) = metadata.base().filter(|base| base.step != metadata.head) else { return false };
-    let returning = metadata.dropped_since(base).filter(|(id, _)| !metadata.standing_drops.contains(id));
-    let mut parts = returning.flat_map(|(_, saved)| saved.parts_for(saved.rows()));
-    parts.any(|part| saving.damaged().contains_key(&part.path))
+    let mut parts =
+        metadata.undoable_drops().into_iter().flat_map(|(_, saved)| saved.parts_for(saved.rows()));
+    metadata.head != metadata.saved_step() && parts.any(|part| saving.damaged().contains_key(&part.path))
 }
 
 /// A save that nobody asked for, and that takes the place of a damaged checkpoint of the same step, keeps the variables that have

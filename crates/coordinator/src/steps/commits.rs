@@ -182,6 +182,12 @@ impl Steps {
         let (call, ticket, reserved_number, request) =
             (caller.call, key.ticket, *reserved_number, step.request);
         let subsets = attempt.route.subsets.clone();
+        let unused = &cx.state(self.id).unused_variables;
+        let first_used =
+            Vec::from_iter(attempt.route.variables.iter().copied().filter(|id| unused.contains(id)));
+        if !first_used.is_empty() {
+            cx.edit(self.id, Edit::FirstUse(first_used));
+        }
         cx.edit(
             self.id,
             Edit::Commit(Commit { session, call, ticket, reserved_number, request, writes, subsets, kept }),

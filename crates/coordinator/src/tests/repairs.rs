@@ -569,7 +569,6 @@ fn files_that_are_missing_for_a_while_cost_no_save() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: going_back_to_a_backup_undoes_a_standing_drop")]
 fn going_back_to_a_backup_undoes_no_drop_that_came_before_the_lost_steps() {
     let (mut world, mut client) = busy();
     compile(&mut world, &mut client, "dropped", Tensor::scalar(0i64), 4);
@@ -583,5 +582,7 @@ fn going_back_to_a_backup_undoes_no_drop_that_came_before_the_lost_steps() {
     let mut reader = world.client("reader");
     let Ok(Reply::Losses(losses)) = world.call(&mut reader, Request::Losses) else { panic!() };
     let undone = &losses.last().unwrap().undone_drops;
-    assert!(undone.is_empty(), "known issue: going_back_to_a_backup_undoes_a_standing_drop");
+    assert!(undone.is_empty(), "{undone:?}");
+    recovered_history(&mut world);
+    assert!(world.ledger.workspaces.values().all(|state| state.metadata.variable("dropped").is_none()));
 }

@@ -1,13 +1,14 @@
 //! Which drops a rollback undoes: a restore undoes all, and a fault only those that came after a step which it undoes.
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{Checkpoint, CompiledId, Loss, Reply, Request};
+use stepwise_protocol::client::{Checkpoint, CompiledId, Loss, Reply, Request, Submit};
 use stepwise_protocol::control::Chore;
 use stepwise_protocol::{VariableId, WorkspaceId};
+use stepwise_tensor::Tensor;
 
 use super::backups::lose_log_and_agents;
 use super::sharing::adding_to;
-use super::world::{Client, PARAMETER, World, seconds};
+use super::world::{Client, PARAMETER, World, adding, seconds, step};
 
 const OLD: VariableId = VariableId(1);
 
@@ -110,4 +111,96 @@ fn a_restore_undoes_every_drop_and_a_later_one_is_judged_afresh() {
     drop_u(&mut world, &mut client);
     suffer(&mut world, FAULTS[0]);
     assert_eq!(id_of_u(&world), Some(OLD));
+}
+
+/// The store has parts of "v" alone.
+fn saved_without_u() -> (World, Client, Checkpoint) {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    let Ok(Reply::Saved(checkpoint)) = world.call(&mut client, Request::SaveFull) else { panic!() };
+    (world, client, checkpoint)
+}
+
+fn use_u(world: &mut World, client: &mut Client, key: &str) {
+    let Request::Submit(submit) = step(key, 1, 0) else { unreachable!() };
+    world.call(client, Request::Submit(Submit { compiled: CompiledId(1), ..submit })).unwrap();
+}
+
+fn restore(world: &mut World, client: &mut Client, checkpoint: &Checkpoint) -> Loss {
+    let Ok(Reply::Losses(mut losses)) = world.call(client, Request::Restore(checkpoint.id.clone())) else {
+        panic!()
+    };
+    world.acknowledge(client, losses[0].generation);
+    losses.remove(0)
+}
+
+#[test]
+fn the_successor_of_an_unsaved_variable_goes_only_if_an_undone_step_had_used_that() {
+    for fault in FAULTS {
+        for is_used in [false, true] {
+            let (mut world, mut client, _) = saved_without_u();
+            create_u(&mut world, &mut client);
+            world.run(&mut client, "b").unwrap();
+            if is_used {
+                use_u(&mut world, &mut client, "c");
+            }
+            drop_u(&mut world, &mut client);
+            create_u(&mut world, &mut client);
+            let later = id_of_u(&world);
+            assert_eq!(suffer(&mut world, fault).undone_drops, ["u"][..is_used.into()]);
+            assert_eq!(id_of_u(&world), later.filter(|_| !is_used));
+
+            // The next rollback has no such drop to undo.
+            let mut client = world.client("again");
+            create_u(&mut world, &mut client);
+            use_u(&mut world, &mut client, "d");
+            assert!(suffer(&mut world, fault).undone_drops.is_empty());
+            assert!(id_of_u(&world).is_some());
+        }
+    }
+}
+
+#[test]
+fn a_drop_is_undone_whenever_a_restore_undoes_the_step_before_it() {
+    let (mut world, mut client, without) = saved_without_u();
+    create_u(&mut world, &mut client);
+    use_u(&mut world, &mut client, "b");
+    drop_u(&mut world, &mut client);
+    create_u(&mut world, &mut client);
+    let later = id_of_u(&world);
+    let Ok(Reply::Saved(with)) = world.call(&mut client, Request::Save) else { panic!() };
+    for _ in 0..2 {
+        assert_eq!(restore(&mut world, &mut client, &without).undone_drops, ["u"]);
+        assert_eq!(id_of_u(&world), None);
+        restore(&mut world, &mut client, &with);
+        assert_eq!(id_of_u(&world), later);
+    }
+}
+
+#[test]
+fn a_successor_whose_first_value_may_have_no_other_copy_is_kept_under_another_name() {
+    for start in [saved, saved_without_u] {
+        let (mut world, mut client, _) = start();
+        create_u(&mut world, &mut client);
+        use_u(&mut world, &mut client, "b");
+        drop_u(&mut world, &mut client);
+        let large = adding("u", Tensor::from_slice(&[100_000], &vec![7i64; 100_000]).unwrap(), 100_000);
+        world.call(&mut client, Request::Compile(CompiledId(1), Box::new(large), Placer::Cost)).unwrap();
+        use_u(&mut world, &mut client, "c");
+        let later = id_of_u(&world).unwrap();
+
+        let loss = suffer(&mut world, FAULTS[0]);
+        assert!(loss.reason.ends_with("the later 'u' is kept as 'u.replaced-1'"), "{loss:?}");
+        world.acknowledge(&mut client, loss.generation);
+        if id_of_u(&world).is_none() {
+            use_u(&mut world, &mut client, "c");
+        }
+        world.pass(seconds(20));
+        let kept = &world.ledger.workspaces[&WorkspaceId(0)].metadata.catalog[&later];
+        assert_eq!((kept.name(), kept.is_pristine()), ("u.replaced-1", true));
+        assert!(
+            kept.declaration.first_value.iter().flatten().all(|part| world.store.contains_key(&part.path))
+        );
+    }
 }

@@ -19,6 +19,7 @@ use crate::lineage::{Holder, Lineage};
 use crate::manifest::{
     ManifestName, Serial, Token, {self},
 };
+use crate::variable_drops::{VariableDrop, VariableDrops};
 use crate::workspace::{Archive, LossEntry, Metadata, Run};
 
 /// Checks that this is what the golden file holds, and gives the file's bytes.
@@ -98,6 +99,8 @@ fn metadata() -> Metadata {
     let catalog: BTreeMap<_, _> = (0..).map(VariableId).zip(declarations().into_iter().map(entry)).collect();
     let run = Run { id: RunId(0), acknowledged: Generation(1), ended: true, began: Serial::default() };
     let reason = "a shard was lost".into();
+    let drop =
+        VariableDrop { variable: VariableId(5), name: "old".into(), after: StepNumber(8), was_used: true };
     Metadata {
         name: "ranker é".into(),
         folder: manifest::new_folder("ranker é", serial(1, 1)),
@@ -121,7 +124,7 @@ fn metadata() -> Metadata {
         checkpoints: vec![Arc::new(checkpoint(&catalog))],
         catalog: catalog.into(),
         base: Some(serial(2, 5)),
-        standing_drops: [VariableId(5)].into(),
+        drops: VariableDrops { kept: [drop].into(), forgotten: StepNumber(2) },
         archives: vec![
             Archive { serial: serial(1, 3), last: StepNumber(4) },
             Archive { serial: serial(2, 6), last: StepNumber(8) },
@@ -146,7 +149,7 @@ fn what_version_3_wrote_is_still_read() {
         )
         .unwrap()
     };
-    let mut expected = Metadata { standing_drops: BTreeSet::new(), ..metadata() };
+    let mut expected = Metadata { drops: VariableDrops::default(), ..metadata() };
     expected.losses[0].undone_drops.clear();
     assert_eq!(decode_manifest(&read("manifest", 3)), Ok(expected));
     let decoded = |version| {
@@ -167,9 +170,9 @@ fn a_drop_in_a_manifest_of_version_3_stands_if_no_step_has_followed_the_checkpoi
         metadata.catalog.remove(&VariableId(0));
         let mut body: serde_json::Value =
             decode("manifest", &encode_manifest(&metadata, metadata.committed)).unwrap();
-        body.as_object_mut().unwrap().remove("standing_drops").unwrap();
+        body.as_object_mut().unwrap().remove("drops").unwrap();
         let decoded = decode_manifest(&encode("manifest", &body)).unwrap();
-        assert_eq!(Vec::from_iter(decoded.standing_drops), standing);
+        assert_eq!(Vec::from_iter(decoded.drops.standing(decoded.base().unwrap())), standing);
     }
 }
 

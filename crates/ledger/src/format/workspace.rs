@@ -12,6 +12,7 @@ use super::{Flaw, decode, decode_all, encode};
 use crate::catalog::Entry;
 use crate::history::RunId;
 use crate::manifest::Serial;
+use crate::variable_drops::{VariableDrop, VariableDrops};
 use crate::workspace::{Archive, LossEntry, Metadata, Run};
 
 #[derive(Serialize, Deserialize)]
@@ -43,9 +44,29 @@ struct StoredManifest {
     checkpoints: Vec<StoredCheckpoint>,
     /// The serial number of the checkpoint that was last saved or restored.
     base: Option<String>,
-    /// The ids of its variables that were dropped before any step had followed it. Version 3 has no such list.
+    /// Version 3 has none.
     #[serde(default)]
-    standing_drops: Option<Vec<u32>>,
+    drops: Option<StoredDrops>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredDrops {
+    /// Oldest first.
+    kept: Vec<StoredDrop>,
+    /// The highest step that any other drop followed, if a step had used its variable.
+    forgotten: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredDrop {
+    id: u32,
+    name: String,
+    /// The last step that stood when the variable was dropped.
+    after: u64,
+    /// Whether any step may have read or written it.
+    used: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,7 +95,7 @@ struct StoredLoss {
     to: u64,
     exact: bool,
     reason: String,
-    /// The names of the dropped variables that it brought back. Version 3 has none.
+    /// The names of the variables whose drops it undid. Version 3 has none.
     #[serde(default)]
     undone_drops: Vec<String>,
 }
@@ -116,6 +137,13 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         reason: loss.reason.clone(),
         undone_drops: loss.undone_drops.clone(),
     };
+    let store_drop = |drop: &VariableDrop| StoredDrop {
+        id: drop.variable.0,
+        name: drop.name.to_string(),
+        after: drop.after.0,
+        used: drop.was_used,
+    };
+    let VariableDrops { kept, forgotten } = &metadata.drops;
     let stored = StoredManifest {
         name: metadata.name.clone(),
         folder: metadata.folder.clone(),
@@ -139,7 +167,7 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         layers: layers.finish(),
         checkpoints,
         base: metadata.base.map(|serial| serial.to_string()),
-        standing_drops: Some(metadata.standing_drops.iter().map(|id| id.0).collect()),
+        drops: Some(StoredDrops { kept: kept.iter().map(store_drop).collect(), forgotten: forgotten.0 }),
     };
     encode("manifest", &stored)
 }
@@ -183,11 +211,20 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
         checkpoints: decode_all(stored.checkpoints, |checkpoint| checkpoint.load(&declarations, &layers))?,
         base: stored.base.map(|serial| serial.parse()).transpose()?,
         archives: decode_all(stored.history, load_archive)?,
-        standing_drops: BTreeSet::new(),
+        drops: VariableDrops::default(),
     };
-    metadata.standing_drops = match stored.standing_drops {
-        Some(ids) => ids.into_iter().map(VariableId).collect(),
-        None => evident_standing_drops(&metadata),
+    let load_drop = |StoredDrop { id, name, after, used }| VariableDrop {
+        variable: VariableId(id),
+        name: name.into(),
+        after: StepNumber(after),
+        was_used: used,
+    };
+    metadata.drops = match stored.drops {
+        Some(StoredDrops { kept, forgotten }) => VariableDrops {
+            kept: kept.into_iter().map(load_drop).collect(),
+            forgotten: StepNumber(forgotten),
+        },
+        None => evident_drops(&metadata),
     };
     if !is_consistent(&metadata) {
         return Err("it contradicts itself".into());
@@ -196,9 +233,14 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
 }
 
 /// If no step has followed the base checkpoint, none came before any drop.
-fn evident_standing_drops(metadata: &Metadata) -> BTreeSet<VariableId> {
+fn evident_drops(metadata: &Metadata) -> VariableDrops {
     let base = metadata.base().filter(|base| base.step == metadata.head);
-    base.into_iter().flat_map(|base| metadata.dropped_since(base)).map(|(id, _)| id).collect()
+    let dropped = base.into_iter().flat_map(|base| metadata.dropped_since(base));
+    let kept = dropped.map(|(variable, saved)| {
+        let name = saved.declaration.variable.name.as_str().into();
+        VariableDrop { variable, name, after: metadata.head, was_used: true }
+    });
+    VariableDrops { kept: kept.collect(), ..VariableDrops::default() }
 }
 
 /// Everything that the coordinator takes for granted in a ledger of its own making.

@@ -1,0 +1,190 @@
+//! The drops of a workspace's variables, each with the step that it followed, and what a rollback does about them.
+//!
+//! Rule: a fault undoes only the drops that came after a step which it undoes. That step may need the variable when it is run
+//! again, whereas the steps after an earlier drop would run again on a variable that they never had.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stepwise_protocol::{StepNumber, VariableId, Version};
+
+use crate::catalog::{Entry, SavedState, SavedVariable};
+use crate::history::History;
+use crate::workspace::{LossEntry, Metadata};
+
+/// The oldest drops of a workspace's variables are forgotten once the rest take this much, which is several thousand of them.
+const KEPT_BYTES: usize = 256 << 10;
+
+/// The drops that a rollback may have to judge.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct VariableDrops {
+    /// Oldest first. They outlast rollbacks and checkpoints, since a restore or a backup can bring any step back.
+    pub(crate) kept: VecDeque<VariableDrop>,
+    /// The highest step that a forgotten drop followed, if any step had used its variable.
+    pub(crate) forgotten: StepNumber,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VariableDrop {
+    pub variable: VariableId,
+    pub name: Arc<str>,
+    /// The last step that stood then.
+    pub after: StepNumber,
+    /// Whether any step may have read or written it.
+    pub was_used: bool,
+}
+
+impl VariableDrop {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + self.name.len()
+    }
+
+    /// Whether the checkpoint has the variable, and no step came between the two.
+    fn directly_follows(&self, checkpoint: &SavedState) -> bool {
+        self.after == checkpoint.step && checkpoint.variables.contains_key(&self.variable)
+    }
+}
+
+impl VariableDrops {
+    /// What they take in the ledger.
+    pub fn bytes(&self) -> usize {
+        self.kept.iter().map(VariableDrop::bytes).sum()
+    }
+
+    /// The variables whose last drop directly followed this checkpoint.
+    pub(crate) fn standing(&self, checkpoint: &SavedState) -> BTreeSet<VariableId> {
+        let mut seen = BTreeSet::new();
+        let last = self.kept.iter().rev().filter(|it| seen.insert(it.variable));
+        last.filter(|it| it.directly_follows(checkpoint)).map(|it| it.variable).collect()
+    }
+
+    /// Those that directly follow the `base` checkpoint are never forgotten. It has only so many variables.
+    fn remember(&mut self, drop: VariableDrop, base: Option<&SavedState>) {
+        let stands = |it: &VariableDrop| base.is_some_and(|base| it.directly_follows(base));
+        if !drop.was_used && !stands(&drop) {
+            return;
+        }
+        self.kept.retain(|it| (it.variable, it.after) != (drop.variable, drop.after));
+        self.kept.push_back(drop);
+        let mut excess = self.bytes().saturating_sub(KEPT_BYTES);
+        self.kept.retain(|it| {
+            let is_kept = excess == 0 || stands(it);
+            if !is_kept {
+                excess = excess.saturating_sub(it.bytes());
+                self.forgotten = self.forgotten.max(if it.was_used { it.after } else { StepNumber(0) });
+            }
+            is_kept
+        });
+    }
+}
+
+impl Metadata {
+    /// The base checkpoint's dropped variables that a fault would bring back.
+    pub fn undoable_drops(&self) -> Vec<(VariableId, &SavedVariable)> {
+        let Some(base) = self.base() else { return Vec::new() };
+        let standing = self.drops.standing(base);
+        self.dropped_since(base).filter(|(id, _)| !standing.contains(id)).collect()
+    }
+
+    pub(crate) fn drop_variable(&mut self, variable: VariableId, was_used: bool) {
+        let Some(entry) = self.catalog.get(&variable) else { return };
+        let drop = VariableDrop { variable, name: entry.name().into(), after: self.head, was_used };
+        let base = self.base().cloned();
+        self.drops.remember(drop, base.as_deref());
+        self.catalog.remove(&variable);
+    }
+
+    /// Undoes the drops that go with a loss, and names them in it. The base checkpoint must be the one that it goes back to.
+    ///
+    /// A variable of that checkpoint comes back. Any other is made afresh by the first step that names it, so its name is only freed.
+    pub(crate) fn undo_drops(
+        &mut self,
+        loss: &mut LossEntry,
+        history: &History,
+        is_restore: bool,
+        version: Version,
+    ) {
+        let saved = match self.base() {
+            Some(base) if is_restore => self.dropped_since(base).collect(),
+            _ => self.undoable_drops(),
+        };
+        let returning: Vec<_> = saved.iter().map(|&(id, it)| (id, Entry::returning(it, version))).collect();
+        for (id, entry) in returning {
+            // Whoever asks for a checkpoint's variable asks for it in place of its successor.
+            if !is_restore {
+                self.free_name(entry.name(), loss);
+            }
+            loss.undone_drops.push(entry.name().into());
+            self.catalog.insert(id, entry);
+        }
+        for name in self.names_of_unsaved_drops(loss, history) {
+            self.free_name(&name, loss);
+            loss.undone_drops.push(name.to_string());
+        }
+        if self.drops.forgotten > loss.to {
+            loss.reason += "; there were too many drops to name all that it undid";
+        }
+        self.drops.kept.retain(|it| !went_with_log(it.after, loss, history));
+    }
+
+    /// The names under which an undone step may have used a variable that has been dropped, and that the checkpoint does not replace.
+    fn names_of_unsaved_drops(&self, loss: &LossEntry, history: &History) -> BTreeSet<Arc<str>> {
+        let undone: Vec<_> = history.undone_numbers(loss.from, loss.to).collect();
+        let is_undone = |step @ StepNumber(number)| {
+            let span = undone.get(undone.partition_point(|span| span.end <= number));
+            span.is_some_and(|span| span.contains(&number)) || went_with_log(step, loss, history)
+        };
+        let is_gone = |drop: &VariableDrop| {
+            self.variable(&drop.name).is_none_or(|(id, _)| id > drop.variable && !self.is_saved(id))
+        };
+        let drops = self.drops.kept.iter().filter(|it| it.was_used && is_undone(it.after) && is_gone(it));
+        drops.map(|it| it.name.clone()).collect()
+    }
+
+    /// Takes away the variable that has this name, if any has.
+    ///
+    /// Rule: a first value that was imported or uploaded may have no other copy, so its variable stays under another name.
+    fn free_name(&mut self, name: &str, loss: &mut LossEntry) {
+        let Some((id, mut entry)) = self.variable(name).map(|(id, entry)| (id, entry.clone())) else {
+            return;
+        };
+        self.catalog.remove(&id);
+        let is_in_checkpoint = self.checkpoints.iter().any(|state| state.variables.contains_key(&id));
+        if entry.declaration.first_value.is_some() && !is_in_checkpoint {
+            let mut names = (1u64..).map(|number| format!("{name}.replaced-{number}"));
+            let new = names.find(|it| self.variable(it).is_none()).expect("some name is free");
+            loss.reason += &format!("; the later '{name}' is kept as '{new}'");
+            Arc::make_mut(&mut entry.declaration).variable.name = new;
+            self.catalog.insert(id, entry);
+        }
+    }
+}
+
+/// Whether the loss has undone this step for good, and cannot list it.
+fn went_with_log(step: StepNumber, loss: &LossEntry, history: &History) -> bool {
+    !loss.exact && step > StepNumber(0) && !history.has(step)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loss_says_so_if_it_reaches_back_to_drops_that_have_been_forgotten() {
+        let mut metadata = Metadata::default();
+        for number in 1..=1000 {
+            let name = format!("{number:01000}").into();
+            let (variable, after) = (VariableId(number), StepNumber(number.into()));
+            metadata.drops.remember(VariableDrop { variable, name, after, was_used: true }, None);
+        }
+        assert!(metadata.drops.bytes() <= KEPT_BYTES);
+        for (to, is_told) in [(900, false), (100, true)] {
+            let (generation, reason, undone_drops) = Default::default();
+            let (from, to) = (StepNumber(1000), StepNumber(to));
+            let mut loss = LossEntry { generation, from, to, exact: true, reason, undone_drops };
+            metadata.undo_drops(&mut loss, &History::default(), false, Version::default());
+            assert_eq!(loss.reason.contains("too many drops"), is_told);
+        }
+    }
+}
