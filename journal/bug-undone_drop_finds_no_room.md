@@ -7,6 +7,9 @@ once the later variables are dropped.
 **Cause.** A fault undoes the drops that followed an undone step, but not the creations that did. A variable whose drop is undone [gets only the room that all others leave](bug-dropped_variables_return_and_crowd_out_a_saved_model.md),
 even those of its own workspace that no checkpoint has.
 
-**Still open.** It was found late, and no fix has been tried. The checkpoint's variables could come before those of the same workspace that were made after the drop, which hold only their first values after the rollback.
+**Fix.** If the checkpoint's variables do not fit on the tasks or in the quota, the workspace's variables that no checkpoint has and no step has written give up their homes, as far as that is needed and
+is enough (`shards/returning`). They keep their first values, and load again once there is room, as when the drop is repeated. One whose first value is in the store makes way only if the store has been shown to have it.
 
-**Test.** `tests/cluster/test_room_after_undone_drops.py`.
+**Test.** `tests/cluster/test_room_after_undone_drops.py`, and `later_variables_that_no_checkpoint_has_make_way_for_one_that_a_fault_brings_back` in the coordinator's `tests/room.rs`.
+
+**Cost.** There is no room for both, so it is now the later variable that gives `Unavailable`. Making way ends an epoch.

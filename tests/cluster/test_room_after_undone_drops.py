@@ -1,7 +1,6 @@
 """A rollback brings a dropped variable back, and a later variable has taken its room."""
 
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 from harness import inject
@@ -15,7 +14,6 @@ def adding_to(session, name):
     return session.compile(updates=sw.Graph().variable(name, SHAPE).scatter_add([0], 1.0))
 
 
-@known_issue("undone_drop_finds_no_room")
 def test_the_checkpoint_that_a_fault_goes_back_to_can_be_read(tmp_path):
     with running(tmp_path, [(1, 0)], agent_flags=["--parameter-memory=64MiB"]) as cluster:
         session = cluster.session("model")
@@ -32,13 +30,7 @@ def test_the_checkpoint_that_a_fault_goes_back_to_can_be_read(tmp_path):
         assert lost.value.losses[-1].undone_drops == ["saved"]
         session.acknowledge(lost.value)
 
-        refusal = None
-        try:
-            session.read("saved", [0])
-        except sw.Unavailable as error:
-            assert "no room" in str(error)
-            refusal = error
-            session.drop("later")
         assert (session.read("saved", [0]) == 1).all()
+        session.drop("saved")
+        assert (session.read("later", [0]) == 0).all()
         session.close()
-    expect_fixed(refusal is None, f"the saved variable could not be read: {refusal}")

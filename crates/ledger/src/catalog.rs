@@ -19,12 +19,19 @@ use super::shard_versions::ShardVersions;
 
 /// Set in the id of a machine that is no longer a shard's home, which makes it none of this cluster's.
 const FORMER_MACHINE: u32 = 1 << 31;
-/// Set too while a variable that a rollback has brought back is waiting for homes.
+/// Set too while a variable that a rollback has brought back is waiting for homes, or one that has made way for it.
 const RETURNING: u32 = 1 << 30;
 
 /// Leaves shards with no home, but keeps which of them shared a task, so that they can be put together again.
 pub fn disown(homes: &mut Homes) {
     homes.iter_mut().for_each(|home| home.machine = MachineId(home.machine.0 | FORMER_MACHINE));
+}
+
+/// Stands in for these homes while their variable waits for whatever room the others leave.
+pub fn suspended(homes: &Homes) -> Homes {
+    let mut homes = homes.clone();
+    homes.iter_mut().for_each(|home| home.machine.0 |= FORMER_MACHINE | RETURNING);
+    homes
 }
 
 /// What a variable was created as.
@@ -236,12 +243,10 @@ impl Entry {
 
     /// A dropped variable that a rollback brings back. Others may have taken its room, so it has no homes yet.
     pub(crate) fn returning(saved: &SavedVariable, version: Version) -> Self {
-        let mut homes = saved.homes.clone();
-        homes.iter_mut().for_each(|home| home.machine.0 |= FORMER_MACHINE | RETURNING);
-        Self::new(saved.declaration.clone(), homes, version)
+        Self::new(saved.declaration.clone(), suspended(&saved.homes), version)
     }
 
-    /// Whether a rollback has undone its drop, and it has had no homes since.
+    /// Whether a rollback has undone its drop, or it has made way for such a variable, and it has had no homes since.
     pub fn is_returning(&self) -> bool {
         self.homes.iter().all(|home| home.machine.0 & RETURNING != 0)
     }

@@ -3,7 +3,7 @@
 //! The ledger says which tasks should hold each shard, and `states` what the leader knows of each copy: from the
 //! `inventory` that starts every epoch, and from the `loads` of those that were missing. `copies` changes the holders,
 //! `streams` makes new copies or brings `lagging` ones up to date, and `moves` answers requests for them. `rehoming` places the shards that have no holder
-//! left, where `packing` finds room for them, and `reshard` changes how many there are, as `divisions` lays them out. `heat` cuts and spreads a shard
+//! left, where `packing` finds room for them and `returning` for those whose drops were undone. `reshard` changes how many there are, as `divisions` lays them out. `heat` cuts and spreads a shard
 //! that gets far more than its share of the work.
 
 mod copies;
@@ -16,6 +16,7 @@ mod moves;
 mod packing;
 mod rehoming;
 mod reshard;
+mod returning;
 mod states;
 mod streams;
 

@@ -1,6 +1,6 @@
 //! Finds new homes for the shards whose holders have all been away for too long.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_ledger::catalog::{Declaration, SavedState, SavedVariable};
@@ -15,6 +15,7 @@ use super::Shards;
 use super::divisions::for_each_copy;
 use super::loads::is_in_store;
 use super::packing::{Homeless, pack};
+use super::returning::Placement;
 use crate::cluster::hosts::{await_parameter_tasks, is_pinned};
 use crate::cluster::members::Outage;
 use crate::context::Context;
@@ -33,6 +34,8 @@ pub(super) const LEAST_GRACE: Duration = Duration::from_secs(6);
 #[derive(Debug, Default)]
 pub struct Rehoming {
     pub homes: Vec<(VariableId, Homes)>,
+    /// The variables that must first give up their homes, to make room. Each has only its first value.
+    pub displaced: Vec<VariableId>,
     /// If one of them has been written since it was loaded, the reason for the rollback that must come first.
     pub loss: Option<String>,
 }
@@ -51,17 +54,28 @@ impl HomeFinder {
         &mut self,
         cx: &mut Context,
         is_proven: impl Fn(WorkspaceId) -> bool,
+        is_saving: impl Fn(WorkspaceId) -> bool,
     ) -> BTreeMap<WorkspaceId, Rehoming> {
         if cx.now < self.due_at || cx.quiet() < QUIET || !cx.members.assembled {
             return BTreeMap::new();
         }
-        let homeless = find_homeless(cx, is_proven);
+        let homeless = find_homeless(cx, &is_proven);
         let work = homeless.iter().map(|it| it.kept.len() + cx.ledger.machines.len()).sum::<usize>();
         self.due_at = cx.now + WATCH_EVERY * (1 + work / WORK_A_WATCH) as u32;
         let wanted = homeless.len();
-        let placed = if wanted == 0 { Vec::new() } else { place(cx, homeless) };
-        let lacks_room = placed.len() < wanted;
+        let may_displace = |workspace, id| {
+            let WorkspaceState { metadata, saving, .. } = cx.state(workspace);
+            let is_store_sound =
+                is_proven(workspace) && !is_flawed(saving, metadata) && saving.damaged().is_empty();
+            !is_saving(workspace) && (is_store_sound || !is_in_store(metadata, id))
+        };
+        let Placement { placed, displaced } =
+            if wanted == 0 { Placement::default() } else { place(cx, homeless, may_displace) };
+        let lacks_room = placed.len() < wanted || !displaced.is_empty();
         let mut rehomings = BTreeMap::<_, Rehoming>::new();
+        for (workspace, id) in displaced {
+            rehomings.entry(workspace).or_default().displaced.push(id);
+        }
         for (Homeless { id: (workspace, id), kept, .. }, homes) in placed {
             let (rehoming, entry) =
                 (rehomings.entry(workspace).or_default(), &cx.metadata(workspace).catalog[&id]);
@@ -188,15 +202,20 @@ fn find_homeless(cx: &Context, is_proven: impl Fn(WorkspaceId) -> bool) -> Vec<H
 ///
 /// Rule: a workspace's shards are placed all together or not at all. Some of them could otherwise take the room that the
 /// rest need, and a task that joined later would not help. Variables whose drops were undone get only what is left.
-fn place<'a>(cx: &Context, mut homeless: Vec<Homeless<'a>>) -> Vec<(Homeless<'a>, Homes)> {
+fn place<'a>(
+    cx: &Context,
+    mut homeless: Vec<Homeless<'a>>,
+    may_displace: impl Fn(WorkspaceId, VariableId) -> bool,
+) -> Placement<'a> {
     let mut cluster = cx.cluster();
     homeless.retain(|it| it.is_allowed_in(&cluster));
     let (returning, others): (Vec<_>, Vec<_>) =
         homeless.into_iter().partition(|it| cx.metadata(it.id.0).catalog[&it.id.1].is_returning());
+    let unsettled: BTreeSet<_> = others.iter().map(|it| it.id.0).collect();
     let mut placed = Vec::new();
     match pack(&others, &mut cluster) {
         Ok(homes) => placed.extend(others.into_iter().zip(homes)),
-        Err(_) if cx.quiet() < LEAST_GRACE => return placed,
+        Err(_) if cx.quiet() < LEAST_GRACE => return Placement::default(),
         Err(_) => {
             for group in by_workspace(others).into_values() {
                 let homes = pack(&group, &mut cluster).unwrap_or_default();
@@ -204,18 +223,12 @@ fn place<'a>(cx: &Context, mut homeless: Vec<Homeless<'a>>) -> Vec<(Homeless<'a>
             }
         }
     }
+    let mut placement = Placement { placed, displaced: Vec::new() };
     for (workspace, group) in by_workspace(returning) {
-        if cx.is_within_quota(workspace) {
-            let mut room = cx.leaving_room(cluster.clone(), workspace, 0);
-            let before: Vec<_> = room.tasks.iter().map(|task| task.used_bytes).collect();
-            let homes = pack(&group, &mut room).unwrap_or_default();
-            for ((task, after), before) in cluster.tasks.iter_mut().zip(room.tasks).zip(before) {
-                task.used_bytes += after.used_bytes - before;
-            }
-            placed.extend(group.into_iter().zip(homes));
-        }
+        let may_displace = |id| !unsettled.contains(&workspace) && may_displace(workspace, id);
+        placement.add_returning(cx, workspace, group, &mut cluster, may_displace);
     }
-    placed
+    placement
 }
 
 fn by_workspace(homeless: Vec<Homeless>) -> BTreeMap<WorkspaceId, Vec<Homeless>> {

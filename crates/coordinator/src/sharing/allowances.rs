@@ -78,9 +78,9 @@ impl Context {
         Ok(())
     }
 
-    /// Whether the variables that a workspace and its owner have now are within their quotas.
-    pub fn is_within_quota(&self, id: WorkspaceId) -> bool {
-        self.quotas(id).all(|(_, quota, used)| used <= quota)
+    /// By how much the variables that a workspace or its owner has now are over their quota.
+    pub fn bytes_over_quota(&self, id: WorkspaceId) -> u64 {
+        self.quotas(id).map(|(_, quota, used)| used.saturating_sub(quota)).max().unwrap_or(0)
     }
 
     /// Each quota that a workspace is under: whose it is, its size, and how much of it is in use.

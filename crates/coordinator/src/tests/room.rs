@@ -25,8 +25,8 @@ fn open(world: &mut World, workspace: &str) -> Client {
     client
 }
 
-/// Creates variables that each have a name, some units and a machine for each shard, and saves them in full.
-fn save_with(world: &mut World, workspace: &str, variables: &[(&str, u64, &[u32])]) -> (Client, Checkpoint) {
+/// Creates variables that each have a name, some units and a machine for each shard.
+fn create(world: &mut World, workspace: &str, variables: &[(&str, u64, &[u32])]) {
     open(world, workspace);
     let id = world.ledger.workspace_named(workspace).unwrap();
     for &(name, units, machines) in variables {
@@ -39,6 +39,11 @@ fn save_with(world: &mut World, workspace: &str, variables: &[(&str, u64, &[u32]
         world.ledger.change(&Change::In(id, Edit::CreateVariable(declaration, homes)));
     }
     world.elect();
+}
+
+/// The same, and saves them in full.
+fn save_with(world: &mut World, workspace: &str, variables: &[(&str, u64, &[u32])]) -> (Client, Checkpoint) {
+    create(world, workspace, variables);
     let mut client = open(world, workspace);
     let Ok(Reply::Saved(checkpoint)) = world.call(&mut client, Request::SaveFull) else { panic!() };
     (client, checkpoint)
@@ -249,4 +254,31 @@ fn a_variable_that_a_fault_brings_back_and_that_has_no_room_holds_up_no_repair()
     read(&mut world, "w", "old").unwrap();
     let mut client = world.client("reader");
     assert_eq!(world.history(&mut client), ["b"]);
+}
+
+#[test]
+fn later_variables_that_no_checkpoint_has_make_way_for_one_that_a_fault_brings_back() {
+    let faults: [fn(&mut World); 2] = [|world| world.restart_task(0), lose_log_and_agents];
+    for (quota, later) in [(99, &[("a", 4, &[0u32][..]), ("b", 4, &[1])][..]), (6, &[("a", 4, &[0])])] {
+        for fault in faults {
+            let mut world = World::new();
+            set_quota(&mut world, quota);
+            save_with(&mut world, "w", &[("old", 4, &[0])]);
+            let mut client = run_a_step(&mut world);
+            world.call(&mut client, Request::DropVariable("old".into())).unwrap();
+            create(&mut world, "w", &[&[("small", 1, &[0u32][..])], later].concat());
+            world.pass(seconds(2));
+            fault(&mut world);
+            world.pass(seconds(10));
+            for name in ["old", "small"] {
+                read(&mut world, "w", name).unwrap();
+            }
+            assert_eq!(units_held(&world).iter().sum::<u64>(), 1 + 4 * later.len() as u64);
+
+            let mut client = open(&mut world, "w");
+            world.call(&mut client, Request::Save).unwrap();
+            world.call(&mut client, Request::DropVariable("old".into())).unwrap();
+            later.iter().for_each(|(name, ..)| _ = read(&mut world, "w", name).unwrap());
+        }
+    }
 }

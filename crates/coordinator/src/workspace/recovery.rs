@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use stepwise_ledger::catalog::suspended;
 use stepwise_ledger::change::{Edit, RollBack};
 use stepwise_ledger::manifest::Serial;
 use stepwise_protocol::client::{Error, Open};
@@ -97,7 +98,15 @@ impl Workspace {
     }
 
     /// Gives new homes to the shards whose holders have all been away for too long.
-    pub(super) fn rehome_shards(&mut self, cx: &mut Context, Rehoming { homes, loss }: Rehoming) {
+    pub(super) fn rehome_shards(&mut self, cx: &mut Context, Rehoming { homes, displaced, loss }: Rehoming) {
+        if !displaced.is_empty() {
+            for variable in displaced {
+                let homes = suspended(&cx.metadata(self.id).catalog[&variable].homes);
+                cx.edit(self.id, Edit::MoveVariable(variable, homes));
+            }
+            // Tasks let them go as they enter the epoch, and so before they load anything in their place.
+            self.interrupt_for_shards(cx, Some(Interruption::NewHolders));
+        }
         if let Some(reason) = loss {
             self.lose_shard(cx, reason);
         }
