@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use stepwise_ledger::catalog::{SavedState, disown};
 use stepwise_ledger::change::{Change, Edit};
-use stepwise_ledger::format::decode_manifest;
+use stepwise_ledger::format::{decode_manifest, may_have_left_older_manifests};
 use stepwise_ledger::manifest::{
     ManifestName, Serial, {self},
 };
@@ -103,6 +103,8 @@ struct Salvage {
     unread: Vec<ManifestName>,
     /// Whether the store is known to have gone back. If it has only lost a part, no older checkpoint stands in unasked.
     has_gone_back: bool,
+    /// Whether release 0.2 may have written a manifest that is newer than the unread ones.
+    may_be_leftovers: bool,
     /// Whether it has a manifest from before the first save.
     was_unsaved: bool,
     /// The newest whole checkpoint in the manifests that have been read.
@@ -183,6 +185,7 @@ impl Inspector {
             (Stage::ListManifests, Ok(StoreOutput::Listed(paths))) => self.judge(cx, inspection, paths),
             (Stage::ReadOlder(mut salvage), Ok(output)) => {
                 if let StoreOutput::Got(Some(bytes)) = output
+                    && !salvage.passes_over(bytes)
                     && let Ok(older) = decode_manifest(bytes)
                 {
                     salvage.consider(cx.state(self.id), &inspection, &older);
@@ -424,10 +427,18 @@ impl Salvage {
         if self.best.is_none() && !self.was_unsaved {
             let serials =
                 manifest::newest_marked(paths).into_values().max().unwrap_or_default()..newer.serial;
-            let older = names.iter().filter(|name| serials.contains(&name.serial) && !name.is_tombstone);
-            self.unread = older.take(MANIFESTS_READ).cloned().collect();
+            let mut older = names.iter().filter(|name| serials.contains(&name.serial) && !name.is_tombstone);
+            self.unread = older.by_ref().take(MANIFESTS_READ).cloned().collect();
+            self.may_be_leftovers = older.next().is_some();
         }
         self
+    }
+
+    /// Whether the next manifest may be one that release 0.2 left behind, and so must not be taken for a backup's. Its newest is not.
+    fn passes_over(&mut self, manifest: &[u8]) -> bool {
+        may_have_left_older_manifests(manifest)
+            && std::mem::replace(&mut self.may_be_leftovers, true)
+            && !self.has_gone_back
     }
 
     /// Takes in an older manifest. If its base is whole where the newer one's is not, the store went back before that was proven.

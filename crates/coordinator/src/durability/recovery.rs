@@ -133,6 +133,9 @@ impl Recovery {
             }
             (Stage::ReadManifests(mut rest), Ok(StoreOutput::Got(Some(bytes)))) => {
                 let name = rest.pop().expect("one is being read");
+                if format::may_have_left_older_manifests(bytes) {
+                    self.marked.insert(name.stem.clone(), name.serial);
+                }
                 let taken = match &self.unfinished {
                     Some((newer, _)) => decode_predecessor(bytes, newer).map(Some),
                     None => take_in(cx, &name, bytes, &mut self.range_tombstone),

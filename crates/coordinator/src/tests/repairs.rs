@@ -503,6 +503,42 @@ fn a_manifest_that_could_not_be_deleted_does_not_pass_for_a_backup() {
     }
 }
 
+/// Leaves the store as release 0.2 would have, which wrote no marks and did not wait for deletions.
+fn as_in_version_3(store: &mut Store) {
+    store.retain(|path, _| !path.ends_with(".whole"));
+    for bytes in store.values_mut().filter(|bytes| bytes.starts_with(b"stepwise manifest 4")) {
+        bytes["stepwise manifest ".len()] = b'3';
+    }
+}
+
+#[test]
+fn nor_does_one_that_an_earlier_release_left_behind() {
+    for folder in ["/history/", "/parts/"] {
+        for keys in [&["c"][..], &["c", "d", "e", "f", "g", "h", "i", "j"]] {
+            let mut world = saved_without_deletions();
+            let mut client = world.client("run");
+            save_steps(&mut world, &mut client, keys);
+            as_in_version_3(&mut world.store);
+            world.refuses_deletions = false;
+            let newest = world.store.keys().rfind(|path| path.contains(folder)).unwrap().clone();
+            let file = world.store.remove_entry(&newest);
+            lose_log_and_agents(&mut world);
+            world.pass(seconds(20));
+            world.store.extend(file);
+            assert_eq!(recovered_history(&mut world).len(), 2 + keys.len(), "{folder}");
+        }
+    }
+}
+
+#[test]
+fn a_backup_that_an_earlier_release_made_is_gone_back_to() {
+    let (mut world, _, mut backup) = saved_since_backup();
+    as_in_version_3(&mut backup);
+    world.store = backup;
+    restart_everything(&mut world);
+    assert_eq!(loaded_history(&mut world), ["a"]);
+}
+
 #[test]
 fn the_backup_of_a_store_that_takes_no_deletions_is_gone_back_to() {
     let mut world = saved_without_deletions();

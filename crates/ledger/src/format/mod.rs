@@ -87,6 +87,12 @@ fn decode<T: DeserializeOwned>(kind: &str, bytes: &[u8]) -> Result<T, Flaw> {
         .map_err(|error| format!("it cannot be decoded: {error}"))
 }
 
+/// Whether release 0.2 wrote this manifest. That acknowledged saves while older manifests were still in the store, so those beside it
+/// are no sign that the store has gone back.
+pub fn may_have_left_older_manifests(manifest: &[u8]) -> bool {
+    manifest.starts_with(b"stepwise manifest 3 ")
+}
+
 /// Checks that a file of history is what was written, which is far quicker than decoding it.
 pub fn verify_history(bytes: &[u8]) -> Result<(), Flaw> {
     checked_body("history", bytes).map(drop)
