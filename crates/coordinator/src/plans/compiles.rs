@@ -82,6 +82,18 @@ impl Plans {
         step: Step,
         placer: Placer,
     ) -> Result<(), Error> {
+        // Rule: a drop or a restore waits for its session's earlier compiles. So one that comes after it has been sent again, and must not undo it.
+        let state = cx.state(self.id);
+        let did = state.sessions.get(session).and_then(|trace| trace.did);
+        if did.is_some_and(|(call, _)| call > caller.call)
+            && let Some(gone) =
+                step.graph.variables().iter().find(|it| state.metadata.variable(&it.name).is_none())
+        {
+            return Err(Error::Unavailable(format!(
+                "a later request of the session has removed '{}'",
+                gone.name
+            )));
+        }
         let compiled = self.register(cx, session, id, step, placer)?;
         self.compiles.push(Compiling { caller, compiled, patience: Patience::new(cx.now) });
         Ok(())

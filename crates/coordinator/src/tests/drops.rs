@@ -117,6 +117,25 @@ fn a_step_that_is_sent_again_creates_its_variable_only_if_it_has_to_run() {
 }
 
 #[test]
+fn a_compile_that_is_sent_again_does_not_undo_its_sessions_later_drop() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    let compile = || Request::Compile(CompiledId(1), Box::new(adding_to("x")), Placer::Cost);
+    let [first, drop] = [compile(), Request::DropVariable("x".into())].map(|it| world.send(&mut client, it));
+    assert_eq!(world.wait(&client, drop), Ok(Reply::Done));
+
+    // The client has heard neither answer.
+    world.elect();
+    world.open(&mut client).unwrap();
+    world.send_as(&client, first, compile());
+    world.send_as(&client, drop, Request::DropVariable("x".into()));
+    assert_eq!(world.wait(&client, drop), Ok(Reply::Done));
+    assert!(world.ledger.workspaces.values().all(|it| it.metadata.variable("x").is_none()));
+    assert!(matches!(world.wait(&client, first), Err(Error::Unavailable(_))));
+    world.call(&mut client, compile()).unwrap();
+}
+
+#[test]
 fn a_confirmed_variable_and_its_confirmed_drop_outlast_the_log_however_soon_that_is_lost() {
     let has_x =
         |world: &World| world.ledger.workspaces.values().any(|it| it.metadata.variable("x").is_some());
