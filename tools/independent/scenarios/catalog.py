@@ -41,6 +41,7 @@ class Walker:
         self.drops: list[tuple[str, int, list[tuple[int, str]]]] = []
         """The name and serial number of each dropped variable, and the steps that stood then."""
         self.used: set[int] = set()
+        self.has_undone_drops = False
 
     def insist(self, work: Callable[[], Any]) -> Any:
         for _ in range(5):
@@ -64,6 +65,7 @@ class Walker:
         late = [(name, serial) for name, serial, steps in self.drops if steps and steps[-1] in undone]
         live = {name: it for name, it in self.now.live.items() if name not in undone_drops}
         live |= {name: it for name, it in saved.items() if is_restore or (name, it) in late}
+        self.has_undone_drops |= bool(undone_drops)
         for name, serial in late:
             is_hidden = serial in self.used and live.get(name, 0) > serial and live[name] != saved.get(name)
             self.site.expect("catalog", not is_hidden, f"a step that is run again would use a later {name}")
@@ -113,9 +115,9 @@ class Walker:
             with contextlib.suppress(sw.PlacementError):
                 self.insist(lambda: self.session.move(name))
 
-    def drop(self) -> None:
+    def drop(self, chosen: str | None = None) -> None:
         if self.now.live:
-            name = self.rng.choice(sorted(self.now.live))
+            name = chosen or self.rng.choice(sorted(self.now.live))
             self.insist(lambda: self.session.drop(name))
             self.drops.append((name, self.now.live[name], list(self.now.history)))
             del self.now.steps[self.now.live.pop(name)]
@@ -151,8 +153,20 @@ class Walker:
         wait_until(self.site.masters_are_whole, 30)
 
     def look(self) -> dict[str, list[int]]:
-        variables = self.session.variables()
-        return {it.name: self.session.read(it.name, [0, it.shape[0] - 1])[:, 0].tolist() for it in variables}
+        """Drops any unsaved variable that has had to make way for one of the checkpoint's."""
+        found = {}
+        for it in self.session.variables():
+            try:
+                found[it.name] = self.session.read(it.name, [0, it.shape[0] - 1])[:, 0].tolist()
+            except sw.Unavailable as error:
+                serial = self.now.live.get(it.name)
+                is_bare = (
+                    serial not in (None, self.saved.live.get(it.name)) and not self.now.steps[serial or 0]
+                )
+                if not (is_bare and self.has_undone_drops and "no room" in str(error)):
+                    raise
+                self.drop(it.name)
+        return found
 
     def compare(self, after: str) -> None:
         found, history = self.insist(lambda: (self.look(), self.session.history()))
