@@ -1,16 +1,19 @@
-//! Clients meet only the errors that the promises allow for, and none of the cluster's making in calm weather.
+//! Clients meet only the errors that the promises allow for, and none of the cluster's making without a cause.
 
 use std::time::Duration;
 
-use stepwise_protocol::client::Error;
+use stepwise_protocol::client::{Checkpoint, Error, Reply};
 
 use super::{Evidence, Verdict, require};
 use crate::history::{Ask, Call};
 use crate::programs::SCRATCH;
 
+/// How soon after a step's failure those behind it fail.
+const PROMPTLY: Duration = Duration::from_secs(3);
+
 pub fn check(evidence: &Evidence) -> Verdict {
-    let is_stormy = !evidence.faults.is_empty();
     for call in &evidence.calls {
+        let has_cause = || evidence.causes.explain_error(evidence.workspace, evidence.history, call);
         let is_allowed = match (call.error(), &call.ask) {
             (None | Some(Error::StepsLost(_) | Error::Overloaded(_)), _) => true,
             (Some(Error::StepFailed(_) | Error::ResultExpired(_)), Ask::Submit(_)) => true,
@@ -23,23 +26,48 @@ pub fn check(evidence: &Evidence) -> Verdict {
             // There may be nowhere to go, or another client may have drained the place or chosen another.
             (Some(Error::Placement(_) | Error::Unavailable(_) | Error::Unconfirmed(_)), Ask::Move(_)) => true,
             // Only one machine may ever have joined.
-            (Some(Error::Placement(why)), _) => is_stormy && why.message.contains("2 copies"),
+            (Some(Error::Placement(why)), _) => why.message.contains("2 copies") && has_cause(),
             // It may follow a step that was turned away, or be told so when another attempt still waits.
             (Some(Error::Unavailable(_) | Error::OutcomeUnknown(_)), Ask::Submit(_) | Ask::Misuse(_)) => {
-                is_stormy
-                    || evidence.calls.iter().any(|call| matches!(call.error(), Some(Error::Overloaded(_))))
+                has_cause() || follows_a_failure(evidence, call)
             }
-            // The checkpoint may no longer be kept.
-            (Some(Error::Checkpoint(_)), Ask::Restore(..)) => true,
-            (Some(Error::SaveUnfinished(_)), Ask::Save | Ask::SaveFull) => is_stormy,
-            (Some(Error::Unconfirmed(_)), ask) => is_stormy && ask.is_change(),
-            (Some(Error::Unavailable(_) | Error::Checkpoint(_)), _) => is_stormy,
-            (Some(Error::NotLeader(_)), Ask::Read { .. }) => is_stormy,
+            (Some(Error::Checkpoint(_)), Ask::Restore(checkpoint, _)) => {
+                may_be_retired(evidence, call, checkpoint) || has_cause()
+            }
+            (Some(Error::SaveUnfinished(_)), Ask::Save | Ask::SaveFull) => has_cause(),
+            (Some(Error::Unconfirmed(_)), ask) => ask.is_change() && has_cause(),
+            (Some(Error::Unavailable(_) | Error::Checkpoint(_)), _) => has_cause(),
+            (Some(Error::NotLeader(_)), Ask::Read { .. }) => has_cause(),
             _ => false,
         };
         require!(is_allowed, "errors", "{call} has no cause");
     }
     Ok(())
+}
+
+/// Whether the step before it in its session failed for the cluster's reasons, and so took it along.
+fn follows_a_failure(evidence: &Evidence, call: &Call) -> bool {
+    let earlier = evidence.calls.iter().take_while(|other| !std::ptr::eq(**other, call));
+    let mut ahead =
+        earlier.filter(|it| it.session == call.session && matches!(it.ask, Ask::Submit(_) | Ask::Misuse(_)));
+    ahead.any(|it| {
+        matches!(
+            it.error(),
+            Some(
+                Error::Unavailable(_)
+                    | Error::OutcomeUnknown(_)
+                    | Error::Overloaded(_)
+                    | Error::Checkpoint(_)
+                    | Error::Placement(_)
+            )
+        ) && it.ended.is_some_and(|ended| call.ended <= Some(ended + PROMPTLY))
+    })
+}
+
+/// Whether no list has had the checkpoint since a restore of it was refused.
+fn may_be_retired(evidence: &Evidence, restore: &Call, checkpoint: &Checkpoint) -> bool {
+    let mut later = evidence.calls.iter().filter(|call| restore.precedes(call));
+    !later.any(|call| matches!(call.reply(), Some(Reply::Checkpoints(kept)) if kept.iter().any(|it| it.id == checkpoint.id)))
 }
 
 /// Each of these errors needs its cause to have come at the right time, and not just somewhere in the history.

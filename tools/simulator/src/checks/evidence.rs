@@ -12,8 +12,8 @@ use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{Loss, Reply};
 use stepwise_tensor::Tensor;
 
-use super::Violation;
 use super::tree::{Mention, ROOT, Tree};
+use super::{Causes, Violation};
 use crate::faults::Fault;
 use crate::history::{Ask, Call};
 use crate::programs::{Work, Workspace};
@@ -21,6 +21,7 @@ use crate::programs::{Work, Workspace};
 pub struct Evidence<'a> {
     pub workspace: &'a Workspace,
     pub faults: &'a [Fault],
+    pub causes: &'a Causes<'a>,
     /// The times whose writes were erased, by putting the store back from a backup.
     pub erased: &'a [Range<Duration>],
     /// Whether the masters have had to start again from their disks.
@@ -45,7 +46,7 @@ impl<'a> Evidence<'a> {
     pub fn gather(
         workspace: &'a Workspace,
         history: &'a [Call],
-        faults: &'a [Fault],
+        causes: &'a Causes<'a>,
         erased: &'a [Range<Duration>],
         branches: &'a BTreeSet<Branch>,
         has_resumed: bool,
@@ -71,7 +72,8 @@ impl<'a> Evidence<'a> {
         let branches = branches.map(|branch| &branch.steps[..]).collect();
         let mut evidence = Self {
             workspace,
-            faults,
+            faults: &causes.faults,
+            causes,
             erased,
             has_resumed,
             history,

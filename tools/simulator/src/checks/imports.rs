@@ -8,10 +8,10 @@ use crate::history::Ask;
 use crate::programs::{original_of, source_of};
 
 pub fn check(evidence: &Evidence) -> Verdict {
-    let is_stormy = !evidence.faults.is_empty();
     let copying =
         evidence.history.iter().filter(|call| source_of(&call.workspace) == Some(&evidence.workspace.name));
     for call in copying {
+        let has_cause = || evidence.causes.explain_error(evidence.workspace, evidence.history, call);
         match (&call.ask, &call.outcome) {
             (Ask::Read { variable, rows, .. }, Some(Ok(Reply::Rows(values)))) => {
                 let (original, step) = original_of(variable);
@@ -23,11 +23,18 @@ pub fn check(evidence: &Evidence) -> Verdict {
                     ["has no checkpoint", "has no variable"].iter().any(|it| why.message.contains(it));
                 let is_lost =
                     ["compile the step again", "no workspace"].iter().any(|it| why.message.contains(it));
-                require!(is_retired || is_lost && is_stormy, "imports", "{call} has no cause");
+                require!(is_retired || is_lost && has_cause(), "imports", "{call} has no cause");
+            }
+            (_, Some(Err(Error::StepsLost(losses)))) => {
+                require!(
+                    losses.iter().all(|it| evidence.causes.explain_loss(it)),
+                    "imports",
+                    "{call} has no cause"
+                );
             }
             (_, Some(Err(error))) => {
                 let is_refusal = matches!(error, Error::Invalid(_) | Error::Graph(_) | Error::Denied(_));
-                require!(is_stormy && !is_refusal, "imports", "{call} has no cause");
+                require!(!is_refusal && has_cause(), "imports", "{call} has no cause");
             }
             _ => {}
         }

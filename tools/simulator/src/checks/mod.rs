@@ -1,10 +1,12 @@
 //! The verdict. All but `leftovers` and `copies` judge by what clients asked and were told.
 //!
-//! A lost log can leave steps that no client saw. Only then is the log itself asked, and only for their order.
+//! A lost log can leave steps that no client saw. Only then is the log itself asked, and only for their order. `causes` also
+//! knows what each fault struck, where the shards were, and when each rollback was made.
 
 mod allowances;
 mod atomic;
 pub mod bounded;
+mod causes;
 pub mod copies;
 mod errors;
 mod evidence;
@@ -25,9 +27,9 @@ use std::time::Duration;
 use stepwise_ledger::Branch;
 use stepwise_protocol::client::{Error, Reply};
 
+pub use self::causes::Causes;
 use self::evidence::Evidence;
 pub use self::saved::count_fallbacks;
-use crate::faults::Fault;
 use crate::history::{Ask, Call};
 use crate::programs::Workspace;
 
@@ -86,12 +88,12 @@ use require;
 pub fn check(
     workspace: &Workspace,
     history: &[Call],
-    faults: &[Fault],
+    causes: &Causes,
     erased: &[Range<Duration>],
     branches: &BTreeSet<Branch>,
     has_resumed: bool,
 ) -> Verdict {
-    let evidence = Evidence::gather(workspace, history, faults, erased, branches, has_resumed)?;
+    let evidence = Evidence::gather(workspace, history, causes, erased, branches, has_resumed)?;
     CHECKS.iter().try_for_each(|check| check(&evidence))
 }
 

@@ -5,7 +5,7 @@ use stepwise_ledger::Ledger;
 use stepwise_protocol::client::{Error, Reply};
 
 use super::{Evidence, Verdict, require};
-use crate::faults::{DEPOSE, Harm};
+use crate::faults::Harm;
 use crate::history::{Ask, Call};
 
 pub fn check(evidence: &Evidence) -> Verdict {
@@ -14,7 +14,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
     for loss in accidents.iter().map(|&era| &losses[era]) {
         // Masters that resume cannot know that their disks are whole, if the machines have gone too.
         let harm = if loss.exact || evidence.has_resumed { Harm::Steps } else { Harm::Log };
-        require!(faults.iter().any(|fault| fault.harm >= harm), "saved", "no fault accounts for {loss:?}");
+        let has_cause = faults.iter().any(|fault| fault.harm >= harm) && evidence.causes.explain_loss(loss);
+        require!(has_cause, "saved", "no fault accounts for {loss:?}");
     }
     for call in &evidence.calls {
         let Some(Reply::Saved(checkpoint)) = call.reply() else { continue };
@@ -48,11 +49,10 @@ fn is_fallback(reason: &str) -> bool {
     reason.contains("put back from a backup")
 }
 
-/// Whether a backup that may lack this save came back, in a run where a shard may have been lost too. A change of leader loses
-/// none. Any other save is one that the store or the shards still had.
+/// Whether a backup that may lack this save came back. Like any loss, the fallback has been shown to need a lost shard too. Any other
+/// save is one that the store or the shards still had.
 fn was_erased(evidence: &Evidence, save: &Call) -> bool {
-    evidence.faults.iter().any(|fault| fault.harm == Harm::Steps && fault.name != DEPOSE.name)
-        && evidence.erased.iter().any(|erased| save.ended > Some(erased.start) && save.began < erased.end)
+    evidence.erased.iter().any(|erased| save.ended > Some(erased.start) && save.began < erased.end)
 }
 
 /// Whether somebody asked for the loss that ended this era.

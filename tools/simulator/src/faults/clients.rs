@@ -1,6 +1,6 @@
 //! Clients die, and come back as a new session of the same run.
 
-use super::{Fault, Harm, Injection, running};
+use super::{Fault, Harm, Injection, Injury, running};
 use crate::world::Role;
 
 pub const CRASH: Fault = Fault {
@@ -18,7 +18,12 @@ pub const BACKLOG: Fault = Fault {
     strike: |world, random| {
         let client = random.pick(&running(world, |role| matches!(role, Role::Client(_))))?;
         // A client that reads nothing waits by its own fault, so this is kept well inside a call's patience.
-        world.backlog(client, random.span(50, 4_000));
-        Injection::passing(world.env.name(client))
+        let length = random.span(50, 4_000);
+        world.backlog(client, length);
+        Some(
+            Injection::passing(world.env.name(client))?
+                .causing([Injury::Stall(client, None)])
+                .lasting(length),
+        )
     },
 };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Fault, Harm, Injection, running, running_machines};
+use super::{Fault, Harm, Injection, Injury, running, running_machines};
 use crate::scenario::MachineSpec;
 use crate::world::{Role, World};
 
@@ -29,7 +29,8 @@ pub const SLOW: Fault = Fault {
             world.machine(node).into_iter().for_each(|(machine, _)| machine.set_lag(lag))
         };
         set_lag(world, random.span(20, 100));
-        Injection::new(world.env.name(node), move |world| set_lag(world, Duration::ZERO))
+        let injection = Injection::new(world.env.name(node), move |world| set_lag(world, Duration::ZERO))?;
+        Some(injection.causing([Injury::Stall(node, None)]))
     },
 };
 
@@ -51,7 +52,8 @@ pub const LEAVE: Fault = Fault {
     strike: |world, random| {
         let first = &world.nodes(|role| matches!(role, Role::Machine(_)))[..world.steadfast];
         let machine = random.pick(&running_machines(world)).filter(|machine| !first.contains(machine))?;
-        Injection::passing(Injection::crash(vec![machine], world, random)?.target)
+        let Injection { target, injuries, .. } = Injection::crash(vec![machine], world, random)?;
+        Some(Injection::passing(target)?.causing(injuries).lasting(Duration::MAX))
     },
 };
 
@@ -60,5 +62,15 @@ pub const BLACKOUT: Fault = Fault {
     harm: Harm::Steps,
     strike: |world, random| {
         Injection::crash(running(world, |role| !matches!(role, Role::Client(_))), world, random)
+    },
+};
+
+/// Only at the end of a seed.
+pub const RESTART_ALL: Fault = Fault {
+    name: "restart every machine",
+    harm: Harm::Steps,
+    strike: |world, _| {
+        let deaths = world.restart_machines().into_iter().map(|machine| Injury::Death(machine, None));
+        Some(Injection::passing("the machines")?.causing(deaths))
     },
 };

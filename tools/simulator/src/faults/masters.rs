@@ -1,7 +1,7 @@
 //! Masters die, freeze, lose elections, lose their quorum and lose their log or its end.
 
-use super::{Fault, Harm, Injection};
-use crate::world::Role;
+use super::{Fault, Harm, Injection, Injury};
+use crate::world::{LONGEST_DEPOSITION, Role};
 
 pub const CRASH: Fault = Fault {
     name: "crash the leader",
@@ -33,7 +33,11 @@ pub const DEPOSE: Fault = Fault {
     strike: |world, _| {
         let leader = world.env.log.leader()?;
         world.env.elect();
-        Injection::passing(world.env.name(leader))
+        Some(
+            Injection::passing(world.env.name(leader))?
+                .causing([Injury::Election])
+                .lasting(LONGEST_DEPOSITION),
+        )
     },
 };
 

@@ -8,8 +8,10 @@ mod store;
 mod tasks;
 mod zones;
 
+use std::ops::Range;
 use std::time::Duration;
 
+pub use self::machines::RESTART_ALL;
 pub use self::masters::{CRASH_AND_SPOIL, DEPOSE, LOSE_LOG};
 pub use self::network::{DELAY_REPORTS, STRAND};
 pub use self::store::{CORRUPT, SPOILT};
@@ -18,7 +20,7 @@ use crate::Violation;
 use crate::checks::copies::could_lose_a_machine;
 use crate::random::Random;
 use crate::scenario::{Copies, Scenario};
-use crate::world::{Cue, Node, Role, World};
+use crate::world::{Cue, LONGEST_SILENT_DEATH, Node, Role, World};
 
 pub const FAULTS: &[Fault] = &[
     clients::CRASH,
@@ -254,33 +256,88 @@ pub enum Harm {
     Log,
 }
 
+/// What a fault has done to one part of the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Injury {
+    /// A node has lost its memory, or one of its tasks has.
+    Death(Node, Option<usize>),
+    /// A node, or one of its tasks, is silent or late.
+    Stall(Node, Option<usize>),
+    /// What the first sends to the second is lost or late.
+    Cut(Node, Node),
+    /// The masters have lost their leader, and machines may stay with the old one for a while.
+    Election,
+    /// The store is failing, slow or away.
+    Store,
+    /// The store has lost something, which may be missed at any later time.
+    Damage,
+}
+
+/// One time that a fault struck.
+#[derive(Clone, Debug)]
+pub struct Strike {
+    pub fault: Fault,
+    pub injuries: Vec<Injury>,
+    /// It ends at `Duration::MAX` if it has not healed.
+    pub time: Range<Duration>,
+}
+
 type Repair = Box<dyn FnOnce(&mut World)>;
 
 /// A fault that has struck.
 struct Injection {
     target: String,
     repair: Repair,
+    /// A fault that names none excuses no error and no rollback.
+    injuries: Vec<Injury>,
+    /// How long they last, unless that is until the repair.
+    length: Option<Duration>,
+    /// How long after the repair they may still be found out.
+    lag: Duration,
 }
 
 impl Injection {
     fn new(target: impl Into<String>, repair: impl FnOnce(&mut World) + 'static) -> Option<Self> {
-        Some(Self { target: target.into(), repair: Box::new(repair) })
+        Some(Self {
+            target: target.into(),
+            repair: Box::new(repair),
+            injuries: Vec::new(),
+            length: None,
+            lag: Duration::ZERO,
+        })
     }
 
     /// One that leaves nothing to repair.
     fn passing(target: impl Into<String>) -> Option<Self> {
-        Self::new(target, |_| {})
+        Some(Self::new(target, |_| {})?.lasting(Duration::ZERO))
+    }
+
+    fn causing(self, injuries: impl IntoIterator<Item = Injury>) -> Self {
+        Self { injuries: injuries.into_iter().collect(), ..self }
+    }
+
+    fn lasting(self, length: Duration) -> Self {
+        Self { length: Some(length), ..self }
     }
 
     fn crash(nodes: Vec<Node>, world: &mut World, random: &mut Random) -> Option<Self> {
         let silent = random.chance(0.4);
         nodes.iter().for_each(|&node| world.crash(node, silent));
-        Self::new(names(&nodes, world), move |world| nodes.into_iter().for_each(|node| world.start(node)))
+        let (target, deaths) =
+            (names(&nodes, world), Vec::from_iter(nodes.iter().map(|&it| Injury::Death(it, None))));
+        let injection = Self::new(target, move |world| nodes.into_iter().for_each(|node| world.start(node)))?;
+        Some(Self {
+            lag: if silent { LONGEST_SILENT_DEATH } else { Duration::ZERO },
+            ..injection.causing(deaths)
+        })
     }
 
     fn freeze(node: Node, world: &mut World) -> Option<Self> {
         world.freeze(node);
-        Self::new(world.env.name(node), move |world| world.thaw(node))
+        Some(
+            Self::new(world.env.name(node), move |world| world.thaw(node))?
+                .causing([Injury::Stall(node, None)]),
+        )
     }
 }
 
@@ -297,7 +354,7 @@ fn running_machines(world: &World) -> Vec<Node> {
 }
 
 pub struct Nemesis {
-    pub struck: Vec<Fault>,
+    pub struck: Vec<Strike>,
     faults: Vec<Fault>,
     cue: Option<Cue>,
     copies: Copies,
@@ -308,8 +365,8 @@ pub struct Nemesis {
     longest_fault_ms: u64,
     relapses: bool,
     random: Random,
-    /// Latest first.
-    repairs: Vec<(Duration, Fault, Injection)>,
+    /// Latest first, each with its position in `struck`.
+    repairs: Vec<(Duration, usize, Injection)>,
 }
 
 impl Nemesis {
@@ -366,6 +423,9 @@ impl Nemesis {
         }
         // `FULL_FOR_LONG` has no repair of its own. The others' have run by now.
         world.env.store.troubles.clear();
+        for strike in self.struck.iter_mut().filter(|it| it.fault.name == store::FULL_FOR_LONG.name) {
+            strike.time.end = strike.time.end.min(world.env.now());
+        }
         Ok(())
     }
 
@@ -376,8 +436,8 @@ impl Nemesis {
         self.wait(world, calm, None)?;
         while world.env.now() < self.storm {
             if let Some(injection) = (fault.strike)(world, &mut choices.clone()) {
-                self.note_strike(fault, &injection, world);
-                self.repairs.push((Duration::MAX, fault, injection));
+                let strike = self.note_strike(fault, &injection, world);
+                self.repairs.push((Duration::MAX, strike, injection));
             }
             let length = self.random.span(self.longest_fault_ms / 2, self.longest_fault_ms);
             self.wait(world, length, None)?;
@@ -388,10 +448,13 @@ impl Nemesis {
         Ok(())
     }
 
-    fn note_strike(&mut self, fault: Fault, injection: &Injection, world: &mut World) {
+    fn note_strike(&mut self, fault: Fault, injection: &Injection, world: &mut World) -> usize {
         world.env.trace(format_args!("FAULT {}: {}", fault.name, injection.target));
-        self.struck.push(fault);
+        let now = world.env.now();
+        let time = now..now.saturating_add(injection.length.unwrap_or(Duration::MAX));
+        self.struck.push(Strike { fault, injuries: injection.injuries.clone(), time });
         world.env.timesheet.iter_mut().for_each(|timesheet| timesheet.faults += 1);
+        self.struck.len() - 1
     }
 
     fn strike(&mut self, world: &mut World) {
@@ -404,12 +467,12 @@ impl Nemesis {
             fault.harm = Harm::Time;
         }
         let Some(injection) = (fault.strike)(world, &mut self.random) else { return };
-        self.note_strike(fault, &injection, world);
+        let strike = self.note_strike(fault, &injection, world);
         let until = world.env.now() + self.random.span(self.longest_fault_ms / 128, self.longest_fault_ms);
         if must_be_survived {
             self.harmed_until = until + AFTERMATH;
         }
-        self.repairs.insert(self.repairs.partition_point(|(at, ..)| *at > until), (until, fault, injection));
+        self.repairs.insert(self.repairs.partition_point(|(at, ..)| *at > until), (until, strike, injection));
     }
 
     /// Strikes with this fault after the storm, and heals it at once.
@@ -419,8 +482,19 @@ impl Nemesis {
         self.repair(world);
     }
 
+    /// Strikes with a fault that has no repair and makes no choice, so that the seed's later choices are as without it.
+    pub fn strike_once(&mut self, fault: Fault, world: &mut World) {
+        if let Some(injection) = (fault.strike)(world, &mut self.random.clone()) {
+            self.note_strike(fault, &injection, world);
+        }
+    }
+
     fn repair(&mut self, world: &mut World) {
-        if let Some((_, fault, injection)) = self.repairs.pop() {
+        if let Some((_, strike, injection)) = self.repairs.pop() {
+            let Strike { fault, time, .. } = &mut self.struck[strike];
+            if injection.length.is_none() {
+                time.end = world.env.now() + injection.lag;
+            }
             world.env.trace(format_args!("HEALED {}: {}", fault.name, injection.target));
             (injection.repair)(world);
         }

@@ -7,7 +7,7 @@ use stepwise_shard::Shard;
 use stepwise_worker::Task;
 
 use super::machines::MOST_MACHINES;
-use super::{Fault, Harm, Injection, names, running_machines};
+use super::{Fault, Harm, Injection, Injury, names, running_machines};
 use crate::random::Random;
 use crate::world::{Node, World};
 
@@ -15,14 +15,17 @@ pub const BREAK: Fault = Fault {
     name: "break connections",
     harm: Harm::Steps,
     strike: |world, random| {
-        let mut broken = Vec::new();
+        let (mut broken, mut length) = (Vec::new(), Duration::ZERO);
         for _ in 0..random.within(1..=4) {
             let Some(socket) = random.pick(&world.env.network.sockets()) else { break };
             let first = if random.chance(0.5) { Duration::ZERO } else { random.span(10, 5_000) };
-            world.env.reset(socket, [first, random.span(1, 8_000)]);
+            let second = random.span(1, 8_000);
+            world.env.reset(socket, [first, second]);
+            length = length.max(first).max(second);
             broken.push(socket);
         }
-        Injection::passing(format!("{broken:?}"))
+        let routes: Vec<_> = broken.iter().map(|&socket| world.env.network.route(socket)).collect();
+        Some(Injection::passing(format!("{broken:?}"))?.causing(cuts(&routes)).lasting(length))
     },
 };
 
@@ -58,7 +61,7 @@ pub const STALL_LINKS: Fault = Fault {
         let routes: Vec<_> = others.iter().flat_map(|&other| [(one, other), (other, one)]).collect();
         routes.iter().for_each(|&(from, to)| world.env.network.cut(from, to));
         let target = format!("{} <-> {}", world.env.name(one), names(others, world));
-        Injection::new(target, move |world| world.env.mend(&routes))
+        until_mended(target, routes)
     },
 };
 
@@ -107,7 +110,7 @@ pub const STRAND: Fault = Fault {
         }
         // The way to the leader stays open, so that the reset reaches it.
         world.env.network.cut(leader, machine);
-        Injection::new(world.env.name(machine), move |world| world.env.mend(&[(leader, machine)]))
+        until_mended(world.env.name(machine), vec![(leader, machine)])
     },
 };
 
@@ -118,7 +121,7 @@ pub const DELAY_REPORTS: Fault = Fault {
     strike: |world, random| {
         let (machine, leader) = (random.pick(&running_machines(world))?, world.env.log.leader()?);
         world.env.network.cut(machine, leader);
-        Injection::new(world.env.name(machine), move |world| world.env.mend(&[(machine, leader)]))
+        until_mended(world.env.name(machine), vec![(machine, leader)])
     },
 };
 
@@ -148,5 +151,14 @@ pub(super) fn cut(
     let known = world.nodes(|_| true);
     let right: Vec<_> = right.iter().copied().filter(|node| known.contains(node)).collect();
     let target = format!("{} {arrow} {}", names(left, world), names(&right, world));
-    Injection::new(target, move |world| world.env.mend(&routes))
+    until_mended(target, routes)
+}
+
+fn until_mended(target: impl Into<String>, routes: Vec<(Node, Node)>) -> Option<Injection> {
+    let injuries = cuts(&routes);
+    Some(Injection::new(target, move |world| world.env.mend(&routes))?.causing(injuries))
+}
+
+fn cuts(routes: &[(Node, Node)]) -> Vec<Injury> {
+    routes.iter().map(|&(from, to)| Injury::Cut(from, to)).collect()
 }

@@ -1,11 +1,12 @@
 //! The checkpoint store misbehaves for a while. None of this may cost a step.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use stepwise_protocol::ShardId;
 
-use super::{Fault, Harm, Injection, running, running_machines};
-use crate::world::{Role, Trouble, World};
+use super::{Fault, Harm, Injection, Injury, running, running_machines};
+use crate::world::{Role, SILENCE, Trouble, World};
 
 pub const ABSENT: Fault =
     Fault { name: "lose the store", harm: Harm::Time, strike: |world, _| trouble(world, Trouble::Absent) };
@@ -23,7 +24,7 @@ pub const FULL_FOR_LONG: Fault = Fault {
             Some(at) => drop(troubles.remove(at)),
             None => troubles.push(Trouble::Full),
         }
-        Injection::passing("the store")
+        Some(Injection::passing("the store")?.causing([Injury::Store]).lasting(Duration::MAX))
     },
 };
 
@@ -52,7 +53,7 @@ pub const SPOILT: Fault = Fault {
     harm: Harm::Time,
     strike: |world, random| {
         world.env.store.spoil_parts(|| random.chance(0.5));
-        trouble(world, Trouble::Spoiling)
+        damaging(trouble(world, Trouble::Spoiling))
     },
 };
 
@@ -72,7 +73,9 @@ pub const UNMOUNTED: Fault = Fault {
 pub const UNSHARED: Fault = Fault {
     name: "give a machine a private copy of the store",
     harm: Harm::Time,
-    strike: |world, random| trouble(world, Trouble::Unshared(random.pick(&running_machines(world))?)),
+    strike: |world, random| {
+        damaging(trouble(world, Trouble::Unshared(random.pick(&running_machines(world))?)))
+    },
 };
 
 pub const PUT_BACK: Fault = Fault {
@@ -80,7 +83,7 @@ pub const PUT_BACK: Fault = Fault {
     harm: Harm::Time,
     strike: |world, _| {
         let put_back = world.env.store.back_up_parts();
-        Injection::new("the store", move |world| put_back(&mut world.env.store))
+        damaging(Injection::new("the store", move |world| put_back(&mut world.env.store)))
     },
 };
 
@@ -102,10 +105,10 @@ pub const PUT_USABLE_BACK: Fault = Fault {
 
 fn put_all_back(world: &mut World, lost_first_values: fn(&World) -> BTreeSet<String>) -> Option<Injection> {
     let put_back = world.env.store.back_up(world.env.now());
-    Injection::new("the store", move |world| {
+    damaging(Injection::new("the store", move |world| {
         let (lost, now) = (lost_first_values(world), world.env.now());
         put_back(&mut world.env.store, &lost, now)
-    })
+    }))
 }
 
 /// The paths of the first values of those variables of which every copy of every shard has been made.
@@ -131,7 +134,7 @@ pub const CORRUPT: Fault = Fault {
     harm: Harm::Time,
     strike: |world, random| {
         world.env.store.corrupt_parts(|| random.chance(0.3));
-        Injection::passing("the store")
+        damaging(Injection::passing("the store"))
     },
 };
 
@@ -140,5 +143,11 @@ fn trouble(world: &mut World, trouble: Trouble) -> Option<Injection> {
         return None;
     }
     world.env.store.troubles.push(trouble);
-    Injection::new("the store", move |world| world.env.store.troubles.retain(|&other| other != trouble))
+    let repair = move |world: &mut World| world.env.store.troubles.retain(|&other| other != trouble);
+    let lag = if trouble == Trouble::Hung { SILENCE } else { Duration::ZERO };
+    Some(Injection { lag, ..Injection::new("the store", repair)?.causing([Injury::Store]) })
+}
+
+fn damaging(injection: Option<Injection>) -> Option<Injection> {
+    Some(injection?.causing([Injury::Damage]))
 }

@@ -2,7 +2,7 @@
 
 use stepwise_graph::TaskKind;
 
-use super::{Fault, Harm, Injection, running_machines};
+use super::{Fault, Harm, Injection, Injury, running_machines};
 use crate::random::Random;
 use crate::world::{Node, World};
 
@@ -31,7 +31,10 @@ pub const FREEZE: Fault = Fault {
                 .for_each(|(machine, env)| machine.set_task_frozen(index, frozen, env))
         };
         set_frozen(world, true);
-        Injection::new(name, move |world| set_frozen(world, false))
+        Some(
+            Injection::new(name, move |world| set_frozen(world, false))?
+                .causing([Injury::Stall(node, Some(index))]),
+        )
     },
 };
 
@@ -48,7 +51,7 @@ fn crash(kind: TaskKind, world: &mut World, random: &mut Random) -> Option<Injec
     let (node, index, name) = choose(kind, world, random)?;
     let (machine, env) = world.machine(node)?;
     machine.kill_task(index, env);
-    Injection::passing(name)
+    Some(Injection::passing(name)?.causing([Injury::Death(node, Some(index))]))
 }
 
 fn choose(kind: TaskKind, world: &mut World, random: &mut Random) -> Option<(Node, usize, String)> {

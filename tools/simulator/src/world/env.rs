@@ -13,6 +13,7 @@ use twox_hash::XxHash3_64;
 
 use super::log::Log;
 use super::network::{Network, Socket};
+use super::reliance::Reliance;
 use super::signal::Signal;
 use super::store::Store;
 use super::timesheet::Timesheet;
@@ -95,6 +96,7 @@ pub struct Env {
     pub network: Network,
     pub log: Log,
     pub store: Store,
+    pub reliance: Reliance,
     pub timesheet: Option<Timesheet>,
     pub is_calm: bool,
     /// Whether a lethal feed kills the compute task that it reaches.
@@ -120,6 +122,7 @@ impl Env {
             network: Network::default(),
             log: Log::new(masters),
             store: Store::default(),
+            reliance: Reliance::default(),
             timesheet: pace.has_long_steps().then(Timesheet::default),
             is_calm: false,
             is_poisoned: false,

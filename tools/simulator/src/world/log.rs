@@ -16,6 +16,8 @@ use super::{Cue, Env, Node};
 use crate::over_the_wire;
 
 const WATCH: Duration = Duration::from_millis(100);
+/// How long a deposed leader may go on thinking that it leads.
+pub const LONGEST_DEPOSITION: Duration = Duration::from_secs(6);
 
 /// One coordinator's hold on the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,7 +154,7 @@ impl Env {
     /// Ends the term, and starts another if any master has a quorum.
     pub fn elect(&mut self) {
         if let Some(deposed) = self.log.leader.take() {
-            let delay = self.random.span(10, 6_000);
+            let delay = self.random.span(10, LONGEST_DEPOSITION.as_millis() as u64);
             self.post(deposed, delay, Signal::Deposed(self.log.leader_term));
         }
         let candidates: Vec<_> =
@@ -187,6 +189,7 @@ impl Env {
                 env.cue(Cue::Handover);
             }
             env.take_image();
+            env.reliance.note_ledger(env.now(), &env.log.ledger);
             env.tell(leader, Signal::Input(leader_term, Input::Applied(applied)));
         });
     }
@@ -208,6 +211,7 @@ impl Env {
             self.trace(format_args!("unknown to its proposer, the log commits {record:?}"));
             self.log.apply(&record);
         }
+        self.reliance.note_ledger(self.now(), &self.log.ledger);
         // The new leader may distrust the log, and start another.
         self.log.keep_branches();
         self.log.leader_term.number += 1;

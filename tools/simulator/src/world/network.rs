@@ -11,6 +11,9 @@ use super::signal::{Message, Signal};
 use super::{Env, Node};
 use crate::random::Random;
 
+/// How long the peers of a node that has lost its power may take to hear that it has gone.
+pub const LONGEST_SILENT_DEATH: Duration = Duration::from_secs(20);
+
 /// One end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Socket(pub usize);
@@ -128,6 +131,9 @@ impl Env {
 
     pub(super) fn send(&mut self, from: Socket, message: Message) {
         self.hash(&(from.0, &message));
+        if let Message::Command(command) = &message {
+            self.reliance.note_command(self.now(), self.log.ledger(), self.network.peer(from), command);
+        }
         let end = &mut self.network.ends[from.other().0];
         if end.severed {
             return;
@@ -170,7 +176,11 @@ impl Env {
     pub(super) fn close_all(&mut self, node: Node, silent: bool) {
         for socket in (0..self.network.ends.len()).map(Socket) {
             if self.network.ends[socket.0].node == node && self.network.is_open(socket) {
-                let delay = if silent { self.random.span(2_000, 20_000) } else { Duration::ZERO };
+                let delay = if silent {
+                    self.random.span(2_000, LONGEST_SILENT_DEATH.as_millis() as u64)
+                } else {
+                    Duration::ZERO
+                };
                 self.shut(socket);
                 self.lose_tail(socket.other());
                 self.sever(socket.other(), delay);

@@ -1,0 +1,209 @@
+//! An error or a rollback needs a fault that came at the right time, and that struck something which the call or the workspace needed.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use stepwise_protocol::client::Loss;
+
+use crate::faults::{Fault, Harm, Injury, Strike};
+use crate::history::{Ask, Call};
+use crate::programs::Workspace;
+use crate::world::{Node, Role, World};
+
+/// How long a fault that has healed may still be felt, while connections are made again and a leader is elected.
+const AFTERMATH: Duration = Duration::from_secs(5);
+
+/// How long a leader may take to find a loss and to record it, when nothing else is wrong.
+const RECOVERY: Duration = Duration::from_secs(15);
+/// The grace counts from a machine's last word, which may have come this long before its fault.
+const LAST_WORD: Duration = Duration::from_secs(1);
+
+pub struct Causes<'a> {
+    pub faults: Vec<Fault>,
+    world: &'a World,
+    strikes: &'a [Strike],
+    masters: Vec<Node>,
+    shard_grace: Duration,
+}
+
+impl<'a> Causes<'a> {
+    pub fn new(world: &'a World, strikes: &'a [Strike], shard_grace: Duration) -> Self {
+        let faults = strikes.iter().map(|strike| strike.fault).collect();
+        Self { faults, world, strikes, masters: world.env.log.masters(), shard_grace }
+    }
+
+    /// An error needs a fault of the store, of an election, or of nodes that the call needed, while it waited.
+    pub fn explain_error(&self, workspace: &Workspace, history: &[Call], call: &Call) -> bool {
+        let time = first_of_series(history, call).began..call.ended.unwrap_or(Duration::MAX);
+        let needed = self.needed_nodes(workspace, history, call, &time);
+        let is_needed = |injury: &Injury| match injury {
+            Injury::Death(node, _) | Injury::Stall(node, _) => needed.contains(node),
+            Injury::Cut(from, to) => needed.contains(from) && needed.contains(to),
+            Injury::Election | Injury::Store | Injury::Damage => true,
+        };
+        self.strikes.iter().filter(|strike| strike.time.start <= time.end).any(|strike| {
+            let is_felt = time.start <= strike.time.end.saturating_add(AFTERMATH);
+            strike.injuries.iter().any(|injury| is_needed(injury) && (is_felt || *injury == Injury::Damage))
+        })
+    }
+
+    /// The masters, the call's own client, the holders of what it uses, and the machines that worked for its workspace meanwhile.
+    fn needed_nodes(
+        &self,
+        workspace: &Workspace,
+        history: &[Call],
+        call: &Call,
+        time: &Range<Duration>,
+    ) -> BTreeSet<Node> {
+        let reliance = &self.world.env.reliance;
+        let uses = |call: &Call, name: &str| match &call.ask {
+            Ask::Submit(work) | Ask::Misuse(work) if call.workspace == workspace.name => {
+                workspace.programs[work.program].0.step.graph.variables().iter().any(|it| it.name == name)
+            }
+            _ => true,
+        };
+        let is_ahead =
+            |it: &&Call| it.session == call.session && it.began <= call.began && !it.precedes(call);
+        let queue: Vec<_> = history.iter().filter(is_ahead).collect();
+        let holdings = reliance.holdings(&call.workspace, time).into_iter();
+        let holders = holdings.filter(|it| queue.iter().any(|call| uses(call, &it.variable)));
+        let names: BTreeSet<_> = holders.map(|it| it.machine.as_str()).collect();
+        let mut nodes = reliance.workers(&call.workspace, &(time.start.saturating_sub(AFTERMATH)..time.end));
+        nodes.extend(self.world.nodes(|role| match role {
+            Role::Master => true,
+            Role::Machine(spec) => names.contains(spec.name.as_str()),
+            Role::Client(script) => script.run == call.run,
+        }));
+        nodes
+    }
+
+    /// A loss needs the masters to have lost their log or its end, a holder to have died, or one to have been silent for the grace.
+    pub fn explain_loss(&self, loss: &Loss) -> bool {
+        let reliance = &self.world.env.reliance;
+        let Some(at) = reliance.time_of(loss) else { return false };
+        // Any other fault may put off the moment at which the leader learns of a loss, or can record it.
+        let healed = self.strikes.iter().filter(|it| !it.injuries.is_empty() && it.time.end < Duration::MAX);
+        // Masters that have resumed may wait out the grace of a machine that has left for good, before they give up on their log.
+        let has_left = self.strikes.iter().any(|it| it.time.start <= at && it.time.end == Duration::MAX);
+        let recovery = if has_left { RECOVERY + self.shard_grace } else { RECOVERY };
+        let since = spell_at(at, healed, recovery).unwrap_or(at);
+        let recent = || self.strikes.iter().filter(|it| it.time.start <= at && since <= it.time.end);
+        let is_master = |node: &Node| self.masters.contains(node);
+        let kills_a_master = |it: &Injury| matches!(it, Injury::Death(node, _) if is_master(node));
+        if recent().any(|strike| strike.fault.harm == Harm::Log) {
+            return true;
+        }
+        if !loss.exact {
+            return recent().any(|strike| strike.injuries.iter().any(kills_a_master));
+        }
+        reliance.holdings(&loss.workspace, &(since..at)).into_iter().any(|holding| {
+            let machine =
+                self.world.nodes(|role| matches!(role, Role::Machine(spec) if spec.name == holding.machine));
+            let is_its_machine = |node: &Node| machine.contains(node);
+            let is_holder = |node: &Node, task: &Option<usize>| {
+                is_its_machine(node) && task.is_none_or(|task| task == holding.task)
+            };
+            let kills = |it: &Injury| matches!(it, Injury::Death(node, task) if is_holder(node, task));
+            let silences = |it: &Injury| match it {
+                Injury::Death(node, task) | Injury::Stall(node, task) => {
+                    is_holder(node, task) || is_master(node)
+                }
+                Injury::Cut(from, to) => {
+                    is_its_machine(from) || is_its_machine(to) || is_master(from) && is_master(to)
+                }
+                Injury::Election => true,
+                Injury::Store | Injury::Damage => false,
+            };
+            let silencing = self.strikes.iter().filter(|strike| strike.injuries.iter().any(silences));
+            recent().any(|strike| strike.injuries.iter().any(kills))
+                || spell_at(at, silencing, AFTERMATH)
+                    .is_some_and(|start| start + self.shard_grace <= at + LAST_WORD)
+        })
+    }
+}
+
+/// Since when some of these strikes had been felt without a break at this moment, if any was felt then.
+fn spell_at<'a>(
+    at: Duration,
+    strikes: impl Iterator<Item = &'a Strike>,
+    aftermath: Duration,
+) -> Option<Duration> {
+    let mut spell: Option<Range<Duration>> = None;
+    for strike in strikes.take_while(|strike| strike.time.start <= at) {
+        let end = strike.time.end.saturating_add(aftermath);
+        spell = Some(match spell {
+            Some(spell) if strike.time.start <= spell.end => spell.start..spell.end.max(end),
+            _ => strike.time.start..end,
+        });
+    }
+    spell.filter(|spell| at <= spell.end).map(|spell| spell.start)
+}
+
+/// The call that began what this one is a part of: a read needs its snapshot to have lasted, and a piece its upload.
+fn first_of_series<'a>(history: &'a [Call], call: &'a Call) -> &'a Call {
+    match call.ask {
+        Ask::Read { pin, .. } => &history[pin],
+        Ask::UploadPiece(id, _) | Ask::EndUpload(id) => {
+            history.iter().find(|it| matches!(it.ask, Ask::Upload(other) if other == id)).unwrap_or(call)
+        }
+        _ => call,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_protocol::client::Error;
+
+    use super::*;
+    use crate::faults::Nemesis;
+    use crate::random::Random;
+    use crate::scenario::{Family, Scenario};
+    use crate::world::Recording;
+
+    /// For some storms in which machines are stranded, how many errors and losses have no cause once the judge has been misled.
+    fn count_unexplained(doctor: impl Fn(&mut Strike), grace_factor: u32) -> (usize, usize) {
+        let (mut errors, mut losses) = (0, 0);
+        for seed in 0..12 {
+            let mut random = Random::new(seed);
+            let mut scenario = Scenario::draw(Family::Sleepers, &mut random);
+            (scenario.longest_fault_ms, scenario.storm) = (64_000, Duration::from_secs(90));
+            let mut world = World::new(&scenario, random.fork(), Recording::Nothing);
+            let mut nemesis = Nemesis::new(&scenario, random.fork());
+            nemesis.rage(&mut world).unwrap();
+            nemesis.struck.iter_mut().for_each(&doctor);
+            let causes = Causes::new(&world, &nemesis.struck, scenario.settings.shard_grace * grace_factor);
+            let history = world.history.borrow();
+            for call in history.iter() {
+                match call.error() {
+                    Some(Error::Unavailable(why)) if why.contains("cannot be reached") => {
+                        errors += usize::from(!causes.explain_error(&scenario.workspaces[0], &history, call));
+                    }
+                    Some(Error::StepsLost(told)) => {
+                        losses += told.iter().filter(|it| !causes.explain_loss(it)).count()
+                    }
+                    _ => {}
+                }
+            }
+        }
+        (errors, losses)
+    }
+
+    #[test]
+    fn true_faults_explain_everything() {
+        assert_eq!(count_unexplained(|_| {}, 1), (0, 0));
+    }
+
+    #[test]
+    fn a_fault_that_has_healed_or_that_struck_elsewhere_explains_nothing() {
+        let healed = count_unexplained(|strike| strike.time = Duration::ZERO..Duration::ZERO, 1);
+        assert!(healed.0 > 0 && healed.1 > 0, "{healed:?}");
+        let elsewhere = count_unexplained(|strike| strike.injuries = vec![Injury::Stall(Node(99), None)], 1);
+        assert!(elsewhere.0 >= healed.0 && elsewhere.1 >= healed.1, "{elsewhere:?}");
+    }
+
+    #[test]
+    fn a_leader_that_cuts_the_grace_short_is_caught() {
+        assert!(count_unexplained(|_| {}, 2).1 > 0);
+    }
+}

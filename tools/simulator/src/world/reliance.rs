@@ -1,0 +1,93 @@
+//! Which machines each workspace has relied on, and when it rolled back. Only the judge of causes reads this.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use stepwise_ledger::Ledger;
+use stepwise_protocol::client::Loss;
+use stepwise_protocol::control::Command;
+use stepwise_protocol::{Generation, StepNumber};
+
+use super::Node;
+
+/// One copy of one shard.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Holding {
+    pub workspace: String,
+    pub variable: String,
+    pub machine: String,
+    pub task: usize,
+}
+
+#[derive(Default)]
+pub struct Reliance {
+    /// Where the log had the copies, from each moment at which that changed.
+    holdings: Vec<(Duration, Vec<Holding>)>,
+    /// By workspace, each time that a machine was sent a plan, a step or a chore, or was asked to witness.
+    orders: BTreeMap<String, Vec<(Duration, Node)>>,
+    /// For each generation that a loss began, the workspace, the step that it went back to, and when the log first had it.
+    losses: BTreeMap<Generation, Vec<(String, StepNumber, Duration)>>,
+}
+
+impl Reliance {
+    pub fn note_ledger(&mut self, now: Duration, ledger: &Ledger) {
+        let holdings = || {
+            ledger.copies().flat_map(|it| {
+                it.holders
+                    .into_iter()
+                    .map(move |(machine, task)| (it.workspace, it.variable, machine, task.into()))
+            })
+        };
+        let last = self.holdings.last().into_iter().flat_map(|(_, holdings)| holdings);
+        if !holdings().eq(last.map(|it| (&*it.workspace, &*it.variable, &*it.machine, it.task))) {
+            let own = |(workspace, variable, machine, task): (&str, &str, &str, usize)| Holding {
+                workspace: workspace.into(),
+                variable: variable.into(),
+                machine: machine.into(),
+                task,
+            };
+            self.holdings.push((now, holdings().map(own).collect()));
+        }
+        for metadata in ledger.workspaces.values().map(|state| &state.metadata) {
+            for loss in &metadata.losses {
+                let known = self.losses.entry(loss.generation).or_default();
+                if !known.iter().any(|(name, to, _)| *name == metadata.name && *to == loss.to) {
+                    known.push((metadata.name.clone(), loss.to, now));
+                }
+            }
+        }
+    }
+
+    pub fn note_command(&mut self, now: Duration, ledger: &Ledger, machine: Node, command: &Command) {
+        let workspace = match command {
+            Command::Install(install) => install.workspace,
+            Command::Launch(launch, _) => launch.key.workspace,
+            Command::Chore(order) => order.workspace,
+            Command::Witness(workspace, _) => *workspace,
+            _ => return,
+        };
+        if let Some(state) = ledger.workspaces.get(&workspace) {
+            self.orders.entry(state.metadata.name.clone()).or_default().push((now, machine));
+        }
+    }
+
+    /// The copies that a workspace had at any moment of this time.
+    pub fn holdings(&self, workspace: &str, time: &Range<Duration>) -> BTreeSet<&Holding> {
+        let first = self.holdings.partition_point(|(at, _)| *at < time.start).saturating_sub(1);
+        let states = self.holdings[first..].iter().take_while(|(at, _)| *at <= time.end);
+        states.flat_map(|(_, holdings)| holdings).filter(|it| it.workspace == workspace).collect()
+    }
+
+    /// The machines that were given any of a workspace's work in this time.
+    pub fn workers(&self, workspace: &str, time: &Range<Duration>) -> BTreeSet<Node> {
+        let orders = self.orders.get(workspace).map_or(&[][..], Vec::as_slice);
+        let later = orders[orders.partition_point(|(at, _)| *at < time.start)..].iter();
+        later.take_while(|(at, _)| *at <= time.end).map(|&(_, machine)| machine).collect()
+    }
+
+    pub fn time_of(&self, loss: &Loss) -> Option<Duration> {
+        let mut known = self.losses.get(&loss.generation)?.iter();
+        known.find(|(name, to, _)| *name == loss.workspace && *to == loss.restored_step).map(|&(.., at)| at)
+    }
+}
