@@ -223,6 +223,36 @@ def test_doctored_records_are_caught(recorded, tmp_path, name):
     assert rule in check(folder)["violations_by_rule"]
 
 
+def with_faults(recorded: Path, tmp_path: Path, *events: dict) -> Path:
+    """The records, as if the machine had been restarted from here, and with more events among the faults."""
+    folder = Path(shutil.copytree(recorded, tmp_path / "doctored"))
+    fault = {"event": "fault", "at": 0, "kind": "kill_machine", "harm": "death", "targets": ["machine-0"]}
+    fault |= {"may_lose_steps": True, "spoiled_disks": 0}
+    events = ({"event": "start", "at": 0, "shard_grace": 45}, fault, *events)
+    (folder / records.FAULTS).write_text("".join(f"{json.dumps(event)}\n" for event in events))
+    return folder
+
+
+def test_a_fault_excuses_a_loss_only_at_its_own_time(recorded, tmp_path):
+    assert check(with_faults(recorded, tmp_path / "lasting"))["violations"] == 0
+    healed = with_faults(recorded, tmp_path / "healed", {"event": "healed", "at": -100, "struck_at": 0})
+    assert "causes" in check(healed)["violations_by_rule"]
+
+
+@pytest.mark.parametrize(("blamed", "is_excused"), [("machine-0", True), ("machine-1", False)])
+def test_a_fault_excuses_an_error_only_if_it_struck_what_is_blamed(recorded, tmp_path, blamed, is_excused):
+    doctored = Records(folder := with_faults(recorded, tmp_path))
+    outcome = next(outcome for _, outcome in doctored.calls("read") if "digest" in outcome)
+    outcome.update(error="Unavailable", message=f"{blamed}-parameter-0 is out of reach")
+    doctored.write()
+    assert ("causes" not in check(folder)["violations_by_rule"]) == is_excused
+
+
+def test_a_process_that_passes_its_ceiling_is_caught(recorded, tmp_path):
+    memory = {"event": "memory", "at": 0, "peaks": [{"role": "task", "mib": 2, "ceiling_mib": 1}]}
+    assert check(with_faults(recorded, tmp_path, memory))["violations_by_rule"] == {"memory": 1}
+
+
 @pytest.mark.parametrize(("waited", "is_late"), [(10, False), (31, True)])
 def test_a_killed_client_waits_until_it_is_killed_and_no_longer(tmp_path, waited, is_late):
     (workspace := tmp_path / "workspace").mkdir()

@@ -4,15 +4,21 @@ import json
 
 import pytest
 
+from harness.causes import read_causes
 from independent.checker import Checker, check
 from independent.record import load, record_locally
 from independent.workload import Size
 
 
 @pytest.fixture(scope="module")
-def recorded(tmp_path_factory):
+def folder(tmp_path_factory):
     folder = tmp_path_factory.mktemp("record")
     record_locally(folder, Size(shards=3, replicas=4, clients=4), seed=1, seconds=25, machines=3)
+    return folder
+
+
+@pytest.fixture(scope="module")
+def recorded(folder):
     return load(folder)
 
 
@@ -24,8 +30,8 @@ def truth(recorded):
     return checker
 
 
-def test_the_promises_hold_under_faults(recorded):
-    violations, summary = check(*recorded)
+def test_the_promises_hold_under_faults(folder, recorded):
+    violations, summary = check(*recorded, read_causes(folder))
     assert violations == {}
     assert summary["standing"] and summary["rollbacks"]
 
@@ -95,6 +101,27 @@ class Forger:
         self.add(save)
         return "saved"
 
+    def checkpoint_lost_before_a_restore(self):
+        restore = {
+            "op": "restore",
+            "outcome": "OutcomeUnknown",
+            "target": 0,
+            "start": 1e12 + 2,
+            "end": 1e12 + 3,
+        }
+        self.add(restore)
+        return self.checkpoint_lost()
+
+    def error_in_a_calm(self):
+        self.add({"op": "read", "outcome": "Unavailable", "start": 1e12, "end": 1e12 + 1})
+        return "causes"
+
+    def loss_in_a_calm(self):
+        self.add(self.step, start=1e12, end=1e12 + 1)
+        loss = {**self.closing("all")["all"][-1], "generation": 10**15}
+        self.add({"op": "read", "outcome": "StepsLost", "losses": [loss], "start": 1e12 + 2, "end": 1e12 + 3})
+        return "causes"
+
     def loss_not_told(self):
         # A client that had left before the loss was told nothing, so there would be nothing to hide from it.
         told = {call["client"] for call in self.calls if call.get("outcome") == "StepsLost"}
@@ -147,7 +174,7 @@ FORGERIES = [name for name in vars(Forger) if name[0] != "_" and name not in ("a
 
 
 @pytest.mark.parametrize("forgery", FORGERIES)
-def test_a_doctored_record_is_caught(recorded, truth, forgery):
+def test_a_doctored_record_is_caught(folder, recorded, truth, forgery):
     forger = Forger(recorded[1], truth)
     rule = getattr(forger, forgery)()
-    assert rule in check(recorded[0], forger.calls)[0]
+    assert rule in check(recorded[0], forger.calls, read_causes(folder))[0]

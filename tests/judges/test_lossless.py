@@ -33,6 +33,9 @@ def spoil(rule: str, it: Checker) -> None:
             it.steps[0]["outcome"] = "Overloaded"
         case "bounded":
             it.steps[0]["end"] += 31
+        case "memory":
+            peak = it.named("memory")[0]["peaks"][0]
+            peak["mib"] = peak["ceiling_mib"] + 1
         case "quota":
             it.named("exceed")[0]["outcome"] = "ok"
         case "resharding":

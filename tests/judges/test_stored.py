@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from harness.causes import read_causes
 from independent.record import load
 from independent.stored.checker import RULES, check, did
 from independent.stored.clerks import Saver
@@ -12,7 +13,7 @@ from independent.workload import Size
 
 
 @pytest.fixture(scope="module")
-def calls(tmp_path_factory):
+def folder(tmp_path_factory):
     folder = tmp_path_factory.mktemp("record")
     with site(folder, Size(shards=3, replicas=4, clients=0), seed=1, machines=3) as it:
         clerks = it.hire("ambushed")
@@ -21,11 +22,16 @@ def calls(tmp_path_factory):
         with working(clerks + it.hire("busy", [Saver] * 4), seed=1):
             it.faults.outage()
             it.faults.storm(hold=4)
+    return folder
+
+
+@pytest.fixture(scope="module")
+def calls(folder):
     return load(folder / "clerks")[1]
 
 
-def test_what_was_confirmed_stands(calls):
-    assert check(calls)[0] == {}
+def test_what_was_confirmed_stands(folder, calls):
+    assert check(calls, read_causes(folder))[0] == {}
 
 
 def spoil(rule: str, calls: list[dict]) -> None:
@@ -57,12 +63,14 @@ def spoil(rule: str, calls: list[dict]) -> None:
             last("namesake")["keys"] = first_keys("dropper")
         case "guests_stay_out":
             next(call for call in calls if call["outcome"] == "Denied")["outcome"] = "ok"
+        case "causes":
+            last("step").update(outcome="Unavailable", start=0, end=1)
         case "complete":
             calls[:] = [call for call in calls if call["op"] != "knock"]
 
 
-@pytest.mark.parametrize("rule", [*(rule.__name__ for rule in RULES), "complete"])
-def test_a_doctored_record_is_caught(calls, rule):
+@pytest.mark.parametrize("rule", [*(rule.__name__ for rule in RULES), "causes", "complete"])
+def test_a_doctored_record_is_caught(folder, calls, rule):
     doctored = json.loads(json.dumps(calls))
     spoil(rule, doctored)
-    assert rule in check(doctored)[0]
+    assert rule in check(doctored, read_causes(folder))[0]

@@ -23,7 +23,8 @@ def sound_record() -> list[dict]:
         {**answer, "mark": 5, "step": 3, "seen": "0x0"},
     ]
     common = {"subject": "ranker/marks", "outcome": "ok"}
-    return [{**common, "id": at, "start": at, "end": at + 0.5, **call} for at, call in enumerate(calls)]
+    calls = [{**common, "id": at, "start": at, "end": at + 0.5, **call} for at, call in enumerate(calls)]
+    return [*calls, {"op": "fault", "kind": "lose_log", "start": 8.6, "end": 8.9}]
 
 
 def test_a_sound_record_passes():
@@ -42,6 +43,9 @@ def test_a_sound_record_passes():
         ("not_applied", 11, {"seen": "0x10"}),
         ("bounded", 5, {"end": 36}),
         ("errors", 9, {"outcome": "Denied"}),
+        ("causes", 9, {"outcome": "CheckpointError"}),
+        ("causes", 12, {"start": 10, "end": 11}),
+        ("causes", 12, {"start": -30, "end": -20}),
     ],
 )
 def test_a_doctored_record_breaks_its_rule(rule, at, change):

@@ -23,6 +23,7 @@ from chaos.load import Load
 from chaos.storms import Storms
 from chaos.workload import HOT_WIDTH, Shape
 from harness.cluster import Cluster, layout
+from harness.memory import watching
 from harness.network import enter_private_network, open_network
 from stepwise._session.base import PLACERS
 from stepwise.bench.hostile import TASK_BYTES, Attackers
@@ -142,7 +143,7 @@ def storm_own_cluster(options: argparse.Namespace, folder: Path) -> None:
         cluster = Cluster(folder / "cluster", network, options.masters, options.shard_grace)
         stack.callback(cluster.close)
         if options.hostile:
-            cluster.agent_flags = [f"--parameter-memory={TASK_BYTES}"]
+            cluster.agent_flags = [f"--{kind}-memory={TASK_BYTES}" for kind in ("parameter", "compute")]
         for counts in layout(options.parameter_tasks, options.compute_tasks, options.machines):
             cluster.add_machine(*counts)
         cluster.wait_until_up()
@@ -153,10 +154,11 @@ def storm_own_cluster(options: argparse.Namespace, folder: Path) -> None:
 
         load = Load(cluster.address, folder, shapes(options), options.clients, options.seed, wrap)
         stack.callback(load.close)
+        recorder = records.Recorder(folder / records.FAULTS)
         if options.hostile:
+            stack.enter_context(watching(cluster, lambda peaks: recorder.write("memory", peaks=peaks)))
             attackers = Attackers(cluster.address, cluster.credentials_of, wrap=wrap)
             stack.callback(lambda: say(f"the hostile users got {attackers.stop()}"))
-        recorder = records.Recorder(folder / records.FAULTS)
         storms = Storms(
             cluster, load, recorder, options.seed, kinds, options.longest_fault, say, options.survivable
         )

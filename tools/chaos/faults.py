@@ -42,8 +42,13 @@ def _for_a_while(strike: Strike, heal: inject.Heal) -> Course:
     heal()
 
 
+def _harm_store(strike: Strike, heal: inject.Heal) -> Course:
+    strike.harm = "store"
+    return _for_a_while(strike, heal)
+
+
 def _kill(strike: Strike, nodes: Sequence[Node]) -> Course:
-    masters = strike.cluster.masters
+    masters, strike.harm = strike.cluster.masters, "disk" if strike.spoiled_disks else "death"
     strike.killed_masters = sum(node in masters for node in nodes) / len(masters)
     return _for_a_while(strike, inject.kill(nodes))
 
@@ -92,6 +97,7 @@ def _some_task(strike: Strike) -> tuple[Node, int | None]:
 
 @fault(4)
 def kill_task(strike: Strike) -> Course:
+    strike.harm = "death"
     heal = inject.kill_task(*_some_task(strike))
     yield 0
     heal()
@@ -104,6 +110,7 @@ def freeze_task(strike: Strike) -> Course:
 
 @fault(1)
 def kill_agent(strike: Strike) -> Course:
+    strike.harm = "death"
     return _for_a_while(strike, inject.kill_agent(strike.machine()))
 
 
@@ -130,7 +137,7 @@ def slow_machine(strike: Strike) -> Course:
 
 @fault(1)
 def join_and_leave(strike: Strike) -> Course:
-    machine = strike.aim([strike.cluster.add_machine(0, 2)])[0]
+    machine, strike.harm = strike.aim([strike.cluster.add_machine(0, 2)])[0], "death"
     yield strike.seconds()
     strike.cluster.remove_machine(machine)
 
@@ -138,7 +145,7 @@ def join_and_leave(strike: Strike) -> Course:
 @fault(1)
 def replace_machine(strike: Strike) -> Course:
     """One leaves for good, and a new one like it joins."""
-    machine = strike.machine()
+    machine, strike.harm = strike.machine(), "death"
     machine.kill()
     machine.gone = True
     yield strike.seconds()
@@ -259,6 +266,7 @@ def lossy_link(strike: Strike) -> Course:
 @fault(6)
 def move_shard(strike: Strike) -> Course:
     """Other faults strike while it is on its way. Whether it arrives does not matter."""
+    strike.harm = None
     status, to = strike.cluster.status(0.3), strike.rng.choice(strike.cluster.machines).name
     if not status or not status["workspaces"]:
         yield 0
@@ -276,7 +284,7 @@ def move_shard(strike: Strike) -> Course:
 
 @fault(4)
 def drain_machine(strike: Strike) -> Course:
-    name = strike.rng.choice(strike.cluster.machines).name
+    name, strike.harm = strike.rng.choice(strike.cluster.machines).name, None
     strike.targets.append(name)
     connection = Connection(strike.cluster.address, None, strike.cluster.node_credentials)
     connection.start({"Drain": [name, True]})
@@ -291,17 +299,17 @@ def drain_machine(strike: Strike) -> Course:
 
 @fault(1.5)
 def unmount_store(strike: Strike) -> Course:
-    return _for_a_while(strike, inject.unmount_store(strike.cluster.store))
+    return _harm_store(strike, inject.unmount_store(strike.cluster.store))
 
 
 @fault(1)
 def swap_store(strike: Strike) -> Course:
-    return _for_a_while(strike, inject.swap_store(strike.cluster.store))
+    return _harm_store(strike, inject.swap_store(strike.cluster.store))
 
 
 @fault(1)
 def hang_store(strike: Strike) -> Course:
-    return _for_a_while(strike, inject.hang_store(strike.cluster.store))
+    return _harm_store(strike, inject.hang_store(strike.cluster.store))
 
 
 @fault(1)
@@ -310,7 +318,7 @@ def flip_bits(strike: Strike) -> Course:
     parts = list(folders.parts(strike.cluster.store))
     parts = strike.rng.sample(parts, min(3, len(parts)))
     strike.targets += [part.name for part in parts]
-    return _for_a_while(
+    return _harm_store(
         strike, inject.together(inject.flip_bit(part, lambda size: size - 1) for part in parts)
     )
 

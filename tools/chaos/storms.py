@@ -43,10 +43,12 @@ class Storms:
         self._cluster, self._load, self._recorder, self._say = cluster, load, recorder, say
         self._rng, self._kinds, self._longest_seconds = random.Random(seed), kinds, longest_seconds
         self._due: list[tuple[float, int, Course]] = []
+        self._struck_at: dict[Course, float] = {}
         self._order = itertools.count()
 
     def run(self, seconds: float, faults: int) -> None:
         """Goes on until both are reached, or until a calm brings no recovery."""
+        self._recorder.write("start", shard_grace=self._cluster.shard_grace)
         struck, end = 0, time.monotonic() + seconds
         while self._calm() and (struck < faults or time.monotonic() < end):
             for master in self._cluster.masters:
@@ -68,6 +70,7 @@ class Storms:
         self._has_harmed |= kind in ON_ONE_MACHINE
         strike = Strike(self._cluster, random.Random(self._rng.random()), self._longest_seconds)
         at, course = time.monotonic(), FAULTS[kind].course(strike)
+        self._struck_at[course] = at
         seconds = self._advance(course)
         if self._survivable:
             strike.may_lose_steps = False
@@ -76,7 +79,7 @@ class Storms:
             strike.may_lose_steps |= (
                 any(name.startswith("machine") for name in strike.targets) and kind not in MOVES
             )
-        names = ("targets", "may_lose_steps", "spoiled_disks", "killed_masters")
+        names = ("harm", "targets", "may_lose_steps", "spoiled_disks", "killed_masters")
         facts = {name: getattr(strike, name) for name in names}
         self._recorder.write("fault", at=at, kind=kind, seconds=seconds, **facts)
         self._say(f"{kind} {' '.join(strike.targets[:6])} for {seconds:.1f} s")
@@ -84,6 +87,8 @@ class Storms:
     def _advance(self, course: Course) -> float | None:
         if (seconds := next(course, None)) is not None:
             heapq.heappush(self._due, (time.monotonic() + seconds, next(self._order), course))
+        else:
+            self._recorder.write("healed", struck_at=self._struck_at.pop(course))
         return seconds
 
     def _calm(self) -> bool:

@@ -6,6 +6,7 @@ import random
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from harness.causes import Kind
 from harness.cluster import Cluster, Node
 
 
@@ -16,6 +17,8 @@ class Strike:
     cluster: Cluster
     rng: random.Random
     longest_seconds: float
+    harm: Kind | None = "silence"
+    """What it does to its targets. One that does no harm excuses no error."""
     targets: list[str] = field(default_factory=list)
     may_lose_steps: bool = False
     """Whether it could excuse a rollback."""

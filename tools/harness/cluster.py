@@ -26,6 +26,7 @@ from stepwise.errors import Error, LaunchError
 PORT = 7400
 START_SECONDS = 180
 USER = "default"
+DEFAULT_SHARD_GRACE_SECONDS = 45
 
 
 @dataclass(eq=False)
@@ -154,6 +155,7 @@ class Cluster(Access):
         super().__init__(
             ",".join(f"{host}:{PORT}" for host in hosts), folder / "credentials", folder / "store"
         )
+        self.shard_grace = DEFAULT_SHARD_GRACE_SECONDS if shard_grace is None else shard_grace
         self._master_flags = [f"--store={store or self.store}"]
         self._master_flags += [] if shard_grace is None else [f"--shard-grace={shard_grace}"]
         self.masters = [self._master(f"master-{i}", host) for i, host in enumerate(hosts)]

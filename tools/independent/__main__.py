@@ -5,6 +5,7 @@ import sys
 import time
 from pathlib import Path
 
+from harness.causes import read_causes
 from harness.report import conclude
 
 from .checker import check
@@ -55,7 +56,7 @@ def main() -> int:
             args.shard_grace,
             args.hold,
         )
-    return conclude(*check(*load(args.folder)))
+    return conclude(*check(*load(args.folder), read_causes(args.folder)))
 
 
 if __name__ == "__main__":

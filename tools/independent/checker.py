@@ -4,6 +4,9 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
+from harness.causes import Causes
+
+from .blame import Blame, errors_without_cause
 from .states import State, Tree
 from .workload import Oracle, Size
 
@@ -19,9 +22,9 @@ ALSO = {
 SHOWN = ("client", "id", "op", "run", "key", "step", "generation", "start", "end", "outcome", "message")
 
 
-def check(size: Size, calls: list[dict]) -> tuple[dict[str, list[str]], dict]:
-    """The violations by rule, and a summary of what the record holds."""
-    checker = Checker(size, [dict(call) for call in calls])
+def check(size: Size, calls: list[dict], causes: Causes | None = None) -> tuple[dict[str, list[str]], dict]:
+    """The violations by rule, and a summary of what the record holds. Outside faults give no `causes`."""
+    checker = Checker(size, [dict(call) for call in calls], causes)
     return checker.run(), checker.summary()
 
 
@@ -32,8 +35,8 @@ def timeline(calls: list[dict]) -> list[tuple[bool, dict]]:
 
 
 class Checker:
-    def __init__(self, size: Size, calls: list[dict]) -> None:
-        self.size, self.calls = size, calls
+    def __init__(self, size: Size, calls: list[dict], causes: Causes | None = None) -> None:
+        self.size, self.calls, self.causes = size, calls, causes
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.notes: Counter = Counter()
         self.tree = Tree()
@@ -55,6 +58,7 @@ class Checker:
     def run(self) -> dict[str, list[str]]:
         self.answers()
         self.generations()
+        self.have_causes()
         self.serial()
         if self.find_tip():
             self.numbers()
@@ -108,6 +112,15 @@ class Checker:
             for earlier, call in itertools.pairwise([first, *rest]):
                 call["generation"] = first["generation"]
                 call["told"], earlier["told"] = earlier["told"] + call["told"], []
+
+    def have_causes(self) -> None:
+        if self.causes:
+            for call in errors_without_cause(self.calls, self.causes):
+                self.flag("causes", "no fault accounts for its error", call)
+            for loss in Blame(self.calls).losses_without_cause(self.causes):
+                self.flag(
+                    "causes", f"no fault accounts for generation {loss['generation']}: {loss['reason']}"
+                )
 
     def mark_eras(self, calls: list[dict]) -> None:
         """The generation that each call must have run in, even if its client was never told of it."""
@@ -230,15 +243,11 @@ class Checker:
 
     def saved(self) -> None:
         """What was acknowledged as saved stands at the end, unless someone went back past it on purpose."""
-        restores = self.of("restore", "ok", "OutcomeUnknown", "StepsLost")
+        blame = Blame(self.calls)
         for call in self.of("save", "ok"):
             if state := self.numbered.get(call["step"]):
                 call["state"] = state
-            if not (state and self.stands(state)) and not any(
-                restore["target"] < call["step"]
-                and call["start"] < restore["end"] + (BOUND if restore["outcome"] == "OutcomeUnknown" else 0)
-                for restore in restores
-            ):
+            if not (state and self.stands(state)) and not blame.was_given_up(call):
                 self.flag("saved", "an acknowledged checkpoint was lost", call)
         for call in self.of("restore", "ok"):
             if call["losses"][0]["restored_step"] != call["target"]:

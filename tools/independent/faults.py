@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from harness import inject
+from harness.causes import Journal, Kind
 from harness.cluster import Cluster, Node
 
 LEADER_SECONDS = 30
@@ -37,11 +38,16 @@ class Task(NamedTuple):
     pid: int | None
 
 
+def hold_no_shards(nodes: list[Node]) -> bool:
+    return not any(node.parameter_tasks or node.data for node in nodes)
+
+
 class Faults:
     def __init__(self, cluster: Cluster, folder: Path, seed: int, kinds: list[str] | None) -> None:
         self.cluster, self.rng = cluster, random.Random(seed)
         self.kinds = kinds or list(WEIGHTS)
         self.journal = (folder / "faults.txt").open("w", buffering=1)
+        self.harms = Journal(folder, cluster.shard_grace)
         self.tasks: list[Task] = []
         self.frozen: list[Node | Task] = []
         self.dead: dict[str, Node] = {}
@@ -71,6 +77,7 @@ class Faults:
         inject.together(self.heals)()
         for name in self.rng.sample(sorted(self.dead), len(self.dead)):
             self.dead[name].start()
+        self.harms.note_healed("death", "silence", "disk")
         print(f"{time.monotonic():.3f} healed {sorted(self.dead)}", file=self.journal)
         self.frozen, self.dead, self.heals = [], {}, []
 
@@ -84,9 +91,12 @@ class Faults:
                 for task in tasks.get(machine.name, [])
             ]
 
-    def strike_task(self, kind: str, strike: Callable[[Node, int | None], inject.Heal]) -> list[Task]:
+    def strike_task(
+        self, kind: str, harm: Kind, strike: Callable[[Node, int | None], inject.Heal]
+    ) -> list[Task]:
         tasks = [task for task in self.tasks if task.kind == kind]
         tasks = self.rng.sample(tasks, min(1, len(tasks)))
+        self.harms.note(harm, [task.machine for task in tasks], spares_shards=kind == "compute")
         self.heals += [strike(task.machine, task.pid) for task in tasks]
         return tasks
 
@@ -106,10 +116,12 @@ class Faults:
         return self.rng.sample(self.cluster.machines, 1)
 
     def kill(self, nodes: list[Node]) -> None:
+        self.harms.note("death", nodes, spares_shards=hold_no_shards(nodes))
         inject.kill(nodes)
         self.dead |= {node.name: node for node in nodes}
 
     def freeze(self, nodes: list[Node]) -> None:
+        self.harms.note("silence", nodes, spares_shards=hold_no_shards(nodes))
         self.heals.append(inject.freeze(nodes))
         self.frozen += nodes
 
@@ -122,14 +134,15 @@ class Faults:
         thaw()
 
     def spoil(self, masters: list[Node], rewind: bool) -> None:
+        self.harms.note("disk", masters)
         self.kill(masters)
         inject.swap_disks({master: master.old_disks[-1] if rewind else None for master in masters})
 
     def kill_compute(self) -> None:
-        self.strike_task("compute", inject.kill_task)
+        self.strike_task("compute", "death", inject.kill_task)
 
     def kill_parameter(self) -> None:
-        self.strike_task("parameter", inject.kill_task)
+        self.strike_task("parameter", "death", inject.kill_task)
 
     def kill_machine(self) -> None:
         self.kill(self.machine())
@@ -138,7 +151,9 @@ class Faults:
         self.kill(self.leader())
 
     def freeze_task(self) -> None:
-        self.frozen += self.strike_task(self.rng.choice(["parameter", "compute"]), inject.freeze_task)
+        self.frozen += self.strike_task(
+            self.rng.choice(["parameter", "compute"]), "silence", inject.freeze_task
+        )
 
     def freeze_machine(self) -> None:
         self.freeze(self.machine())

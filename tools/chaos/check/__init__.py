@@ -24,6 +24,8 @@ def check(folder: Path) -> dict[str, Any]:
     faults = Counter(event["kind"] for event in events or () if event["event"] == "fault")
     deaths = [event for event in events or () if event["event"] == "death"]
     violations = [("", Violation("survival", f"{it['node']} died: {it['message']}")) for it in deaths]
+    peaks = [peak for event in events or () if event["event"] == "memory" for peak in event["peaks"]]
+    violations += [("", Violation("memory", str(it))) for it in peaks if it["mib"] > it["ceiling_mib"]]
     totals, errors, waits = Counter(), Counter(), [0.0]
     if not (workspaces := records.workspaces(folder)):
         violations.append(("", Violation("progress", f"{folder} holds no records")))
@@ -42,6 +44,7 @@ def check(folder: Path) -> dict[str, Any]:
         "violations": len(violations),
         "longest_wait_seconds": round(max(waits), 2),
         **totals,
+        "peak_mib": {it["role"]: it["mib"] for it in sorted(peaks, key=lambda it: it["mib"])},
         "errors": dict(errors),
         "faults_by_kind": dict(faults),
         "violations_by_rule": dict(Counter(violation.rule for _, violation in violations)),

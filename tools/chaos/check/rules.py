@@ -4,14 +4,15 @@ from __future__ import annotations
 
 import bisect
 import heapq
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-import stepwise as sw
 from chaos.check.evidence import Evidence, Violation
 from chaos.check.timeline import Moment, Timeline
 from chaos.records import AUDITOR, Call, Event
 from chaos.workload import must_fail
+from harness.causes import NEED_A_FAULT
 
 BOUND_SECONDS = 30
 ANY_CALL_MAY_GET = ("Unavailable", "Overloaded", "StepsLost")
@@ -40,6 +41,30 @@ def errors_are_deserved(evidence: Evidence, _: Timeline) -> Violations:
         deserved = deserved or _met_flipped_bits(call, evidence)
         if not deserved and call.error not in (None, *ANY_CALL_MAY_GET, *MAY_ALSO_GET.get(call.what, ())):
             yield Violation("errors", f"{call} got {call.error} at {call.end:.1f}: {call.message}")
+
+
+def errors_have_causes(evidence: Evidence, _: Timeline) -> Violations:
+    if not evidence.causes:
+        return
+    for call in evidence.calls:
+        # A checkpoint may be retired between its save and its restore.
+        is_retired = call.what == "restore" and call.error == "CheckpointError"
+        needs_a_fault = call.error in NEED_A_FAULT and not is_retired
+        if needs_a_fault and not evidence.causes.explain_error(call.start, call.end, call.message):
+            yield Violation(
+                "causes", f"no fault accounts for {call}'s {call.error} at {call.end:.1f}: {call.message}"
+            )
+
+
+def losses_follow_their_causes(evidence: Evidence, _: Timeline) -> Violations:
+    """A loss follows the start of every step that succeeded without knowing of it."""
+    if not evidence.causes:
+        return
+    steps = [call for call in evidence.calls if call.what == "step" and call.succeeded]
+    for loss in (it for it in evidence.losses if it.generation not in evidence.deliberate):
+        since = max((it.start for it in steps if it.generation < loss.generation), default=-math.inf)
+        if not evidence.causes.explain_loss(since, evidence.told[loss.generation], loss.exact):
+            yield Violation("causes", f"no fault at that time accounts for {loss}")
 
 
 def _met_flipped_bits(call: Call, evidence: Evidence) -> bool:
@@ -71,7 +96,7 @@ def saved_steps_stay(evidence: Evidence, timeline: Timeline) -> Violations:
     for call in evidence.calls:
         if call.what == "save" and call.succeeded:
             loss = timeline.undone_by.get(call.step)
-            if loss and not _was_asked_for(loss, evidence):
+            if loss and loss.generation not in evidence.deliberate:
                 yield Violation("saved", f"{call} saved step {call.step}, which was undone by {loss}")
 
 
@@ -80,13 +105,11 @@ def losses_have_causes(evidence: Evidence, _: Timeline) -> Violations:
     if evidence.events is None:
         return
     for loss in evidence.losses:
-        told = min(
-            call.end or call.start
-            for call in evidence.calls
-            if any(fields["generation"] == loss.generation for fields in call.losses)
-        )
+        told = evidence.told[loss.generation]
         faults = [event for event in evidence.events if event["event"] == "fault" and event["at"] < told]
-        if not _was_asked_for(loss, evidence) and not any(fault["may_lose_steps"] for fault in faults):
+        if loss.generation not in evidence.deliberate and not any(
+            fault["may_lose_steps"] for fault in faults
+        ):
             yield Violation("losses", f"no fault accounts for {loss}")
         # Masters that start again from their disks cannot know that those are whole.
         has_resumed = most_masters_down([event for event in evidence.events if event["at"] < told]) >= 0.5
@@ -143,12 +166,6 @@ def work_resumes(evidence: Evidence, _: Timeline) -> Violations:
         yield Violation("progress", "nothing committed, or the workspace could not be read at the end")
 
 
-def _was_asked_for(loss: sw.Loss, evidence: Evidence) -> bool:
-    """Whether it came of a restore. One that was refused has changed nothing, and so excuses nothing."""
-    restores = (it for it in evidence.calls if it.what == "restore" and it.error in (None, "OutcomeUnknown"))
-    return any(call.step == loss.restored_step and call.generation < loss.generation for call in restores)
-
-
 def _first_asked(call: Call, evidence: Evidence) -> float:
     """A retry may be given the outcome of any earlier attempt that was not refused."""
     attempts = evidence.attempts[call.key] if call.key else [call]
@@ -182,9 +199,11 @@ def _out_of_order(call: Call, moments: list[Moment]) -> Violation:
 RULES = (
     calls_are_answered_in_time,
     errors_are_deserved,
+    errors_have_causes,
     refused_steps_are_not_applied,
     saved_steps_stay,
     losses_have_causes,
+    losses_follow_their_causes,
     calls_take_effect_in_order,
     work_resumes,
 )

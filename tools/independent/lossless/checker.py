@@ -90,6 +90,11 @@ class Checker:
             if is_late or not call.get("typed", True):
                 yield call
 
+    def memory(self) -> Iterator:
+        yield from (
+            it for call in self.named("memory") for it in call["peaks"] if it["mib"] > it["ceiling_mib"]
+        )
+
     def quota(self) -> Iterator:
         yield from (
             it for it in self.named("exceed") if it.get("outcome") not in ("PlacementError", *PASSING)
@@ -166,6 +171,7 @@ RULES = (
     Checker.each_example_once,
     Checker.blameless,
     Checker.bounded,
+    Checker.memory,
     Checker.quota,
     Checker.resharding,
     Checker.drains,

@@ -7,6 +7,7 @@ import threading
 from pathlib import Path
 
 from harness.cluster import layout, running
+from harness.memory import watching
 from harness.threads import at_work
 
 from ..clients import Job
@@ -54,6 +55,9 @@ def record(folder: Path, size: Size, seed: int, seconds: float, machines: int) -
         )
         cluster.allow(user="eve", memory=QUOTA)
         users, operator = Users(ada, eve, folder / "files"), Operator(ada, cluster)
-        with users.working():
+        with (
+            users.working(),
+            watching(cluster, lambda peaks: operator.call("memory", lambda: None, peaks=peaks)),
+        ):
             operator.call("work", lambda: operator.run(seconds))
         users.survey()

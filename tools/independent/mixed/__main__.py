@@ -5,6 +5,7 @@ import sys
 import time
 from pathlib import Path
 
+from harness.causes import read_causes
 from harness.cluster import Access
 from harness.network import enter_private_network
 from harness.report import conclude
@@ -82,7 +83,7 @@ def main() -> int:
     calls = load(args.folder)[1]
     if args.command == "check" and args.faults:
         calls += outside_faults(args.faults, calls)
-    return conclude(*check(calls))
+    return conclude(*check(calls, causes=read_causes(args.folder)))
 
 
 if __name__ == "__main__":

@@ -6,7 +6,9 @@ import math
 from collections import Counter, defaultdict
 
 import stepwise as sw
+from harness.causes import Causes
 
+from ..blame import Blame, errors_without_cause
 from ..checker import BOUND, timeline
 from ..workload import digest
 from . import workload
@@ -23,16 +25,18 @@ ALSO = {
     "heir_drop": {"InvalidRequest"},
 }
 MAY_HAVE_APPLIED = {"ok", "ResultExpired", "OutcomeUnknown", "StepsLost", None}
-NOT_CALLS = {"life", "fault", "damage", "probes"}
+NOT_CALLS = {"life", "fault", "damage", "probes", "memory"}
 STORE_AWAY = {"empty_store", "swap_store", "hang_store"}
 LOG_LOST = {"rewind_all_masters", "wipe_all_masters", "spoil_quorum", "full_stop_and_wipe"}
 LOG_LOST |= {"put_back_store_and_wipe", "flip_bits_and_wipe"}
 HIDDEN = {"fetched", "variables", "history", "all", "losses", "redo"}
 
 
-def check(calls: list[dict], replay: bool = True) -> tuple[dict[str, list[str]], dict]:
-    """The violations by rule, and a summary of what the record holds."""
-    checker = Checker(calls)
+def check(
+    calls: list[dict], replay: bool = True, causes: Causes | None = None
+) -> tuple[dict[str, list[str]], dict]:
+    """The violations by rule, and a summary of what the record holds. Outside faults give no `causes`."""
+    checker = Checker(calls, causes)
     return checker.run(replay), checker.summary()
 
 
@@ -41,8 +45,8 @@ def overlaps(start: float, end: float, calls: list[dict]) -> bool:
 
 
 class Checker:
-    def __init__(self, calls: list[dict]) -> None:
-        self.calls = calls
+    def __init__(self, calls: list[dict], causes: Causes | None) -> None:
+        self.calls, self.causes, self.blame = calls, causes, Blame(calls)
         self.shape = SHAPES[self.of("begin")[0]["shape"]]
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.notes: Counter = Counter()
@@ -68,6 +72,8 @@ class Checker:
     def run(self, replay: bool) -> dict[str, list[str]]:
         self.answers()
         self.access()
+        self.have_causes()
+        self.memory()
         if self.of("give_up") or not self.of("losses", "ok"):
             self.flag("progress", "the workspace did not recover", *self.of("give_up"))
         if self.of("losses", "ok"):
@@ -101,6 +107,26 @@ class Checker:
                 allowed |= {"InvalidRequest"}
             if op != "export" and outcome not in allowed:
                 self.flag("errors", "an error that nothing called for", call)
+
+    def have_causes(self) -> None:
+        if not self.causes:
+            return
+        # `answers` says when a checkpoint may be missing. A move may be refused for where it would go.
+        judged = [
+            it
+            for it in self.calls
+            if it["op"] not in ("abuse", "move") and it.get("outcome") != "CheckpointError"
+        ]
+        for call in errors_without_cause(judged, self.causes):
+            self.flag("causes", "no fault accounts for its error", call)
+        for loss in self.blame.losses_without_cause(self.causes):
+            self.flag("causes", f"no fault accounts for generation {loss['generation']}: {loss['reason']}")
+
+    def memory(self) -> None:
+        for call in self.of("memory"):
+            for peak in call["peaks"]:
+                if peak["mib"] > peak["ceiling_mib"]:
+                    self.flag("memory", f"a process passed its ceiling: {peak}")
 
     def access(self) -> None:
         revoked = {call["user"]: call["end"] for call in self.of("revoke", "ok")}
@@ -192,8 +218,7 @@ class Checker:
     def saved(self) -> None:
         restores = self.of("restore", "ok", "OutcomeUnknown")
         for call in self.of("save", "ok"):
-            undone = (r["target"] < call["step"] and call["start"] < r["end"] + 1 for r in restores)
-            if call["step"] not in self.standing and not any(undone):
+            if call["step"] not in self.standing and not self.blame.was_given_up(call):
                 self.flag("saved", "an acknowledged checkpoint was lost", call)
             if any(f["start"] + 1 < call["start"] and call["end"] < f["end"] - 1 for f in self.away):
                 self.flag("saved", "a save was acknowledged while the store was away", call)
@@ -208,10 +233,8 @@ class Checker:
 
     def lossless(self) -> None:
         if self.of("begin")[0]["copies"] == 2:
-            asked = {call["losses"][0]["generation"] for call in self.of("restore", "ok")}
-            doubts = [call["target"] for call in self.of("restore", "OutcomeUnknown")]
             for loss in self.losses:
-                if loss["generation"] not in asked and loss["restored_step"] not in doubts:
+                if loss["generation"] not in self.blame.deliberate:
                     self.flag("lossless", f"generation {loss['generation']}: {loss['reason']}")
 
     def replay(self) -> None:

@@ -59,7 +59,10 @@ class MixedFaults(Faults):
                 self.copy_disks()
             if self.rng.random() < 0.2:
                 self.back_up()
+            if "store" in kind or "flip_bits" in kind:
+                self.harms.note("store")
             self.operator.call("fault", getattr(self, kind), kind=kind)
+            self.harms.note_healed("store")
             if self.frozen or self.dead:
                 time.sleep(self.rng.choice([0.5, 2, 5]))
             self.heal()
@@ -107,6 +110,7 @@ class MixedFaults(Faults):
         """Drops what some nodes send to others, and mostly the answers too. Clients still reach all."""
         links = [(node.host, other.host) for node in nodes for other in others if node is not other]
         links += [link[::-1] for link in links] if self.rng.random() < 0.7 else []
+        self.harms.note("silence", [*nodes, *others])
         self.heals.append(inject.cut(self.cluster.network, links))
         time.sleep(self.rng.choice([1.5, 4, 7]))
 
@@ -122,7 +126,9 @@ class MixedFaults(Faults):
 
     def lose_packets(self) -> None:
         if self.cluster.network.can_impair:
-            hosts = [node.host for node in self.rng.choice([self.machine, self.leader])()]
+            nodes = self.rng.choice([self.machine, self.leader])()
+            self.harms.note("silence", nodes)
+            hosts = [node.host for node in nodes]
             self.heals.append(inject.impair(self.cluster.network, hosts, Impairment(200_000, 0.03)))
             time.sleep(5)
 

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from harness.cluster import running
+from harness.memory import watching
 from harness.threads import at_work
 from stepwise.bench.hostile import Attackers
 
@@ -41,7 +42,10 @@ def record(
         folder / "cluster", size.machines, zones=ZONES, shard_grace=6, agent_flags=memory
     ) as cluster:
         site = Site(cluster, folder, seed, copies, placer, size)
-        with working(site, shape, hostile) as closing:
+        with (
+            working(site, shape, hostile) as closing,
+            watching(cluster, lambda peaks: closing.call("memory", lambda: None, peaks=peaks)),
+        ):
             MixedFaults(site, kinds).run(seconds, until_loss)
         closing.call("probes", lambda: None, hits=cluster.probes())
 

@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import json
-import os
 import signal
 import threading
 import time
@@ -13,15 +12,10 @@ from pathlib import Path
 from typing import Any
 
 import stepwise as sw
-from harness.cluster import Cluster, Node
+from harness.cluster import Cluster
+from harness.memory import ceiling_mib, peaks
 
 MIB = 1 << 20
-TASK_MIB = 512
-CEILINGS_MIB = {"task": 2 * TASK_MIB + 256, "agent": 2 * 1024 + 256, "master": 3072}
-"""SECURITY.md asks for twice a limit against hostile users, and 256 MiB for loads and saves.
-
-An agent's limit is 1 GiB here. A master may hold 2 GiB of one user's compiled steps.
-"""
 
 
 class Record:
@@ -65,18 +59,12 @@ class Watch:
                 self.record.note("starved", start=start)
 
     def measure(self) -> None:
-        """Each node is one process group, which its master or its agent leads."""
-        nodes = {it.pid: node for cluster in self.clusters for node in cluster.nodes if (it := node.process)}
-        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-            with contextlib.suppress(OSError):
-                if node := nodes.get(group := os.getpgid(pid)):
-                    self.limit(node, "master" if node.data else "agent" if pid == group else "task", pid)
-
-    def limit(self, node: Node, role: str, pid: int) -> None:
-        pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-        mib = pages * os.sysconf("SC_PAGESIZE") // MIB
-        self.peaks[role] = max(self.peaks[role], mib)
-        if mib > CEILINGS_MIB[role] and not node.doomed:
-            self.record.note("expect", rule="memory", holds=False, what=f"{node.name}'s {role}: {mib} MiB")
-            node.doomed = True
-            node.signal(signal.SIGKILL)
+        for node, role, mib in peaks([node for cluster in self.clusters for node in cluster.nodes]):
+            self.peaks[role] = max(self.peaks[role], mib)
+            if mib > ceiling_mib(node, role) and not node.doomed:
+                self.record.note(
+                    "expect", rule="memory", holds=False, what=f"{node.name}'s {role}: {mib} MiB"
+                )
+                node.doomed = True
+                with contextlib.suppress(OSError):
+                    node.signal(signal.SIGKILL)

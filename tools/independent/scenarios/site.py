@@ -15,13 +15,14 @@ from typing import Any
 import stepwise as sw
 from harness import inject
 from harness.cluster import Cluster, Node
+from harness.memory import TASK_MIB
 from harness.network import open_network
 from harness.threads import at_work
 from stepwise._local import executable
 
 from .checker import FOR_A_FAULT
 from .clients import USER, Trainer
-from .record import TASK_MIB, Record, Watch
+from .record import Record, Watch
 
 MACHINES = [(1, 0), (1, 0), (1, 0), (0, 1), (0, 1)]
 SETTLE_SECONDS = 100
@@ -68,7 +69,9 @@ def succeeded(future: Future) -> bool:
 
 class Site:
     def __init__(self, folder: Path, seed: int) -> None:
-        folder.mkdir(parents=True)
+        self.data = folder / "data"
+        """The read root of its clusters."""
+        self.data.mkdir(parents=True)
         self.folder, self.seed, self.rng = folder, seed, random.Random(seed)
         self.record, self.network = Record(folder / "record.jsonl"), open_network()
         self.watch, self.stack = Watch(self.record), contextlib.ExitStack()
@@ -92,6 +95,7 @@ class Site:
         self.watch.clusters.append(cluster)
         cluster.credentials_of(USER)
         cluster.agent_flags = [f"--{kind}-memory={TASK_MIB}MiB" for kind in ("parameter", "compute")]
+        cluster.agent_flags.append(f"--read-root={self.data}")
         for index, counts in enumerate(machines):
             cluster.add_machine(*counts, zone=f"zone-{index % zones}" if zones else None)
         cluster.wait_until_up()

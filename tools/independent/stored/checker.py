@@ -3,6 +3,9 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from harness.causes import Causes
+
+from ..blame import errors_without_cause
 from .workload import Oracle
 
 BOUND = 30
@@ -138,12 +141,13 @@ RULES = (
 )
 
 
-def check(calls: Calls) -> tuple[dict[str, list], dict]:
+def check(calls: Calls, causes: Causes | None = None) -> tuple[dict[str, list], dict]:
     """The violations by rule, and enough of a summary to see that each had something to judge."""
     clerks = defaultdict(list)
     for call in calls:
         clerks[call["client"]].append(call)
     found = {rule.__name__: [it for own in clerks.values() for it in rule(own)] for rule in RULES}
+    found["causes"] = list(errors_without_cause(calls, causes)) if causes else []
     looks = Counter(it["op"] for it in calls if it["op"] in LOOKS and it.get("outcome") != "Unavailable")
     found["complete"] = [f"no {op} was answered" for op in LOOKS if not looks[op]]
     return {rule: it for rule, it in found.items() if it}, {

@@ -39,6 +39,8 @@ class StoreFaults(Faults):
 
     def inflict(self, kind: str) -> None:
         print(f"{time.monotonic():.3f} {kind}", file=self.journal)
+        if kind in STORE_FAULTS:
+            self.harms.note("store")
         getattr(self, kind)()
 
     def ambush(self, clerks: list[Clerk], kind: str) -> None:
@@ -76,6 +78,7 @@ class StoreFaults(Faults):
 
     def heal(self) -> None:
         self.heal_store()
+        self.harms.note_healed("store")
         super().heal()
 
     def freeze_store(self) -> None:

@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from harness.causes import read_causes
 from harness.cluster import Cluster, layout, running
 from harness.gate import Gate
 from harness.seaweed import Seaweed
@@ -81,8 +82,9 @@ def record(folder: Path, size: Size, seed: int, seconds: float, machines: int) -
 
 
 def judge(folder: Path) -> tuple[dict[str, list], dict]:
-    violations, summary = load_checker.check(*load(folder))
-    more, clerks = check(load(folder / "clerks")[1])
+    causes = read_causes(folder)
+    violations, summary = load_checker.check(*load(folder), causes)
+    more, clerks = check(load(folder / "clerks")[1], causes)
     faults = sum("healed" not in line for line in (folder / "faults.txt").read_text().splitlines())
     violations |= {f"clerks' {rule}": found for rule, found in more.items()}
     return violations, {**summary, "faults": faults, "clerks": clerks}

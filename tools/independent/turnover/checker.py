@@ -2,16 +2,23 @@
 
 from __future__ import annotations
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+
+from harness.causes import AFTERMATH_SECONDS
 
 BOUND_SECONDS = 30
 MAYBE = {"OutcomeUnknown", "SaveUnfinished", None}
 ALLOWED = {"ok", "Unavailable", "StepsLost", "InvalidRequest", "CheckpointError", *MAYBE}
+FOR_THE_STORE = {"InvalidRequest", "CheckpointError"}
+OF_THE_STORE = ("put_back", "second_cluster", "hang_store")
+"""How the names begin of the faults that can cause those."""
 
 
 def check(calls: list[dict]) -> tuple[dict[str, list[str]], dict[str, object]]:
     erased = [(call["start"], call["until"]) for call in calls if call["op"] == "erase"]
+    faults = [call for call in calls if call["op"] == "fault"]
     subjects, violations = defaultdict(list), defaultdict(list)
     for call in calls:
         if "subject" in call:
@@ -19,13 +26,18 @@ def check(calls: list[dict]) -> tuple[dict[str, list[str]], dict[str, object]]:
         elif call["op"] == "panics" and call["found"]:
             violations["no_panic"] += call["found"]
     for own in subjects.values():
-        for rule, call, detail in (*each_call(own), *in_sessions(own), *lasting(own, erased)):
+        for rule, call, detail in (
+            *each_call(own),
+            *causes(own, faults),
+            *in_sessions(own),
+            *lasting(own, erased),
+        ):
             violations[rule].append(f"{detail}: {call}")
     asked = [call for own in subjects.values() for call in own]
     done = Counter(call["op"] for call in asked if call.get("outcome") == "ok")
     summary = {
         **{f"{op}s": done[op] for op in ("step", "save", "drop")},
-        "faults": sum(call["op"] == "fault" for call in calls),
+        "faults": len(faults),
         "longest_wait_s": round(max(call["end"] - call["start"] for call in asked if "end" in call), 1),
         "errors": Counter(f"{it['op']} {it.get('outcome')}" for it in asked if it.get("outcome") != "ok"),
     }
@@ -54,6 +66,21 @@ def each_call(calls: list[dict]) -> Found:
             possible |= bit(call)
     if not any("seen" in call for call in calls[-1:]) and possible:
         yield "carries_on", calls[-1], "the workspace could not be used in the end"
+
+
+def causes(calls: list[dict], faults: list[dict]) -> Found:
+    """An error needs a fault during its session, and one that blames the store needs a fault of that."""
+    opened = 0.0
+    for call in calls:
+        opened = call["start"] if call["op"] == "open" else opened
+        if (outcome := call.get("outcome")) in ALLOWED - {"ok", None}:
+            felt = [
+                it
+                for it in faults
+                if it["start"] <= call["end"] and opened <= it.get("end", math.inf) + AFTERMATH_SECONDS
+            ]
+            if not any(outcome not in FOR_THE_STORE or it["kind"].startswith(OF_THE_STORE) for it in felt):
+                yield "causes", call, "no fault accounts for this error"
 
 
 def in_sessions(calls: list[dict]) -> Found:

@@ -1,0 +1,64 @@
+"""A ceiling on the memory of every process of a cluster, for the checks that have hostile users."""
+
+import contextlib
+import os
+import re
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from harness.cluster import Cluster, Node
+from harness.threads import at_work
+
+TASK_MIB = 512
+"""The limit that these checks give their tasks."""
+LEAST_AGENT_MIB = 1024
+MASTER_MIB = 3072
+"""A master may hold 2 GiB of one user's compiled steps."""
+LOADS_AND_SAVES_MIB = 256
+
+
+def ceiling_mib(node: Node, role: str) -> int:
+    """SECURITY.md asks for twice a limit against hostile users. An agent's limit is the sum of its tasks'."""
+    if role == "master":
+        return MASTER_MIB
+    agent_mib = max(LEAST_AGENT_MIB, TASK_MIB * (node.parameter_tasks + node.compute_tasks))
+    return 2 * (TASK_MIB if role == "task" else agent_mib) + LOADS_AND_SAVES_MIB
+
+
+def peaks(nodes: list[Node]) -> Iterator[tuple[Node, str, int]]:
+    """Each process's node and role, and the most MiB that it has ever had.
+
+    A node is one process group, which its master or its agent leads.
+    """
+    groups = {process.pid: node for node in nodes if (process := node.process)}
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with contextlib.suppress(OSError):
+            node = groups.get(group := os.getpgid(pid))
+            if node and (kib := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())):
+                yield node, "master" if node.data else "agent" if pid == group else "task", int(kib[1]) >> 10
+
+
+@contextlib.contextmanager
+def watching(cluster: Cluster, report: Callable[[list[dict]], object]) -> Iterator[None]:
+    """As the block ends, reports the peak and the ceiling of each role on each node."""
+    most = Counter[tuple[Node, str]]()
+
+    def measure() -> None:
+        for node, role, mib in peaks(cluster.nodes):
+            most[node, role] = max(most[node, role], mib)
+
+    def watch(_: None, stop: threading.Event) -> None:
+        while not stop.wait(0.5):
+            measure()
+
+    with at_work([None], watch):
+        yield
+    measure()
+    report(
+        [
+            {"node": node.name, "role": role, "mib": mib, "ceiling_mib": ceiling_mib(node, role)}
+            for (node, role), mib in most.items()
+        ]
+    )
