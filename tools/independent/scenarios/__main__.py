@@ -9,13 +9,24 @@ from pathlib import Path
 from harness.network import enter_private_network
 from harness.report import conclude
 
-from . import catalog, hostile, long_work, meaning, operations, stores
+from . import catalog, half_faults, hostile, imported, long_work, loops, meaning, operations, room, stores
 from .checker import check
 from .site import Site
 
 SCENARIOS = {
     scenario.__name__: scenario
-    for module in (catalog, hostile, long_work, meaning, operations, stores)
+    for module in (
+        catalog,
+        half_faults,
+        hostile,
+        imported,
+        long_work,
+        loops,
+        meaning,
+        operations,
+        room,
+        stores,
+    )
     for scenario in module.SCENARIOS
 }
 
