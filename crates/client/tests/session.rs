@@ -589,3 +589,26 @@ fn a_request_on_which_two_leaders_have_stopped_is_not_sent_to_the_last() {
     }
     assert!(!was_sent(&world), "known issue: one_request_can_stop_each_leader_in_turn");
 }
+
+#[test]
+#[should_panic(expected = "known issue: restarted_read_fails_its_session_in_a_calm")]
+fn a_readers_own_pause_is_not_charged_to_its_next_attempt() {
+    let mut world = World::new();
+    let pin = world.call(Request::Pin);
+    world.answer(pin, Ok(Reply::Pinned(SnapshotId(7), vec![])));
+    let Ok(Reply::Pinned(snapshot, _)) = world.outcomes[&pin] else { panic!() };
+    world.reset_link();
+    world.pass(30);
+    let read = world.call(Request::Read(snapshot, "v".into(), Rows::Range(0..1)));
+    world.pass(1);
+    assert_eq!(world.outcomes[&read], Err(Error::NotLeader(None)));
+    world.session.unpin(snapshot);
+
+    let calls = [world.call(Request::Pin), world.call(Request::Variables)];
+    world.pass(1);
+    let failures = calls.map(|call| world.outcomes.get(&call).cloned());
+    assert!(
+        failures == [None, None],
+        "known issue: restarted_read_fails_its_session_in_a_calm: {failures:?}"
+    );
+}
