@@ -6,7 +6,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 
@@ -85,15 +84,29 @@ def test_a_step_with_an_open_batch_moves_too_if_its_fixed_tensors_are_large():
         assert session.compile(total).run({"count": 1, "x": [5.0]}).value > 5
 
 
-@known_issue("step_of_varying_size_stays_on_a_task_that_is_too_small")
 def test_a_step_whose_large_tensors_vary_moves_to_a_task_that_has_room():
     g = sw.Graph()
     with g.place(task=["compute-0", "compute-1"]):
         last = sw.cumsum(sw.arange(g.input("n", (), "int64")))[-1]
     with sw.local(1, 2, compute_memory=["32MiB", "256MiB"]) as cluster, cluster.session() as session:
-        error = session.compile(last).submit({"n": 6_000_000}).exception()
-        assert error is None or "task_memory" in str(error)
-        expect_fixed(error is None, error)
+        assert session.compile(last).run({"n": 6_000_000}).value == 6_000_000 * 5_999_999 // 2
+
+
+def test_an_oversized_batch_moves_as_far_as_it_must_and_leaves_the_others_their_plan():
+    g = sw.Graph()
+    total = g.variable("total", (), "int64")
+    with g.place(kind="compute"):
+        last = sw.cumsum(sw.arange(g.input("n", (), "int64")))[-1]
+    memory = {"parameter_memory": "32MiB", "compute_memory": ["32MiB", "64MiB", "256MiB"]}
+    with sw.local(1, 3, **memory) as cluster, cluster.session() as session:
+        step = session.compile(last, total.add(last))
+        lengths = [10, 10_000_000, 20, 40_000_000, 30, 6_000_000, 40]
+        futures = [step.submit({"n": length}) for length in lengths]
+        assert isinstance(futures.pop(3).exception(), sw.StepFailed)
+        sums = [length * (length - 1) // 2 for length in lengths if length < 40_000_000]
+        assert [future.result().value for future in futures] == sums
+        assert session.read(total) == sum(sums)
+        assert "compute-2" not in str(step.explain())
 
 
 def test_no_step_is_refused_on_a_guess_at_its_batch():

@@ -19,6 +19,13 @@ pub struct Task {
     pub spare: bool,
 }
 
+impl Task {
+    /// The memory that shards leave.
+    pub fn free_bytes(&self) -> u64 {
+        self.spec.memory_bytes.saturating_sub(self.used_bytes)
+    }
+}
+
 /// The healthy part of a cluster.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Cluster {

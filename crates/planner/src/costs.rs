@@ -1,6 +1,6 @@
 //! The constants of the cost model.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stepwise_graph::NodeId;
@@ -51,6 +51,8 @@ pub struct Costs {
     pub machine_cores: Option<u32>,
     /// The machines that are slow, and how long each holds a step up. Plans avoid them where they can.
     pub lags: BTreeMap<MachineId, f64>,
+    /// The tasks that a batch has shown to be too small. Plans avoid those too.
+    pub cramped: BTreeSet<TaskId>,
     /// The share of each task's time that other plans want. Work there takes that much longer.
     pub contention: BTreeMap<TaskId, f64>,
     /// Whether time spent on planning counts for more than the last few percent of the step's own.
@@ -120,6 +122,7 @@ impl Default for Costs {
             shared_cores: None,
             machine_cores: None,
             lags: BTreeMap::new(),
+            cramped: BTreeSet::new(),
             contention: BTreeMap::new(),
             is_hasty: false,
             earlier_tasks: Arc::default(),

@@ -33,6 +33,8 @@ pub struct Compiled {
     fed_ids: Arc<FedIds>,
     /// If it is a variant of a step for just some of its shards: that step, and those shards.
     variant_of: Option<(Fingerprint, Subsets)>,
+    /// If it is a variant for oversized batches: the free memory that was too little for them.
+    pub cramped_bytes: Option<u64>,
 }
 
 impl Compiled {
@@ -68,6 +70,7 @@ impl Compiled {
             meaning,
             fed_ids,
             variant_of: None,
+            cramped_bytes: None,
         })
     }
 
@@ -100,6 +103,22 @@ impl Compiled {
     pub(super) fn variant(&self, subsets: Subsets) -> Self {
         let fingerprint = self.fingerprint_on(&subsets);
         Self { fingerprint, variant_of: Some((self.fingerprint, subsets)), ..self.clone() }
+    }
+
+    /// The fingerprint of [`Self::roomy_variant`].
+    pub(super) fn roomy_fingerprint(&self, cramped_bytes: u64) -> Fingerprint {
+        Fingerprint(hash(&("roomy", self.fingerprint.0, cramped_bytes)).0)
+    }
+
+    /// The same step, to be planned on tasks that have more than so much free memory, as far as it can be.
+    pub(super) fn roomy_variant(&self, cramped_bytes: u64) -> Self {
+        let whole = || (self.fingerprint, vec![None; self.step.graph.variables().len()]);
+        Self {
+            fingerprint: self.roomy_fingerprint(cramped_bytes),
+            variant_of: Some(self.variant_of.clone().unwrap_or_else(whole)),
+            cramped_bytes: Some(cramped_bytes),
+            ..self.clone()
+        }
     }
 
     /// The step that it is a variant of, if it is one.

@@ -5,7 +5,7 @@
 //! and `readiness` says when it can be launched. `patching` hands a lost machine's part of it to another, and
 //! `inheritance` goes on with the last leader's. `pace` measures it
 //! as it runs, and `tuning` replaces it if it was wrong, as `shortfalls` does if it runs out of memory. `variants` gives a sparse
-//! step a plan for just the shards that it touches.
+//! step a plan for just the shards that it touches, and `oversize` gives a very large batch one for the larger tasks.
 
 mod compiled;
 mod compiles;
@@ -15,6 +15,7 @@ mod footprint;
 mod inheritance;
 mod installs;
 mod new_variables;
+mod oversize;
 mod pace;
 mod patching;
 mod placement;
@@ -37,6 +38,7 @@ use self::compiles::{Compiling, SessionSteps};
 use self::first_values::FirstValues;
 pub use self::first_values::UploadRequest;
 use self::installs::PlanEntry;
+pub use self::oversize::Oversize;
 use self::planning::Planning;
 pub use self::route::Route;
 use self::tuning::Effort;

@@ -239,13 +239,15 @@ impl Plans {
         let variables: Vec<_> =
             compiled.step.graph.variables().iter().map(|variable| id_of(&variable.name)).collect();
         let shardings = variables.iter().map(|id| metadata.catalog[id].sharding()).collect();
+        // Other plans learn nothing from one for oversized batches.
+        let is_usual = compiled.cramped_bytes.is_none();
         if plan.model.instructions() >= cx.settings.least_repaired_instructions {
             self.entry(compiled.fingerprint).precedent = Some((plan.precedent.clone(), growth));
-            if cx.state(self.id).precedents.would_keep(compiled.fingerprint.0, &plan.precedent) {
+            if is_usual && cx.state(self.id).precedents.would_keep(compiled.fingerprint.0, &plan.precedent) {
                 cx.edit(self.id, Edit::Precedent(compiled.fingerprint.0, plan.precedent.clone()));
             }
         }
-        if let Some(tasks) = plan.searched_tasks.take() {
+        if let Some(tasks) = plan.searched_tasks.take().filter(|_| is_usual) {
             self.earlier_tasks = tasks;
         }
         cx.demand.reserve(job, plan.forecast.utilization.clone(), cx.now);
@@ -333,6 +335,10 @@ impl Plans {
         let (job, is_needed) = (cx.fresh_id(), purpose == Purpose::Needed);
         let contention = costs.contention.clone();
         costs.earlier_tasks = earlier_tasks;
+        if let Some(bytes) = compiled.cramped_bytes {
+            let cramped = cx.whole_cluster().tasks.into_iter().filter(|task| task.free_bytes() <= bytes);
+            costs.cramped = cramped.map(|task| task.id).collect();
+        }
         let inherited = || Some((cx.state(id).precedents.get(fingerprint.0)?, cx.members.growth));
         let precedent = entry.precedent.clone().or_else(|| inherited().filter(|_| cx.now < INHERITED_FOR));
         let precedent = precedent.filter(|_| is_needed || purpose == Purpose::Provisional);

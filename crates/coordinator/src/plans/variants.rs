@@ -19,6 +19,7 @@ use stepwise_tensor::Tensor;
 use super::Plans;
 use super::compiled::Compiled;
 use super::installs::PlanEntry;
+use super::oversize::Oversize;
 use crate::context::Context;
 use crate::planner::Fingerprint;
 
@@ -106,9 +107,11 @@ impl Plans {
         full: &Arc<Compiled>,
         rows: &mut TouchedRows,
         feeds: &[Tensor],
+        oversize: Oversize,
     ) -> Arc<Compiled> {
         let chosen =
             self.choose_variant(cx, cx.metadata(self.id), full, rows).unwrap_or_else(|| full.clone());
+        let chosen = self.with_room_for(cx, &chosen, oversize).unwrap_or(chosen);
         self.entry(chosen.fingerprint).tuning.feeds.observe(&full.step, feeds);
         chosen
     }

@@ -195,6 +195,7 @@ impl Steps {
             arrived: cx.now,
             restart_costs,
             retry: None,
+            oversize: Default::default(),
         })
     }
 

@@ -17,7 +17,7 @@ use super::sessions::{Barrier, PendingRequest, RequestKind, SubmittedStep};
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
-use crate::plans::{Compiled, Plans, Route, TouchedRows};
+use crate::plans::{Compiled, Oversize, Plans, Route, TouchedRows};
 use crate::shards::Shards;
 use crate::snapshots::Snapshots;
 use crate::wait::Wait;
@@ -144,13 +144,13 @@ impl Steps {
     pub fn choose_plan(
         &mut self,
         id: SessionId,
-        choose: impl FnOnce(&Arc<Compiled>, &mut TouchedRows, &[Tensor]) -> Arc<Compiled>,
+        choose: impl FnOnce(&Arc<Compiled>, &mut TouchedRows, &[Tensor], Oversize) -> Arc<Compiled>,
     ) -> Fingerprint {
         let next = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
         let Some(PendingRequest { kind: RequestKind::Step(step), .. }) = next else {
             unreachable!("a step has its turn")
         };
-        step.planned = choose(&step.compiled, &mut step.rows, &step.feeds);
+        step.planned = choose(&step.compiled, &mut step.rows, &step.feeds, step.oversize);
         step.planned.fingerprint
     }
 

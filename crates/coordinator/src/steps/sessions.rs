@@ -19,7 +19,7 @@ use super::shortages::Retry;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
-use crate::plans::{Compiled, TouchedRows};
+use crate::plans::{Compiled, Oversize, TouchedRows};
 use crate::wait::Patience;
 
 /// A session on its newest connection.
@@ -74,6 +74,7 @@ pub struct SubmittedStep {
     pub restart_costs: RestartCosts,
     /// It has one once it has been refused memory.
     pub retry: Option<Retry>,
+    pub oversize: Oversize,
 }
 
 /// A request other than a step, whose place in the order has come.

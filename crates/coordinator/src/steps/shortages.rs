@@ -47,6 +47,17 @@ impl Steps {
         retry.is_none_or(|retry| is_crowded && retry.round + 1 < PAUSES.len())
     }
 
+    /// Has a step that is too large for `task` run on larger ones. False if it cannot.
+    pub fn retry_with_more_room(&mut self, cx: &Context, failed: &FailedAttempt, task: TaskId) -> bool {
+        let RequestKind::Step(step) = &mut self.order.slots[failed.at].pending.kind else {
+            unreachable!("only steps fail")
+        };
+        let Some(oversize) = step.oversize.after_shortage(cx, task) else { return false };
+        step.oversize = oversize;
+        self.retry_alone(cx, failed, true);
+        true
+    }
+
     /// Withdraws an attempt, and has its step run alone in the next epoch. If it is to have a new plan, it starts its tries afresh.
     pub fn retry_alone(&mut self, cx: &Context, failed: &FailedAttempt, has_new_plan: bool) {
         let slot = &mut self.order.slots[failed.at];

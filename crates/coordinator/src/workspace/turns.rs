@@ -69,8 +69,9 @@ impl Workspace {
         session: SessionId,
     ) -> Result<(Fingerprint, Arc<Route>), Wait> {
         self.durability.check_store(cx, self.steps.highest_next_number(cx))?;
-        let step =
-            self.steps.choose_plan(session, |full, rows, feeds| self.plans.choose(cx, full, rows, feeds));
+        let step = self.steps.choose_plan(session, |full, rows, feeds, oversize| {
+            self.plans.choose(cx, full, rows, feeds, oversize)
+        });
         let budget = self.budget();
         let route = self.plans.prepare(cx, &mut self.shards, budget, step)?;
         // A step may run only if it could be proved to have committed.
@@ -158,17 +159,24 @@ impl Workspace {
         }
         let (planned, _) = self.steps.work_of(&failed);
         let was_alone = !shortage.is_crowded && self.snapshots.pins().next().is_none();
+        let has_fixed_sizes = planned.has_fixed_sizes();
         if was_alone
+            && planned.cramped_bytes.is_none()
             && shortage.task.is_some_and(|task| self.plans.plan_with_less_of(planned.fingerprint, task))
         {
             self.steps.retry_alone(cx, &failed, true);
         } else if was_alone
-            && planned.has_fixed_sizes()
+            && has_fixed_sizes
             && !shortage.task.is_some_and(|task| cx.may_regain_memory(task))
         {
             self.steps.fail_for_now(cx, failed, Error::Placement);
         } else {
-            self.blame_step(cx, failed);
+            let (planned, feeds) = self.steps.work_of(&failed);
+            self.plans.forget_feeds(planned.fingerprint, feeds);
+            let cramped = shortage.task.filter(|_| !has_fixed_sizes && !shortage.is_crowded);
+            if !cramped.is_some_and(|task| self.steps.retry_with_more_room(cx, &failed, task)) {
+                self.blame_step(cx, failed);
+            }
         }
     }
 

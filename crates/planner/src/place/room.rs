@@ -6,7 +6,7 @@ use stepwise_program::TaskId;
 
 use super::Rng;
 use super::constraints::Allowed;
-use crate::{Cluster, Costs};
+use crate::{Cluster, Costs, Task};
 
 /// Tasks are known by their positions in the cluster's list.
 pub(super) struct Room<'a> {
@@ -16,8 +16,8 @@ pub(super) struct Room<'a> {
     pub busy: Vec<f64>,
     /// With these, choices are made at random.
     pub rng: Option<Rng>,
-    /// Whether each is on a slow machine.
-    lagging: Vec<bool>,
+    /// Whether each is on a slow machine, or too small for the batch.
+    is_last_resort: Vec<bool>,
     positions: FxHashMap<TaskId, usize>,
 }
 
@@ -26,20 +26,18 @@ impl<'a> Room<'a> {
         let tasks = &cluster.tasks;
         Self {
             cluster,
-            free_bytes: tasks
-                .iter()
-                .map(|task| task.spec.memory_bytes.saturating_sub(task.used_bytes))
-                .collect(),
+            free_bytes: tasks.iter().map(Task::free_bytes).collect(),
             busy: vec![0.0; tasks.len()],
             rng,
-            lagging: vec![false; tasks.len()],
+            is_last_resort: vec![false; tasks.len()],
             positions: tasks.iter().enumerate().map(|(position, task)| (task.id, position)).collect(),
         }
     }
 
-    /// Makes the tasks of slow machines a last resort.
+    /// Makes the tasks of slow machines, and those that are too small, a last resort.
     pub fn avoid(&mut self, costs: &Costs) {
-        self.lagging = self.cluster.tasks.iter().map(|task| costs.lag(task.id.machine) > 0.0).collect();
+        let is_avoided = |id: TaskId| costs.lag(id.machine) > 0.0 || costs.cramped.contains(&id);
+        self.is_last_resort = self.cluster.tasks.iter().map(|task| is_avoided(task.id)).collect();
     }
 
     pub fn position(&self, id: TaskId) -> Option<usize> {
@@ -68,12 +66,12 @@ impl<'a> Room<'a> {
     }
 
     /// Ever wider sets of the allowed tasks, to be tried in turn: those of the right kind before the others,
-    /// and spares only when the rest will not do. Tasks that were asked for by name are all alike, unless they lag.
+    /// and spares only when the rest will not do. Tasks that were asked for by name are all alike, unless they are a last resort.
     pub fn choices(&self, allowed: &Allowed, kind: Option<TaskKind>) -> Vec<Vec<usize>> {
         stepwise_tensor::cancel::check();
         let tasks = &self.cluster.tasks;
         let tier = |task: usize| match allowed.is_named {
-            _ if self.lagging[task] => 4,
+            _ if self.is_last_resort[task] => 4,
             true => 0,
             false => {
                 2 * u8::from(kind.is_some_and(|kind| kind != tasks[task].spec.kind))

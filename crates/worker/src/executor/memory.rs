@@ -39,6 +39,11 @@ const SPILLED_PER_FREE: usize = 4;
 /// How every refusal of memory begins.
 const REFUSAL: &str = "it does not fit in memory: the limit 'task_memory'";
 
+/// Whether a failure is a [`TensorError::TooLarge`].
+pub(super) fn is_too_large(failure: &Failure) -> bool {
+    failure.message.ends_with(" bytes does not fit in memory")
+}
+
 /// The memory of one task or agent.
 pub(super) struct Memory {
     budget: Arc<Budget>,

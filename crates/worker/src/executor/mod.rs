@@ -321,7 +321,11 @@ impl Executor {
 
     /// Says whether other steps hold memory here, if a run that has just ended failed for want of it.
     fn shortage_of(&self, run_id: RunId, run: &Run, failure: &Failure) -> Option<Shortage> {
-        let holder = run.holder.as_ref().filter(|holder| holder.take_refusal(failure))?;
+        let holder = run.holder.as_ref()?;
+        if !holder.take_refusal(failure) {
+            // One tensor is larger than the whole process, so nothing beside it is to blame.
+            return memory::is_too_large(failure).then_some(Shortage { task: None, is_crowded: false });
+        }
         let has_other_runs = self.runs.values().any(|(_, other)| other.tenant.id == run.tenant.id);
         let is_crowded = has_other_runs
             || self.background.runs_another(run.tenant.id, run_id)
