@@ -5,12 +5,17 @@ page or a long footer.
 
 **Cause.** The decoder allocates by what the file says, and has no limit of its own.
 
-**Still open.** A footer now reserves 8 times its length while it is decoded, and then what it really takes. A page reserves the sizes that its header
-states. That leaves what the decoder makes of a page: a row's levels and values, a dictionary's entries, and the lengths of delta encodings. A crafted footer can
-take a few times what it reserves. A header can also lie, since gzip and framed LZ4 are decompressed to their end, and a repeated field overrides the first. No hook in the decoder comes before those
-allocations, so a fix needs a reader of pages and levels of our own, or a process for decoding.
+**Fix.** Footers and pages are read by our own code, and the decoder sees only a checked schema and pages that have been charged for.
 
-**Test.** `test_a_row_of_very_many_values_is_counted_before_it_is_decoded`, in `tests/cluster/test_memory_accounts.py`, is expected to fail.
-`test_a_page_is_counted_before_it_is_decompressed` and `test_a_footer_is_counted_before_it_is_read` show what is mended.
+- Of a footer, only the places of the columns are kept, and each row group is reserved first (`footer`).
+- A page is charged before it is fetched and before it is decompressed, for as long as any string refers to it (`pages`). It is decompressed into
+  the size that it states and no further (`codec`).
+- Its repetition levels are scanned for the most values that 1,024 rows can hold, across pages, since that many are decoded at once. That is
+  reserved along with a dictionary's entries and the strings of delta encodings (`decoded`).
 
-**Cost.** A file is refused if its task has no room for 8 times its footer.
+**Test.** `test_a_row_of_very_many_values_is_counted_before_it_is_decoded`, `test_a_crafted_file_takes_no_more_than_it_is_charged` and their
+neighbours in `tests/cluster/test_memory_accounts.py`. `test_every_kind_of_page_gives_the_same_values`, in `tests/cluster/test_awkward_files.py`,
+shows that sound files are still read.
+
+**Cost.** A list's repetition levels and a string's prefix lengths are read twice. A file is refused if its task has no room for twice the levels and
+values of 1,024 of its rows, or for all the strings of two pages that share prefixes.

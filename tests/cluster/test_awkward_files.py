@@ -11,10 +11,12 @@ import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import crafted_parquet as crafted
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from crafted_parquet import varint
 from known_issues import expect_fixed, known_issue
 from probes import pids
 from waiting import eventually
@@ -35,8 +37,48 @@ def test_pages_with_no_values_are_passed_over(tmp_path, window):
             assert all(np.array_equal(step.run().value, bag) for bag in bags)
 
 
-def varint(number: int) -> bytes:
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+@pytest.mark.parametrize("compression", ["none", "snappy", "gzip", "zstd", "lz4"])
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize("encoding", [None, "PLAIN", "DELTA_LENGTH_BYTE_ARRAY", "DELTA_BYTE_ARRAY"])
+def test_every_kind_of_page_gives_the_same_values(tmp_path, compression, version, encoding):
+    random, rows = np.random.default_rng(0), 3000
+    texts = [f"user-{'x' * random.integers(40)}{number}" for number in random.integers(500, size=rows)]
+    bags = [[] if 1000 < row < 2000 else texts[row : row + random.integers(20)] for row in range(rows)]
+    texts[5], texts[1000:2000] = "a" * 4000, [None] * 1000
+    layout = {"use_dictionary": False, "column_encoding": encoding} if encoding else {}
+    pq.write_table(
+        pa.table({"text": texts, "bag": bags}),
+        tmp_path / "0.parquet",
+        compression=compression,
+        data_page_version=version,
+        data_page_size=512,
+        write_batch_size=300,
+        write_page_checksum=True,
+        **layout,
+    )
+    hashed = sw.data.hashed(1 << 40, default=0)
+    columns = {"text": hashed, "bag": sw.data.bag(hashed)}
+    batch = sw.data.parquet(sw.Graph(), "data", tmp_path, columns, batch_size=rows, window=700).batch()
+    with sw.serial() as session:
+        text, bag = session.compile([batch["text"], batch["bag"].values]).run().value
+    assert text.tolist() == [sw.data.hash_ids([it], 1 << 40)[0] if it else 0 for it in texts]
+    assert bag.tolist() == sw.data.hash_ids([it for bag in bags for it in bag], 1 << 40).tolist()
+
+
+@pytest.mark.parametrize("layout", ["hadoop", "framed", "raw"])
+def test_each_layout_that_writers_have_called_lz4_is_read(tmp_path, layout):
+    body = struct.pack("<q", 7)
+    halves = [pa.compress(half, "lz4_raw", asbytes=True) for half in (body[:4], body[4:])]
+    packed = {
+        "hadoop": b"".join(struct.pack(">II", 4, len(half)) + half for half in halves),
+        "framed": pa.compress(body, "lz4", asbytes=True),
+        "raw": pa.compress(body, "lz4_raw", asbytes=True),
+    }[layout]
+    page = crafted.data_page(packed, 1, crafted.PLAIN, (100, "a long header" * 100_000), size=8)
+    (tmp_path / "0.parquet").write_bytes(crafted.file(page, crafted.INT64, codec=crafted.LZ4))
+    batch = sw.data.parquet(sw.Graph(), "data", tmp_path, {"x": "int64"}, 1).batch()
+    with sw.serial() as session:
+        assert session.compile(batch["x"]).run().value.tolist() == [7]
 
 
 def file_with_schema(elements: list[tuple[bytes, int]]) -> bytes:

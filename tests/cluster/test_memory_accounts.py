@@ -10,11 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+import crafted_parquet as crafted
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 from waiting import eventually
 
 import stepwise as sw
@@ -209,30 +209,74 @@ def test_a_footer_is_counted_before_it_is_read(tasks, tmp_path):
     assert tasks.growth() < LIMIT
 
 
-@known_issue("parquet_pages_escape_task_memory")
 def test_a_row_of_very_many_values_is_counted_before_it_is_decoded(tasks, tmp_path):
     count = 25_000_000
     row = pa.ListArray.from_arrays([0, count], np.zeros(count, "int64"))
     pq.write_table(pa.table({"x": row}), tmp_path / "0.parquet")
-    with suppress(*REFUSALS):
+    with pytest.raises(REFUSALS, match=r"pages is too large.*task_memory"):
         first_batch(tasks.session, tmp_path, sw.data.padded(1, "int64")).run()
-    expect_fixed(tasks.growth() < 2 * LIMIT, f"a task grew by {tasks.growth() // MIB} MiB")
+    assert tasks.growth() < 2 * LIMIT
 
 
-@known_issue("marks_of_changed_rows_escape_task_memory")
+def test_a_page_of_very_many_short_rows_is_charged_only_for_those_that_are_decoded_at_once(tasks, tmp_path):
+    # 80 million levels, in rows of 8. All the values are the dictionary's only entry.
+    rows = 10_000_000
+    repetitions, definitions = crafted.varint(2 * rows + 1) + b"\xfe" * rows, crafted.run(1, 8 * rows)
+    levels = crafted.sized(repetitions) + crafted.sized(definitions)
+    page = crafted.data_page(levels + b"\x01" + crafted.run(0, 8 * rows), 8 * rows, crafted.DICTIONARY)
+    dictionary = crafted.dictionary_page(struct.pack("<q", 7), 1)
+    (tmp_path / "0.parquet").write_bytes(crafted.file(dictionary + page, crafted.INT64, is_list=True))
+    assert first_batch(tasks.session, tmp_path, sw.data.padded(8, "int64")).run().value.tolist() == [[7] * 8]
+
+
+@pytest.mark.parametrize("name", crafted.BOMBS)
+def test_a_crafted_file_takes_no_more_than_it_is_charged(tasks, tmp_path, name):
+    contents, column, why = crafted.BOMBS[name]()
+    (tmp_path / "0.parquet").write_bytes(contents)
+    with pytest.raises(REFUSALS, match=why):
+        first_batch(tasks.session, tmp_path, column).run()
+    assert tasks.growth() < LIMIT * 3 // 2
+
+
+def test_what_a_footer_says_beside_the_places_of_columns_takes_no_memory(tasks, tmp_path):
+    page = crafted.data_page(struct.pack("<q", 7), 1)
+    (tmp_path / "0.parquet").write_bytes(crafted.file(page, crafted.INT64, empty_notes=3_000_000))
+    assert first_batch(tasks.session, tmp_path, "int64").run().value.tolist() == [7]
+    assert tasks.growth() < LIMIT
+
+
 def test_the_marks_of_a_shards_changed_rows_are_counted(tasks):
-    with suppress(*REFUSALS):
-        step = compile_spread_write(tasks.session, 115_000_000, 5000)
-        for first in range(6):
-            step.run({"first": first})
-            tasks.session.save()
-    expect_fixed(tasks.growth() < LIMIT * 5 // 4, f"a task grew by {tasks.growth() // MIB} MiB")
+    step = compile_spread_write(tasks.session, 115_000_000, 5000)
+    for first in range(6):
+        step.run({"first": first})
+        tasks.session.save()
+    assert tasks.growth() < LIMIT * 5 // 4
 
 
-@known_issue("reads_escape_task_memory")
+@pytest.mark.parametrize("dtype", ["bool", "int32"])
+def test_narrow_rows_that_share_their_marks_are_saved_cut_and_moved_exactly(dtype):
+    rows, random = 30_011, np.random.default_rng(0)
+    with sw.local(3, 0, machines=3) as cluster, cluster.session("narrow") as session:
+        flags, expected = sw.Graph().variable("flags", (rows,), dtype), np.zeros(rows, dtype)
+        session.read(flags, [0])
+        for turn in range(8):
+            ids = np.unique([0, rows - 1, *random.integers(rows, size=40)])
+            expected[ids] = random.integers(2, size=len(ids))
+            session.write("flags", expected[ids], rows=ids)
+            if turn in (2, 4):
+                session.reshard("flags", 5 - turn // 2)
+            if turn == 6:
+                assert cluster.drain(cluster.nodes("parameter")[0].machine, wait=60)
+            session.save()
+            with cluster.session(f"copy-{turn}") as copy:
+                same = sw.Graph().variable("flags", (rows,), dtype, init=sw.init.from_checkpoint("narrow"))
+                assert np.array_equal(copy.read(same), expected)
+        assert np.array_equal(session.read("flags"), expected)
+
+
 def test_the_answers_to_reads_are_counted(tasks):
     table = sw.Graph().variable("table", (112, MIB // 4), init=1.0)
     tasks.session.read(table, [0])
     with suppress(sw.Overloaded), ThreadPoolExecutor(32) as pool:
         list(pool.map(lambda _: len(tasks.session.read(table, [0] * 8)), range(96)))
-    expect_fixed(tasks.growth() < LIMIT * 5 // 4, f"a task grew by {tasks.growth() // MIB} MiB")
+    assert tasks.growth() < LIMIT * 5 // 4

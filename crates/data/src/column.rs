@@ -13,7 +13,9 @@ use stepwise_tensor::account::Reservation;
 use twox_hash::XxHash3_64;
 
 /// Rows decoded at once, which bounds what is held twice.
-const ROWS_AT_ONCE: usize = 1024;
+pub(crate) const ROWS_AT_ONCE: usize = 1024;
+/// A long row is charged for in pieces of this many values.
+const VALUES_A_CHARGE: usize = 1 << 16;
 /// The most that one column of a window may take, once it is decoded.
 const MOST_COLUMN_BYTES: usize = 1 << 30;
 
@@ -176,6 +178,9 @@ impl Values {
                 reader.read_records(wanted, Some(&mut definitions), Some(&mut repetitions), &mut decoded)?;
             let (mut values, mut start, last) = (decoded.iter(), self.bytes.len(), row + found as u64);
             for level in 0..levels {
+                if (level + 1).is_multiple_of(VALUES_A_CHARGE) {
+                    self.reserve(self.bytes.len()).map_err(|why| Error::other(format!("row {row} {why}")))?;
+                }
                 let pushed = match definitions.get(level).copied().unwrap_or(present) {
                     defined if defined >= present => {
                         self.push(column, raw(values.next().ok_or_else(too_few)?), is_unsigned)

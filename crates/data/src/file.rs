@@ -1,37 +1,27 @@
 //! One Parquet file: its footer, and some rows of its columns.
 
 use std::hash::Hasher;
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
-use bytes::Bytes;
 use parquet::basic::ConvertedType;
 use parquet::column::reader::get_column_reader;
-use parquet::file::metadata::{
-    ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, RowGroupMetaData,
-};
-use parquet::file::reader::{ChunkReader, Length};
-use parquet::file::serialized_reader::SerializedPageReader;
-use parquet::schema::types::Type;
+use parquet::file::metadata::ParquetMetaDataReader;
+use parquet::schema::types::{SchemaDescPtr, Type};
 use stepwise_graph::ops::{Column, DataFile};
 use stepwise_tensor::account::Reservation;
 use twox_hash::XxHash3_64;
 
 use crate::column::Values;
+use crate::footer::{self, RowGroup};
 use crate::object::{self, Object};
-use crate::pages::FullPages;
+use crate::pages::Pages;
 use crate::watchdog::blocking;
 use crate::{DataError, Result, Roots, roots, schema};
 
 const MAGIC: &[u8] = b"PAR1";
-/// A column's chunk up to this size is fetched at once. Of a larger one, only the pages that are needed are.
-const WHOLE_CHUNK_BYTES: u64 = 1 << 20;
-/// How much of a large chunk is fetched at a time when a page's header is being read.
-const HEADER_BYTES: u64 = 8 << 10;
-/// How many times its length an ordinary footer takes at most while it is decoded, beside its schema.
-const FOOTER_GROWTH: usize = 8;
 /// How many of a folder's files are opened at once, to count their rows.
 const SURVEY_THREADS: usize = 16;
 /// How many of a dataset's files are sampled, to tell them from others that have the same footers.
@@ -44,11 +34,16 @@ const SAMPLED_BYTES: u64 = 64 << 10;
 pub(crate) struct ParquetFile {
     place: String,
     object: Arc<Object>,
-    metadata: ParquetMetaData,
-    footer: u64,
+    footer: Footer,
     rows: u64,
-    /// For the metadata.
-    _memory: Reservation,
+}
+
+struct Footer {
+    schema: SchemaDescPtr,
+    groups: Vec<RowGroup>,
+    /// Of its bytes, and of the file's size.
+    hash: u64,
+    _memory: [Reservation; 2],
 }
 
 /// Finds the Parquet files in a folder or under an S3 prefix, or the one file named, and reads their footers.
@@ -72,7 +67,7 @@ pub fn survey(location: &str) -> Result<(String, Vec<DataFile>)> {
         let (name, place) = (name.clone(), format!("{folder}/{name}"));
         roots.watch(&folder, move |roots| {
             let file = ParquetFile::open(roots, place)?;
-            Ok(DataFile { name, rows: file.rows, footer: file.footer, stamp: Some(file.object.stamp) })
+            Ok(DataFile { name, rows: file.rows, footer: file.footer.hash, stamp: Some(file.object.stamp) })
         })
     };
     let shares: Vec<Vec<_>> = std::thread::scope(|scope| {
@@ -133,16 +128,11 @@ fn unless_outage(object: &Object, place: &str, error: DataError) -> DataError {
 impl ParquetFile {
     fn open(roots: &Roots, place: String) -> Result<Self> {
         let object = Arc::new(roots.open(&place)?);
-        let mut memory = Reservation::default();
-        let (metadata, footer) = guarded(|| read_footer(&object, &mut memory))
+        let footer = guarded(|| read_footer(&object))
             .map_err(|error| unless_outage(&object, &place, DataError::file(&place, error)))?;
-        let mut counts = metadata.row_groups().iter().map(|group| u64::try_from(group.num_rows()).ok());
-        let rows = counts.try_fold(0u64, |rows, count| rows.checked_add(count?));
+        let rows = footer.groups.iter().try_fold(0u64, |rows, group| rows.checked_add(group.rows));
         let rows = rows.ok_or_else(|| DataError::file(&place, "its count of rows is corrupt"))?;
-        let bytes = metadata.memory_size();
-        memory.grow_to(bytes)?;
-        memory.shrink_to(bytes);
-        Ok(Self { place, object, metadata, footer, rows, _memory: memory })
+        Ok(Self { place, object, footer, rows })
     }
 
     fn sample(&self) -> io::Result<u64> {
@@ -150,10 +140,9 @@ impl ParquetFile {
             return Ok(XxHash3_64::oneshot(&self.object.read(0..self.object.bytes)?));
         }
         let mut hasher = XxHash3_64::new();
-        for column in self.metadata.row_groups().iter().take(1).flat_map(RowGroupMetaData::columns) {
-            let (start, bytes) = column.byte_range();
-            let end = start + bytes;
-            hasher.write(&self.object.read(end - bytes.min(SAMPLED_BYTES)..end)?);
+        for chunk in self.footer.groups.iter().take(1).flat_map(|group| &group.chunks) {
+            let Range { start, end } = chunk.bytes;
+            hasher.write(&self.object.read(end - (end - start).min(SAMPLED_BYTES)..end)?);
         }
         Ok(hasher.finish())
     }
@@ -168,7 +157,7 @@ impl ParquetFile {
     ) -> Result<()> {
         let file = Self::open(roots, format!("{folder}/{}", expected.name))?;
         let changed = || DataError::file(&file.place, "it has changed since the graph was built");
-        if (file.rows, file.footer) != (expected.rows, expected.footer)
+        if (file.rows, file.footer.hash) != (expected.rows, expected.footer)
             || expected.stamp.is_some_and(|stamp| stamp != file.object.stamp)
         {
             return Err(changed());
@@ -191,13 +180,13 @@ impl ParquetFile {
 
     fn read_column(&self, column: &Column, rows: Range<u64>, values: &mut Values) -> io::Result<()> {
         let (leaf, mut first) = (self.leaf(&column.name)?, 0);
-        for group in self.metadata.row_groups() {
-            let next = first + group.num_rows() as u64;
+        for group in &self.footer.groups {
+            let next = first + group.rows;
             let wanted = rows.start.max(first)..rows.end.min(next);
             if !wanted.is_empty() {
-                let descriptor = group.column(leaf).column_descr_ptr();
-                let reader =
-                    get_column_reader(descriptor.clone(), Box::new(FullPages(self.pages(group, leaf)?)));
+                let descriptor = self.footer.schema.column(leaf);
+                let pages = Pages::new(self.object.clone(), &group.chunks[leaf], &descriptor)?;
+                let reader = get_column_reader(descriptor.clone(), Box::new(pages));
                 values.decode(column, &descriptor, reader, (wanted.start - first) as usize, wanted)?;
             }
             first = next;
@@ -207,7 +196,7 @@ impl ParquetFile {
 
     /// The one column of plain values at or under this name.
     fn leaf(&self, name: &str) -> io::Result<usize> {
-        let schema = self.metadata.file_metadata().schema_descr();
+        let schema = &self.footer.schema;
         let paths: Vec<String> = schema.columns().iter().map(|leaf| leaf.path().string()).collect();
         let under = format!("{name}.");
         let found: Vec<_> = (0..paths.len()).filter(|&leaf| paths[leaf].starts_with(&under)).collect();
@@ -226,20 +215,6 @@ impl ParquetFile {
                 plain_paths[found[0]]
             ))),
         }
-    }
-
-    fn pages(&self, group: &RowGroupMetaData, leaf: usize) -> io::Result<SerializedPageReader<Chunk>> {
-        let (start, bytes) = group.column(leaf).byte_range();
-        let held =
-            if bytes <= WHOLE_CHUNK_BYTES { self.object.read(start..start + bytes)? } else { Bytes::new() };
-        let chunk = Arc::new(Chunk {
-            object: self.object.clone(),
-            start,
-            held,
-            is_at_header: false,
-            memory: Arc::default(),
-        });
-        Ok(SerializedPageReader::new(chunk, group.column(leaf), group.num_rows() as usize, None)?)
     }
 }
 
@@ -268,84 +243,17 @@ fn plain_paths(field: &Type, path: Option<&str>) -> Vec<String> {
     }
 }
 
-/// The metadata, and a hash of it and of the file's size.
-fn read_footer(object: &Object, memory: &mut Reservation) -> io::Result<(ParquetMetaData, u64)> {
+fn read_footer(object: &Object) -> io::Result<Footer> {
     let end = object.bytes.saturating_sub(8);
     let tail = object.read(end..object.bytes)?;
     let length = tail.split_first_chunk().filter(|(_, magic)| *magic == MAGIC);
     let start = length.and_then(|(length, _)| end.checked_sub(u32::from_le_bytes(*length).into()));
     let start = start.ok_or_else(|| io::Error::other("it is not a Parquet file, or is cut short"))?;
-    let too_large = |error| io::Error::other(format!("its footer is too large, since {error}"));
-    *memory = Reservation::of((end - start) as usize * FOOTER_GROWTH).map_err(too_large)?;
-    let footer = object.read(start..end)?;
-    let _schema = Reservation::of(schema::check(&footer)?).map_err(too_large)?;
-    // With a schema in hand, the decoder passes over any further one, which has not been checked.
-    let options = ParquetMetaDataOptions::new().with_schema(ParquetMetaDataReader::decode_schema(&footer)?);
-    Ok((
-        ParquetMetaDataReader::decode_metadata_with_options(&footer, Some(&options))?,
-        XxHash3_64::oneshot_with_seed(object.bytes, &footer),
-    ))
-}
-
-/// A file, of which the bytes from `start` are already in hand. As a reader, it goes on from there.
-#[derive(Clone)]
-struct Chunk {
-    object: Arc<Object>,
-    start: u64,
-    held: Bytes,
-    /// Whether it is a reader that has not been read from. The decoder takes one for each page's header.
-    is_at_header: bool,
-    /// For the largest page of values so far, and for the dictionary.
-    memory: Arc<Mutex<[Reservation; 2]>>,
-}
-
-impl Chunk {
-    /// Reserves what the page whose header comes next says that it takes.
-    fn reserve_page(&self) -> io::Result<()> {
-        let Some((is_dictionary, bytes)) = schema::page_sizes(&self.held) else { return Ok(()) };
-        let mut memory = self.memory.lock().unwrap_or_else(PoisonError::into_inner);
-        let outcome = memory[usize::from(is_dictionary)].grow_to(bytes);
-        outcome.map_err(|error| io::Error::other(format!("one of its pages is too large, since {error}")))
-    }
-
-    fn held_from(&self, start: u64) -> Bytes {
-        let skipped = start.checked_sub(self.start).filter(|&skipped| skipped <= self.held.len() as u64);
-        skipped.map_or_else(Bytes::new, |skipped| self.held.slice(skipped as usize..))
-    }
-}
-
-impl Length for Chunk {
-    fn len(&self) -> u64 {
-        self.object.bytes
-    }
-}
-
-impl ChunkReader for Chunk {
-    type T = Self;
-
-    fn get_read(&self, start: u64) -> parquet::errors::Result<Self> {
-        Ok(Self { start, held: self.held_from(start), is_at_header: true, ..self.clone() })
-    }
-
-    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
-        match self.held_from(start) {
-            held if held.len() >= length => Ok(held.slice(..length)),
-            _ => Ok(self.object.read(start..start + length as u64)?),
-        }
-    }
-}
-
-impl Read for Chunk {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.held.is_empty() {
-            self.held = self.object.read(self.start..self.object.bytes.min(self.start + HEADER_BYTES))?;
-        }
-        if std::mem::take(&mut self.is_at_header) {
-            self.reserve_page()?;
-        }
-        let count = buffer.len().min(self.held.len());
-        buffer[..count].copy_from_slice(&self.held.split_to(count));
-        self.start += count as u64;
-        Ok(count)
-    }
+    let _text = Reservation::of((end - start) as usize).map_err(footer::too_large)?;
+    let bytes = object.read(start..end)?;
+    let schema_memory = Reservation::of(schema::check(&bytes)?).map_err(footer::too_large)?;
+    let schema = ParquetMetaDataReader::decode_schema(&bytes)?;
+    let (groups, memory) = footer::row_groups(&bytes, schema.num_columns())?;
+    let hash = XxHash3_64::oneshot_with_seed(object.bytes, &bytes);
+    Ok(Footer { schema, groups, hash, _memory: [memory, schema_memory] })
 }

@@ -4,9 +4,12 @@
 //! each decoded on a thread of its own, so asking for a batch never waits. [`Roots`] say what may be read.
 //! A [`TensorRead`] fetches rows of a safetensors file under the same roots, for a warm start.
 
+mod codec;
 mod column;
+mod decoded;
 mod error;
 mod file;
+mod footer;
 mod lane;
 mod object;
 mod order;
@@ -14,6 +17,7 @@ mod pages;
 mod roots;
 mod schema;
 mod tensor_file;
+mod thrift;
 mod watchdog;
 mod window;
 

@@ -1,4 +1,4 @@
-//! Checks the schema in a Parquet footer, and the sizes in a page's header, before the decoder sees them.
+//! Checks the schema in a Parquet footer before the decoder sees it.
 //!
 //! The decoder follows groups by recursion, and gives each column a copy of all the names above it. So a small footer could
 //! overflow its stack, which ends the process, or take any amount of memory. It also reads each field by its number, whatever
@@ -92,16 +92,6 @@ pub(crate) fn check(footer: &[u8]) -> Result<usize> {
         while groups.pop_if(|(left, _)| *left == 0).is_some() {}
     }
     Ok(bytes)
-}
-
-/// Whether a page's header says that it is a dictionary, and the bytes that it says the page has before and after decompression.
-/// Every writer begins with those three fields.
-pub(crate) fn page_sizes(header: &[u8]) -> Option<(bool, usize)> {
-    const DICTIONARY_PAGE: u64 = 2;
-    let mut reader = Reader(header);
-    let mut next =
-        |id| (reader.field(id - 1).ok()? == Some((id, Wire::I32))).then(|| reader.unsigned().ok())?;
-    Some((next(1)? == DICTIONARY_PAGE, (next(2)? + next(3)?) as usize))
 }
 
 fn corrupt() -> Error {

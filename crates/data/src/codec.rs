@@ -1,0 +1,72 @@
+//! Decompresses a page into the room that its header asks for, and no further.
+
+use std::io::{Error, Read, Result};
+
+use crate::thrift::Input;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Codec {
+    Snappy,
+    Gzip,
+    /// Writers have meant three layouts by this.
+    Lz4,
+    Zstandard,
+    RawLz4,
+}
+
+impl Codec {
+    /// The one that has this number in a footer, unless that is for pages that are not compressed.
+    pub fn of(number: u8) -> Result<Option<Self>> {
+        let unreadable = |name| Error::other(format!("it is compressed with {name}, which cannot be read"));
+        Ok(Some(match number {
+            0 => return Ok(None),
+            1 => Self::Snappy,
+            2 => Self::Gzip,
+            3 => return Err(unreadable("LZO")),
+            4 => return Err(unreadable("brotli")),
+            5 => Self::Lz4,
+            6 => Self::Zstandard,
+            7 => Self::RawLz4,
+            _ => return Err(unreadable("an unknown codec")),
+        }))
+    }
+
+    /// Fills all of `out`, which must be just large enough.
+    pub fn decompress(self, packed: &[u8], out: &mut [u8]) -> Result<()> {
+        let length = match self {
+            Self::Snappy => snap::raw::Decoder::new().decompress(packed, out)?,
+            Self::Gzip => return fill(flate2::bufread::MultiGzDecoder::new(packed), out),
+            Self::Lz4 => {
+                return hadoop_lz4(packed, out)
+                    .or_else(|_| fill(lz4_flex::frame::FrameDecoder::new(packed), out))
+                    .or_else(|_| Self::RawLz4.decompress(packed, out));
+            }
+            Self::Zstandard => zstd::bulk::decompress_to_buffer(packed, out)?,
+            Self::RawLz4 => lz4_flex::block::decompress_into(packed, out).map_err(Error::other)?,
+        };
+        if length == out.len() { Ok(()) } else { Err(wrong_size()) }
+    }
+}
+
+fn wrong_size() -> Error {
+    Error::other("one of its pages is not the size that it says")
+}
+
+fn fill(mut stream: impl Read, out: &mut [u8]) -> Result<()> {
+    stream.read_exact(out)?;
+    // This also comes to the stream's checksum.
+    if stream.read(&mut [0])? == 0 { Ok(()) } else { Err(wrong_size()) }
+}
+
+/// Blocks that each begin with their sizes after and before decompression.
+fn hadoop_lz4(packed: &[u8], mut out: &mut [u8]) -> Result<()> {
+    let mut input = Input(packed);
+    while !input.0.is_empty() {
+        let mut size =
+            || input.bytes(4).map(|bytes| bytes.iter().fold(0, |size, &byte| size << 8 | u64::from(byte)));
+        let (length, packed_length) = (size()?, size()?);
+        let block = out.split_off_mut(..length as usize).ok_or_else(wrong_size)?;
+        Codec::RawLz4.decompress(input.bytes(packed_length)?, block)?;
+    }
+    if out.is_empty() { Ok(()) } else { Err(wrong_size()) }
+}
