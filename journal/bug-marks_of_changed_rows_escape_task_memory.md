@@ -4,7 +4,12 @@
 
 **Cause.** A shard keeps up to six bitmaps of its rows, and a save makes three more. That is about a byte a row, which matters only if rows are narrow.
 
-**Still open.** Counting the bitmaps as old versions was considered and not done: they never shrink, so a job that runs today would fail for good after
-its third save. They must be counted when a shard is placed, which moves shards that existing workspaces hold, or be stored sparsely.
+**Fix.** In a shard of over 4,096 rows, rows narrower than 8 bytes share a mark, so each stands for 8 bytes or more. A mark only ever meant that a row
+may have changed. All of a shard's bitmaps then take about an eighth of it at most, however it is written. They are bounded and not charged: they never
+shrink, so charging them would fail a job for good after its third save, and its neighbours with it.
 
-**Test.** `test_the_marks_of_a_shards_changed_rows_are_counted`, in `tests/cluster/test_memory_accounts.py`, is expected to fail.
+**Test.** `test_the_marks_of_a_shards_changed_rows_are_counted` and `test_narrow_rows_that_share_their_marks_are_saved_cut_and_moved_exactly`, in
+`tests/cluster/test_memory_accounts.py`, and the property test in `crates/shard/src/changes.rs`.
+
+**Cost.** A save or a copy of such a shard also takes the neighbours of each changed row: one for rows of 4 bytes, and seven for booleans. The marks
+that go with a copy have changed in the protocol.

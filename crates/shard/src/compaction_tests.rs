@@ -23,7 +23,8 @@ struct Saved {
 impl Saved {
     fn new(rows: usize, width: usize) -> Self {
         let value = Tensor::zeros(DType::I64, &[rows, width]).unwrap();
-        let shard = Shard::loaded(0, value, Version::default(), Bitmap::new(rows));
+        let written = Bitmap::new(rows, value.row_bytes());
+        let shard = Shard::loaded(0, value, Version::default(), written);
         Self { shard, rows, width, layers: Layers::default(), store: BTreeMap::new() }
     }
 

@@ -92,7 +92,7 @@ fn restore_point_limit(shard_bytes: usize) -> usize {
 impl Shard {
     /// A shard that holds only `version`, of which any row may differ from the variable's first value.
     pub fn new(first_row: usize, value: Tensor, version: Version) -> Self {
-        let mut written = Bitmap::new(value.rows());
+        let mut written = Bitmap::new(value.rows(), value.row_bytes());
         written.set_all();
         Self::loaded(first_row, value, version, written)
     }
@@ -389,7 +389,7 @@ impl Shard {
         if watermark.saving.iter().any(|pin| snapshot.tickets.contains(pin)) {
             // A standby is never asked to save, but may take over, and should then know what has changed since.
             self.changes.cut(before, || {
-                let mut later = Bitmap::new(self.value.rows());
+                let mut later = Bitmap::new(self.value.rows(), self.value.row_bytes());
                 self.writes.iter().flat_map(|write| &write.overwritten).for_each(|it| it.mark(&mut later));
                 later
             });
@@ -403,7 +403,7 @@ impl Shard {
     pub fn begin_save(&mut self, version: Version, order: &SaveOrder) -> Option<Selection> {
         let (newer, snapshot) = self.past(version)?;
         // Writes after `version` belong to the next save as well.
-        let mut later = Bitmap::new(self.value.rows());
+        let mut later = self.changes.blank();
         self.overwritten_since(newer).for_each(|overwritten| overwritten.mark(&mut later));
         snapshot.inspect(|snapshot| snapshot.mark(&mut later));
         self.changes.cut(version, || later);

@@ -14,6 +14,8 @@ use super::changes::{Bitmap, Changes};
 #[derive(Clone)]
 pub struct Marks {
     rows: usize,
+    /// The bytes of one row.
+    width: usize,
     since: Version,
     /// At least the rows written after `since`.
     changed: Bitmap,
@@ -25,7 +27,7 @@ impl Marks {
     /// The marks on some of these rows, counted from the first.
     #[must_use]
     pub fn slice(&self, rows: Range<usize>) -> Self {
-        let mut slice = Self::empty(rows.len(), self.since);
+        let mut slice = Self::empty(rows.len(), self.width, self.since);
         slice.copy_from(self, rows, 0);
         slice
     }
@@ -33,7 +35,8 @@ impl Marks {
     /// The marks on runs of rows that follow each other.
     pub fn join(runs: &[Self]) -> Self {
         let since = runs.iter().map(|run| run.since).max().unwrap_or_default();
-        let (mut joined, mut start) = (Self::empty(runs.iter().map(|run| run.rows).sum(), since), 0);
+        let width = runs.first().map_or(0, |run| run.width);
+        let (mut joined, mut start) = (Self::empty(runs.iter().map(|run| run.rows).sum(), width, since), 0);
         for run in runs {
             joined.copy_from(run, 0..run.rows, start);
             start += run.rows;
@@ -43,23 +46,26 @@ impl Marks {
 
     /// What [`Self::from_tensor`] needs to make them again.
     pub fn to_tensor(&self) -> Result<(Version, Tensor)> {
-        let words = self.changed.words(self.rows).chain(self.written.words(self.rows));
+        let words = self.changed.words().chain(self.written.words());
         let words: Vec<_> = words.map(|word| word as i64).collect();
         Ok((self.since, Tensor::from_slice(&[words.len()], &words)?))
     }
 
-    /// The marks on this many rows.
-    pub fn from_tensor(rows: usize, since: Version, tensor: &Tensor) -> Result<Self> {
-        if (tensor.dtype(), tensor.shape()) != (DType::I64, &[2 * rows.div_ceil(64)][..]) {
+    /// The marks on the rows of `value`.
+    pub fn from_tensor(value: &Tensor, since: Version, tensor: &Tensor) -> Result<Self> {
+        let empty = Self::empty(value.rows(), value.row_bytes(), since);
+        let count = empty.changed.words().count();
+        if (tensor.dtype(), tensor.shape()) != (DType::I64, &[2 * count][..]) {
             return Err(TensorError::Mismatch("the marks are not of this shard".into()));
         }
-        let (changed, written) = tensor.values::<i64>().split_at(rows.div_ceil(64));
-        let bitmap = |words: &[i64]| Bitmap::from_words(words.iter().map(|&word| word as u64).collect());
-        Ok(Self { rows, since, changed: bitmap(changed), written: bitmap(written) })
+        let (changed, written) = tensor.values::<i64>().split_at(count);
+        let bitmap =
+            |words: &[i64]| empty.changed.with_words(words.iter().map(|&word| word as u64).collect());
+        Ok(Self { changed: bitmap(changed), written: bitmap(written), ..empty })
     }
 
-    fn empty(rows: usize, since: Version) -> Self {
-        Self { rows, since, changed: Bitmap::new(rows), written: Bitmap::new(rows) }
+    fn empty(rows: usize, width: usize, since: Version) -> Self {
+        Self { rows, width, since, changed: Bitmap::new(rows, width), written: Bitmap::new(rows, width) }
     }
 
     fn copy_from(&mut self, other: &Self, rows: Range<usize>, start: usize) {
@@ -74,13 +80,19 @@ impl Shard {
     /// The marks on its rows.
     pub fn marks(&self) -> Marks {
         let (since, changed) = self.changes.since_last_checkpoint();
-        Marks { rows: self.value.rows(), since, changed, written: self.changes.written() }
+        Marks {
+            rows: self.value.rows(),
+            width: self.value.row_bytes(),
+            since,
+            changed,
+            written: self.changes.written(),
+        }
     }
 
     /// A shard that holds only `version`, made from the rows of others that had these marks.
     pub fn with_marks(first_row: usize, value: Tensor, version: Version, marks: Marks) -> Self {
         assert_eq!(marks.rows, value.rows(), "the marks are of these rows");
-        let mut shard = Self::loaded(first_row, value, version, Bitmap::new(0));
+        let mut shard = Self::loaded(first_row, value, version, Bitmap::default());
         shard.changes = Changes::resumed(marks.since, marks.changed, marks.written);
         shard
     }

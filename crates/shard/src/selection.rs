@@ -74,7 +74,7 @@ impl Selection {
         }
         merge_neighbours(&mut rewritten);
 
-        let mut listed = changed.unwrap_or_else(|| Bitmap::new(rows.len()));
+        let mut listed = changed.unwrap_or_else(|| written.cleared());
         for range in rewritten.iter().filter(|range| !range.is_dense) {
             listed.include_range(written, own(&range.rows));
         }

@@ -34,7 +34,7 @@ pub struct RowBatch {
 impl Shard {
     /// Starts a stream to a receiver that has the committed version `base`, or nothing. Any other stream ends.
     pub fn open_stream(&mut self, stream: StreamId, base: Option<Version>) {
-        let mut rows = Bitmap::new(self.value.rows());
+        let mut rows = self.changes.blank();
         match base.and_then(|base| self.changes.since(base)) {
             Some(changed) => {
                 Probe::CopyCaughtUpOnChangedRows.hit();
@@ -54,7 +54,7 @@ impl Shard {
     pub fn take_unsent(&mut self, stream: StreamId, start: usize, bytes: usize) -> Option<Result<RowBatch>> {
         let unsent = self.unsent.as_mut().filter(|unsent| unsent.stream == stream)?;
         let most = bytes.div_ceil(self.value.row_bytes() + size_of::<i64>());
-        let (rows, next) = unsent.rows.take(start..self.value.rows(), most);
+        let (rows, next) = unsent.rows.take(start, most);
         let exact =
             (next.is_none() && unsent.rows.is_clear() && !self.is_partly_written).then_some(self.head);
         let is_of_first_pass = unsent.is_in_first_pass;

@@ -72,7 +72,7 @@ impl Load {
         let (arrived, failed) = Default::default();
         Ok(Self {
             total_bytes: to_fill.chain(to_read).sum(),
-            written: Bitmap::new(recipe.rows.len()),
+            written: Bitmap::new(recipe.rows.len(), value.row_bytes()),
             recipe,
             value,
             unfilled,
@@ -146,7 +146,7 @@ impl Load {
         }
         self.check_coverage()?;
         let value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));
-        let written = std::mem::replace(&mut self.written, Bitmap::new(0));
+        let written = std::mem::take(&mut self.written);
         Poll::Ready(Ok(Shard::loaded(self.recipe.rows.start, value, version, written)))
     }
 

@@ -133,7 +133,7 @@ impl Incoming {
     fn marks(&self, since: Version, tensors: &[Tensor]) -> Result<Marks, TensorError> {
         let marks =
             tensors.get(2).ok_or_else(|| TensorError::Mismatch("the last piece has no marks".into()))?;
-        Marks::from_tensor(self.value.rows(), since, marks)
+        Marks::from_tensor(&self.value, since, marks)
     }
 
     fn lay(&mut self, tensors: &[Tensor]) -> Result<(), TensorError> {
