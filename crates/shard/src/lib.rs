@@ -163,16 +163,21 @@ impl Shard {
 
     /// Reserves what its snapshots will take once a write of so many listed `rows`, which makes `version`, is folded.
     ///
-    /// Rule: each snapshot copies the rows that a write replaces, and a fold cannot be refused. So the write is.
+    /// Rule: each snapshot copies the rows that a write replaces, so a write is neither staged nor folded without room for that.
     #[inline]
     pub fn reserve_for_snapshots(&mut self, version: Version, rows: impl FnOnce() -> usize) -> Result<()> {
         if self.snapshots.len() <= UNRESERVED_SNAPSHOTS {
             return Ok(());
         }
         let (rows, snapshots) = (rows(), self.snapshots.iter().skip(UNRESERVED_SNAPSHOTS));
-        if rows > 0 {
-            let bytes = snapshots.map(|kept| kept.most_growth(rows, self.value.rows())).sum();
-            self.snapshot_room.push_back((version, Reservation::of(bytes)?));
+        if rows == 0 {
+            return Ok(());
+        }
+        let needed: usize = snapshots.map(|kept| kept.most_growth(rows, self.value.rows())).sum();
+        let own = self.snapshot_room.iter().filter(|(other, _)| *other == version);
+        let reserved = own.map(|(_, room)| room.bytes()).sum();
+        if needed > reserved {
+            self.snapshot_room.push_back((version, Reservation::of(needed - reserved)?));
         }
         Ok(())
     }
@@ -343,6 +348,9 @@ impl Shard {
     }
 
     /// Does as much of a [fold](Self::fold) as `budget` pays for, in bytes to be moved. False if any is left to do.
+    ///
+    /// It stops at a write whose copies the thread's account has no room for. The pinned versions share that write until a later
+    /// watermark finds room, or fewer pins.
     #[must_use]
     pub fn fold_within(&mut self, watermark: &Watermark, budget: &mut usize) -> bool {
         while self.writes.len() > usize::from(self.is_partly_written)
@@ -350,6 +358,12 @@ impl Shard {
         {
             if !std::mem::replace(&mut self.is_partly_folded, true) {
                 self.begin_fold(watermark);
+            }
+            if !self.has_room_to_fold() {
+                self.release_snapshots(watermark);
+                if !self.has_room_to_fold() {
+                    break;
+                }
             }
             while let Some(overwritten) = self.writes[0].overwritten.pop_front_if(|_| *budget > 0) {
                 *budget = budget.saturating_sub(overwritten.cost());
@@ -361,7 +375,24 @@ impl Shard {
             }
             self.is_partly_folded = false;
         }
-        self.snapshot_room.retain(|(version, _)| !watermark.has_passed(version.ticket));
+        let waiting = self.writes.front().filter(|_| self.is_partly_folded).map(|write| write.after);
+        self.snapshot_room.retain(|(version, _)| {
+            !watermark.has_passed(version.ticket) || waiting.is_some_and(|first| *version >= first)
+        });
+        self.release_snapshots(watermark);
+        true
+    }
+
+    /// Reserves room for the oldest write in the snapshots that were made after it was staged.
+    fn has_room_to_fold(&mut self) -> bool {
+        self.snapshots.len() <= UNRESERVED_SNAPSHOTS || {
+            let rows = self.writes[0].overwritten.iter().map(Overwritten::listed_rows).sum();
+            self.reserve_for_snapshots(self.writes[0].after, || rows).is_ok()
+        }
+    }
+
+    /// Forgets the snapshots, and the parts of one, that are no longer needed.
+    fn release_snapshots(&mut self, watermark: &Watermark) {
         let limit = restore_point_limit(self.value.bytes().len());
         // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
         self.snapshots.retain_mut(|kept| {
@@ -379,7 +410,6 @@ impl Shard {
         {
             snapshot.forget_before(rows);
         }
-        true
     }
 
     /// Starts a snapshot of the version before the oldest write, if that is still wanted.

@@ -1,7 +1,10 @@
 //! A shard against a model that simply keeps a copy of every version.
 
+use std::sync::Arc;
+
 use proptest::prelude::*;
 use stepwise_protocol::{Epoch, Rewrite, StreamId, Ticket};
+use stepwise_tensor::account::{Account, charging};
 
 use super::*;
 
@@ -427,25 +430,51 @@ fn a_rollback_past_any_slice_of_a_spilled_write_loads_the_shard() {
     }
 }
 
+/// An account that admits nothing above a size.
+struct Tight(usize);
+
+impl Account for Tight {
+    fn admit(&self, bytes: usize) -> Result<()> {
+        if bytes <= self.0 { Ok(()) } else { Err(TensorError::TooLarge(bytes)) }
+    }
+
+    fn charge(&self, _: usize) {}
+
+    fn refund(&self, _: usize) {}
+}
+
 #[test]
-#[should_panic(expected = "known issue: pins_behind_a_staged_write_escape_task_memory")]
 fn a_write_has_room_for_the_versions_that_are_pinned_after_it_is_staged() {
     const LENGTH: usize = 1 << 14;
     const PINS: u64 = 16;
-    let mut shard = Shard::new(FIRST, vector(&vec![0; LENGTH]), Version::default());
-    for ticket in 1..=PINS {
-        let (version, count) = (
-            Version { ticket: Ticket(ticket), ..Version::default() },
-            if ticket < PINS { 1 } else { LENGTH },
-        );
-        shard.reserve_for_snapshots(version, || count).unwrap();
-        shard
-            .stage(version, &[UpdateKind::ScatterAdd], &mut [ids(0..count), vector(&vec![1; count])])
-            .unwrap();
+    let version = |ticket| Version { ticket: Ticket(ticket), ..Version::default() };
+    let watermark = |pins| Watermark {
+        committed: Ticket(PINS),
+        pins: (0..pins).map(Ticket).collect(),
+        ..Watermark::default()
+    };
+    for (later_pins, later_room) in [(PINS, usize::MAX), (2, 0), (0, 0)] {
+        let mut shard = Shard::new(FIRST, vector(&vec![0; LENGTH]), Version::default());
+        for ticket in 1..=PINS {
+            let count = if ticket < PINS { 1 } else { LENGTH };
+            shard.reserve_for_snapshots(version(ticket), || count).unwrap();
+            let mut inputs = [ids(0..count), vector(&vec![1; count])];
+            shard.stage(version(ticket), &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
+        }
+        let room = 4 * shard.value().bytes().len();
+        let fold = |shard: &mut Shard, pins, room| {
+            let charging = charging(Arc::new(Tight(room)));
+            assert!(shard.fold_within(&watermark(pins), &mut { usize::MAX }));
+            drop(charging);
+            for ticket in 0..pins {
+                let expected = [&[ticket as i64][..], &[0; LENGTH - 1]].concat();
+                assert_eq!(shard.read(version(ticket)), Some(vector(&expected)));
+            }
+        };
+        fold(&mut shard, PINS, room);
+        assert!(shard.past_bytes().0 < room);
+        fold(&mut shard, later_pins, later_room);
+        assert!(shard.writes.is_empty() && shard.snapshot_room.is_empty());
+        assert_eq!(shard.snapshots.len() as u64, later_pins);
     }
-    let has_reserved = !shard.snapshot_room.is_empty();
-    let pins = (0..PINS).map(Ticket).collect();
-    shard.fold(&Watermark { committed: Ticket(PINS), pins, ..Watermark::default() });
-    let is_small = shard.past_bytes().0 < 4 * shard.value().bytes().len();
-    assert!(has_reserved || is_small, "known issue: pins_behind_a_staged_write_escape_task_memory");
 }

@@ -111,6 +111,11 @@ impl Reservation {
         self.add(bytes.saturating_add(bytes / 8) - self.bytes)
     }
 
+    /// What it covers.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Gives back all but `bytes`.
     pub fn shrink_to(&mut self, bytes: usize) {
         let spare = self.bytes.saturating_sub(bytes);

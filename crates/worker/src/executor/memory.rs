@@ -63,6 +63,8 @@ struct Budget {
     taken: AtomicUsize,
     /// What all steps hold.
     used: AtomicUsize,
+    /// Whether a fold has made copies that the last measurement lacks.
+    is_stale: AtomicBool,
     holders: Mutex<Vec<Weak<Holder>>>,
 }
 
@@ -86,6 +88,9 @@ struct Writes {
     disk: Arc<Disk>,
 }
 
+/// The room for the copies that one user's pinned versions take of a committed write. A fold that is refused it waits, and no step fails.
+struct Folds(Arc<Holder>);
+
 /// What one user's writes have spilled.
 struct Disk {
     bytes: AtomicUsize,
@@ -96,8 +101,8 @@ struct Disk {
 
 impl Memory {
     pub fn new(limit: usize) -> Self {
-        let (taken, used, holders) = Default::default();
-        let budget = Budget { limit, taken, used, holders };
+        let (taken, used, is_stale, holders) = Default::default();
+        let budget = Budget { limit, taken, used, is_stale, holders };
         let (owners, programs, buffers) = Default::default();
         Self { budget: Arc::new(budget), owners, programs, buffers, measured: 0..0 }
     }
@@ -134,9 +139,10 @@ impl Memory {
     /// Works out how much room the shards and programs leave, if that is due. If there is none, the shards give up what they keep
     /// only to be quick. If there is little, they spill the old rows that are pinned.
     pub fn measure(&mut self, shards: &mut Shards, now: i64) {
-        if self.measured.contains(&now) {
+        if self.measured.contains(&now) && !self.budget.is_stale.load(Relaxed) {
             return;
         }
+        self.budget.is_stale.store(false, Relaxed);
         let mut old = self.count(shards);
         // One slice each time keeps ahead of most jobs. Steps wait for more only if they would otherwise fail.
         while !self.budget.has_room_for(old / PINNED_PER_FREE) && self.spill_some(shards) {
@@ -245,6 +251,11 @@ impl Holder {
         charging(account)
     }
 
+    /// Charges what the thread reserves to this user's folds.
+    pub fn charging_folds(self: &Arc<Self>) -> Charging {
+        charging(Arc::new(Folds(self.clone())))
+    }
+
     /// Counts tensors that another process has sent.
     pub fn receive(self: &Arc<Self>, tensors: &[Tensor]) {
         let account: Arc<dyn Account> = self.clone();
@@ -304,6 +315,24 @@ impl Account for Holder {
     }
 }
 
+impl Account for Folds {
+    fn admit(&self, bytes: usize) -> Result<()> {
+        ensure!(self.0.budget.has_room_for(bytes), "there is no room for the copies of a write");
+        Ok(())
+    }
+
+    fn charge(&self, bytes: usize) {
+        self.0.charge(bytes);
+    }
+
+    /// The copies have been made by then, so the room stays taken until they are measured.
+    fn refund(&self, bytes: usize) {
+        self.0.refund(bytes);
+        self.0.budget.taken.fetch_add(bytes, Relaxed);
+        self.0.budget.is_stale.store(true, Relaxed);
+    }
+}
+
 impl Account for Writes {
     fn admit(&self, _: usize) -> Result<()> {
         Ok(())
@@ -358,6 +387,7 @@ impl Account for Disk {
 #[cfg(test)]
 mod tests {
     use stepwise_tensor::DType;
+    use stepwise_tensor::account::Reservation;
 
     use super::*;
 
@@ -379,6 +409,19 @@ mod tests {
         assert!(make(&modest, 15).is_err(), "it would then hold the most itself");
         drop(hoard);
         assert!(memory.culprit().is_none() && make(&modest, 15).is_ok());
+    }
+
+    #[test]
+    fn the_room_that_one_fold_has_used_is_not_given_to_the_next_before_it_is_measured() {
+        let mut memory = Memory::new(16 << 20);
+        let holder = memory.budget.holder(1);
+        let _charging = holder.charging_folds();
+        memory.measure(&mut Shards::default(), 0);
+        assert!(Reservation::of(10 << 20).is_ok());
+        assert!(Reservation::of(10 << 20).is_err());
+        assert!(!holder.was_refused.load(Relaxed));
+        memory.measure(&mut Shards::default(), 1);
+        assert!(Reservation::of(10 << 20).is_ok());
     }
 
     #[test]

@@ -194,8 +194,8 @@ impl Executor {
     }
 
     /// Charges the old versions that a workspace's shards now make to its owner, until the result is dropped.
-    pub fn charging_shards_of(&self, workspace: WorkspaceId) -> Option<Charging> {
-        Some(self.memory.as_ref()?.owner_of(workspace)?.charging_writes(&[]))
+    pub fn charging_folds_of(&self, workspace: WorkspaceId) -> Option<Charging> {
+        Some(self.memory.as_ref()?.owner_of(workspace)?.charging_folds())
     }
 
     /// The time by that clock.

@@ -419,7 +419,7 @@ impl Task {
 
     /// False if there is more to fold than one turn should take.
     fn fold(&mut self, workspace: WorkspaceId, watermark: &Watermark) -> bool {
-        let _charging = self.executor.charging_shards_of(workspace);
+        let _charging = self.executor.charging_folds_of(workspace);
         let first = (workspace, ShardId { variable: VariableId(0), index: 0 });
         let mut own = self.shards.range_mut(first..).take_while(|((owner, _), _)| *owner == workspace);
         let mut budget = self.executor.thresholds().old_rows_budget;
