@@ -4,9 +4,7 @@
 raises `StepFailed` every time.
 
 **Cause.** The memory check leaves out tensors whose size varies, so [showing the planner less of a
-task](bug-plan_passes_the_memory_check_and_never_runs.md) does not move them.
-
-A tensor that was larger than the whole task was not even reported as a shortage.
+task](bug-plan_passes_the_memory_check_and_never_runs.md) does not move them. A tensor that was larger than the whole task was not even reported as a shortage.
 
 **Fix.** A batch that runs short by itself gets a plan of its own (`plans/oversize`), for which tasks with no more free memory than that one are a last
 resort. It moves up in this way at most eight times. Other batches keep the usual plan, and no later plan learns from this one. A batch that fits

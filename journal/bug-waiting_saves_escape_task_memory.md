@@ -8,7 +8,7 @@ write is folded, which is after it has committed and cannot be refused.
 
 **Fix.** A block has its own marks, and is made when it first keeps a row. `Snapshot::bytes` counts the table, the blocks and whole chunks. A write
 first reserves what each snapshot beyond the first two may need for it, and is refused if that has no room. A version that is pinned but
-not yet folded is not a snapshot, so it is counted only afterwards. The shard's own marks are [another matter](bug-marks_of_changed_rows_escape_task_memory.md).
+not yet folded is not a snapshot, so [its fold reserves for it](bug-pins_behind_a_staged_write_escape_task_memory.md). The shard's own marks are [another matter](bug-marks_of_changed_rows_escape_task_memory.md).
 
 **Test.** `test_a_pinned_version_takes_memory_for_the_rows_that_it_keeps` and `test_a_write_is_charged_for_the_copy_that_each_pinned_version_takes`,
 in `tests/cluster/test_memory_accounts.py`.

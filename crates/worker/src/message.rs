@@ -78,6 +78,8 @@ pub enum FromTask {
     Saving(ChoreId, SaveProgress),
     /// A chore's outcome.
     Chore(ChoreId, Result<ChoreOutput, ChoreError>),
+    /// The one tensor that answers a read. It is lent, so the task knows when its agent has sent it on.
+    Rows(ChoreId, Vec<Tensor>),
     /// For the task at the other end of a stream.
     Stream(TaskId, StreamMessage),
 }
@@ -163,4 +165,4 @@ macro_rules! carry_transfers {
         }
     )*};
 }
-carry_transfers!(ToTask, FromTask, PeerMessage | EchoRequest | Fragment);
+carry_transfers!(ToTask, FromTask | Rows, PeerMessage | EchoRequest | Fragment);

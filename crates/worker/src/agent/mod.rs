@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::NodeId;
 use stepwise_program::{MachineId, Place, TaskId};
-use stepwise_protocol::control::{Command, Host, NewEpoch, Report, RoundTrip, Welcome};
+use stepwise_protocol::control::{
+    ChoreError, ChoreOutput, Command, Host, NewEpoch, Report, RoundTrip, Welcome,
+};
 use stepwise_protocol::step::Failure;
 use stepwise_protocol::{ChangeCount, ClusterId, Incarnation, PlanId, StepKey, Term, TraceId, WorkspaceId};
 
@@ -325,6 +327,9 @@ impl Agent {
             FromTask::Loading(chore, thousandths) => Report::Loading(chore, thousandths),
             FromTask::Saving(chore, progress) => Report::Saving(chore, progress),
             FromTask::Chore(chore, outcome) => Report::Chore(chore, outcome),
+            FromTask::Rows(chore, mut rows) => {
+                Report::Chore(chore, rows.pop().map(ChoreOutput::Rows).ok_or(ChoreError::Gone))
+            }
             FromTask::Holding(workspace, epoch, missing) => {
                 Report::Holding { task: index, incarnation: task.incarnation, workspace, epoch, missing }
             }

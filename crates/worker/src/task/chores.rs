@@ -8,16 +8,15 @@ use stepwise_data::TensorRows;
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, SaveOrder, ShardAssignment};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{ChoreId, Epoch, Part, Piece, Rows, ShardId, Version, WorkspaceId};
-use stepwise_shard::Shard;
-use stepwise_tensor::{Tensor, TensorError};
+use stepwise_protocol::{ChoreId, Epoch, Part, Piece, ShardId, Version, WorkspaceId};
+use stepwise_tensor::TensorError;
 
 use super::TaskOutput;
 use super::import::Import;
 use super::load::Load;
 use super::save::Save;
+use crate::FromTask;
 use crate::executor::Shards;
-use crate::{FromTask, Thresholds};
 
 /// How much of a shard one slice of a chore copies: about a tenth of a millisecond's worth.
 pub(super) const SLICE_BYTES: usize = 256 << 10;
@@ -148,17 +147,9 @@ impl Job {
     }
 }
 
-struct SlowRead {
-    chore: ChoreId,
-    shard: (WorkspaceId, ShardId),
-    version: Version,
-    rows: Rows,
-}
-
 #[derive(Default)]
 pub(super) struct Chores {
     jobs: VecDeque<Job>,
-    slow_reads: VecDeque<SlowRead>,
     last_job: u64,
     resets: u64,
     /// Each shard's last finished save, in case the leader that was told of it has gone: its folder, version and output.
@@ -180,19 +171,6 @@ fn answer(chores: &[ChoreId], outcome: &Result<ChoreOutput, ChoreError>, outputs
     outputs.extend(chores.iter().map(|&chore| TaskOutput::Agent(FromTask::Chore(chore, outcome.clone()))));
 }
 
-fn read(shard: Option<&Shard>, version: Version, rows: Rows) -> Result<ChoreOutput, ChoreError> {
-    let shard = shard.ok_or(ChoreError::Gone)?;
-    match rows {
-        Rows::Listed(ids) => shard.read_rows(version, &ids).ok_or(ChoreError::Gone)?.map_err(invalid),
-        Rows::Range(range) => {
-            let shape = [&[range.len()], shard.value().row_shape()].concat();
-            let mut rows = Tensor::scratch(shard.value().dtype(), &shape).map_err(invalid)?;
-            shard.copy_range(version, range, rows.bytes_mut()).map(|()| rows).ok_or(ChoreError::Gone)
-        }
-    }
-    .map(ChoreOutput::Rows)
-}
-
 impl Chores {
     pub(super) fn limit_memory(&mut self, memory_bytes: usize) {
         self.most_buffer_bytes = Some(LEAST_SAVE_BUFFER_BYTES.max(memory_bytes / SAVE_BUFFERS_SHARE));
@@ -210,27 +188,13 @@ impl Chores {
         })
     }
 
-    pub(super) fn begin(
-        &mut self,
-        order: ChoreOrder,
-        shards: &mut Shards,
-        thresholds: &Thresholds,
-        outputs: &mut Vec<TaskOutput>,
-    ) {
+    pub(super) fn begin(&mut self, order: ChoreOrder, shards: &mut Shards, outputs: &mut Vec<TaskOutput>) {
         let ChoreOrder { id, workspace, tenant, priority, shard, version, chore, .. } = order;
         let key = (workspace, shard);
         let work = match chore {
-            Chore::Copy(_) | Chore::CloseStream(_) | Chore::ShareStore(_) => {
+            Chore::Copy(_) | Chore::CloseStream(_) | Chore::ShareStore(_) | Chore::Read(_) => {
                 unreachable!("it needs no queue")
             }
-            Chore::Read(rows)
-                if shards
-                    .get(&key)
-                    .is_some_and(|it| it.rows_written_since(version) > thresholds.quick_read_rows) =>
-            {
-                return self.slow_reads.push_back(SlowRead { chore: id, shard: key, version, rows });
-            }
-            Chore::Read(rows) => return answer(&[id], &read(shards.get(&key), version, rows), outputs),
             Chore::Verify(part) => {
                 let request = PartId::Verification { chore: id, resets: self.resets };
                 let bytes = part.bytes as usize;
@@ -367,13 +331,12 @@ impl Chores {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.jobs.is_empty() && self.slow_reads.is_empty() && self.successors.is_empty()
+        self.jobs.is_empty() && self.successors.is_empty()
     }
 
     /// The leader is gone. The next will most likely want the same loads and saves.
     pub(super) fn reset(&mut self) {
         self.resets += 1;
-        self.slow_reads.clear();
         self.jobs.retain(Job::is_resumable);
         self.jobs.iter_mut().for_each(|job| job.chores.clear());
     }
@@ -453,18 +416,6 @@ impl Chores {
 
     pub(super) fn is_ready(&self) -> bool {
         self.first_ready().is_some()
-    }
-
-    pub(super) fn has_slow_reads(&self) -> bool {
-        !self.slow_reads.is_empty()
-    }
-
-    pub(super) fn answer_slow_read(&mut self, shards: &Shards, outputs: &mut Vec<TaskOutput>) {
-        if let Some(SlowRead { chore, shard, version, rows }) = self.slow_reads.pop_front() {
-            answer(&[chore], &read(shards.get(&shard), version, rows), outputs);
-            // Other workspaces' reads go next.
-            self.slow_reads.make_contiguous().sort_by_key(|other| other.shard.0 == shard.0);
-        }
     }
 
     /// `None` if there is a load.

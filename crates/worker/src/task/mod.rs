@@ -4,6 +4,7 @@ mod chores;
 mod import;
 mod lagging;
 mod load;
+mod reads;
 mod resplit;
 mod save;
 mod stream;
@@ -25,6 +26,7 @@ use stepwise_tensor::account::Charging;
 use self::chores::Chores;
 pub use self::chores::PartId;
 use self::lagging::LaggingCopies;
+use self::reads::Reads;
 use self::stream::Streams;
 use self::uploads::{Finished, UploadReads};
 use crate::executor::{BatchId, BatchRequest, Clock, Event, Executor, Shards, Spawner};
@@ -85,6 +87,7 @@ pub struct Task {
     executor: Executor,
     shards: Shards,
     chores: Chores,
+    reads: Reads,
     streams: Streams,
     uploads: UploadReads,
     store: Option<StoreId>,
@@ -116,6 +119,7 @@ impl Task {
         self.executor.isolate_users(memory_bytes, spawner);
         self.uploads.limit_memory(memory_bytes);
         self.chores.limit_memory(memory_bytes);
+        self.reads.limit_memory(memory_bytes);
         self
     }
 
@@ -133,6 +137,7 @@ impl Task {
     pub fn is_idle(&self) -> bool {
         self.executor.is_empty()
             && self.chores.is_empty()
+            && self.reads.is_empty()
             && self.streams.is_empty()
             && self.lagging.is_empty()
             && self.unfolded.is_empty()
@@ -156,6 +161,7 @@ impl Task {
                 }
                 self.executor.reset();
                 self.chores.reset();
+                self.reads.clear();
                 self.streams.clear();
                 self.uploads.keep_only(|_| false);
                 self.shards.values_mut().for_each(|shard| shard.close_stream(None));
@@ -263,12 +269,12 @@ impl Task {
 
     /// Whether [`Self::answer_slow_read`] has anything to do.
     pub fn has_slow_reads(&self) -> bool {
-        self.chores.has_slow_reads()
+        self.reads.is_ready()
     }
 
-    /// Answers one of the reads that must look through a large write. That may take tens of milliseconds.
+    /// Works on a read that is long, has waited for room, or must look through a large write. That may take tens of milliseconds.
     pub fn answer_slow_read(&mut self) {
-        self.chores.answer_slow_read(&self.shards, &mut self.outputs);
+        self.outputs.extend(self.reads.advance(&self.shards));
     }
 
     /// Whether [`Self::advance_chores`] has anything to do.
@@ -320,7 +326,11 @@ impl Task {
                 self.shards.get_mut(&shard).into_iter().for_each(|shard| shard.close_stream(Some(stream)));
             }
             Chore::ShareStore(share) => self.outputs.push(TaskOutput::ShareStore(share)),
-            _ => self.chores.begin(order, &mut self.shards, self.executor.thresholds(), &mut self.outputs),
+            Chore::Read(rows) => {
+                let (wanted, thresholds) = ((shard, order.version), self.executor.thresholds());
+                self.outputs.extend(self.reads.begin(order.id, wanted, rows, &self.shards, thresholds));
+            }
+            _ => self.chores.begin(order, &mut self.shards, &mut self.outputs),
         }
     }
 

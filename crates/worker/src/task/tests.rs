@@ -130,10 +130,41 @@ fn reads_behind_a_large_write_take_a_turn_each() {
     for id in [1, 2].map(ChoreId) {
         assert!(task.outputs().is_empty() && task.has_slow_reads());
         task.answer_slow_read();
-        let old = ChoreOutput::Rows(Tensor::zeros(DType::I64, &[1]).unwrap());
-        assert_eq!(task.outputs(), [TaskOutput::Agent(FromTask::Chore(id, Ok(old)))]);
+        let old = vec![Tensor::zeros(DType::I64, &[1]).unwrap()];
+        assert_eq!(task.outputs(), [TaskOutput::Agent(FromTask::Rows(id, old))]);
     }
     assert!(task.is_idle());
+}
+
+#[test]
+fn reads_wait_while_earlier_answers_are_on_their_way() {
+    let mut task = Task::default().isolating_users(64 << 20, Box::new(drop));
+    let value = Tensor::zeros(DType::Bool, &[8, 1 << 20]).unwrap();
+    task.shards.insert((WORKSPACE, SHARD), stepwise_shard::Shard::new(0, value, VERSION));
+    for id in (0..6).map(ChoreId) {
+        give(&mut task, (WORKSPACE, 0, Priority::Normal), id, Chore::Read(Rows::Range(0..8)));
+    }
+    for _ in 0..3 {
+        while task.has_slow_reads() {
+            task.answer_slow_read();
+        }
+        assert_eq!(task.outputs().len(), 2);
+    }
+    assert!(task.is_idle());
+}
+
+#[test]
+fn a_read_of_very_many_rows_goes_in_slices() {
+    let ids = Tensor::from_slice(&[600_000], &Vec::from_iter((0..600_000).map(|id: i64| id % 7))).unwrap();
+    let value = Tensor::from_slice(&[7], &Vec::from_iter(0..7i64)).unwrap();
+    let mut task = Task::default().isolating_users(64 << 20, Box::new(drop));
+    task.shards.insert((WORKSPACE, SHARD), stepwise_shard::Shard::new(0, value, VERSION));
+    give(&mut task, (WORKSPACE, 0, Priority::Normal), ChoreId(1), Chore::Read(Rows::Listed(ids.clone())));
+    for _ in 0..3 {
+        assert!(task.outputs().is_empty());
+        task.answer_slow_read();
+    }
+    assert!(task.outputs() == [TaskOutput::Agent(FromTask::Rows(ChoreId(1), vec![ids]))]);
 }
 
 /// Begins to save 16 MiB in a new workspace, and gives the folders that pieces are then written to. The store never answers.
