@@ -1,13 +1,19 @@
-# Calls can end late under a fault that repeats
+# Calls ended late under a fault that repeats
 
 **How it showed.** Two of 8,000 fresh seeds over all families at `6328182` broke the bound, both in `relapses`. In 990001249 a save waited 30.2 s
 while a link was cut every two seconds or so. In 990005974 a read waited 30.2 s while a machine kept freezing. In 9002230, found earlier, a step
 waited 40.3 s.
 
-**Cause.** It has not been found. [The account of stalls](one-account-of-stalls.md) may see too little of each short outage, as [on a lossy
-link](bug-tiny_steps_wait_on_a_lossy_link.md).
+**Cause.** [The account of stalls](one-account-of-stalls.md) missed four kinds of wait. Fresh seeds showed the last two.
 
-**Still open.** No fix has been tried.
+- In 990001249 and 9002230 the link was cut in one direction, [which was not counted](bug-tiny_steps_wait_on_a_lossy_link.md).
+- In 990005974 the read had no chore out, since the frozen task had yet to say which shards it held in a new epoch. Only chores were watched for silence.
+- In 500077 another session kept making a variable of 128 bytes on the frozen machine, and any load excused that machine's silence.
+- In 501497 a step waited for a reader, which waited for a writer on a frozen task. A reader was taken to hold nobody up, but it is overtaken only if it is not waiting itself.
 
-**Test.** `calls_end_in_time_under_a_fault_that_repeats`, in `tools/simulator/tests/known_issues.rs`, is expected to fail. It only pins those seeds,
-and should become a scripted test once the cause is known.
+**Fix.** A save or a read with no chore out is stalled while the holders of its remaining shards are silent. Loads excuse a wait only if they come to a megabyte.
+A step inherits a stall by the rule that holds it back in the order.
+
+**Test.** In the coordinator's `tests/stalls.rs`: `a_save_is_stalled_behind_a_step_whose_link_keeps_stalling_in_one_direction`,
+`a_read_is_stalled_by_a_silent_task_that_has_yet_to_say_what_it_holds`, `another_sessions_small_load_does_not_excuse_a_silent_machine` and
+`a_step_is_stalled_behind_a_reader_that_waits_for_a_stalled_step`.

@@ -5,14 +5,13 @@ shard's machine, one step got its error after 45.8 s.
 
 **Cause.** Such a link stalls for seconds at a time, and none of those silences was long enough to count as a fault.
 
-**Fix.** In part. A late ping is a stall in [the account of stalls](one-account-of-stalls.md), and so is a silence that both ends of a link between workers report. The longest wait in the same run is now 27.6 s.
+**Fix.** A late ping is a stall in [the account of stalls](one-account-of-stalls.md). So is a link's silence, on the word of one end, since a link can fail in one direction. That end measures the time
+for which nothing came though something had been sent: the next frame's stamp shows that, or the half of a frame that it has. So a peer that is idle or busy is not taken for a silent link. A silence counts if it lasts
+half a second, and a shorter one if its link has lately been silent for most of the time while it carried little.
 
-**Still open.** A link's silence is not counted if it lasts less than 0.8 s, or if only one end reports it. Nor are [very short freezes](bug-very_short_freezes_go_unseen.md). At 200 kbit/s one step still
-committed after 31.6 s. Each step of its session sent 64 kB, and it is not known how much of that wait was for those tensors, which the bound allows, and how much was silence. The fix left to try is to count
-one end's report when the other end has been answering its pings.
+The first fix counted only silences of 0.8 s that both ends reported, and guessed their length. It left a wait of 31.6 s.
 
-[Seed 9002230](bug-calls_end_late_under_a_fault_that_repeats.md) of the simulator's `relapses` may be the same bug. Two machines are cut apart about once a second, and a step gets its error after 40.3 s. For 14 s of that it was charged with no stall,
-since the attempt then under way lasted long enough to count as a setback.
+**Test.** In the coordinator's `tests/stalls.rs`, `a_link_that_keeps_stalling_is_charged_to_the_steps_that_cross_it` and `a_step_fails_in_time_on_a_link_that_keeps_stalling_in_one_direction`.
+`downtime.rs` tests the measure.
 
-**Test.** In the coordinator's `tests/stalls.rs`, `a_link_that_keeps_stalling_is_charged_to_the_steps_that_cross_it` shows what is fixed, and
-`a_step_fails_in_time_on_a_link_that_keeps_stalling_in_one_direction` is expected to fail.
+**Cost.** A heartbeat has one more field, and an agent sends one at its next tick after a silence.

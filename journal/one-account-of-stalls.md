@@ -20,9 +20,10 @@ It replaces the workspace's flag of trouble, the leader's count of interruptions
 
 ## What it does not see
 
-A machine that answers every ping within half a second is slow and not silent, however little it gets done. A machine that has no step is not pinged, so it is silent only after 1.5 s.
+A machine that answers every ping within half a second is slow and not silent, however little it gets done, unless it [finds itself halted](bug-very_short_freezes_go_unseen.md) for most of the time.
+A machine that has no step is not pinged, so it is otherwise silent only after 1.5 s.
 
-Two silences are left out on purpose. A machine that is loading shards can stall for seconds, and is judged by how far its loads get. A save or a read is stalled only while
+Two silences are left out on purpose. A machine that is loading a megabyte or more can stall for seconds, and is judged by how far its loads get. A save or a read is stalled only while
 all the tasks that it still waits for are silent, since among hundreds some always are.
 
 ## The simulator

@@ -7,6 +7,11 @@ use stepwise_protocol::client::Error;
 use crate::context::Context;
 use crate::outbox::Caller;
 
+/// A store that is well moves less than this within a brief wait, so a longer one is no work, however many requests succeed.
+pub(super) const BULK_BYTES: u64 = 1 << 20;
+/// Each shard needs requests of its own, so however small it is, it is as much work for the store as this many bytes.
+pub(super) const SHARD_OVERHEAD_BYTES: u64 = 4 << 10;
+
 /// A call that is getting nowhere, since when, and why.
 pub(super) type Stall = (Caller, Duration, String);
 

@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::children::Children;
 use super::delays::DelayLog;
+use super::halts::HaltWatch;
 use super::leader::{
     LeaderEvent, {self},
 };
@@ -63,6 +64,7 @@ struct AgentProcess {
     ticks: u64,
     slack: Slack,
     delays: DelayLog,
+    halts: HaltWatch,
 }
 
 impl AgentProcess {
@@ -128,6 +130,7 @@ impl AgentProcess {
             ticks: 0,
             slack: Slack::NONE,
             delays: DelayLog::new(task_count, next_tick),
+            halts: HaltWatch::default(),
         })
     }
 
@@ -336,10 +339,14 @@ impl AgentProcess {
     }
 
     fn tick(&mut self) {
+        let was_halting = self.halts.downtime.is_mostly_down();
+        self.halts.note_wake(TICK, self.next_tick);
         self.next_tick = Instant::now() + TICK;
         self.ticks += 1;
         self.mesh.tick();
-        let has_changed = self.children.tick(self.slack);
+        let has_changed = self.children.tick(self.slack)
+            || self.halts.downtime.is_mostly_down() != was_halting
+            || self.mesh.has_silences();
         let known =
             self.mesh.unreachable().map(MachineId).eq(self.join.borrow().health.unreachable.iter().copied());
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS * u64::from(self.slack.factor())) {
@@ -358,7 +365,11 @@ impl AgentProcess {
             .send_modify(|join| (join.health, join.workspaces) = (health.clone(), self.agent.workspaces()));
         let delays = self.delays.take(Instant::now());
         let stalled = self.mesh.take_stalled().into_iter().map(MachineId).collect();
-        let reports = self.agent.heartbeat(Health { stalled, round_trips, delays, ..health }, is_regular);
+        let silences =
+            self.mesh.take_silences().into_iter().map(|(peer, it)| (MachineId(peer), it)).collect();
+        let is_halting = self.halts.downtime.is_mostly_down();
+        let health = Health { stalled, silences, is_halting, round_trips, delays, ..health };
+        let reports = self.agent.heartbeat(health, is_regular);
         reports.into_iter().for_each(|report| self.report(report));
     }
 }
@@ -386,6 +397,8 @@ fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
         task_nanos,
         task_lag: children.lag(),
         stalled: Vec::new(),
+        silences: Vec::new(),
+        is_halting: false,
         slow_link: None,
         round_trips: Vec::new(),
         delays: Vec::new(),

@@ -33,6 +33,7 @@ struct Child {
     /// Whether it is listed in [`Children::unflushed`].
     unflushed: bool,
     beats: u64,
+    is_halting: bool,
 }
 
 /// Task `i` has the tokens `2i` and `2i + 1`.
@@ -103,7 +104,17 @@ impl Children {
         let to = pipe::Sender::from(process.stdin.take().expect("piped"));
         let from = pipe::Receiver::from(process.stdout.take().expect("piped"));
         let channel = Channel::new(self.pool.clone());
-        let child = Child { process, incarnation, region, channel, to, from, unflushed: false, beats: 0 };
+        let child = Child {
+            process,
+            incarnation,
+            region,
+            channel,
+            to,
+            from,
+            unflushed: false,
+            beats: 0,
+            is_halting: false,
+        };
         self.free_regions.pop();
         let child = self.living[usize::from(index)].insert(child);
         match child.connect(&setup, &self.registry, 2 * usize::from(index)) {
@@ -176,6 +187,8 @@ impl Children {
             let was_overdue = watchdog.is_overdue();
             changed |= watchdog.tick(has_beaten, activity, slack);
             changed |= watchdog.is_overdue() != was_overdue;
+            let is_halting = heartbeat.is_halting.load(Relaxed) != 0;
+            changed |= std::mem::replace(&mut child.is_halting, is_halting) != is_halting;
             child.flush();
         }
         self.dead.retain_mut(|child| {
@@ -203,7 +216,7 @@ impl Children {
             incarnation: child.incarnation,
             pid: child.process.id(),
             liveness: watchdog.liveness(),
-            is_overdue: watchdog.is_overdue(),
+            is_overdue: watchdog.is_overdue() || child.is_halting,
             busy_seconds: self.pool.segment().heartbeat(child.region).busy_nanoseconds.load(Relaxed) as f64
                 / 1e9,
         };

@@ -2,7 +2,9 @@
 
 use std::fs::{read_dir, read_to_string};
 use std::hash::BuildHasher;
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use stepwise_protocol::control::Host;
 use stepwise_worker::Activity;
 
@@ -18,6 +20,13 @@ pub(super) fn identify() -> Host {
 pub(super) fn processor_nanos(pid: u32) -> u64 {
     let figures = read_to_string(format!("/proc/{pid}/schedstat")).unwrap_or_default();
     figures.split(' ').next().and_then(|nanos| nanos.parse().ok()).unwrap_or(0)
+}
+
+/// The time that the calling thread has run or waited for a core, unless the system does not tell.
+pub(super) fn runnable_time_of_this_thread() -> Option<Duration> {
+    let waited = read_to_string("/proc/thread-self/schedstat").ok()?.split(' ').nth(1)?.parse().ok()?;
+    let ran: Duration = clock_gettime(ClockId::ThreadCPUTime).try_into().ok()?;
+    Some(ran + Duration::from_nanos(waited))
 }
 
 /// How often this process's main thread has left a core, unless it is runnable or the system does not tell.

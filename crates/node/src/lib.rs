@@ -8,6 +8,7 @@ mod code_pages;
 mod data;
 mod delays;
 mod fd_waker;
+mod halts;
 mod host;
 mod intake;
 mod leader;

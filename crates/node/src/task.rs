@@ -19,6 +19,7 @@ use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
 use super::affinity::WakeCore;
 use super::data::DataReader;
 use super::fd_waker::FdWaker;
+use super::halts::HaltWatch;
 use super::main_thread::{MainThreadWatch, Waits};
 use super::pace::Pace;
 use super::store::{Outcome, StoreThreads};
@@ -83,12 +84,16 @@ fn read_setup(input: &mut File) -> Result<Setup, WorkerError> {
 fn keep_beating(segment: Arc<Segment>, region: usize, mut main_thread: MainThreadWatch) -> io::Result<()> {
     let beat = move || {
         let (heartbeat, mut delays) = (segment.heartbeat(region), RecentDelays::default());
+        let mut halts = HaltWatch::default();
         loop {
             heartbeat.beats.fetch_add(1, Relaxed);
             // The sleeps vary, so as not to keep in step with whatever stops the process.
-            let sleep = if delays.was_late() { TICK } else { 3 * TICK }.mul_f64(0.5 + luck());
+            let is_in_doubt = delays.was_late() || halts.downtime.is_in_doubt();
+            let sleep = if is_in_doubt { TICK } else { 3 * TICK }.mul_f64(0.5 + luck());
             let began = Instant::now();
             std::thread::sleep(sleep);
+            halts.note_wake(sleep, began + sleep);
+            heartbeat.is_halting.store(halts.downtime.is_mostly_down().into(), Relaxed);
             delays.push(began.elapsed().saturating_sub(sleep + ORDINARY_WAIT));
             heartbeat.lag_nanoseconds.store(delays.lag().unwrap_or_default().as_nanos() as u64, Relaxed);
             heartbeat.is_stuck.store(main_thread.is_stuck(sleep).into(), Relaxed);

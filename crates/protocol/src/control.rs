@@ -301,6 +301,10 @@ pub struct Health {
     pub unreachable: Vec<MachineId>,
     /// Peers that were silent for most of a second or more, and have been heard again since the last heartbeat.
     pub stalled: Vec<MachineId>,
+    /// Peers whose links have just brought nothing for so long, though something had been sent.
+    pub silences: Vec<(MachineId, Duration)>,
+    /// Whether the agent has lately been halted for most of the time, though it was not waiting for a core.
+    pub is_halting: bool,
     /// Bytes written to other agents' sockets in this life.
     pub sent_bytes: u64,
     /// Bytes read from them.
@@ -383,7 +387,7 @@ pub struct TaskHealth {
     pub pid: u32,
     /// Whether it shows signs of life. A long computation does show them.
     pub liveness: Liveness,
-    /// Whether it has missed a beat just now, though it was not waiting for a core.
+    /// Whether it has missed a beat just now, or has lately been halted for most of the time, though it was not waiting for a core.
     pub is_overdue: bool,
     /// The time that it has spent running instructions in this life.
     pub busy_seconds: f64,

@@ -1,6 +1,7 @@
 //! What every process did in a few steps, and which of it the steps were waiting for.
 
 mod clocks;
+pub mod downtime;
 pub mod lag;
 pub mod lateness;
 mod path;

@@ -11,13 +11,6 @@ fn is_broken(promise: &str, family: Family, seeds: &[u64]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: calls_end_late_under_a_fault_that_repeats")]
-fn calls_end_in_time_under_a_fault_that_repeats() {
-    let is_late = is_broken("bounded", Family::Relapses, &[990_001_249, 990_005_974, 9_002_230]);
-    assert!(!is_late, "known issue: calls_end_late_under_a_fault_that_repeats");
-}
-
-#[test]
 #[should_panic(expected = "known issue: small_saves_crawl_on_a_slow_store")]
 fn a_run_that_saves_often_finishes_once_a_slow_store_has_healed() {
     let is_unfinished = is_broken("progress", Family::FlakyStores, &[990_007_841]);

@@ -296,6 +296,7 @@ impl Coordinator {
             }
         }
         self.cx.note_stalled_links(id, &health.stalled);
+        self.cx.note_silent_links(id, &health.silences);
         self.review_tasks(id, health);
     }
 

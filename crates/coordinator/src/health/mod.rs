@@ -64,8 +64,10 @@ pub(super) struct Health {
     traced: Vec<Finding>,
     /// The machines and tasks that were silent at the last tick, whether or not they are suspected, and since when.
     silent: Vec<(Suspect, Duration)>,
-    /// The times of the tick before the last, and of the last.
-    ticked_at: (Duration, Duration),
+    /// The same for the links whose silences had ended since the tick before.
+    silent_links: Vec<(Link, Duration)>,
+    /// The silences of links that have been reported since the last tick, and when each began.
+    reported_silences: Vec<(Link, Duration)>,
     /// When all the false alarms so far will have worn off.
     wary_until: Duration,
 }
@@ -204,7 +206,7 @@ impl Context {
         is_held_up_by: impl Fn(&Self, Suspect, Duration) -> bool,
     ) {
         self.send_pings(at_work);
-        self.health.ticked_at = (self.health.ticked_at.1, self.now);
+        self.health.silent_links = std::mem::take(&mut self.health.reported_silences);
         self.health.silent = self.find_silences();
         self.suspect_silent_machines(&is_held_up_by);
         self.suspect_silent_tasks(&is_held_up_by);
@@ -227,16 +229,15 @@ impl Context {
         &self,
         is_needed: impl Fn(MachineId) -> bool,
     ) -> Option<(Duration, String)> {
-        let mut links =
-            self.health.outages.silent_links().filter(|(_, silence)| silence.end >= self.health.ticked_at.0);
-        let (&(one, other), silence) =
-            links.find(|&(&(one, other), _)| is_needed(one) && is_needed(other))?;
+        let links = self.health.silent_links.iter();
+        let needed = links.filter(|&&((one, other), _)| is_needed(one) && is_needed(other));
+        let &((one, other), since) = needed.min_by_key(|(_, since)| *since)?;
         let name = |machine: MachineId| &self.ledger.machines[machine.index()].name;
-        Some((silence.start, format!("the link between {} and {} keeps stalling", name(one), name(other))))
+        Some((since, format!("the link between {} and {} keeps stalling", name(one), name(other))))
     }
 
     /// A machine is silent once it has missed a ping or its heartbeats, and has then been so since it was last heard. One that
-    /// has said anything since the ping may only have a long command ahead of that.
+    /// has said anything since the ping may only have a long command ahead of that. Shorter halts only its own processes can see.
     fn find_silences(&self) -> Vec<(Suspect, Duration)> {
         let patience = self.health.congestion_patience(self.now);
         let mut silences = Vec::new();
@@ -247,8 +248,9 @@ impl Context {
             if self.health.pings.unanswered_since(id).is_some_and(has_missed) || self.is_overdue(id) {
                 silences.push((Suspect::Machine(id), heard));
             }
-            let overdue = (0..).zip(&machine.health.tasks).filter(|(_, task)| task.is_overdue);
             let since = self.now.saturating_sub(PATIENCE);
+            silences.extend(machine.health.is_halting.then_some((Suspect::Machine(id), since)));
+            let overdue = (0..).zip(&machine.health.tasks).filter(|(_, task)| task.is_overdue);
             silences.extend(overdue.map(|(index, _)| (Suspect::Task(TaskId { machine: id, index }), since)));
         }
         silences
@@ -323,6 +325,19 @@ impl Context {
         if !peers.is_empty() {
             for peer in self.health.outages.note_stalls(machine, peers, self.now) {
                 self.blame_link(machine, peer);
+            }
+        }
+    }
+
+    /// Takes in the silences that a machine has found on its links. One end's word is enough, since a link can fail in one direction.
+    pub(super) fn note_silent_links(&mut self, machine: MachineId, silences: &[(MachineId, Duration)]) {
+        let is_congested = self.health.congestion.is_widespread(self.now);
+        for &(peer, length) in silences {
+            if peer.index() < self.ledger.machines.len()
+                && (!is_congested || length >= PATIENCE_IN_CONGESTION)
+            {
+                let link = (machine.min(peer), machine.max(peer));
+                self.health.reported_silences.push((link, self.now.saturating_sub(length)));
             }
         }
     }

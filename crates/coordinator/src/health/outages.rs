@@ -2,7 +2,6 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
@@ -13,10 +12,6 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(300);
 const ONE_OUTAGE: Duration = Duration::from_secs(1);
 /// The two ends of a link that has stalled hear each other again within this long, whatever TCP's backoff.
 const ONE_STALL: Duration = Duration::from_secs(2);
-/// A link that is reported to have stalled has been silent for at least this long.
-const SHORTEST_STALL: Duration = Duration::from_millis(800);
-/// A link that stalls again within this long may have carried nothing in between. After a longer silence it would count as cut.
-const LONGEST_STALL: Duration = Duration::from_secs(4);
 /// How many of a machine's earlier outages are kept when it has another.
 const MOST_KEPT: usize = 32;
 
@@ -35,8 +30,6 @@ pub struct Outages {
     by_machine: BTreeMap<MachineId, Vec<(Duration, Extent)>>,
     /// Each machine's latest report of silent peers, and when it came.
     stalls: BTreeMap<MachineId, (Duration, Vec<MachineId>)>,
-    /// The latest silence of each link that both its ends have reported, with the lower end first.
-    silent_links: BTreeMap<(MachineId, MachineId), Range<Duration>>,
 }
 
 impl Outages {
@@ -68,12 +61,6 @@ impl Outages {
                 .get(&peer)
                 .filter(|(at, missed)| now - *at <= ONE_STALL && missed.contains(&machine));
             let order = theirs.map(|(_, missed)| peers.len().cmp(&missed.len()));
-            if order.is_some() {
-                let link = (machine.min(peer), machine.max(peer));
-                let since =
-                    self.silent_links.get(&link).map_or(now.saturating_sub(SHORTEST_STALL), |last| last.end);
-                self.silent_links.insert(link, since.min(now.saturating_sub(SHORTEST_STALL))..now);
-            }
             match order {
                 Some(Ordering::Equal) => links.push(peer),
                 Some(Ordering::Greater) => self.note(machine, Extent::Links, now),
@@ -83,11 +70,6 @@ impl Outages {
         }
         self.stalls.insert(machine, (now, peers.to_vec()));
         links
-    }
-
-    /// The links that have lately been silent, and when.
-    pub fn silent_links(&self) -> impl Iterator<Item = (&(MachineId, MachineId), &Range<Duration>)> {
-        self.silent_links.iter()
     }
 
     /// The links that have failed at least so many times, each with its lower end first.
@@ -134,7 +116,6 @@ impl Outages {
 
     pub fn forget_old(&mut self, now: Duration) {
         self.stalls.retain(|_, (at, _)| now - *at <= ONE_STALL);
-        self.silent_links.retain(|_, silence| now - silence.end <= LONGEST_STALL);
         self.by_machine.retain(|_, outages| {
             outages.retain(|&(at, _)| now - at < REMEMBERED_FOR);
             !outages.is_empty()

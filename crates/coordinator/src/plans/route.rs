@@ -60,11 +60,10 @@ impl Route {
         self.writes.binary_search(variable).is_ok()
     }
 
-    /// Whether a step of this plan cannot commit before an `earlier` one has. One that only reads can always be overtaken.
-    pub fn must_follow(&self, earlier: &Self) -> bool {
-        !earlier.writes.is_empty()
-            && (earlier.writes.iter().any(|variable| self.used.contains(variable))
-                || self.writes.iter().any(|variable| earlier.used.contains(variable)))
+    /// Whether either plan writes what the other uses.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        other.writes.iter().any(|variable| self.used.contains(variable))
+            || self.writes.iter().any(|variable| other.used.contains(variable))
     }
 
     pub fn uses_shard(&self, ShardId { variable, index }: ShardId) -> bool {

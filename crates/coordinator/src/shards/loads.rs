@@ -18,7 +18,7 @@ use super::Successors;
 use super::states::{Holding, State};
 use crate::TICK;
 use crate::context::Context;
-use crate::wait::Wait;
+use crate::wait::{BULK_BYTES, SHARD_OVERHEAD_BYTES, Wait};
 
 /// How long a failed load stands as the answer before it is tried again.
 const RELOAD_AFTER: Duration = Duration::from_secs(1);
@@ -45,9 +45,7 @@ impl Shards {
             for (shard, home) in entry.shards() {
                 let trouble = match cx.reach(entry.name(), shard, home) {
                     Err(Wait::Trouble(since, why)) => Some((since, why)),
-                    // A machine that is filling its memory can stall for seconds, and is judged by how far its loads get.
-                    _ => cx
-                        .silence_among(|suspect| suspect.includes(home) && !self.is_loading_on(home.machine)),
+                    _ => self.silence_at(cx, home),
                 };
                 let Some((since, why)) = trouble else { continue };
                 let rows = entry.sharding().range(shard);
@@ -55,6 +53,30 @@ impl Shards {
             }
         }
         absent
+    }
+
+    /// Since when one of a shard's holders has been silent, if one is, and what to tell a client of it.
+    pub fn silence_of(&self, cx: &Context, shard: ShardId) -> Option<(Duration, String)> {
+        let entry = cx.metadata(self.id).catalog.get(&shard.variable)?;
+        entry.holders(shard.index).find_map(|task| self.silence_at(cx, task))
+    }
+
+    /// A machine that is filling its memory can stall for seconds, and is judged by how far its loads get.
+    fn silence_at(&self, cx: &Context, task: TaskId) -> Option<(Duration, String)> {
+        cx.silence_among(|suspect| suspect.includes(task) && !self.is_filling(cx, Some(task.machine)))
+    }
+
+    /// Whether the loads that are under way, on one machine or on all, are large enough to explain a long wait.
+    pub fn is_filling(&self, cx: &Context, machine: Option<MachineId>) -> bool {
+        let catalog = &cx.metadata(self.id).catalog;
+        let mut loads =
+            self.states.loads.values().filter(|(_, task)| machine.is_none_or(|it| it == task.machine));
+        let mut bytes = 0;
+        loads.any(|(shard, _)| {
+            let entry = catalog.get(&shard.variable);
+            bytes += SHARD_OVERHEAD_BYTES + entry.map_or(0, |it| it.declaration.shard_bytes(shard.index));
+            bytes >= BULK_BYTES
+        })
     }
 
     pub fn is_loading(&self) -> bool {

@@ -189,8 +189,8 @@ impl ChoreBatches {
     }
 
     /// The chore batches that are waiting only for tasks that are silent, with since when and why. Among many tasks some are
-    /// always late, and the batch gets on meanwhile.
-    pub fn stalled(&self, cx: &Context) -> BTreeMap<ChoreBatchId, (Duration, String)> {
+    /// always late, and the batch gets on meanwhile. One that has no chore out is waiting for its shards' homes to answer.
+    pub fn stalled(&self, cx: &Context, shards: &Shards) -> BTreeMap<ChoreBatchId, (Duration, String)> {
         let (mut stalled, mut moving) = (BTreeMap::new(), BTreeSet::new());
         for &(task, id, _) in self.chores.values() {
             match cx.silence_among(|suspect| suspect.includes(task)) {
@@ -199,6 +199,11 @@ impl ChoreBatches {
             }
         }
         stalled.retain(|id, _| !moving.contains(id));
+        for (&id, batch) in self.chore_batches.iter().filter(|(_, batch)| batch.outstanding == 0) {
+            let silences = batch.unsent.iter().map(|&at| shards.silence_of(cx, batch.shard_chores[at].shard));
+            let latest = silences.collect::<Option<Vec<_>>>().into_iter().flatten().max();
+            stalled.extend(latest.map(|silence| (id, silence)));
+        }
         stalled
     }
 

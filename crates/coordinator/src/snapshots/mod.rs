@@ -33,6 +33,7 @@ use crate::context::Context;
 use crate::durability::WorkspaceDurability;
 use crate::io::{StoreCallId, StoreOutput};
 use crate::outbox::Caller;
+use crate::shards::Shards;
 use crate::wait::{Stall, Wait};
 
 /// One workspace's snapshots, reads, saves and scrubs, for one term. It knows nothing of steps, sessions or plans.
@@ -99,11 +100,11 @@ impl Snapshots {
     }
 
     /// The saves and reads that are waiting only for tasks that are silent.
-    pub fn stalled_chores(&self, cx: &Context) -> Vec<Stall> {
+    pub fn stalled_chores(&self, cx: &Context, shards: &Shards) -> Vec<Stall> {
         let for_callers = |(id, (since, why)): (_, (Duration, String))| {
             self.callers_of(id).map(move |caller| (caller, since, why.clone()))
         };
-        self.chore_batches.stalled(cx).into_iter().flat_map(for_callers).collect()
+        self.chore_batches.stalled(cx, shards).into_iter().flat_map(for_callers).collect()
     }
 
     /// Those who wait for a chore batch. Every save waits for the first.

@@ -27,6 +27,16 @@ const LEAST_OVERDUE: Duration = Duration::from_millis(100);
 /// of the time that they have had.
 const SHARE_OF_WORK: u32 = 3;
 
+/// A running step that is getting nowhere, since when, and why.
+struct StalledAttempt<'a> {
+    session: SessionId,
+    route: &'a Route,
+    /// Whether other sessions' steps that conflict with it must wait. They overtake one that only reads, unless it is waiting too.
+    holds_others: bool,
+    since: Duration,
+    why: String,
+}
+
 impl Steps {
     /// The machines of the plans that have steps to run, each with the time at which such a step became overdue, if one has.
     pub fn machines_at_work(
@@ -68,7 +78,7 @@ impl Steps {
     /// The running steps that need something silent, or that must follow such a step. Only each session's first of a plan is listed.
     pub fn stalled_attempts(&self, cx: &Context) -> Vec<Stall> {
         let mut listed = BTreeSet::new();
-        let (mut stalls, mut ahead) = (Vec::new(), Vec::<(&Route, Duration, String)>::new());
+        let (mut stalls, mut ahead) = (Vec::new(), Vec::<StalledAttempt>::new());
         for Slot { pending, attempt } in self.order.slots.iter().filter(|slot| slot.pending.step().is_some())
         {
             let Some(Attempt { route, launched, outcome, .. }) = attempt else { continue };
@@ -76,18 +86,23 @@ impl Steps {
                 Some(Err(failure)) if failure.is_transient => Some((*launched, failure.message.clone())),
                 _ => cx
                     .silence_among(|suspect| route.depends_on(suspect))
-                    .or_else(|| cx.silent_link_among(|machine| route.has(machine))),
+                    .into_iter()
+                    .chain(cx.silent_link_among(|machine| route.has(machine)))
+                    .min(),
             };
-            let inherited = || {
-                let (_, since, why) = ahead.iter().find(|(earlier, ..)| route.must_follow(earlier))?;
-                Some((*since, why.clone()))
-            };
-            let Some((since, why)) = own.or_else(inherited) else { continue };
-            if listed.insert((pending.session, route.plan)) {
+            let followed = ahead.iter().find(|it| it.holds_others && route.conflicts_with(it.route));
+            let of_session = ahead.iter().rfind(|it| it.session == pending.session);
+            let holds_others =
+                !route.writes.is_empty() || followed.or(of_session).is_some_and(|it| it.holds_others);
+            let cause = |it: &StalledAttempt| (it.since, it.why.clone());
+            // What it is charged for following its own session's steps is on the account already.
+            let is_listed = own.is_some() || followed.is_some();
+            let Some((since, why)) = own.or_else(|| followed.or(of_session).map(cause)) else { continue };
+            if is_listed && listed.insert((pending.session, route.plan)) {
                 stalls.push((pending.caller, since.max(*launched), why.clone()));
             }
-            if ahead.iter().all(|(earlier, ..)| earlier.plan != route.plan) {
-                ahead.push((route, since, why));
+            if of_session.is_none_or(|it| (it.route.plan, it.holds_others) != (route.plan, holds_others)) {
+                ahead.push(StalledAttempt { session: pending.session, route, holds_others, since, why });
             }
         }
         stalls

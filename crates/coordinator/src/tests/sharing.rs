@@ -17,11 +17,17 @@ pub fn adding_to(name: &str) -> Step {
 }
 
 pub fn reading_v() -> Step {
+    reading(&["v"])
+}
+
+pub fn reading(names: &[&str]) -> Step {
     let mut graph = Graph::default();
-    let variable = graph.declare(adding_to("v").graph.variables()[0].clone()).unwrap();
-    let input = Op::Input { name: "x".into(), ty: TensorType::fixed(DType::I64, &[]) };
-    let [x, v] = [input, Op::Read(variable)].map(|op| graph.add(op, &[], Default::default()).unwrap().into());
-    Step::prune(&graph, &[x], &[v], &[]).unwrap()
+    let declare = |name: &&str| graph.declare(adding_to(name).graph.variables()[0].clone()).unwrap();
+    let variables: Vec<_> = names.iter().map(declare).collect();
+    let mut add = |op| graph.add(op, &[], Default::default()).unwrap().into();
+    let x = add(Op::Input { name: "x".into(), ty: TensorType::fixed(DType::I64, &[]) });
+    let values: Vec<_> = variables.into_iter().map(Op::Read).map(add).collect();
+    Step::prune(&graph, &[x], &values, &[]).unwrap()
 }
 
 fn compile(world: &mut World, client: &mut Client, step: Step) -> Result<Reply, Error> {

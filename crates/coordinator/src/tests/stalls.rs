@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use stepwise_graph::{NodeId, Step};
 use stepwise_program::{MachineId, Placer};
+use stepwise_protocol::Rows;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Move, Reply, Request, Submit};
 use stepwise_protocol::control::{Health, Report};
 use stepwise_protocol::stalls::{Headway, Waiter, Work};
 use stepwise_protocol::step::{Failure, Launch};
 use stepwise_tensor::Tensor;
 
-use super::sharing::{adding_to, client_of, reading_v};
+use super::sharing::{adding_to, client_of, reading, reading_v};
 use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, adding, number, seconds};
 
 /// A world in which "v" has been written, and launches are held.
@@ -26,7 +27,14 @@ fn started() -> (World, Client) {
 fn freeze(world: &mut World, machine: usize, millis: u64) {
     world.agents[machine].stalled = Some(Vec::new());
     world.pass(Duration::from_millis(millis));
+    world.agents[machine].downtime.note_wake(Duration::ZERO, Duration::from_millis(millis));
     world.wake(machine);
+}
+
+/// A machine says that its link from a peer has brought nothing for so long.
+fn end_silence(world: &mut World, machine: usize, peer: u32, millis: u64) {
+    let silences = vec![(MachineId(peer), Duration::from_millis(millis))];
+    world.report(machine, Report::Heartbeat(Health { silences, ..world.health(machine) }));
 }
 
 /// Repeats `trouble` until a call has its answer, which must be within 30 seconds.
@@ -101,10 +109,7 @@ fn a_link_that_keeps_stalling_is_charged_to_the_steps_that_cross_it() {
     let before = world.stalled_for(&mut client, call);
     for _ in 0..2 {
         world.pass(seconds(3));
-        for (machine, peer) in [(0, 1), (1, 0)] {
-            let health = Health { stalled: vec![MachineId(peer)], ..world.health(machine) };
-            world.report(machine, Report::Heartbeat(health));
-        }
+        [(0, 1), (1, 0)].into_iter().for_each(|(machine, peer)| end_silence(&mut world, machine, peer, 2000));
     }
     world.pass(seconds(1));
     assert!((seconds(3)..seconds(5)).contains(&(world.stalled_for(&mut client, call) - before)));
@@ -235,25 +240,51 @@ fn a_long_step_finishes_beside_drops_of_its_own_variable() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: very_short_freezes_go_unseen")]
 fn a_step_fails_in_time_on_a_machine_that_runs_only_between_very_short_freezes() {
     let (mut world, mut client) = started();
     let call = world.submit(&mut client, "a");
     (0..100).for_each(|_| freeze(&mut world, PARAMETER, 300));
-    assert!(world.reply(&client, call).is_some(), "known issue: very_short_freezes_go_unseen");
+    assert!(matches!(world.reply(&client, call), Some(Err(Error::Unavailable(_)))));
 }
 
 #[test]
-#[should_panic(expected = "known issue: tiny_steps_wait_on_a_lossy_link")]
 fn a_step_fails_in_time_on_a_link_that_keeps_stalling_in_one_direction() {
     let (mut world, mut client) = started();
     let call = world.submit(&mut client, "a");
     for _ in 0..30 {
         world.pass(seconds(1));
-        let health = Health { stalled: vec![MachineId(1)], ..world.health(0) };
-        world.report(0, Report::Heartbeat(health));
+        end_silence(&mut world, 0, 1, 800);
     }
-    assert!(world.reply(&client, call).is_some(), "known issue: tiny_steps_wait_on_a_lossy_link");
+    assert!(matches!(world.reply(&client, call), Some(Err(Error::Unavailable(why))) if why.contains("link")));
+}
+
+#[test]
+fn a_save_is_stalled_behind_a_step_whose_link_keeps_stalling_in_one_direction() {
+    let (mut world, mut client) = started();
+    world.submit(&mut client, "a");
+    let save = world.send(&mut client, Request::Save);
+    let before = world.stalled_for(&mut client, save);
+    for _ in 0..10 {
+        world.pass(seconds(2));
+        end_silence(&mut world, 1, 0, 1950);
+    }
+    world.pass(seconds(1));
+    assert!(world.stalled_for(&mut client, save) - before >= seconds(19));
+}
+
+#[test]
+fn a_read_is_stalled_by_a_silent_task_that_has_yet_to_say_what_it_holds() {
+    let (mut world, mut client) = started();
+    let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut client, Request::Pin) else { panic!() };
+    world.agents[PARAMETER].is_overdue = true;
+    world.agents[PARAMETER].is_slow_to_enter = true;
+    world.disconnect(PARAMETER);
+    world.join(PARAMETER);
+    world.pass(seconds(20));
+    let read = world.send(&mut client, Request::Read(snapshot, "v".into(), Rows::Range(0..4)));
+    world.pass(seconds(21));
+    assert_eq!(world.reply(&client, read), None);
+    assert!(world.stalled_for(&mut client, read) >= seconds(20));
 }
 
 /// Lets `pester` have a turn each second, until an attempt at the step that is running has been left alone for 30 seconds.
@@ -401,6 +432,38 @@ fn a_step_waits_for_a_machine_that_stalls_while_it_loads() {
     world.pass(seconds(1));
     world.take_launches().iter().for_each(|launch| world.stage(launch));
     assert!(world.wait(&client, call).is_ok());
+}
+
+#[test]
+fn another_sessions_small_load_does_not_excuse_a_silent_machine() {
+    let (mut world, mut client) = started();
+    let mut other = world.client("other");
+    world.agents[..2].iter_mut().for_each(|agent| (agent.is_overdue, agent.is_slow_to_enter) = (true, true));
+    world.disconnect(PARAMETER);
+    world.join(PARAMETER);
+    world.loads = Some(Vec::new());
+    world.send(&mut other, Request::Compile(CompiledId(1), Box::new(adding_to("scratch")), Placer::Cost));
+    world.pass(seconds(1));
+    assert!(world.loads.as_ref().is_some_and(|loads| loads.iter().any(|load| load.0 == PARAMETER)));
+    let call = world.submit(&mut client, "a");
+    assert!(matches!(world.wait(&client, call), Err(Error::Unavailable(why)) if why.contains("silent")));
+}
+
+#[test]
+fn a_step_is_stalled_behind_a_reader_that_waits_for_a_stalled_step() {
+    let (mut world, mut near, mut far) = apart();
+    let mut reader = client_of(&mut world, "w", None, reading(&["v", "far"]));
+    world.submit(&mut far, "stalled");
+    world.take_launches();
+    world.submit(&mut reader, "reader");
+    world.pass(seconds(1));
+    let call = world.submit(&mut near, "behind");
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    let before = world.stalled_for(&mut near, call);
+    world.agents[1].is_overdue = true;
+    world.pass(seconds(10));
+    assert_eq!(world.reply(&near, call), None);
+    assert!(world.stalled_for(&mut near, call) - before >= seconds(10));
 }
 
 fn large() -> Step {

@@ -149,7 +149,7 @@ impl Workspace {
         Headway { work: self.work_of(cx, connection), stalls, now: cx.now }
     }
 
-    /// Notes why some calls cannot go on yet. Loads are left to `store_waits`, which sees how far they get.
+    /// Notes why some calls cannot go on yet. Large loads are left to `store_waits`, which sees how far they get.
     pub(super) fn note_waits(&mut self, cx: &Context, waits: impl IntoIterator<Item = (Caller, Wait)>) {
         let is_loading = self.shards.is_loading();
         for (caller, wait) in waits {
@@ -159,7 +159,9 @@ impl Workspace {
                     let since = since.min(cx.now.saturating_sub(2 * TICK));
                     self.accounts.note_stall(caller, since, &why, cx.now);
                 }
-                Wait::Busy if !is_loading => self.accounts.note_wait_for_recovery(caller, cx.now),
+                Wait::Busy if !self.shards.is_filling(cx, None) => {
+                    self.accounts.note_wait_for_recovery(caller, cx.now)
+                }
                 Wait::Busy | Wait::Hopeless(_) => {}
             }
         }
@@ -179,10 +181,10 @@ impl Workspace {
         for stall in self.steps.stalled_attempts(cx) {
             self.accounts.note_stall_of_step(stall, cx.now);
         }
-        if !self.shards.is_loading() {
+        if !self.shards.is_filling(cx, None) {
             self.steps.held_back().for_each(|caller| self.accounts.note_wait_for_recovery(caller, cx.now));
         }
-        let mut stalled = self.snapshots.stalled_chores(cx);
+        let mut stalled = self.snapshots.stalled_chores(cx, &self.shards);
         stalled.extend(self.shards.stalled_moves(cx));
         self.watch_queues(cx);
         if let Err(Wait::Trouble(since, why)) = self.durability.check_answers(cx) {

@@ -14,13 +14,10 @@ use stepwise_protocol::stalls::{EVERY_CALL, Work};
 use super::Workspace;
 use crate::context::Context;
 use crate::io::{ConnectionId, StoreOutput};
+use crate::wait::{BULK_BYTES, SHARD_OVERHEAD_BYTES};
 
 /// A wait that is shorter than this is part of ordinary work.
 const BRIEF: Duration = Duration::from_secs(3);
-/// A store that is well moves less than this within a brief wait, so a longer one is no work, however many requests succeed.
-const BULK_BYTES: u64 = 1 << 20;
-/// Each shard needs requests of its own, so however small it is, it is as much work for the store as this many bytes.
-const SHARD_OVERHEAD_BYTES: u64 = 4 << 10;
 /// A large request reports nothing until it ends, but its driver fails it after 15 s without a sign of life. So one that has
 /// not failed showed life this long ago, once the client has added its own 5 s.
 const UNREPORTED: Duration = Duration::from_secs(10);

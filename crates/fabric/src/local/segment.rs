@@ -45,6 +45,8 @@ pub struct Heartbeat {
     pub busy_nanoseconds: AtomicU64,
     /// Not zero if its main thread has work and gets nowhere with it, though the beats go on.
     pub is_stuck: AtomicU64,
+    /// Not zero if it has lately been halted for most of the time, though it beats in between.
+    pub is_halting: AtomicU64,
 }
 
 /// A mapping of all the regions, of which one is writable.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::Tensor;
+use stepwise_trace::downtime::LinkSilences;
 use stepwise_trace::lateness::{Lateness, Stamp};
 
 use super::PeerId;
@@ -49,6 +50,9 @@ pub(super) struct Link<M> {
     pub(super) ticks_since_read: u32,
     pub(super) ticks_since_write: u32,
     pub(super) lateness: Lateness,
+    pub(super) silences: LinkSilences,
+    /// Whether the last bytes that it brought ended no frame, so that more must be on their way.
+    pub(super) is_mid_frame: bool,
     /// Since when the socket has had no room for all of the outbox.
     full_since: Option<Instant>,
 }
@@ -65,6 +69,8 @@ impl<M: Payload> Link<M> {
             ticks_since_read: 0,
             ticks_since_write: 0,
             lateness: Lateness::default(),
+            silences: LinkSilences::default(),
+            is_mid_frame: false,
             full_since: None,
         }
     }

@@ -92,6 +92,7 @@ pub struct Mesh<M> {
     events: Vec<MeshEvent<M>>,
     delays: Vec<LinkDelay>,
     stalled: BTreeSet<PeerId>,
+    silences: BTreeMap<PeerId, Duration>,
     /// The zero of its frames' stamps.
     origin: Instant,
     traffic: Traffic,
@@ -124,6 +125,7 @@ impl<M: Payload> Mesh<M> {
             events: Vec::new(),
             delays: Vec::new(),
             stalled: BTreeSet::new(),
+            silences: BTreeMap::new(),
             origin: Instant::now(),
             traffic: Traffic::default(),
             slack: 1,
@@ -277,12 +279,23 @@ impl<M: Payload> Mesh<M> {
         std::mem::take(&mut self.stalled)
     }
 
+    /// Whether [`Self::take_silences`] has any.
+    pub fn has_silences(&self) -> bool {
+        !self.silences.is_empty()
+    }
+
+    /// For how long, since the last call, each link has brought nothing though something had been sent.
+    pub fn take_silences(&mut self) -> BTreeMap<PeerId, Duration> {
+        std::mem::take(&mut self.silences)
+    }
+
     /// Pings, redials, and gives up on the silent.
     pub fn tick(&mut self) {
         let (checksum, stamp) = (self.checksums(), self.stamp());
         for token in self.links.keys().copied().collect::<Vec<_>>() {
             let link = self.links.get_mut(&token).expect("only this turn of the loop closes it");
             link.ticks_since_read += 1;
+            link.silences.tick();
             link.ticks_since_write += 1;
             if link.ticks_since_read > SILENCE_TICKS * self.slack {
                 self.close(token, &io::ErrorKind::TimedOut.into());
@@ -390,6 +403,7 @@ impl<M: Payload> Mesh<M> {
         for _ in 0..MOST_READS_A_TURN {
             let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
             let was_stalled = link.ticks_since_read >= STALL_TICKS * self.slack;
+            let received = self.traffic.received;
             let more = link.read(&mut self.traffic, &mut packets)?;
             let mut from = link.peer.filter(|_| link.greeted);
             self.stalled.extend(from.filter(|_| was_stalled && link.ticks_since_read == 0));
@@ -400,6 +414,13 @@ impl<M: Payload> Mesh<M> {
             };
             let latest = packets.iter().map(lateness).max().filter(|&late| late >= SHORTEST_DELAY);
             self.delays.extend(from.zip(latest).map(|(peer, late)| LinkDelay::Arrival(peer, late)));
+            if let bytes @ 1.. = self.traffic.received - received {
+                let was_mid_frame = std::mem::replace(&mut link.is_mid_frame, packets.is_empty());
+                let late = if was_mid_frame { Duration::MAX } else { latest.unwrap_or_default() };
+                if let Some((peer, silence)) = from.zip(link.silences.note_read(bytes, late)) {
+                    *self.silences.entry(peer).or_default() += silence;
+                }
+            }
             for packet in packets.drain(..) {
                 match (packet, from) {
                     (Packet::Message(_, message), Some(from)) => {

@@ -53,9 +53,11 @@ impl Agent {
     pub fn heartbeat(&mut self, mut health: Health, is_regular: bool) -> Vec<Report> {
         health.unreachable.retain(|&peer| self.reports_link_to(peer));
         health.stalled.retain(|&peer| self.reports_link_to(peer));
+        health.silences.retain(|(peer, _)| self.parts.values().any(|part| part.plan.peers.contains(peer)));
         health.slow_link = self.echoes.slow_link();
         let has_fault = !health.unreachable.is_empty()
             || !health.stalled.is_empty()
+            || !health.silences.is_empty()
             || health.tasks.iter().any(|task| task.liveness != Liveness::Alive);
         let is_answered = is_regular && std::mem::take(&mut self.relaying.is_answered);
         match &self.relaying.role {

@@ -30,6 +30,8 @@ struct End {
     /// What is on its way here. There is one [`Event::Deliver`] for each, unless that is counted in `stalled`.
     incoming: VecDeque<Message>,
     stalled: usize,
+    /// When a cut first held up anything that is still on its way here.
+    held_since: Option<Duration>,
     /// Nothing more will be added to `incoming`.
     severed: bool,
     /// Whether the handshake, which needs both directions, is over.
@@ -116,6 +118,7 @@ impl Env {
             open,
             incoming: VecDeque::new(),
             stalled: 0,
+            held_since: None,
             severed: !open,
             established: false,
         };
@@ -203,7 +206,7 @@ impl Env {
     }
 
     pub(super) fn deliver(&mut self, socket: Socket) -> Option<(Node, Signal)> {
-        let (from, network) = (self.network.peer(socket), &mut self.network);
+        let (from, now, network) = (self.network.peer(socket), self.now(), &mut self.network);
         let End { node, open, established, .. } = network.ends[socket.0];
         if !open {
             return None;
@@ -211,6 +214,7 @@ impl Env {
         if network.cuts.contains(&(from, node)) || !(established || network.joins(from, node)) {
             network.stalled.extend((network.ends[socket.0].stalled == 0).then_some(socket));
             network.ends[socket.0].stalled += 1;
+            network.ends[socket.0].held_since.get_or_insert(now);
             return None;
         }
         network.ends[socket.other().0].established = true;
@@ -221,6 +225,11 @@ impl Env {
             node,
             end.incoming.remove(position).map_or(Signal::Closed(socket), |it| Signal::Received(socket, it)),
         ))
+    }
+
+    /// How long a cut has held up what has just arrived at a socket.
+    pub(super) fn take_lateness(&mut self, socket: Socket) -> Duration {
+        self.network.ends[socket.0].held_since.take().map_or(Duration::ZERO, |since| self.now() - since)
     }
 
     fn carry(&mut self, to: Socket) {

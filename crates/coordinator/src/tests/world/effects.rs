@@ -104,10 +104,12 @@ impl World {
                     .filter(|id| !agent.versions.contains_key(id));
                 let (incarnation, missing) = (Incarnation(agent.life), missing.collect());
                 self.queue_report(machine, Report::Entered(workspace, epoch));
-                self.queue_report(
-                    machine,
-                    Report::Holding { task: 0, incarnation, workspace, epoch, missing },
-                );
+                if !self.agents[machine].is_slow_to_enter {
+                    self.queue_report(
+                        machine,
+                        Report::Holding { task: 0, incarnation, workspace, epoch, missing },
+                    );
+                }
             }
             Command::Welcome(welcome) => {
                 let agent = &mut self.agents[machine];

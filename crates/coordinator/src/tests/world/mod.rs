@@ -23,6 +23,7 @@ use stepwise_protocol::{
     WorkspaceId,
 };
 use stepwise_tensor::{DType, Tensor};
+use stepwise_trace::downtime::Downtime;
 
 use crate::{ConnectionId, Coordinator, Effect, Input, Leadership, Settings, StoreCall, StoreOutput, TICK};
 
@@ -44,6 +45,10 @@ pub struct Agent {
     /// What it says of its task.
     pub liveness: Liveness,
     pub is_overdue: bool,
+    /// Its task never says which shards it holds in a new epoch.
+    pub is_slow_to_enter: bool,
+    /// What it has seen of its own halts.
+    pub downtime: Downtime,
     pub slow_link: Option<SlowLink>,
     /// Those of its newest plan.
     pub peers: Vec<MachineId>,
@@ -279,6 +284,8 @@ impl World {
     pub fn pass(&mut self, time: Duration) {
         for _ in 0..time.as_millis() / TICK.as_millis() {
             self.now += TICK;
+            let running = self.agents.iter_mut().filter(|agent| agent.stalled.is_none());
+            running.for_each(|agent| agent.downtime.note_wake(TICK, Duration::ZERO));
             (0..self.agents.len()).for_each(|at| self.queue_report(at, Report::Heartbeat(self.health(at))));
             self.input(Input::Tick);
         }
@@ -484,6 +491,7 @@ impl World {
             TaskHealth { incarnation: Incarnation(life), liveness, is_overdue, ..TaskHealth::default() };
         Health {
             tasks: vec![task],
+            is_halting: self.agents[machine].downtime.is_mostly_down(),
             slow_link: self.agents[machine].slow_link,
             unreachable: self.agents[machine].unreachable.clone(),
             ..Health::default()

@@ -1,9 +1,11 @@
 //! An agent's connections to its peers. It dials, greets, waits and gives up as `stepwise_fabric`'s mesh does.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use stepwise_program::MachineId;
 use stepwise_protocol::ClusterId;
+use stepwise_trace::downtime::LinkSilences;
 use stepwise_worker::PeerMessage;
 
 use crate::world::network::Socket;
@@ -36,11 +38,12 @@ struct Link {
     greeted: bool,
     ticks_since_read: u32,
     ticks_since_write: u32,
+    silences: LinkSilences,
 }
 
 impl Link {
     fn new(socket: Socket, greeted: bool) -> Self {
-        Self { socket, greeted, ticks_since_read: 0, ticks_since_write: 0 }
+        Self { socket, greeted, ticks_since_read: 0, ticks_since_write: 0, silences: LinkSilences::default() }
     }
 
     fn send(&mut self, message: Message, env: &mut Env) {
@@ -72,6 +75,8 @@ pub struct Mesh {
     pub events: Vec<MeshEvent>,
     /// The peers that have been heard again after a silence too short to end their links.
     pub stalled: BTreeSet<MachineId>,
+    /// For how long each link has brought nothing, though something had been sent.
+    pub silences: BTreeMap<MachineId, Duration>,
     node: Node,
     identity: Option<(ClusterId, MachineId)>,
     peers: BTreeMap<MachineId, Peer>,
@@ -79,7 +84,14 @@ pub struct Mesh {
 
 impl Mesh {
     pub fn new(node: Node) -> Self {
-        Self { events: Vec::new(), stalled: BTreeSet::new(), node, identity: None, peers: BTreeMap::new() }
+        Self {
+            events: Vec::new(),
+            stalled: BTreeSet::new(),
+            silences: BTreeMap::new(),
+            node,
+            identity: None,
+            peers: BTreeMap::new(),
+        }
     }
 
     pub fn identify(&mut self, cluster: ClusterId, id: MachineId, env: &mut Env) {
@@ -134,6 +146,10 @@ impl Mesh {
         if peer.link.as_mut().is_some_and(|link| std::mem::take(&mut link.ticks_since_read) >= STALL_TICKS) {
             self.stalled.insert(id);
         }
+        let late = env.take_lateness(socket);
+        if let Some(silence) = peer.link.as_mut().and_then(|link| link.silences.note_read(0, late)) {
+            *self.silences.entry(id).or_default() += silence;
+        }
         match signal {
             Signal::Received(_, Message::Peer(message)) => {
                 self.events.push(MeshEvent::Message(id, message.into()))
@@ -158,6 +174,7 @@ impl Mesh {
         self.peers.retain(|&id, peer| {
             if let Some(link) = &mut peer.link {
                 link.ticks_since_read += 1;
+                link.silences.tick();
                 link.ticks_since_write += 1;
                 if link.ticks_since_read > SILENCE_TICKS {
                     peer.close(id, &mut self.events, env);

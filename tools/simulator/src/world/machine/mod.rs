@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::control::{Command, Health, Host, Join, Report};
+use stepwise_trace::downtime::Downtime;
 use stepwise_worker::{Agent, AgentOutput, Task};
 
 use self::leader::{LeaderEvent, LeaderLink};
@@ -34,6 +35,8 @@ pub struct Machine {
     /// What the next leader will be told: how things were at the last heartbeat.
     join: Join,
     ticks: u64,
+    next_tick: Duration,
+    downtime: Downtime,
     has_turn_coming: bool,
     has_worked: bool,
 }
@@ -76,6 +79,8 @@ impl Machine {
             leader,
             join,
             ticks: 0,
+            next_tick: env.now() + delay,
+            downtime: Downtime::default(),
             has_turn_coming: false,
             has_worked: false,
         }
@@ -223,6 +228,9 @@ impl Machine {
 
     fn tick(&mut self, env: &mut Env) {
         env.post(self.me, TICK, Signal::Tick);
+        let was_halting = self.downtime.is_mostly_down();
+        self.downtime.note_wake(TICK, env.now().saturating_sub(self.next_tick));
+        self.next_tick = env.now() + TICK;
         self.ticks += 1;
         self.leader.tick(&self.join, env).into_iter().for_each(|event| self.hear_leader(event, env));
         self.mesh.tick(env);
@@ -231,7 +239,9 @@ impl Machine {
         if std::mem::take(&mut self.has_worked) {
             self.agent.request_echo();
         }
-        let has_changed = self.tasks.iter_mut().fold(false, |has_changed, task| task.tick(env) | has_changed);
+        let has_changed = self.tasks.iter_mut().fold(false, |has_changed, task| task.tick(env) | has_changed)
+            || self.downtime.is_mostly_down() != was_halting
+            || !self.mesh.silences.is_empty();
         let known = self.mesh.unreachable().eq(self.join.health.unreachable.iter().copied());
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) || has_changed || !known {
             self.heartbeat(known && !has_changed, env);
@@ -245,8 +255,10 @@ impl Machine {
         self.join.workspaces = self.agent.workspaces();
         let round_trips = self.agent.take_round_trips();
         let stalled = std::mem::take(&mut self.mesh.stalled).into_iter().collect();
-        let reports =
-            self.agent.heartbeat(Health { round_trips, stalled, ..self.join.health.clone() }, is_regular);
+        let silences = std::mem::take(&mut self.mesh.silences).into_iter().collect();
+        let is_halting = self.downtime.is_mostly_down();
+        let health = Health { round_trips, stalled, silences, is_halting, ..self.join.health.clone() };
+        let reports = self.agent.heartbeat(health, is_regular);
         reports.into_iter().for_each(|report| self.leader.report(report, env));
     }
 }

@@ -10,8 +10,10 @@ use stepwise_protocol::Incarnation;
 use stepwise_protocol::Slack;
 use stepwise_protocol::control::{ChoreError, TaskHealth};
 use stepwise_tensor::Tensor;
+use stepwise_trace::downtime::Downtime;
 use stepwise_worker::{Activity, FromTask, Task, TaskOutput, ToTask, Watchdog};
 
+use super::TICK;
 use super::threads::Threads;
 use crate::programs::LETHAL;
 use crate::world::Env;
@@ -47,6 +49,9 @@ pub struct TaskProcess {
     /// The turns that it has spent on steps since it last had something to show for one.
     fruitless: Turns,
     watchdog: Watchdog,
+    /// What its beats have shown, and how late the next will be.
+    downtime: Downtime,
+    halted_for: Duration,
 }
 
 impl TaskProcess {
@@ -77,6 +82,8 @@ impl TaskProcess {
             turn: Range::default(),
             fruitless: Turns::new(),
             watchdog,
+            downtime: Downtime::default(),
+            halted_for: Duration::ZERO,
         }
     }
 
@@ -85,7 +92,7 @@ impl TaskProcess {
     }
 
     pub fn health(&self) -> TaskHealth {
-        let (liveness, is_overdue) = (self.watchdog.liveness(), self.watchdog.is_overdue());
+        let (liveness, is_overdue) = (self.watchdog.liveness(), self.is_overdue());
         TaskHealth { incarnation: self.incarnation, liveness, is_overdue, ..TaskHealth::default() }
     }
 
@@ -106,9 +113,22 @@ impl TaskProcess {
     /// Reads its heartbeat. True if the leader should hear of a change at once.
     pub fn tick(&mut self, env: &mut Env) -> bool {
         self.flush(env);
-        let was_overdue = self.watchdog.is_overdue();
+        let was_overdue = self.is_overdue();
+        if self.is_running() {
+            self.beat();
+        } else {
+            self.halted_for += TICK;
+        }
         self.watchdog.tick(self.is_running(), || Activity::Halted, Slack::NONE)
-            || self.watchdog.is_overdue() != was_overdue
+            || self.is_overdue() != was_overdue
+    }
+
+    fn beat(&mut self) {
+        self.downtime.note_wake(TICK, std::mem::take(&mut self.halted_for));
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.watchdog.is_overdue() || self.downtime.is_mostly_down()
     }
 
     /// It may die in the middle of a write.
@@ -122,6 +142,9 @@ impl TaskProcess {
     pub fn set_frozen(&mut self, frozen: bool, env: &mut Env) {
         if self.state != State::Dead {
             self.state = if frozen { State::Frozen } else { State::Running };
+            if !frozen && !self.halted_for.is_zero() {
+                self.beat();
+            }
             self.wake(env);
         }
     }
