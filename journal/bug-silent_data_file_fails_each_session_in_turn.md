@@ -7,7 +7,7 @@ minute.
 whole silence afresh.
 
 **Fix.** A read of a folder in which an earlier read is still stuck is given half a second, and not 12. With more sessions than can read at once,
-[the bug remains](bug-silent_files_of_very_many_sessions_fail_in_turn.md).
+[the bug took another fix](bug-silent_files_of_very_many_sessions_fail_in_turn.md).
 
 **Test.** `test_the_steps_of_many_sessions_whose_files_are_silent_all_fail_in_time`, in `tests/cluster/test_awkward_files.py`.
 

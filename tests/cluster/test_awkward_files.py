@@ -17,7 +17,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from crafted_parquet import varint
-from known_issues import expect_fixed, known_issue
 from probes import pids
 from waiting import eventually
 
@@ -217,7 +216,5 @@ def test_the_steps_of_many_sessions_whose_files_are_silent_all_fail_in_time(tmp_
     assert count_late_steps(tmp_path, 24) == 0
 
 
-@known_issue("silent_files_of_very_many_sessions_fail_in_turn")
 def test_and_so_do_those_of_more_sessions_than_read_at_once(tmp_path):
-    late = count_late_steps(tmp_path, 120)
-    expect_fixed(late == 0, f"{late} steps had no error after 30 s")
+    assert count_late_steps(tmp_path, 120) == 0

@@ -3,6 +3,7 @@
 //! Windows and batches are charged to the account of the thread that asks, which stands for one user.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
 use stepwise_graph::ops::{Dataset, Outputs};
@@ -13,25 +14,49 @@ use crate::order::{Order, WindowId};
 use crate::window::{Window, gather};
 use crate::{DataError, Result, Roots};
 
-/// The most windows that a task loads at once for one user. Each takes two threads meanwhile.
+/// The most windows that a task loads at once for one user, while none of them is silent. Each takes two threads meanwhile.
 const MOST_LOADS: usize = 32;
+/// The most, however many are silent.
+const MOST_LOADS_IN_SILENCE: usize = 1024;
 
-/// Called, from another thread, whenever a window has been loaded or has failed to be.
+/// Called, from another thread, whenever a window has been loaded or has failed to be, and when a load falls silent.
 pub type Waker = Arc<dyn Fn() + Send + Sync>;
 
 /// A window that may still be on its way.
 #[derive(Clone, Default)]
-pub struct Loading(Arc<OnceLock<Result<Window>>>);
+pub struct Loading(Arc<Load>);
+
+#[derive(Default)]
+struct Load {
+    outcome: OnceLock<Result<Window>>,
+    /// Whether its file system or its server is keeping it waiting.
+    is_silent: AtomicBool,
+}
 
 impl Loading {
     /// Blocks until it is there, or has failed.
     pub fn wait(&self) {
-        self.0.wait();
+        self.0.outcome.wait();
     }
 
     fn is_running(&self) -> bool {
-        self.0.get().is_none()
+        self.outcome().is_none()
     }
+
+    fn is_silent(&self) -> bool {
+        self.0.is_silent.load(Relaxed)
+    }
+
+    fn outcome(&self) -> Option<&Result<Window>> {
+        self.0.outcome.get()
+    }
+}
+
+/// How many loads may run beside these. A silent one gives up its place and makes room for one more, so that any number of steps
+/// whose files are silent soon wait out their silences side by side, and those whose files are well get past them.
+fn room_beside(loads: &[Loading]) -> usize {
+    let silent = loads.iter().filter(|it| it.is_silent()).count();
+    (MOST_LOADS + 2 * silent).min(MOST_LOADS_IN_SILENCE).saturating_sub(loads.len())
 }
 
 /// One lane of one dataset.
@@ -100,16 +125,23 @@ impl Lanes {
         let loads = self.loads.entry(lane.account.as_ref().map(|it| Arc::as_ptr(it).addr())).or_default();
         loads.retain(Loading::is_running);
         let batch = lane.order.batch(position);
+        let mut room = room_beside(loads);
         lane.hold(&Vec::from_iter(batch.iter().map(|(id, _)| *id)), asker, |order, id, token| {
-            let loading =
-                (loads.len() < MOST_LOADS).then(|| load(roots, dataset, order, id, token, waker))?;
+            room = room.checked_sub(1)?;
+            let loading = load(roots, dataset, order, id, token, waker);
             loads.push(loading.clone());
             Some(loading)
         });
         let mut parts = Vec::new();
         for (id, places) in batch {
-            let Some(held) = lane.windows.get(&id) else { return Err(loads[0].clone()) };
-            match held.loading.0.get() {
+            let Some(held) = lane.windows.get(&id) else {
+                if loads.len() >= MOST_LOADS_IN_SILENCE && loads.iter().all(Loading::is_silent) {
+                    let reason = "too many of its user's reads are waiting for files that do not answer";
+                    return Ok(Err(DataError::unreachable(&dataset.folder, reason)));
+                }
+                return Err(loads[0].clone());
+            };
+            match held.loading.outcome() {
                 Some(Ok(window)) => parts.push((window, places)),
                 Some(Err(error)) if held.fails(asker, error) => return Ok(Err(error.clone())),
                 // One that failed just now has rung, and is loaded again when the step next asks.
@@ -123,7 +155,7 @@ impl Lanes {
     pub fn tidy(&mut self) {
         self.lanes.retain(|_, lane| {
             if lane.account.as_ref().is_some_and(|account| account.admit(0).is_err()) {
-                lane.windows.retain(|_, held| !matches!(held.loading.0.get(), Some(Ok(_))));
+                lane.windows.retain(|_, held| !matches!(held.loading.outcome(), Some(Ok(_))));
             }
             lane.dataset.strong_count() > 0
         });
@@ -143,7 +175,7 @@ impl Lane {
         mut load: impl FnMut(&Order, WindowId, CancelToken) -> Option<Loading>,
     ) {
         let Some(next) = needed.last().map(|&last| self.order.after(last)) else { return };
-        self.windows.retain(|id, held| match held.loading.0.get() {
+        self.windows.retain(|id, held| match held.loading.outcome() {
             _ if !needed.contains(id) => *id == next,
             Some(Err(error)) => held.fails(asker, error),
             _ => true,
@@ -177,17 +209,23 @@ fn load(
         let (loading, waker, account) = (loading.clone(), waker.clone(), account::current());
         move || {
             let folder = dataset.folder.clone();
-            let outcome = roots.watch(&folder, move |roots| {
+            let tell = |is_silent| {
+                if !loading.0.is_silent.swap(is_silent, Relaxed) && is_silent {
+                    waker();
+                }
+            };
+            let read = move |roots: &Roots| {
                 let _charging = account.map(charging);
                 let outcome = token.run(|| Window::load(roots, &dataset, &order, id));
                 outcome.unwrap_or_else(|| Err(DataError::file(&dataset.folder, "its window was let go")))
-            });
-            loading.0.get_or_init(|| outcome);
+            };
+            let outcome = roots.watch_and_tell(&folder, read, tell);
+            loading.0.outcome.get_or_init(|| outcome);
             waker();
         }
     };
     if let Err(error) = std::thread::Builder::new().name("data".into()).spawn(work) {
-        loading.0.get_or_init(|| Err(DataError::no_thread(&dataset.folder, error)));
+        loading.0.outcome.get_or_init(|| Err(DataError::no_thread(&dataset.folder, error)));
     }
     loading
 }

@@ -15,7 +15,7 @@ use stepwise_checkpoint::Bucket;
 use tokio::runtime::{Builder, Runtime};
 use twox_hash::XxHash3_64;
 
-use crate::watchdog::blocking;
+use crate::watchdog::{blocking, note_headway};
 
 /// No footer or page is this large, unless the file lies.
 const MOST_READ_BYTES: u64 = 1 << 30;
@@ -48,7 +48,8 @@ enum Backend {
 fn wait<T>(requests: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     static RUNTIME: LazyLock<io::Result<Runtime>> =
         LazyLock::new(|| Builder::new_current_thread().enable_all().build());
-    RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?.block_on(requests)
+    let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
+    blocking(|| runtime.block_on(requests))
 }
 
 /// An error is `TimedOut` if the server gave no answer, or none but errors of its own.
@@ -65,6 +66,7 @@ async fn gather<T>(
     mut take: impl FnMut(T),
 ) -> io::Result<()> {
     while let Some(piece) = Bucket::promptly(answer.try_next()).await?.map_err(classify)? {
+        note_headway();
         take(piece);
     }
     Ok(())

@@ -49,6 +49,17 @@ impl Roots {
         self.watchdog.run(folder, move || read(&roots))
     }
 
+    /// The same, while it keeps telling whether the read is silent.
+    pub(crate) fn watch_and_tell<T: Send + 'static>(
+        self: &Arc<Self>,
+        folder: &str,
+        read: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+        tell: impl Fn(bool),
+    ) -> Result<T> {
+        let roots = self.clone();
+        self.watchdog.run_and_tell(folder, move || read(&roots), tell)
+    }
+
     pub(crate) fn open(&self, place: &str) -> Result<Object> {
         if place.starts_with("s3://") {
             let (bucket, name) = self.bucket_of(place)?;

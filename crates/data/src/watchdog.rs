@@ -20,6 +20,8 @@ const CHECKS: u32 = 48;
 /// A read of a folder in which an earlier one is still stuck fails after this many. A failed step restarts the other sessions'
 /// steps, and each would otherwise wait out a whole silence again.
 const CHECKS_BESIDE_A_STUCK_READ: u32 = 2;
+/// A read is said to be silent once one call has lasted for this many.
+const CHECKS_OF_A_SILENT_READ: u32 = 2;
 /// With this many threads left behind in one folder, its reads fail at once, so that the process does not run out of threads.
 const MOST_STUCK: usize = 16;
 /// One read is still let through this often, since a file system that is mounted afresh frees no thread.
@@ -37,6 +39,11 @@ pub(crate) fn blocking<T>(call: impl FnOnce() -> T) -> T {
     let outcome = call();
     count();
     outcome
+}
+
+/// Notes that a [`blocking`] call has got somewhere, though it has not returned.
+pub(crate) fn note_headway() {
+    CALLS.with_borrow(|calls| calls.fetch_add(2, Relaxed));
 }
 
 pub(crate) struct Watchdog {
@@ -66,10 +73,16 @@ impl Watchdog {
         folder: &str,
         read: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        // A bucket has a watch of its own.
-        if folder.starts_with("s3://") {
-            return read();
-        }
+        self.run_and_tell(folder, read, |_| {})
+    }
+
+    /// The same, while it tells at each check whether the read is silent.
+    pub fn run_and_tell<T: Send + 'static>(
+        &self,
+        folder: &str,
+        read: impl FnOnce() -> Result<T> + Send + 'static,
+        tell: impl Fn(bool),
+    ) -> Result<T> {
         if !self.admits(folder, Instant::now()) {
             return Err(DataError::Hung(folder.into()));
         }
@@ -99,6 +112,7 @@ impl Watchdog {
                 _ => 1,
             };
             seen = count;
+            tell(silent_checks >= CHECKS_OF_A_SILENT_READ);
         }
         let none = || Stuck { threads: Vec::new(), probed_at: Instant::now(), is_silent: false };
         let mut folders = self.lock();
@@ -126,6 +140,10 @@ impl Watchdog {
     }
 
     fn checks_allowed(&self, folder: &str) -> u32 {
+        // A bucket has a watch of its own.
+        if folder.starts_with("s3://") {
+            return u32::MAX;
+        }
         let is_hung = |stuck: &Stuck| stuck.is_silent && stuck.threads.iter().all(|it| it.strong_count() > 0);
         if self.lock().get(folder).is_some_and(is_hung) { CHECKS_BESIDE_A_STUCK_READ } else { CHECKS }
     }
