@@ -14,7 +14,7 @@ It replaces the workspace's flag of trouble, the leader's count of interruptions
 |---|---|
 | Count from the last progress | A machine that is frozen 97% of the time makes progress in every lull |
 | Stop the clock only for work beyond the best so far | One election would fail every step of over 25 s, since all of its second attempt would count. Attempts of 12 s or more are counted instead, to ten |
-| Never forget a stall | A step of hours would fail on any machine that stalls now and then. Stalls are forgotten after five minutes, so a call outlasts silence for up to 6% of its time |
+| Never forget a stall | A step of hours would fail on any machine that stalls now and then. Stalls are forgotten after five minutes, and [silences after 40 s](bug-brief_silences_fail_a_long_step.md) |
 | Let any commit clear the session's account | A save needs the store and steps do not. In `flaky-stores`, with this and with waits for the store forgiven, 5 seeds of 4,000 were late |
 | Have tasks report how far each step has come | A step may be one long kernel, or an endless loop. Pings and beats show whether its machines run, which is all that the promise is about |
 

@@ -14,6 +14,9 @@ use crate::client::CallId;
 
 /// Stalls add up over this long, however calm the time between them. Older ones are forgotten, so that work of hours outlasts them.
 pub const STALLS_ADD_UP_FOR: Duration = Duration::from_secs(300);
+/// Silences, which only pause the work, add up over no more than this. So a call outlasts any number of them while all that it needs is
+/// within reach for most of the time.
+pub const SILENCES_ADD_UP_FOR: Duration = Duration::from_secs(40);
 /// Work that is undone after this long is a setback for its call. Work that is undone sooner counts as a stall.
 pub const LONG_ATTEMPT: Duration = Duration::from_secs(12);
 /// A fault may have been holding a step up for this long when it is noticed. A step's first restart is charged with no more.
@@ -61,28 +64,54 @@ pub struct Waiter {
 /// One session's stalls and setbacks, each with the first call that it is charged to.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stalls {
-    spans: Vec<(CallId, Range<Duration>)>,
+    spans: Vec<Span>,
     /// The stalls that hold up no later call.
-    lone_spans: Vec<(CallId, Range<Duration>)>,
+    lone_spans: Vec<Span>,
     setbacks: Vec<(CallId, Duration)>,
     /// The last step to commit, and when it did.
     committed: Option<(CallId, Duration)>,
 }
 
+/// One stall.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Span {
+    first: CallId,
+    time: Range<Duration>,
+    /// How long each of its moments counts for.
+    counts_for: Duration,
+}
+
 impl Stalls {
     /// Notes a stall. It may overlap others, and no moment counts twice.
-    pub fn note_stall(&mut self, first: CallId, span: Range<Duration>) {
-        let is_covered = |(other, known): &(CallId, Range<Duration>)| {
-            *other <= first && known.start <= span.start && span.end <= known.end
-        };
-        if !span.is_empty() && !self.spans.iter().rev().any(is_covered) {
-            merge(&mut self.spans, first, span);
-        }
+    pub fn note_stall(&mut self, first: CallId, time: Range<Duration>) {
+        self.note(Span { first, time, counts_for: STALLS_ADD_UP_FOR });
     }
 
     /// Notes a stall that is charged to this call alone.
-    pub fn note_lone_stall(&mut self, call: CallId, span: Range<Duration>) {
-        merge(&mut self.lone_spans, call, span);
+    pub fn note_lone_stall(&mut self, call: CallId, time: Range<Duration>) {
+        merge(&mut self.lone_spans, Span { first: call, time, counts_for: STALLS_ADD_UP_FOR });
+    }
+
+    /// Notes a stall in which something was silent, and after which the work goes on from where it was.
+    pub fn note_silence(&mut self, first: CallId, time: Range<Duration>) {
+        self.note(Span { first, time, counts_for: SILENCES_ADD_UP_FOR });
+    }
+
+    /// The same, for this call alone.
+    pub fn note_lone_silence(&mut self, call: CallId, time: Range<Duration>) {
+        merge(&mut self.lone_spans, Span { first: call, time, counts_for: SILENCES_ADD_UP_FOR });
+    }
+
+    fn note(&mut self, span: Span) {
+        let is_covered = |known: &Span| {
+            known.first <= span.first
+                && known.counts_for >= span.counts_for
+                && known.time.start <= span.time.start
+                && span.time.end <= known.time.end
+        };
+        if !span.time.is_empty() && !self.spans.iter().rev().any(is_covered) {
+            merge(&mut self.spans, span);
+        }
     }
 
     /// Notes that the work of this span must be done again.
@@ -103,7 +132,9 @@ impl Stalls {
     /// Adds another account. `convert` gives one of its times on this one's clock.
     pub fn add(&mut self, other: &Self, convert: impl Fn(Duration) -> Duration) {
         for (own, others) in [(&mut self.spans, &other.spans), (&mut self.lone_spans, &other.lone_spans)] {
-            others.iter().for_each(|(call, span)| keep(own, (*call, convert(span.start)..convert(span.end))));
+            for span in others {
+                keep(own, Span { time: convert(span.time.start)..convert(span.time.end), ..*span });
+            }
         }
         other.setbacks.iter().for_each(|&(first, at)| keep(&mut self.setbacks, (first, convert(at))));
     }
@@ -111,7 +142,7 @@ impl Stalls {
     /// Forgets the stalls that no longer count.
     pub fn forget_old(&mut self, now: Duration) {
         for spans in [&mut self.spans, &mut self.lone_spans] {
-            spans.retain(|(_, span)| span.end + STALLS_ADD_UP_FOR > now);
+            spans.retain(|span| span.time.end + span.counts_for > now);
         }
     }
 
@@ -123,19 +154,19 @@ impl Stalls {
     /// The calls at which a charge begins. No other has more against it than the call before it.
     pub fn firsts(&self) -> impl Iterator<Item = CallId> {
         let spans = self.spans.iter().chain(&self.lone_spans);
-        spans.map(|(first, _)| *first).chain(self.setbacks.iter().map(|(first, _)| *first))
+        spans.map(|span| span.first).chain(self.setbacks.iter().map(|(first, _)| *first))
     }
 
     /// How long a call has been stalled.
     ///
     /// Rule: a call's stalls add up, and no lull between them takes any back.
     pub fn stalled_for(&self, waiter: Waiter, now: Duration) -> Duration {
-        let (call, began) = (waiter.call, waiter.began.max(now.saturating_sub(STALLS_ADD_UP_FOR)));
-        let charged = self.spans.iter().filter(|(first, _)| *first <= call);
-        let charged = charged.chain(self.lone_spans.iter().filter(|(only, _)| *only == call));
+        let charged = self.spans.iter().filter(|span| span.first <= waiter.call);
+        let charged = charged.chain(self.lone_spans.iter().filter(|span| span.first == waiter.call));
         let mut spans: Vec<_> = charged
-            .map(|(first, span)| {
-                span.start.max(self.counts_from(*first, Waiter { began, ..waiter }))..span.end.min(now)
+            .map(|Span { first, time, counts_for }| {
+                let from = self.counts_from(*first, waiter).max(now.saturating_sub(*counts_for));
+                time.start.max(from)..time.end.min(now)
             })
             .collect();
         spans.sort_by_key(|span| span.start);
@@ -162,15 +193,17 @@ impl Stalls {
     }
 }
 
-fn merge(spans: &mut Vec<(CallId, Range<Duration>)>, call: CallId, mut span: Range<Duration>) {
-    spans.retain(|(other, known)| {
-        let adjoins = *other == call && known.start <= span.end && span.start <= known.end;
+fn merge(spans: &mut Vec<Span>, mut span: Span) {
+    spans.retain(|Span { first, time, counts_for }| {
+        let adjoins = (*first, *counts_for) == (span.first, span.counts_for)
+            && time.start <= span.time.end
+            && span.time.start <= time.end;
         if adjoins {
-            span = known.start.min(span.start)..known.end.max(span.end);
+            span.time = time.start.min(span.time.start)..time.end.max(span.time.end);
         }
         !adjoins
     });
-    keep(spans, (call, span));
+    keep(spans, span);
 }
 
 fn keep<T>(list: &mut Vec<T>, item: T) {

@@ -29,7 +29,8 @@ pub(super) struct Account {
 impl Account {
     /// The leader could not see the calls until now, and what kept the session shut was no honest work.
     pub fn note_opened(&mut self, now: Duration) {
-        self.note_silence(self.vouched_at, now);
+        self.own.forget_old(now);
+        self.own.note_stall(EVERY_CALL, self.vouched_at..now);
         if self.has_lost_link {
             self.own.note_stall(EVERY_CALL, now..now + RESUMING);
         }
@@ -49,9 +50,10 @@ impl Account {
         }
     }
 
+    /// The leader has spoken again, on the same link.
     pub fn note_silence(&mut self, since: Duration, now: Duration) {
         self.own.forget_old(now);
-        self.own.note_stall(EVERY_CALL, since..now);
+        self.own.note_silence(EVERY_CALL, since..now);
     }
 
     /// Notes that no call has been waiting until now.

@@ -129,6 +129,21 @@ fn a_step_of_an_hour_outlasts_a_freeze_now_and_then() {
 }
 
 #[test]
+fn a_long_step_outlasts_any_number_of_silences_while_its_machines_run_for_most_of_the_time() {
+    for (silence, lull) in [(800, 1500), (2500, 4000)] {
+        let (mut world, mut client) = started();
+        let call = world.submit(&mut client, "long");
+        let launch = world.take_launches().remove(0);
+        while world.now < seconds(600) {
+            world.pass(Duration::from_millis(lull));
+            freeze(&mut world, PARAMETER, silence);
+        }
+        world.stage(&launch);
+        assert_eq!(number(world.wait(&client, call)), Ok(2));
+    }
+}
+
+#[test]
 fn a_step_or_a_save_whose_shard_is_gone_fails_in_time_however_far_back_it_is() {
     let (mut world, mut near, _) = apart();
     world.call(&mut near, Request::Compile(CompiledId(1), Box::new(adding_to("far")), Placer::Cost)).unwrap();

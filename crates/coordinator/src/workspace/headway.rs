@@ -102,11 +102,17 @@ impl Accounts {
             .note_stall(caller.call, since.max(now.saturating_sub(STEADY))..now);
     }
 
+    fn note_silence(&mut self, (caller, since, why): &Stall, now: Duration) {
+        let since = now.saturating_sub(STEADY).max(*since);
+        self.stalls_of(caller.connection, why).note_silence(caller.call, since..now);
+    }
+
     /// The commit of an earlier step that was stalled too does not take this back, since that one may have needed less.
-    fn note_stall_of_step(&mut self, (caller, since, why): Stall, now: Duration) {
-        self.note_stall(caller, since, &why, now);
+    fn note_silence_of_step(&mut self, stall: Stall, now: Duration) {
+        self.note_silence(&stall, now);
+        let (caller, since, why) = stall;
         let since = since.max(now.saturating_sub(STEADY));
-        self.stalls_of(caller.connection, &why).note_lone_stall(caller.call, since..now);
+        self.stalls_of(caller.connection, &why).note_lone_silence(caller.call, since..now);
     }
 
     /// Any wait soon after a fault is taken to be for the recovery from it, unless it goes on for much longer. It is then long work,
@@ -179,22 +185,20 @@ impl Workspace {
     /// Finds the stalls that no part reports as a [`Wait`].
     pub(super) fn watch_for_stalls(&mut self, cx: &Context) {
         for stall in self.steps.stalled_attempts(cx) {
-            self.accounts.note_stall_of_step(stall, cx.now);
+            self.accounts.note_silence_of_step(stall, cx.now);
         }
         if !self.shards.is_filling(cx, None) {
             self.steps.held_back().for_each(|caller| self.accounts.note_wait_for_recovery(caller, cx.now));
         }
         let mut stalled = self.snapshots.stalled_chores(cx, &self.shards);
         stalled.extend(self.shards.stalled_moves(cx));
+        stalled.iter().for_each(|stall| self.accounts.note_silence(stall, cx.now));
         self.watch_queues(cx);
         if let Err(Wait::Trouble(since, why)) = self.durability.check_answers(cx) {
             let held = self.steps.connections().filter(|&(_, is_running)| !is_running);
             let callers = held.map(|(connection, _)| Caller { connection, call: EVERY_CALL });
-            stalled.extend(callers.map(|caller| (caller, since, why.clone())));
+            callers.for_each(|caller| self.accounts.note_stall(caller, since, &why, cx.now));
         }
-        stalled
-            .iter()
-            .for_each(|(caller, since, why)| self.accounts.note_stall(*caller, *since, why, cx.now));
         if !self.accounts.by_connection.is_empty() {
             let open: BTreeSet<_> = self.steps.connections().map(|(connection, _)| connection).collect();
             let accounts = &mut self.accounts.by_connection;
@@ -213,12 +217,12 @@ impl Workspace {
         let absent = self.shards.out_of_reach(cx);
         let Some(first) = absent.values().flatten().min_by_key(|shard| shard.since) else { return };
         for stall in self.steps.queued_out_of_reach(&absent) {
-            self.accounts.note_stall_of_step(stall, cx.now);
+            self.accounts.note_silence_of_step(stall, cx.now);
         }
         for caller in self.steps.waiting_for_snapshots() {
             self.accounts
                 .stalls_of(caller.connection, &first.why)
-                .note_lone_stall(caller.call, first.since..cx.now);
+                .note_lone_silence(caller.call, first.since..cx.now);
         }
     }
 
