@@ -1,5 +1,6 @@
 """Faults that never quite make a machine unreachable, and faults of what a step does not use."""
 
+import contextlib
 import fcntl
 import signal
 import time
@@ -16,7 +17,7 @@ from harness.cluster import Node
 from harness.network import Impairment
 
 from .checker import BOUND_SECONDS
-from .long_work import USER, counter, long_step, repeat
+from .long_work import USER, LongStep, counter, long_step, repeat
 from .site import BOTH, Site, hold, in_background, outcome, succeeded
 
 SESSIONS = 100
@@ -61,6 +62,20 @@ def bystanders(site: Site) -> None:
         repeat(
             site, "long_step_ends", future, lambda: (wait([future], 8), hold(inject.freeze([victim]), 5)), 200
         )
+        site.expect("long_step_succeeds", succeeded(future), outcome(future))
+
+
+def own_variable_is_dropped(site: Site) -> None:
+    """Another session keeps dropping the variable that a long step updates."""
+    with site.training() as cluster, site.phase("drops", errors=()):
+        future, other = LongStep(site, "dropped").submit(25), cluster.session("dropped", user=USER)
+
+        def drop() -> None:
+            wait([future], 4)
+            with contextlib.suppress(sw.Error):
+                other.drop("count")
+
+        repeat(site, "long_step_ends", future, drop, 200)
         site.expect("long_step_succeeds", succeeded(future), outcome(future))
 
 
@@ -110,4 +125,4 @@ def silent_files(site: Site) -> None:
         site.expect("goes_on", succeeded(other), outcome(other))
 
 
-SCENARIOS = [stutters, lossy_links, bystanders, slow_standby, silent_files]
+SCENARIOS = [stutters, lossy_links, bystanders, own_variable_is_dropped, slow_standby, silent_files]

@@ -1,5 +1,6 @@
 """Steps on sharded variables, held to NumPy and to the optimizers' formulas while the leader changes."""
 
+import contextlib
 from collections.abc import Callable
 
 import numpy as np
@@ -73,9 +74,26 @@ def train(site: Site, session: sw.Session, name: str, rule: Callable, rng: np.ra
         site.expect("meaning", is_close, f"{x.name}, turn {turn}: {fetched} for {wanted}, {value - expected}")
 
 
+def branch_in_a_loop(site: Site, session: sw.Session) -> None:
+    """Replicas in a branch that the carry never takes use no row, so no row may decay. It may be refused."""
+    g = sw.Graph()
+    table, ids = g.variable("looped", (4,), init=1, shards=2), g.input("ids", (None,), "int64")
+
+    def add(total: sw.Tensor, _: None) -> tuple[sw.Tensor, None]:
+        return sw.cond(
+            total > 0, lambda: total + sw.replicate(table.gather, 2)(ids).sum(), lambda: total
+        ), None
+
+    with contextlib.suppress(sw.GraphError):
+        loss = sw.scan(add, g.constant(0, "float32"), length=2)[0]
+        session.compile(loss, sw.optim.SGD(RATE, weight_decay=1).minimize(loss)).run({"ids": [0, 3]})
+    site.expect("meaning", (session.read(table) == 1).all(), f"the table is {session.read(table)}")
+
+
 def meaning(site: Site) -> None:
     with site.training() as cluster, cluster.session("meaning", user="grace") as session:
         rng = np.random.default_rng(site.seed)
+        branch_in_a_loop(site, session)
         for rule in OPTIMIZERS:
             for name in FORMULAS:
                 train(site, session, name, rule, rng)

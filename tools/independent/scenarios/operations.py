@@ -1,6 +1,9 @@
 """Zones, wrong clocks, and the runbook's procedures. An election shows what each has left behind."""
 
+import http.client
 import os
+import re
+import ssl
 import subprocess
 import time
 from pathlib import Path
@@ -10,9 +13,12 @@ from harness import inject
 from harness.cluster import PORT, Cluster, Node
 from stepwise._local import run_command
 
-from .site import BOTH, Site, hold, wait_until
+from .checker import FOR_A_FAULT
+from .long_work import USER, counter
+from .site import BOTH, Site, hold, outcome, succeeded, wait_until
 
 WRONG_CLOCK = Path(__file__).parents[3] / "tests/cluster/wrong_clock.c"
+OUTAGE_SECONDS = 240
 
 
 def zones(site: Site) -> None:
@@ -160,6 +166,55 @@ def wrong_clocks(site: Site) -> None:
                 site.start_from_store()
 
 
+def expect_metric(site: Site, name: str) -> None:
+    """It must rise above zero on the leader."""
+    tls, credentials = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), site.cluster.node_credentials
+    tls.check_hostname = False
+    tls.load_verify_locations(credentials / "ca.pem")
+    tls.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+
+    def is_shown() -> bool:
+        scraper = http.client.HTTPSConnection(site.leader().host, PORT, timeout=10, context=tls)
+        scraper.request("GET", "/metrics")
+        values = re.findall(
+            rf"^stepwise_{re.escape(name)} (\S+)", scraper.getresponse().read().decode(), re.M
+        )
+        return any(map(float, values))
+
+    site.expect("metrics", wait_until(is_shown, 40), name)
+
+
+def expiry(site: Site) -> None:
+    """An expired certificate lets its user into no session, old or new, under this leader or the next."""
+    with site.training() as cluster:
+        run_command("credentials", cluster.node_credentials.parent, "--user=brief", f"--days={20 / 86_400}")
+        step = counter(cluster.session("brief", user="brief"), "count")
+        step.run()
+        with site.phase("it expires", errors=()):
+            time.sleep(25)
+        for _ in range(2):
+            for attempt in (step.run, lambda: cluster.session("brief", user="brief").read("count")):
+                future = site.ask(attempt)
+                site.expect("expired", not succeeded(future), outcome(future))
+            site.elect()
+
+
+def long_outage(site: Site) -> None:
+    """A save that nobody repeats outlives minutes without a store, and a change of leader."""
+    with site.training() as cluster, cluster.session("patient", "night", USER) as session:
+        last = [counter(session, "count").run().step for _ in range(3)][-1]
+        with site.phase("the store is away", errors=(*FOR_A_FAULT, "CheckpointError")):
+            heal = site.rng.choice([inject.hang_store, inject.unmount_store])(cluster.store)
+            save = site.ask(lambda: session.save(progress=False), 30)
+            site.expect("saved", not succeeded(save), f"with no store, a save gave {outcome(save)}")
+            expect_metric(site, "store_failing")
+            time.sleep(OUTAGE_SECONDS / 2)
+            inject.kill([site.leader()])()
+            hold(heal, OUTAGE_SECONDS / 2)
+        is_saved = wait_until(lambda: any(it.step == last for it in session.checkpoints()), 60)
+        site.expect("save_outlives", is_saved, f"step {last} among {session.checkpoints()}")
+
+
 def status_tells(site: Site) -> None:
     """With two parameter machines, the loss of one leaves copies missing."""
     with site.training(machines=[(1, 0), (1, 0)]) as cluster:
@@ -175,10 +230,12 @@ def status_tells(site: Site) -> None:
             time.sleep(5)
             heal = inject.kill(cluster.machines[:1])
             shows("two", "missing_copies")
+            expect_metric(site, 'missing_copies{workspace="two"}')
             heal()
             shows("one", "lost_steps")
+            expect_metric(site, 'steps_lost_total{workspace="one"}')
         slow: list[sw.SlowStep] = site.trainers[1].session.slow_steps()
         site.expect("status", any(it.causes for it in slow), f"the slow steps are {slow}")
 
 
-SCENARIOS = [zones, replaced_masters, upgrade, wrong_clocks, status_tells]
+SCENARIOS = [zones, replaced_masters, upgrade, wrong_clocks, expiry, long_outage, status_tells]

@@ -118,4 +118,22 @@ def tight_recoveries(site: Site) -> None:
         expect_saved(site, f"model-{index}", "table")
 
 
-SCENARIOS = [task_memory, tight_recoveries]
+def uneven_tasks(site: Site) -> None:
+    """A step whose size is fed runs if any task that it may use has room."""
+    site.cluster = cluster = site.start("cluster", [(1, 0)])
+    for limit in ("32MiB", f"{TASK_MIB}MiB"):
+        cluster.agent_flags = [f"--compute-memory={limit}"]
+        cluster.add_machine(0, 1)
+    cluster.wait_until_up()
+    g = sw.Graph()
+    with g.place(task=["machine-1-compute-0", "machine-2-compute-0"]):
+        last = sw.cumsum(sw.arange(g.input("n", (), "int64")))[-1]
+    step = cluster.session("uneven", user=USER).compile(last)
+    for count in (1000, 8_000_000, 1000, 12_000_000):
+        future = site.ask(lambda count=count: step.run({"n": count}).value)
+        site.expect(
+            "room", succeeded(future) and future.result() == count * (count - 1) // 2, outcome(future)
+        )
+
+
+SCENARIOS = [task_memory, uneven_tasks, tight_recoveries]

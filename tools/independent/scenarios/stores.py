@@ -149,6 +149,8 @@ def damaged_stores(site: Site) -> None:
     for name, damage in damages.items():
         with site.phase(name):
             restart_on(site, cluster, lambda damage=damage: (put_back(), damage()))
+            if name == "no manifest":
+                site.expect("status", wait_until(lambda: "model" in site.command("status").stdout, 30), name)
             model.expect(1, name, may_refuse=True)
             if damage is raise_the_version:
                 said = outcome(site.ask(lambda: cluster.session("model", user=USER).read("table")))
