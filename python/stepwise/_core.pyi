@@ -59,6 +59,9 @@ class Graph:
     def crossings(
         self, region: _Region, results: Sequence[_Value], origin: str
     ) -> list[tuple[int, str, list[_Value], list[int], str]]: ...
+    def between(
+        self, sources: Sequence[int], last: int
+    ) -> list[tuple[int, str | Control, list[_Value], _Scope, str]]: ...
     def uses(
         self, fed: Sequence[tuple[int, int]], roots: Sequence[int], spans: Sequence[tuple[int, int]]
     ) -> list[bool]: ...

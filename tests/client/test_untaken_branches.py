@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 
@@ -123,15 +122,87 @@ def test_replicas_in_a_loop_run_only_if_a_condition_from_outside_it_holds(sessio
     assert session.read(table).tolist() == [1, 0.25, 1, 0.25]
 
 
-@known_issue("replicas_in_a_loop_run_in_a_branch_that_is_never_taken")
-def test_replicas_in_a_loop_run_only_if_a_condition_on_its_carry_holds():
-    table, loss = looped_tower(sw.Graph(), "looped", lambda total: total > 0)
-    with sw.serial() as session:
-        assert (
-            session.compile(loss, sw.optim.SGD(0.25, weight_decay=1).minimize(loss)).run({"ids": [0]}).value
-            == 0
-        )
-        expect_fixed((session.read(table) == 1).all(), "a row that no branch used has decayed")
+def test_replicas_in_a_loop_run_only_if_a_condition_on_its_carry_holds(session):
+    table, loss = looped_tower(sw.Graph(), "carried", lambda total: total > 0)
+    step = session.compile(loss, sw.optim.SGD(0.25, weight_decay=1).minimize(loss))
+    assert [step.run({"ids": batch}).value for batch in ([0], [-1])] == [0, 0]
+    assert (session.read(table) == 1).all()
+
+
+def in_a_scan(step, total):
+    return sw.scan(lambda total, _: (step(total), None), total, length=2)[0]
+
+
+LOOPS = {
+    "scan": in_a_scan,
+    "in_a_scan": lambda step, total: in_a_scan(lambda total: in_a_scan(step, total), total),
+    "in_a_branch": lambda step, total: sw.cond(total < 99, lambda: in_a_scan(step, total), lambda: total),
+    "around_a_branch": lambda step, total: in_a_scan(
+        lambda total: sw.cond(total < 99, lambda: step(total), lambda: total), total
+    ),
+}
+
+
+@pytest.mark.parametrize("length", [2, None])
+@pytest.mark.parametrize("loop", LOOPS)
+@pytest.mark.parametrize("tower", TOWERS)
+def test_replicas_run_once_a_loop_has_come_to_their_branch(session, tower, loop, length):
+    """The branch is taken when the total is 1, and the other adds 1."""
+    g = sw.Graph()
+    table = g.variable(f"{tower}{loop}{length}", (4,), init=1, shards=2)
+    first, ids = g.input("first", ()), g.input("ids", (length,), "int64")
+
+    def add(total):
+        return sw.cond(total == 1, lambda: total + TOWERS[tower](table, ids).sum(), lambda: total + 1)
+
+    loss, rounds = LOOPS[loop](add, first), 4 if loop == "in_a_scan" else 2
+    step = session.compile(loss, sw.optim.SGD(0.25, weight_decay=1).minimize(loss))
+    assert [step.run({first: 5, ids: batch}).value for batch in ([-1, -1], [0, 1])] == [5 + rounds] * 2
+    assert session.read(table).tolist() == [1, 1, 1, 1]
+    with pytest.raises(sw.StepFailed):
+        step.run({first: 0, ids: [-1, -1]})
+    assert step.run({first: 0, ids: [1, 3]}).value == rounds + 1
+    assert session.read(table).tolist() == [1, 0.5, 1, 0.5]
+
+
+def test_one_branchs_replicas_may_decide_whether_anothers_run(session):
+    g = sw.Graph()
+    table = g.variable("steps", (4,), "int64", init=np.array([1, 2, 3, 9]))
+    ids = g.input("ids", (3, 2), "int64")
+
+    def jump(total, branch=2):
+        if branch < 0:
+            return total + 100
+        tower = lambda: sw.replicate(table.gather, 2)(ids[branch]).max()  # noqa: E731
+        return sw.cond(total == branch, tower, lambda: jump(total, branch - 1))
+
+    step = session.compile(sw.while_loop(lambda total: total < 9, jump, 0))
+    paths = [[0, 1, 3], [1, -1, 3], [3, -1, -1], [0, 2, -1]]
+    assert [step.run({ids: np.repeat(path, 2).reshape(3, 2)}).value for path in paths] == [9, 9, 9, 103]
+
+
+def test_ids_in_a_scan_may_depend_on_a_branchs_replicas(session):
+    g = sw.Graph()
+    table, jumps = g.variable("rows", (4,), init=np.arange(4.0)), g.input("jumps", (2,), "int64")
+
+    def walk(at, _):
+        jump = lambda: sw.replicate(lambda x: sw.check(x > 0, "backwards", x), 2)(jumps).sum()  # noqa: E731
+        return sw.cond(at == 1, jump, lambda: at + 1), table[at]
+
+    first = g.input("first", (), "int64")
+    rows = sw.scan(walk, first, length=2)[1]
+    step = session.compile([rows, sw.grad(rows.sum(), table).ids])
+    assert np.array(list(step.run({first: 1, jumps: [1, 2]}))).tolist() == [[1, 3], [1, 3]]
+    assert np.array(list(step.run({first: 2, jumps: [0, 0]}))).tolist() == [[2, 3], [2, 3]]
+
+
+def test_replicas_that_each_have_a_carry_all_cross(session):
+    x = sw.Graph().input("x", (2,))
+
+    def tower(x):
+        return in_a_scan(lambda total: sw.cond(total > 1, lambda: sw.all_sum(x.sum()), lambda: total), x[0])
+
+    assert session.compile(sw.replicate(tower, 2)(x)).run({x: [1, 2]}).value.tolist() == [1, 3]
 
 
 def beside_an_update(v, x):

@@ -1,12 +1,13 @@
 //! Building graphs and steps. Operations arrive as the JSON of [`Op`], so a new one needs no code here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use serde::de::DeserializeOwned;
-use stepwise_graph::ops::{Cond, Scan, While};
+use stepwise_graph::ops::{Cond, Rehearsal, Scan, While};
 use stepwise_graph::{
     Constraint, Context, Gradient, Graph, GraphError, Import, ImportSource, Initializer, NodeId, Op, Origin,
     Pure, Region, Step, UpdateKind, Value, Variable, VariableRef,
@@ -34,6 +35,8 @@ type PyRegion = (String, Option<(u32, u32, Vec<u32>)>, Vec<(u32, PyValue, PyValu
 type PyLookup = (u32, String, PyValue, String, bool);
 /// A crossing, the JSON of its operation, its inputs, its control edges, and the user's line.
 type PyCrossing = (u32, String, Vec<PyValue>, Vec<u32>, String);
+/// A node, its operation as [`PyGraph::add`] takes it, its inputs, its scope, and the user's line.
+type PyDefinition<'py> = (u32, Bound<'py, PyAny>, Vec<PyValue>, PyScope, String);
 /// A node, its replicas, and each output's dtype and shape.
 type PyNode<'py> = (u32, Option<u32>, Vec<(&'static str, Bound<'py, PyTuple>)>);
 
@@ -78,6 +81,7 @@ enum ControlKind {
     Cond,
     While,
     Scan { carries: usize, sequences: usize, reverse: bool },
+    Rehearsal,
 }
 
 /// A graph under construction.
@@ -195,6 +199,7 @@ impl PyGraph {
             (ControlKind::Scan { carries, sequences, reverse }, [body]) => {
                 Scan { body: body.clone(), carries, sequences, reverse }.into()
             }
+            (ControlKind::Rehearsal, [body]) => Rehearsal { body: body.clone() }.into(),
             _ => return Err(pyo3::exceptions::PyValueError::new_err("the wrong number of bodies")),
         };
         let captures = outline.captures.iter().map(|value| (value.node.0, value.output)).collect();
@@ -227,6 +232,46 @@ impl PyGraph {
             (id.0, op, inputs, node.after.iter().map(|source| source.0).collect(), node.origin.0.to_string())
         };
         Ok(needs.crossings.into_iter().map(describe).collect())
+    }
+
+    /// The nodes on the way from any of `sources` to `last`, in order, and without the sources themselves.
+    fn between<'py>(
+        &self,
+        py: Python<'py>,
+        sources: Vec<u32>,
+        last: u32,
+    ) -> PyResult<Vec<PyDefinition<'py>>> {
+        let nodes = self.graph.nodes();
+        let edges = |id: u32| {
+            let node = &nodes[id as usize];
+            node.inputs.iter().map(|input| input.node.0).chain(node.after.iter().map(|source| source.0))
+        };
+        let (mut reached, mut needed) =
+            (BTreeSet::from_iter(sources.iter().copied()), BTreeSet::from([last]));
+        for id in reached.first().map_or(last, |first| first + 1)..=last {
+            if edges(id).any(|source| reached.contains(&source)) {
+                reached.insert(id);
+            }
+        }
+        for &id in reached.iter().rev() {
+            if needed.contains(&id) {
+                needed.extend(edges(id));
+            }
+        }
+        let define = |&id: &u32| {
+            let node = &nodes[id as usize];
+            let op = match &node.op {
+                Op::Pure(pure) => PyControl(pure.clone()).into_bound_py_any(py)?,
+                other => serde_json::to_string(other).expect("it is plain data").into_bound_py_any(py)?,
+            };
+            let Constraint { tasks, kind, near } = node.constraint.clone();
+            let kind = kind.map(|kind| format!("{kind:?}").to_lowercase());
+            let scope =
+                (node.after.iter().map(|source| source.0).collect(), tasks, kind, near.map(|it| it.0));
+            let inputs = node.inputs.iter().map(|input| (input.node.0, input.output)).collect();
+            Ok((id, op, inputs, scope, node.origin.0.to_string()))
+        };
+        reached.intersection(&needed).filter(|id| !sources.contains(id)).map(define).collect()
     }
 
     /// For each span of nodes, whether any of them has to run for `roots`, given that `fed` are not computed.

@@ -4,20 +4,22 @@ A body cannot reach a shard. So where it can, a lookup's ids are worked out firs
 computes nothing else. The distinct rows are looked up outside, and the body picks from those.
 
 Nor can a body cross between replicas. A branch's crossings are made outside too, on operands that a branch of
-their own works out, and that are blank when it is not taken.
+their own works out, and that are blank when it is not taken. In a loop that takes `rehearsals` to know.
 """
 
 from __future__ import annotations
 
+import functools
 import itertools
 import json
+import operator
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph import conditions, replicas
+from stepwise._graph import conditions, rehearsals, replicas
 from stepwise._graph.nodes import (
     PARAMETER,
     Nodes,
@@ -65,28 +67,33 @@ def emit_cond(pred: Tensor, results: list[list[Tensor]], watcher: Watcher) -> li
     """`results` are those of each branch."""
     nodes = host([pred, *itertools.chain(*results)])
     region = _Region(nodes, nodes.traced_since(watcher, itertools.chain(*results)))
-    # Replicas that go their own ways must all cross. In a loop, crossings are made once, before it.
-    guards_crossings = pred.replicas is None and not _varies_in_loop(nodes, pred)
-    sides = [region.outside_work(body, guards_crossings) for body in results]
+    # Replicas that go their own ways must all cross.
+    sides = [region.outside_work(body, with_crossings=pred.replicas is None) for body in results]
+    all_work = sides[0] | sides[1]
+    crossings = {node: work for node, work in all_work.items() if isinstance(work, _Crossing)}
+    before_loop: set[int] = set()
+    cues: dict[int, Tensor] = {}
+    if crossings and _varies_in_loop(nodes, pred):
+        operands = [operand for work in crossings.values() for operand in work.operands]
+        before_loop = {*crossings, *region.outside_work(operands, with_crossings=True)}
+        for at in (at for at in (0, 1) if not before_loop.isdisjoint(sides[at])):
+            cues[at], pred = rehearsals.cue(nodes, pred, when=at == 0)
 
-    def guarded(node: int, operand: Tensor, blank: Tensor) -> Tensor:
-        return region.emit("Cond", [pred], [], [[operand if node in side else blank] for side in sides])[0]
-
-    for node, work in sorted((sides[0] | sides[1]).items()):
-        if isinstance(work, _Crossing):
-            pairs = zip(work.operands, region.blanks(work), strict=True)
-            region.cross_again(work, [guarded(node, operand, blank) for operand, blank in pairs])
-        else:
-            distinct, positions = sw.unique(guarded(node, work.ids, _blank(work.ids)), return_inverse=True)
-            is_used = sw.where(pred, *(int(node in side) for side in sides))
-            region.fetch(work, sw.repeat(distinct, is_used, 0), positions)
+    for node, work in sorted(all_work.items()):
+        guard, is_needed = pred, [node in side for side in sides]
+        if node in before_loop:
+            guard = functools.reduce(operator.or_, (cues[at] for at in cues if is_needed[at]))
+            is_needed = [True, False]
+        region.do_outside(work, guard, is_needed)
     return region.emit("Cond", [pred], [], results)
 
 
 def _varies_in_loop(nodes: Nodes, x: Tensor) -> bool:
-    if not conditions.in_loop.get():
-        return False
-    inputs = nodes.native.prune([], [nodes.value(x)], []).inputs()
+    return conditions.in_loop.get() and _has_parameters(nodes, x)
+
+
+def _has_parameters(nodes: Nodes, x: Tensor) -> bool:
+    inputs = nodes.native.prune([], [], [nodes.value(x)[0]]).inputs()
     return any(name.startswith(PARAMETER) for name, _ in inputs)
 
 
@@ -199,6 +206,19 @@ class _Region:
                     results += operands
         return work
 
+    def do_outside(self, work: _Lookup | _Crossing, guard: Tensor, is_needed: list[bool]) -> None:
+        """Does it for the bodies. `is_needed` is for a guard that holds, and for one that does not."""
+
+        def guarded(operand: Tensor, blank: Tensor) -> Tensor:
+            return self.emit("Cond", [guard], [], [[operand if it else blank] for it in is_needed])[0]
+
+        if isinstance(work, _Crossing):
+            pairs = zip(work.operands, self.blanks(work), strict=True)
+            self.cross_again(work, [guarded(operand, blank) for operand, blank in pairs])
+        else:
+            distinct, positions = sw.unique(guarded(work.ids, _blank(work.ids)), return_inverse=True)
+            self.fetch(work, sw.repeat(distinct, sw.where(guard, *map(int, is_needed)), 0), positions)
+
     def blanks(self, crossing: _Crossing) -> list[Tensor]:
         """Operands that fit each other, and that give the crossing's outputs their fixed lengths."""
         first, last = crossing.operands[0], crossing.operands[-1]
@@ -249,6 +269,10 @@ class _Region:
             parameters = [nodes.value(x.parameter.tensor)[0] for x in arguments]
             traced = [node for body in values for node, _ in body]
             nodes.outlined.append(Outlined(nodes.value(outputs[0])[0], self._branch, parameters, traced))
+        is_loop = self._branch is None
+        if is_loop and outputs and rehearsals.is_awaited() and not _has_parameters(nodes, outputs[0]):
+            loop = rehearsals.rehearsed(nodes, nodes.value(outputs[0])[0])
+            return [self._tensor((loop, output)) for output in range(len(outputs))]
         return outputs
 
     def _native(self, arguments: Sequence[Carried | Scanned]) -> Any:

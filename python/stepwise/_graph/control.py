@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any
 
-from stepwise._graph import conditions, dtypes, trees
+from stepwise._graph import conditions, dtypes, rehearsals, trees
 from stepwise._graph.bodies import Carried, Parameter, Scanned, emit_cond, emit_scan, emit_while
 from stepwise._graph.conditions import as_condition, when
 from stepwise._graph.nodes import Watcher, setting, watchers
@@ -70,11 +70,12 @@ def while_loop(cond_fn: Callable[[Any], Like], body_fn: Callable[[Any], Any], in
     A loop that never ends holds up only the commits that must follow it, until its step is cancelled.
     """
     carry = _Carry("while_loop", init)
-    with setting(conditions.in_loop, True):
-        while not carry.settles(body_fn(carry.begin()), may_grow=True):
-            pass
-        holds = as_condition(cond_fn(carry.stand_in()), "while_loop")
-    return trees.rebuild(init, emit_while(carry.carried(), holds))
+    with rehearsals.collecting():
+        with setting(conditions.in_loop, True):
+            while not carry.settles(body_fn(carry.begin()), may_grow=True):
+                pass
+            holds = as_condition(cond_fn(carry.stand_in()), "while_loop")
+        return trees.rebuild(init, emit_while(carry.carried(), holds))
 
 
 def scan(
@@ -98,15 +99,16 @@ def scan(
     if not sequences or not all(x.ndim for x in sequences):
         raise graph_error("scan", "it needs a length, or sequences that each have a first axis")
     carry, rows = _Carry("scan", init), [Scanned(x, sequences) for x in sequences]
-    with setting(conditions.in_loop, True):
-        while True:
-            pair = f(carry.begin(), trees.rebuild(xs, [row.parameter.tensor for row in rows]))
-            if not isinstance(pair, tuple | list) or len(pair) != 2:
-                raise graph_error("scan", f"its function must give (carry, y), not {pair!r:.200}")
-            if carry.settles(pair[0], may_grow=False):
-                break
-    ys = [tensor(y, "scan") for y in trees.leaves(pair[1])]
-    outputs = emit_scan(carry.carried(), rows, ys, bool(reverse))
+    with rehearsals.collecting():
+        with setting(conditions.in_loop, True):
+            while True:
+                pair = f(carry.begin(), trees.rebuild(xs, [row.parameter.tensor for row in rows]))
+                if not isinstance(pair, tuple | list) or len(pair) != 2:
+                    raise graph_error("scan", f"its function must give (carry, y), not {pair!r:.200}")
+                if carry.settles(pair[0], may_grow=False):
+                    break
+        ys = [tensor(y, "scan") for y in trees.leaves(pair[1])]
+        outputs = emit_scan(carry.carried(), rows, ys, bool(reverse))
     return trees.rebuild(init, outputs), trees.rebuild(pair[1], outputs[len(carry.next) :])
 
 

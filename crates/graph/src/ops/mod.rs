@@ -37,7 +37,7 @@ use self::backward::Backward;
 pub use self::backward::{Builder, Call};
 pub use self::basic::{Cast, Check, Identity, Select, StopGradient};
 pub use self::binary::Binary;
-pub use self::control::{Body, Cond, Execution, Progress, Scan, While};
+pub use self::control::{Body, Cond, Execution, Progress, Rehearsal, Scan, While};
 pub use self::data::{Cell, Column, DataFile, Dataset, Padding, ReadBatch};
 pub use self::finite::CheckFinite;
 pub use self::index::{Gather, OneHot, Scatter, TakeAlongAxis};
@@ -150,6 +150,7 @@ operations! {
     TopK = "top_k",
     CheckFinite = "check_finite",
     SegmentMax = "segment_max",
+    Rehearsal = "rehearsal",
 }
 
 impl Pure {

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure, mismatch};
 
-use super::{Body, Cond, Line, Scan, While};
+use super::{Body, Cond, Line, Rehearsal, Scan, While};
 use crate::ops::Outputs;
 use crate::ops::{needs_deadline, run_by_deadline};
 use crate::{Pure, TensorType, Value};
@@ -49,6 +49,7 @@ enum State {
     Branch(Frame),
     While(Box<Looping>),
     Scan(Box<Scanning>),
+    Rehearsal(Frame),
 }
 
 impl Execution {
@@ -82,6 +83,7 @@ impl Execution {
                     Pure::Cond(cond) => State::Branch(choose(cond, std::mem::take(inputs))?),
                     Pure::While(op) => State::While(Box::new(Looping::new(op, std::mem::take(inputs))?)),
                     Pure::Scan(op) => State::Scan(Box::new(Scanning::new(op, std::mem::take(inputs))?)),
+                    Pure::Rehearsal(op) => State::Rehearsal(Frame::new(&op.body, std::mem::take(inputs))?),
                     plain => {
                         let effort = plain.effort(inputs);
                         budget.spend(effort as usize);
@@ -104,8 +106,19 @@ impl Execution {
             State::Branch(frame) => frame.work(budget),
             State::While(looping) => looping.work(budget),
             State::Scan(scanning) => scanning.work(budget),
+            State::Rehearsal(frame) => {
+                let cue = match frame.work(budget) {
+                    Ok(results) => results.map(|_| -1),
+                    Err(error) => Some(cue_in(&error).ok_or(error)?),
+                };
+                Ok(cue.map(|cue| vec![Tensor::scalar(cue)]))
+            }
         }
     }
+}
+
+fn cue_in(error: &TensorError) -> Option<i64> {
+    error.to_string().rsplit_once(Rehearsal::CUE)?.1.parse().ok()
 }
 
 fn is_true(condition: Option<&Tensor>) -> Result<bool> {

@@ -146,6 +146,38 @@ impl Operation for Scan {
     }
 }
 
+/// `(arguments..)`: runs a loop only to find the first branch that it cannot take yet, which fails a check whose message is
+/// [`Rehearsal::CUE`] and a number. Gives that number as an int64 scalar, or -1 if the loop ends without.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rehearsal {
+    /// It holds the loop. Its results are discarded.
+    pub body: Body,
+}
+
+impl Rehearsal {
+    /// What comes before the number.
+    pub const CUE: &str = "\0cue ";
+}
+
+impl Operation for Rehearsal {
+    fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
+        self.body.check_arguments(inputs.types)?;
+        Ok(vec![TensorType::fixed(DType::I64, &[])])
+    }
+
+    fn eval(&self, inputs: &mut [Tensor]) -> Result<Outputs> {
+        run_to_the_end(self.clone().into(), inputs)
+    }
+
+    fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
+        sizes.traffic_ns() + self.body.cost_ns()
+    }
+
+    fn can_fail(&self) -> bool {
+        true
+    }
+}
+
 impl Pure {
     /// How many operations its bodies have, at any depth, or its list of files counts as.
     pub fn inner_operations(&self) -> u64 {
@@ -174,7 +206,7 @@ impl Pure {
         let bodies = match self {
             Self::Cond(Cond { then, otherwise }) => [Some(then), Some(otherwise)],
             Self::While(While { condition, body }) => [Some(condition), Some(body)],
-            Self::Scan(Scan { body, .. }) => [Some(body), None],
+            Self::Scan(Scan { body, .. }) | Self::Rehearsal(Rehearsal { body }) => [Some(body), None],
             _ => [None, None],
         };
         bodies.into_iter().flatten()
@@ -187,6 +219,7 @@ impl Pure {
             Self::Cond(op) => Cond { then: bare(&op.then), otherwise: bare(&op.otherwise) }.into(),
             Self::While(op) => While { condition: bare(&op.condition), body: bare(&op.body) }.into(),
             Self::Scan(op) => Scan { body: bare(&op.body), ..*op }.into(),
+            Self::Rehearsal(op) => Rehearsal { body: bare(&op.body) }.into(),
             plain => plain.clone(),
         }
     }
@@ -196,7 +229,7 @@ impl Pure {
     #[inline]
     pub fn loops(&self) -> bool {
         match self {
-            Self::While(_) | Self::Scan(_) => true,
+            Self::While(_) | Self::Scan(_) | Self::Rehearsal(_) => true,
             Self::Cond(Cond { then, otherwise }) => then.loops() || otherwise.loops(),
             _ => false,
         }
