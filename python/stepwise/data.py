@@ -28,6 +28,8 @@ from stepwise._graph.replicas import Ragged
 from stepwise._graph.tensor import Tensor, emit_all
 from stepwise._graph.variable import Variable
 from stepwise._ops.base import pure, spec
+from stepwise._session import claims
+from stepwise.errors import InvalidRequest, KeyConflict
 
 if TYPE_CHECKING:
     from stepwise._session.base import Session
@@ -288,16 +290,41 @@ class Dataset:
 
         `sw.fit` does this by itself when the files are new. If the program crashes and is run again, each
         of its loops still carries on from where that loop stopped, so no pass is made twice.
+
+        If another session of the run is reading the dataset, its steps raise `InvalidRequest` from then on.
         """
         if self._batch is None:
             raise self._error("nothing reads it yet: call batch() first")
-        self._move(session, 0, f"{session.run}/")
+        while True:
+            try:
+                self._move(session, 0, f"{session.run}/")
+                break
+            except (InvalidRequest, KeyConflict):
+                last = claims.last_in(session.history(), session.run, self.name)
+                if last.step <= session._notes.claims.get(self.name, claims.Claim()).step:
+                    raise
+                session._notes.claims[self.name] = last
         session._notes.restarts[self.name] += 1
 
     def _move(self, session: Session, position: int, prefix: str) -> None:
         """Sets the position. The step's key says where it was, for a loop that is resumed later."""
+        self._claim(session, moves=True)
         found = f"{int(session.read(self.position))}-{self._last_pass(session).order % 2**64:x}"
         self._record(session, position, f"{prefix}{self._move_label()}-{found}-{secrets.token_hex(4)}")
+
+    def _claim(self, session: Session, moves: bool) -> None:
+        """Stops the run's other sessions from using it. It is refused if one of them has done so first."""
+        if not session._shares_run:
+            return
+        known = session._notes.claims
+        number = known.setdefault(self.name, claims.Claim()).next_number(moves)
+        # Another session's claim of this number must not pass for the same work.
+        token = self._graph.constant(secrets.randbits(63), "int64")
+        variant, feeds = session.compile(updates=self.position.add(token * 0))._prepare({})
+        key = claims.key_of(session.run, self.name, number)
+        known[self.name] = claims.Claim(
+            session._run(variant.handle, key, feeds, variant.unless(session))[0], number
+        )
 
     def _moved_from(self, key: str) -> tuple[int, bool] | None:
         """If a key is that of a `_move`, the position that it found, and whether that was in this order."""

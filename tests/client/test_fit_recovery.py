@@ -2,8 +2,11 @@
 
 import contextlib
 import os
+import pathlib
 import shutil
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -316,20 +319,88 @@ def test_a_plain_step_refuses_new_files_with_the_footers_of_unfinished_ones(sess
     assert (session.read("tuesday") == 1).all()
 
 
-@known_issue("paused_twin_trains_on_rows_of_a_replayed_restart")
-def test_a_paused_program_takes_no_rows_while_its_successor_repeats_a_restart(cluster, folder):
+def first_pass(step, data):
+    sw.fit(step, data)
+    data.restart(step.session)
+
+
+@pytest.fixture
+def twins(cluster, folder):
+    """The step and the dataset of a program that has made its first pass, and those of its successor."""
     write(folder, id=np.arange(ROWS))
     with cluster.session(folder.name, run="night") as twin, cluster.session(folder.name, run="night") as new:
         paused, successor = counting(twin, folder), counting(new, folder)
-
-        def first_pass(step, data):
-            sw.fit(step, data)
-            data.restart(step.session)
-
         first_pass(*paused)
-        sw.fit(*paused, 1, on_result=once(5, lambda: first_pass(*successor)))
-        sw.fit(*successor)
-        expect_fixed((new.read("seen") == 2).all(), "some rows were trained on three times")
+        yield paused, successor
+
+
+@pytest.mark.parametrize("in_flight", [1, 16])
+def test_a_paused_program_takes_no_rows_while_its_successor_repeats_a_restart(twins, in_flight):
+    paused, successor = twins
+    with pytest.raises(sw.InvalidRequest, match="has taken over"):
+        sw.fit(*paused, in_flight, on_result=once(2, lambda: first_pass(*successor)))
+    sw.fit(*successor)
+    assert (successor[0].session.read("seen") == 2).all()
+
+
+def test_a_paused_program_goes_on_once_its_successor_has_put_the_dataset_back(twins):
+    paused, successor = twins
+    catch_up = lambda: (first_pass(*successor), sw.fit(*successor, steps=9))  # noqa: E731
+    assert sw.fit(*paused, 1, on_result=once(5, catch_up)).steps == 20
+    assert (paused[0].session.read("seen") == 2).all()
+
+
+def test_a_program_that_was_paused_after_a_restart_takes_no_rows_of_its_successors(twins):
+    paused, successor = twins
+    sw.fit(*successor)
+    for go_on in (paused[0].run, lambda: sw.fit(*paused)):
+        with pytest.raises(sw.InvalidRequest, match="has taken over"):
+            go_on()
+    assert (paused[0].session.read("seen") == 1).all()
+
+
+def test_a_restart_that_was_paused_does_not_move_the_dataset_under_a_loop(twins, monkeypatch):
+    (step, data), (other, others) = twins
+    record, begun, moved = others._record, threading.Event(), threading.Event()
+
+    def pause_once(*arguments):
+        monkeypatch.undo()
+        training.start()
+        begun.wait()
+        record(*arguments)
+
+    def train():
+        with step.session._cluster.session(step.session.workspace, run="night") as session:
+            third = counting(session, pathlib.Path(data._folder))
+            with contextlib.suppress(sw.InvalidRequest):
+                sw.fit(*third, 1, name="last", on_result=once(2, lambda: (begun.set(), moved.wait())))
+
+    training = threading.Thread(target=train)
+    monkeypatch.setattr(others, "_record", pause_once)
+    try:
+        others.restart(other.session)
+    finally:
+        moved.set()
+        training.join()
+    assert step.session.read("seen").max() == 2
+
+
+def test_programs_that_run_side_by_side_make_each_pass_once(cluster, folder):
+    write(folder, id=np.arange(ROWS))
+
+    def program():
+        with cluster.session(folder.name, run="night") as session:
+            step, data = counting(session, folder)
+            for _ in range(3):
+                data.restart(session)
+                sw.fit(step, data, 4, steps=5, name="warm-up", final_save=False)
+                sw.fit(step, data, 4, name="rest", final_save=False)
+            return session.read("seen")
+
+    with ThreadPoolExecutor(3) as pool:
+        outcomes = [future.exception() for future in [pool.submit(program) for _ in range(3)]]
+    assert all(outcome is None or "has taken over" in str(outcome) for outcome in outcomes), outcomes
+    assert (program() == 3).all()
 
 
 @known_issue("fit_accepts_an_inexact_loss_of_an_earlier_programs_write")

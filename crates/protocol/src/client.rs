@@ -316,6 +316,9 @@ pub struct Submit {
     pub resent: bool,
     /// Whether the client knows that an earlier step has broken its streak. A leader on an old disk may not.
     pub doomed: bool,
+    /// Keys of the run that rule the step out. It is refused with [`Error::Invalid`] if one of them would come before it in the
+    /// history, or a key that differs from one only by a higher number of as many digits.
+    pub unless: Vec<String>,
 }
 
 /// The answer to a request that succeeded.

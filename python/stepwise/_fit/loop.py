@@ -19,12 +19,14 @@ from stepwise._fit.display import Display
 from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Saver
 from stepwise._fit.skips import SKIPPED, Skips
-from stepwise._fit.start import Start, index_in
+from stepwise._fit.start import Displaced, Start, index_in
 from stepwise._session.cancellable import abandon, ends_within
-from stepwise._session.records import Result
+from stepwise._session.claims import is_claim
+from stepwise._session.records import Commit, Result
 from stepwise._session.step import CompiledStep, Work
 from stepwise.errors import (
     Error,
+    InvalidRequest,
     KeyConflict,
     Loss,
     OutcomeUnknown,
@@ -42,6 +44,10 @@ MOST_SETBACKS = 10
 
 class _Acknowledged(StepsLost):
     """The rest of the program has accepted a rollback, so the cluster will not tell the loop of it."""
+
+
+class _Refused(Exception):
+    """Wraps an error that may only mean that another session of the run has claimed a dataset."""
 
 
 @dataclass
@@ -73,6 +79,8 @@ class Loop:
     unsure: bool = True
     """Whether `done` has to be held against the history."""
     unacknowledged: StepsLost | None = None
+    refusal: BaseException | None = None
+    """It is raised unless the history shows a new claim on a dataset."""
     is_exhausted: bool = False
     """Whether the batches have run out."""
     failing_since: float | None = None
@@ -128,6 +136,9 @@ class Loop:
         except (Unavailable, Overloaded, OutcomeUnknown) as error:
             self._drain()
             self._back_off(error)
+        except _Refused as error:
+            self._drain()
+            self.unsure, self.refusal = True, error.__cause__
         except KeyboardInterrupt:
             # The newest first, so that the batches which commit leave no gap.
             for future in reversed(self.window):
@@ -268,6 +279,10 @@ class Loop:
             return future.result()
         except ResultExpired:
             return None
+        except InvalidRequest as error:
+            if self.skips.reads_datasets and self.step.session._shares_run:
+                raise _Refused from error
+            raise
 
     def _drain(self) -> None:
         """Lets the steps in flight end. Whatever became of them, submitting their keys again settles it."""
@@ -312,7 +327,7 @@ class Loop:
         self.display.say(
             f"Rolled back to step {loss.restored_step}, so {count} batches run again: {loss.reason}"
         )
-        if others := sum(not key.startswith(self.prefix) for key in loss.keys):
+        if others := sum(not key.startswith(self.prefix) and not is_claim(key) for key in loss.keys):
             message = f"a rollback also undid {others} steps that are not this loop's; see session.losses()"
             warnings.warn(message, RuntimeWarning, stacklevel=1)
         if loss.undone_drops and not self._replaced_variables([loss]):
@@ -324,6 +339,9 @@ class Loop:
             return
         session, history = self.step.session, self.step.session.history()
         start = self.start = self.start or Start(self.step, self.prefix, history, self.is_nested)
+        refusal, self.refusal = self.refusal, None
+        if refusal is not None and not start.is_overtaken(history):
+            raise refusal
         if self.unacknowledged is not None:
             if start.is_lost(history, self.unacknowledged.losses):
                 loss = self.unacknowledged.losses[-1]
@@ -344,7 +362,7 @@ class Loop:
             start.check_writes(history)
             start.secure(history, self.saver)
         if self.step._datasets():
-            start.position_datasets(history)
+            self._position_datasets(start, history)
             start.check_files(history)
         standing = self.batches.count_done(self._committed)
         if self.reached is None:
@@ -358,6 +376,14 @@ class Loop:
         length = math.inf if self.batches.length is None else self.batches.length
         self.display.restart(self.done, min(self.end, length))
         self.unsure = False
+
+    def _position_datasets(self, start: Start, history: list[Commit]) -> None:
+        try:
+            start.position_datasets(history)
+        except Displaced:
+            raise
+        except (InvalidRequest, KeyConflict) as error:
+            raise _Refused from error
 
     def _check_is_same_work(self, standing: int) -> None:
         """Submits the last batch from before resuming again. Other work under its key is refused."""
@@ -374,7 +400,11 @@ class Loop:
 
     def _committed(self) -> list[int]:
         """The indices in the history, whether trained on or skipped. Takes note of the skipped ones."""
-        keys = [key for _, key in self.step.session.history()]
+        history = self.step.session.history()
+        if self.start is not None and self.start.is_overtaken(history):
+            # The position that has just been read may not be this loop's.
+            raise _Refused
+        keys = [key for _, key in history]
         marked = self._indices(key for key in keys if key.endswith(SKIPPED))
         plain = self._indices(key for key in keys if not key.endswith(SKIPPED))
         self.skips.reconcile(marked, plain)

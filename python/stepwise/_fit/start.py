@@ -7,9 +7,15 @@ import re
 
 from stepwise._fit.saves import Saver
 from stepwise._fit.skips import SKIPPED
+from stepwise._session import claims
 from stepwise._session.records import Commit
 from stepwise._session.step import CompiledStep
+from stepwise.data import Dataset
 from stepwise.errors import InvalidRequest, KeyConflict, Loss
+
+
+class Displaced(InvalidRequest):
+    """Another session of the run has moved a dataset from where the loop needs it."""
 
 
 def index_in(key: str, prefix: str) -> int | None:
@@ -27,6 +33,7 @@ class Start:
         notes = self._session._notes
         # A program that is run again repeats what it did between its loops, but not what a callback did.
         self._is_rerun = self._last_batch > 0 and prefix not in notes.loops and not is_nested
+        history = [commit for commit in history if not claims.is_claim(commit.key)]
         before = list(itertools.takewhile(lambda commit: not commit.key.startswith(prefix), history))
         # The program may also have run steps since an earlier call of this loop.
         since = [commit for commit in history[-1:] if not commit.key.startswith(prefix)]
@@ -35,6 +42,7 @@ class Start:
         acknowledged, newest, key = notes.newest
         if newest and acknowledged == notes.acknowledged and not key.startswith(prefix):
             self._needed.add(newest)
+        self._claims: dict[str, claims.Claim] = {}
         self.has_undone_restart = False
         """Whether it has put back a position that this session's program had restarted."""
 
@@ -54,7 +62,7 @@ class Start:
     def _undid_earlier_steps(self, loss: Loss) -> bool:
         to_redo = set(loss.keys_to_redo)
         earlier = itertools.takewhile(lambda key: not key.startswith(self._prefix), loss.keys)
-        return any(key in to_redo for key in earlier)
+        return any(key in to_redo and not claims.is_claim(key) for key in earlier)
 
     def secure(self, history: list[Commit], saver: Saver) -> None:
         """Saves the steps before the loop, so that no failure can undo them."""
@@ -97,11 +105,48 @@ class Start:
 
     def position_datasets(self, history: list[Commit]) -> None:
         """Puts each dataset where the loop's next batch is. It is repeated after a rollback."""
-        last_batch = self._last_batch_in(history)
-        if not last_batch:
-            self._begin_datasets(history)
-        elif self._is_rerun and last_batch <= self._last_batch:
-            self._resume_datasets([key for step, key in history if step > last_batch])
+        known, last_batch = self._session._notes.claims, self._last_batch_in(history)
+        before, self._claims = dict(known), self._claims_in(history)
+        known.update(self._claims)
+        try:
+            if not last_batch:
+                self._begin_datasets(history)
+            elif self._is_rerun and last_batch <= self._last_batch:
+                self._resume_datasets([key for step, key in history if step > last_batch])
+        except BaseException:
+            # The next attempt must still find that the claims are another session's.
+            known.update({name: before[name] for name in before if known[name] == self._claims.get(name)})
+            raise
+        for dataset in self._step._datasets():
+            if (last := self._claims.get(dataset.name)) is not None and last == known[dataset.name]:
+                is_news = last.step > before.get(dataset.name, last).step
+                self._follow_claim(dataset, last, is_news, [it for it in history if it.step > last.step])
+        self._claims = {name: known[name] for name in self._claims}
+
+    def _follow_claim(self, dataset: Dataset, last: claims.Claim, is_news: bool, later: list[Commit]) -> None:
+        """Goes by the last claim on a dataset that the loop has not moved, unless that is in its way."""
+        moves = [key for _, key in later if dataset._moved_from(key)]
+        is_in_place = self._last_batch_in(later) or any(key.startswith(self._prefix) for key in moves)
+        if is_news and not is_in_place:
+            self._session._notes.loops.discard(self._prefix)
+            raise Displaced(
+                f"another session of the run has taken over {dataset!r} from the loop '{self._prefix}'. Stop "
+                "this program, or stop the other and run this one again"
+            )
+        if last.number % 2 and not moves:
+            # Its session may only be paused, and about to move the dataset.
+            dataset._claim(self._session, moves=False)
+
+    def is_overtaken(self, history: list[Commit]) -> bool:
+        """Whether a dataset has been claimed since the loop last put them in position."""
+        known = self._claims
+        return any(
+            it.step > known[name].step for name, it in self._claims_in(history).items() if name in known
+        )
+
+    def _claims_in(self, history: list[Commit]) -> dict[str, claims.Claim]:
+        datasets = self._step._datasets() if self._session._shares_run else []
+        return {data.name: claims.last_in(history, self._session.run, data.name) for data in datasets}
 
     def _begin_datasets(self, history: list[Commit]) -> None:
         """Restarts the datasets that have new files. Earlier loops' keys say where their files were."""

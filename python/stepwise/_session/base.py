@@ -59,6 +59,8 @@ class Session(ABC):
         self._made_up_keys = itertools.count()
         self._notes = Notes()
         self._is_named = run is not None
+        self._shares_run = False
+        """Whether other sessions may have its run."""
         self.workspace = workspace
         """The name of its workspace."""
         self.run: str = _RunName(f"unnamed-{self._token}" if run is None else run)
@@ -327,11 +329,17 @@ class Session(ABC):
     def _release(self, handle: Any) -> None: ...
 
     @abstractmethod
-    def _run(self, handle: Any, key: str, feeds: _core.Feeds) -> Committed: ...
+    def _run(self, handle: Any, key: str, feeds: _core.Feeds, unless: list[str]) -> Committed:
+        """`unless` has the keys that rule the step out, if the session shares its run."""
 
     @abstractmethod
     def _submit(
-        self, handle: Any, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
+        self,
+        handle: Any,
+        key: str,
+        feeds: _core.Feeds,
+        unless: list[str],
+        finish: Callable[[Committed], Result],
     ) -> Future[Result]: ...
 
     def _refuse(self, key: str, error: Error) -> Future[Result]:

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from stepwise._session.claims import Claim
 from stepwise.errors import Loss
 
 
@@ -29,6 +30,8 @@ class Notes:
     """For a loop's prefix, the generation of the last loss that undid steps from before that loop."""
     restarts: Counter[str] = field(default_factory=Counter)
     """How often the program has restarted each dataset."""
+    claims: dict[str, Claim] = field(default_factory=dict)
+    """For each dataset, the claim that its steps go by."""
     loops: set[str] = field(default_factory=set)
     """The prefixes of the loops that have caught up with all that earlier sessions did under them."""
     acknowledging: threading.RLock = field(default_factory=threading.RLock)

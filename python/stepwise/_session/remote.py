@@ -82,6 +82,7 @@ class RemoteSession(Session):
         owner: str | None = None,
     ) -> None:
         super().__init__(workspace, run)
+        self._shares_run = self._is_named
         self._connection = Connection(addresses, (workspace, self.run, owner), credentials, run is not None)
         self._native = self._connection.native
         self._cluster: object = None
@@ -213,14 +214,19 @@ class RemoteSession(Session):
     def _release(self, handle: int) -> None:
         self._native.release(handle)
 
-    def _run(self, handle: int, key: str, feeds: _core.Feeds) -> Committed:
-        return self._native.run(handle, key, feeds)
+    def _run(self, handle: int, key: str, feeds: _core.Feeds, unless: list[str]) -> Committed:
+        return self._native.run(handle, key, feeds, unless)
 
     def _submit(
-        self, handle: int, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
+        self,
+        handle: int,
+        key: str,
+        feeds: _core.Feeds,
+        unless: list[str],
+        finish: Callable[[Committed], Result],
     ) -> Future[Result]:
         call = StepCall(self._connection, finish, key)
-        number = self._native.submit(call, handle, key, feeds)
+        number = self._native.submit(call, handle, key, feeds, unless)
         call._ask_to_stop = functools.partial(self._native.cancel, number)
         return call
 

@@ -225,9 +225,9 @@ class SerialSession(Session):
     def _release(self, handle: _Compiled) -> None:
         pass
 
-    def _run(self, handle: _Compiled, key: str, feeds: _core.Feeds) -> Committed:
+    def _run(self, handle: _Compiled, key: str, feeds: _core.Feeds, unless: list[str]) -> Committed:
         if handle.step.loops():
-            return wait_or_cancel(self._submit(handle, key, feeds, lambda committed: committed), None)
+            return wait_or_cancel(self._submit(handle, key, feeds, unless, lambda committed: committed), None)
         self._catch_up()
         return self._commit(handle, key, feeds, None)
 
@@ -268,11 +268,16 @@ class SerialSession(Session):
         return step, [array.copy() for array in self._fetches[step]]
 
     def _submit(
-        self, handle: _Compiled, key: str, feeds: _core.Feeds, finish: Callable[[Committed], T]
+        self,
+        handle: _Compiled,
+        key: str,
+        feeds: _core.Feeds,
+        unless: list[str],
+        finish: Callable[[Committed], T],
     ) -> Future[T]:
         if not self._background and not handle.step.loops():
             try:
-                return _resolved(finish(self._run(handle, key, feeds)))
+                return _resolved(finish(self._run(handle, key, feeds, unless)))
             except Error as error:
                 return failed(error)
         self._check_may_change()

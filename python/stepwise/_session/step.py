@@ -14,6 +14,7 @@ from stepwise import _core
 from stepwise._graph.graph import warn_of_unused_initializers
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import flatten_effects
+from stepwise._session import claims
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Explanation, Form, Result
@@ -41,11 +42,21 @@ class Variant:
     def __init__(self, session: Session, built: BuiltStep, placer: str) -> None:
         self.built = built
         self.overwritten = set(built.native.assigned_variables()).difference(built.native.read_variables())
+        updated = set(built.native.updated_variables())
+        datasets = built.graph._datasets if built.graph else []
+        self._moved = [data.name for data in datasets if data.position.name in updated]
         self.handle, self.explanation = session._compile(built, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
         if unused := [it for it in self.explanation.unused_initializers if not self._expects(session, it)]:
             advice = "To start afresh, use session.drop(name) or another workspace"
             warn_of_unused_initializers(unused, f"the workspace has it already. {advice}")
+
+    def unless(self, session: Session) -> list[str]:
+        """The keys that rule it out, which are the next claims on the datasets that it moves."""
+        known = session._notes.claims
+        return [
+            claims.key_of(session.run, name, known[name].number + 1) for name in self._moved if name in known
+        ]
 
     def _expects(self, session: Session, name: str) -> bool:
         """Whether it is no mistake of the user's that a variable began with another initializer."""
@@ -94,7 +105,9 @@ class CompiledStep:
         if timeout is not None:
             return wait_or_cancel(self._submit(work, key), timeout)
         finish = self._finisher(work.variant, key)
-        return finish(self.session._run(work.variant.handle, key, work.feeds))
+        return finish(
+            self.session._run(work.variant.handle, key, work.feeds, work.variant.unless(self.session))
+        )
 
     def submit(self, feeds: Feeds | None = None, key: str | None = None) -> Future[Result]:
         """Like `run`, but returns at once unless hundreds of the session's steps are already waiting.
@@ -241,7 +254,10 @@ class CompiledStep:
         return self._variants[extra]
 
     def _submit(self, work: Work, key: str) -> Future[Result]:
-        return self.session._submit(work.variant.handle, key, work.feeds, self._finisher(work.variant, key))
+        variant, session = work.variant, self.session
+        return session._submit(
+            variant.handle, key, work.feeds, variant.unless(session), self._finisher(variant, key)
+        )
 
     def _finisher(self, variant: Variant, key: str) -> Callable[[Committed], Result]:
         start, notes = time.perf_counter(), self.session._notes

@@ -162,8 +162,20 @@ impl Client {
         feeds: Vec<Tensor>,
         then: impl FnOnce(CallId, Outcome) + Send + 'static,
     ) -> CallId {
+        self.submit_unless(step, key, feeds, Vec::new(), then)
+    }
+
+    /// See [`Session::submit_unless`].
+    pub fn submit_unless(
+        &self,
+        step: CompiledId,
+        key: String,
+        feeds: Vec<Tensor>,
+        unless: Vec<String>,
+        then: impl FnOnce(CallId, Outcome) + Send + 'static,
+    ) -> CallId {
         self.begin(Box::new(then), |session, now| {
-            let call = session.submit(now, step, key, feeds);
+            let call = session.submit_unless(now, step, key, feeds, unless);
             (call, call)
         })
     }

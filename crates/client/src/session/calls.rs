@@ -182,11 +182,12 @@ impl Calls {
         compiled: CompiledId,
         key: String,
         feeds: Vec<Tensor>,
+        unless: Vec<String>,
     ) -> CallId {
         // A step that is doomed still goes to the leader, since its key may have committed.
         let streak_error = self.streak.broken_by.clone().map(|(_, error)| error);
         let (streak, doomed) = (self.streak.number, streak_error.is_some());
-        let step = Submit { compiled, key, feeds, streak, resent: false, doomed };
+        let step = Submit { compiled, key, feeds, streak, resent: false, doomed, unless };
         self.feed_bytes += feed_bytes(&step);
         let id = self.add(now, Request::Submit(step));
         self.pending.entry(id).and_modify(|call| call.streak_error = streak_error);

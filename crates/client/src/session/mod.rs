@@ -121,7 +121,19 @@ impl Session {
 
     /// Runs a step, after all those submitted before it. Callers should wait for [`Self::has_room`].
     pub fn submit(&mut self, now: Duration, step: CompiledId, key: String, feeds: Vec<Tensor>) -> CallId {
-        self.begin(now, |calls| calls.add_step(now, step, key, feeds))
+        self.submit_unless(now, step, key, feeds, Vec::new())
+    }
+
+    /// Like [`Self::submit`], with the keys that [rule the step out](stepwise_protocol::client::Submit::unless).
+    pub fn submit_unless(
+        &mut self,
+        now: Duration,
+        step: CompiledId,
+        key: String,
+        feeds: Vec<Tensor>,
+        unless: Vec<String>,
+    ) -> CallId {
+        self.begin(now, |calls| calls.add_step(now, step, key, feeds, unless))
     }
 
     /// Counts a step as failed for the cluster's reasons although it was never submitted, as when it could not be compiled.

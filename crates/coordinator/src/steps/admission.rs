@@ -22,6 +22,8 @@ use crate::wait::Patience;
 
 /// The longest key that a step may have.
 const KEY_BYTES: usize = 1024;
+/// The most keys that may rule one step out.
+const RULING_KEYS: usize = 256;
 const STREAK_IS_BROKEN: &str = "an earlier step of the session could not be run";
 
 impl Steps {
@@ -92,6 +94,17 @@ impl Steps {
             let kept = state.fetches.get(step).ok_or(Error::ResultExpired(step));
             kept.map(|fetches| Reply::Committed(step, fetches))
         })
+    }
+
+    /// Whether one of the keys that rule a step out has committed.
+    pub(super) fn is_ruled_out(&self, step: &SubmittedStep) -> bool {
+        step.unless.iter().any(|&key| self.keys.has_reached(key))
+    }
+
+    pub(super) fn answer_ruled_out(&self, cx: &Context, step: &SubmittedStep) -> Result<Reply, Error> {
+        let why =
+            "another session of the run has taken over the step's dataset: stop one of the two programs";
+        self.answer_rejected(cx, step, Error::Invalid(why.into()))
     }
 
     /// Stops counting a request that is no longer queued or running.
@@ -169,12 +182,16 @@ impl Steps {
         compiled: Option<Arc<Compiled>>,
     ) -> Result<SubmittedStep, Error> {
         self.check_run_of(cx, id)?;
-        let (session, Submit { key, feeds, streak, .. }) = (&self.sessions[&id], submit);
+        let (session, Submit { key, feeds, streak, unless, .. }) = (&self.sessions[&id], submit);
         let Some(compiled) = compiled else {
             return Err(Error::Invalid("the step is not compiled on this connection".into()));
         };
         if key.len() > KEY_BYTES {
             return Err(Error::Invalid(format!("a key may have at most {KEY_BYTES} bytes")));
+        }
+        if unless.len() > RULING_KEYS || unless.iter().any(|key| key.len() > KEY_BYTES) {
+            let limits = format!("at most {RULING_KEYS} keys, of at most {KEY_BYTES} bytes");
+            return Err(Error::Invalid(format!("a step may be ruled out by {limits}")));
         }
         if weight(&feeds) > PAYLOAD_BYTES {
             return Err(Error::Invalid(format!("a step may be fed at most {} MiB", PAYLOAD_BYTES >> 20)));
@@ -186,6 +203,7 @@ impl Steps {
         let (planned, rows) = (compiled.clone(), compiled.touched_rows(&feeds));
         Ok(SubmittedStep {
             key,
+            unless: unless.iter().map(|key| KeyHash::new(run, key)).collect(),
             compiled,
             planned,
             rows,

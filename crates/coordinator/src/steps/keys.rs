@@ -6,7 +6,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
-use stepwise_ledger::history::Request;
+use stepwise_ledger::history::{Request, RunId};
 use stepwise_ledger::packed::{self, hash_stem};
 use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_protocol::StepNumber;
@@ -47,8 +47,17 @@ pub struct Keys {
 
 impl KeyHash {
     pub fn of(request: &Request) -> Self {
-        let (stem, number) = split_key(&request.key);
-        Self { stem: hash_stem(request.run, &stem), number }
+        Self::new(request.run, &request.key)
+    }
+
+    pub fn new(run: RunId, key: &str) -> Self {
+        let (stem, number) = split_key(key);
+        Self { stem: hash_stem(run, &stem), number }
+    }
+
+    /// Whether it is the other key, or has its stem and a higher number.
+    pub fn reaches(self, other: Self) -> bool {
+        self.stem == other.stem && self.number >= other.number
     }
 }
 
@@ -108,6 +117,12 @@ impl Keys {
         nearest.filter(|(first, series)| first.stem == key.stem && key.number <= series.last_number)
     }
 
+    /// Whether a step that stands has used up this key, or one with its stem and a higher number.
+    pub fn has_reached(&self, key: KeyHash) -> bool {
+        self.series_of(key).is_some()
+            || self.committed.range(key..).next().is_some_and(|(first, _)| first.reaches(key))
+    }
+
     /// The step that has used up a request's key, and what it was asked for as.
     pub fn committed(
         &self,
@@ -163,7 +178,7 @@ impl Keys {
 
 #[cfg(test)]
 mod tests {
-    use stepwise_ledger::history::{History, RunId};
+    use stepwise_ledger::history::History;
     use stepwise_ledger::workspace::Metadata;
 
     use super::*;

@@ -125,7 +125,7 @@ impl Steps {
         self.awaited_barrier(pending)
     }
 
-    /// Ends a session's turn early if it has no step, is behind with its replies, or is retrying a step that has committed.
+    /// Ends a session's turn early if it has no step, is behind with its replies, or has a step that has committed or is ruled out.
     pub fn skip_turn(&mut self, cx: &mut Context, id: SessionId) -> Option<Turn> {
         let Some(step) = self.sessions[&id].queue.front().and_then(PendingRequest::step) else {
             return Some(Turn::Taken);
@@ -133,9 +133,14 @@ impl Steps {
         if self.sessions[&id].is_behind {
             return Some(Turn::Passed);
         }
-        let outcome = self.first_outcome(cx, step)?;
+        let outcome = self.first_outcome(cx, step);
+        if outcome.is_none() && !self.is_ruled_out(step) {
+            return None;
+        }
         let pending = self.next_of(id);
         self.stop_counting(&pending);
+        let refusal = || self.answer_ruled_out(cx, pending.step().expect("it was a step"));
+        let outcome = outcome.unwrap_or_else(refusal);
         cx.out.reply(pending.caller, outcome);
         Some(Turn::Taken)
     }
@@ -172,6 +177,9 @@ impl Steps {
     ) -> Result<bool, Turn> {
         let key = self.front_step(id).key;
         if !self.has_room(cx, id) || !self.has_memory(cx, id, route, plans) || self.is_running(key) {
+            return Err(Turn::Passed);
+        }
+        if self.may_be_ruled_out(self.front_step(id)) {
             return Err(Turn::Passed);
         }
         let outranked = cx.precedence.outranked(cx.priority(self.id), route.footprint());
@@ -243,6 +251,12 @@ impl Steps {
     fn is_running(&self, key: KeyHash) -> bool {
         let mut running = self.order.slots.iter().filter_map(|slot| slot.pending.step());
         self.keys.attempts(key) > 1 && running.any(|step| step.key == key)
+    }
+
+    /// Whether a step is in flight whose key could rule this one out, by committing before it.
+    fn may_be_ruled_out(&self, step: &SubmittedStep) -> bool {
+        let running = || self.order.slots.iter().filter_map(|slot| slot.pending.step());
+        step.unless.iter().any(|&key| running().any(|earlier| earlier.key.reaches(key)))
     }
 
     /// Each session has a share of its own, so that another's long steps cannot keep it waiting.

@@ -67,6 +67,8 @@ pub struct SubmittedStep {
     pub rows: TouchedRows,
     pub request: history::Request,
     pub key: KeyHash,
+    /// The keys that rule it out.
+    pub unless: Vec<KeyHash>,
     /// Kept until it commits, in case it has to be launched again.
     pub feeds: Vec<Tensor>,
     pub streak: u64,
@@ -88,7 +90,7 @@ pub struct Barrier {
 impl SubmittedStep {
     /// The memory that it takes while it waits.
     pub fn weight(&self) -> usize {
-        weight(&self.feeds) + self.rows.weight()
+        weight(&self.feeds) + self.rows.weight() + size_of_val(&*self.unless)
     }
 }
 

@@ -86,3 +86,28 @@ fn a_cancel_spares_other_work_under_the_same_key() {
     world.take_launches().iter().for_each(|launch| world.stage(launch));
     assert_eq!(number(world.wait(&one, kept)), Ok(1));
 }
+
+#[test]
+fn a_step_never_follows_a_key_that_rules_it_out_even_if_that_is_still_in_flight() {
+    let unless = |key: &str, ruling: &str| {
+        let Request::Submit(submit) = step(key, 1, 0) else { unreachable!() };
+        Request::Submit(stepwise_protocol::client::Submit { unless: vec![ruling.into()], ..submit })
+    };
+    let (mut world, mut paused, mut heir) = pair();
+    world.submit(&mut heir, "claim-3");
+    let calls =
+        [("a", "claim-3"), ("b", "claim-2")].map(|(key, it)| world.send(&mut paused, unless(key, it)));
+    world.pass(seconds(1));
+    world.launches.take().unwrap().iter().for_each(|launch| world.stage(launch));
+    calls.iter().for_each(|&call| assert!(matches!(world.wait(&paused, call), Err(Error::Invalid(_)))));
+    assert_eq!(number(world.call(&mut paused, unless("c", "claim-4"))), Ok(2));
+    assert_eq!(world.run(&mut heir, "claim-5"), Ok(3));
+    world.elect();
+    world.reconnect(&mut paused);
+    assert_eq!(
+        number(world.call(&mut paused, unless("c", "claim-4"))),
+        Ok(2),
+        "a retry has its first outcome"
+    );
+    assert!(matches!(world.call(&mut paused, unless("d", "claim-4")), Err(Error::Invalid(_))));
+}

@@ -223,8 +223,15 @@ fn feeds_that_would_leave_no_room_for_their_launch_are_refused() {
     let (mut client, compiled) = (world.client("run"), CompiledId(1));
     world.call(&mut client, Request::Compile(compiled, Box::new(echo), Placer::Cost)).unwrap();
     world.take_launches();
-    let submit =
-        Submit { compiled, key: "k".into(), feeds: vec![feed], streak: 0, resent: false, doomed: false };
+    let submit = Submit {
+        compiled,
+        key: "k".into(),
+        feeds: vec![feed],
+        streak: 0,
+        resent: false,
+        doomed: false,
+        unless: vec![],
+    };
     let call = world.send(&mut client, Request::Submit(submit));
     assert!(world.take_launches().is_empty());
     assert!(matches!(world.reply(&client, call), Some(Err(Error::Invalid(_)))));

@@ -150,7 +150,15 @@ fn a_step_or_a_save_whose_shard_is_gone_fails_in_time_however_far_back_it_is() {
     world.disconnect(1);
     let ahead: Vec<_> = (0..20).map(|key| world.submit(&mut near, &key.to_string())).collect();
     let (compiled, feeds) = (CompiledId(1), vec![Tensor::scalar(1i64)]);
-    let step = Submit { compiled, key: "far".into(), feeds, streak: 0, resent: false, doomed: false };
+    let step = Submit {
+        compiled,
+        key: "far".into(),
+        feeds,
+        streak: 0,
+        resent: false,
+        doomed: false,
+        unless: vec![],
+    };
     let [save, innocent] = [world.send(&mut near, Request::Save), world.submit(&mut near, "innocent")];
     let step = world.send(&mut near, Request::Submit(step));
     assert!(matches!(world.wait(&near, step), Err(Error::Unavailable(why)) if why.contains("'far'")));
@@ -491,7 +499,15 @@ fn a_commit_ahead_of_a_step_does_not_excuse_the_silence_of_its_own_shard() {
     world.call(&mut near, Request::Compile(CompiledId(1), Box::new(adding_to("far")), Placer::Cost)).unwrap();
     world.submit(&mut near, "near");
     let (compiled, feeds) = (CompiledId(1), vec![Tensor::scalar(1i64)]);
-    let step = Submit { compiled, key: "far".into(), feeds, streak: 0, resent: false, doomed: false };
+    let step = Submit {
+        compiled,
+        key: "far".into(),
+        feeds,
+        streak: 0,
+        resent: false,
+        doomed: false,
+        unless: vec![],
+    };
     let call = world.send(&mut near, Request::Submit(step));
     let first = world.take_launches().remove(0);
     world.agents[..2].iter_mut().for_each(|agent| agent.is_overdue = true);

@@ -239,17 +239,19 @@ impl Connection {
     }
 
     /// Gives the step's number and its fetches. Ctrl-C cancels the step.
+    #[pyo3(signature = (compiled, key, feeds, unless = Vec::new()))]
     fn run<'py>(
         &self,
         py: Python<'py>,
         compiled: u64,
         key: String,
         feeds: &Feeds,
+        unless: Vec<String>,
     ) -> PyResult<Bound<'py, PyAny>> {
         self.sender(py)?;
         self.wait_for_room(py)?;
         let (reply, pending) = self.reply_here(py)?;
-        let call = self.client.submit(CompiledId(compiled), key, feeds.0.clone(), reply);
+        let call = self.client.submit_unless(CompiledId(compiled), key, feeds.0.clone(), unless, reply);
         let outcome = wait(py, pending).inspect_err(|_| self.cancel(call.0))?;
         value(py, outcome.inspect_err(|_| self.client.notice(call)))
     }
@@ -262,10 +264,12 @@ impl Connection {
         compiled: u64,
         key: String,
         feeds: &Feeds,
+        unless: Vec<String>,
     ) -> PyResult<u64> {
         self.check_owner(py)?;
         self.wait_for_room(py)?;
-        Ok(self.client.submit(CompiledId(compiled), key, feeds.0.clone(), self.reply_to(py, token)?).0)
+        let reply = self.reply_to(py, token)?;
+        Ok(self.client.submit_unless(CompiledId(compiled), key, feeds.0.clone(), unless, reply).0)
     }
 
     /// Asks the leader to take a step back. The step's own outcome says whether it did.

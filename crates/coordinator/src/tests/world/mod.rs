@@ -564,6 +564,7 @@ pub fn step(key: &str, feed: i64, streak: u64) -> Request {
     Request::Submit(Submit {
         resent: false,
         doomed: false,
+        unless: Vec::new(),
         compiled: CompiledId(0),
         key: key.into(),
         feeds: vec![Tensor::scalar(feed)],
