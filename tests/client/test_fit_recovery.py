@@ -12,7 +12,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 from waiting import eventually
 
 import stepwise as sw
@@ -403,13 +402,41 @@ def test_programs_that_run_side_by_side_make_each_pass_once(cluster, folder):
     assert (program() == 3).all()
 
 
-@known_issue("fit_accepts_an_inexact_loss_of_an_earlier_programs_write")
-def test_the_loss_of_the_log_does_not_hide_that_of_an_earlier_programs_write():
+@pytest.mark.parametrize("before", ["nothing", "another loop", "the same loop"])
+def test_the_loss_of_the_log_does_not_hide_that_of_an_earlier_programs_write(before):
     with sw.local(1, 1, machines=2) as cluster:
         with cluster.session(run="night") as session:
-            adding(session)
+            step = adding(session)
+            if before != "nothing":
+                sw.fit(step, 10, name="train" if before == "the same loop" else "other")
             session.write("total", 1000)
         wipe_log(cluster)
-        with cluster.session(run="night") as session, contextlib.suppress(sw.StepsLost):
-            sw.fit(adding(session), 30)
-            expect_fixed(session.read("total") == 1030, "it trained on without the write")
+        with cluster.session(run="night") as session:
+            for _ in range(2):
+                with pytest.raises(sw.StepsLost, match="from before this loop") as lost:
+                    sw.fit(adding(session), 30, name="train")
+            session.acknowledge(lost.value)
+            assert sw.fit(adding(session), 30, name="train").steps == 30
+
+
+@pytest.mark.parametrize("save_every", [1000, None])
+def test_it_resumes_when_the_log_is_lost_before_its_first_save(save_every):
+    with sw.local(1, 1, machines=2) as cluster:
+        with pytest.raises(Crash), cluster.session(run="night") as session:
+            sw.fit(adding(session), 30, 1, save_every, on_result=once(5, crash))
+        wipe_log(cluster)
+        with cluster.session(run="night") as session:
+            assert sw.fit(adding(session), 30, 1, save_every).losses and session.read("total") == 30
+
+
+def test_it_does_not_go_on_from_where_it_stopped_without_an_earlier_programs_write(cluster, folder):
+    with cluster.session(folder.name, run="night") as session:
+        checkpoint = sw.fit(adding(session), 10).checkpoint
+        session.write("total", 1000)
+    with cluster.session(folder.name) as operator:
+        operator.restore(checkpoint)
+    with (
+        cluster.session(folder.name, run="night") as session,
+        pytest.raises(sw.StepsLost, match="before this"),
+    ):
+        sw.fit(adding(session), 20)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_graph::{Cuts, GraphError};
 use stepwise_planner::Precedent;
 use stepwise_program::{Homes, MachineId, TaskId};
-use stepwise_protocol::client::{Allowance, CallId, SessionId, Subject};
+use stepwise_protocol::client::{Allowance, BegunLoop, CallId, SessionId, Subject};
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{
     ChangeCount, ClusterId, Generation, ShardId, StepNumber, StoreId, Ticket, VariableId, Version,
@@ -191,6 +191,8 @@ pub enum Edit {
     Witnesses(BTreeSet<Witness>),
     /// A witness has shown that the log lacks none of its steps.
     LogConfirmed,
+    /// The run is beginning this loop.
+    BeginLoop(String, BegunLoop),
 }
 
 impl Edit {
@@ -210,6 +212,8 @@ impl Edit {
             Self::MoveVariable(..) | Self::Holders(..) | Self::Copies(..) | Self::Resplit(..) => false,
             // A run has no session until the store knows of it, and is told again of a loss if need be.
             Self::BeginRun(_) | Self::Acknowledge(..) => false,
+            // A loop that has been forgotten only makes its next program more careful.
+            Self::BeginLoop(..) => false,
             // These matter only to calls that are unanswered, and so are sent again.
             Self::Epoch | Self::ReservedNumber(_) | Self::Session(..) | Self::TrimFetches(_) => false,
             // A client whose upload has been forgotten is given another folder, or is refused when it names the parts.

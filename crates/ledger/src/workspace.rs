@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stepwise_program::MachineId;
-use stepwise_protocol::client::{Loss, SessionId, UNNAMED_RUN};
+use stepwise_protocol::client::{BegunLoop, Loss, SessionId, UNNAMED_RUN};
 use stepwise_protocol::lost_steps::LostStretch;
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{
@@ -178,6 +178,8 @@ pub struct Run {
     pub ended: bool,
     /// Any later manifest knows of the run.
     pub began: Serial,
+    /// The last loop that it began.
+    pub last_loop: Option<BegunLoop>,
 }
 
 /// A [`Loss`] without its list of steps, which the history gives.
@@ -488,11 +490,15 @@ impl WorkspaceState {
                     acknowledged: metadata.last_loss(),
                     ended: false,
                     began: metadata.serial,
+                    last_loop: None,
                 };
                 metadata.runs.insert(name.clone(), run);
             }
             Edit::Acknowledge(run, generation) => {
                 metadata.runs.entry(run.clone()).and_modify(|run| run.acknowledged = *generation);
+            }
+            Edit::BeginLoop(run, begun) => {
+                metadata.runs.entry(run.clone()).and_modify(|run| run.last_loop = Some(*begun));
             }
             Edit::EndRun(run) => {
                 metadata.runs.entry(run.clone()).and_modify(|run| run.ended = true);

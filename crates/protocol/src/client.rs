@@ -130,6 +130,22 @@ pub enum Request {
     /// Lets a step that was compiled on an earlier connection be submitted on this one. It creates no variable, since the
     /// steps that follow may have committed already, and the variable been dropped since. Answered by [`Reply::Done`].
     Recompile(CompiledId, Box<Step>, Placer),
+    /// Records the loop that a named run is beginning, which the store learns within about a second. It is refused if the
+    /// session has a loss to hear of.
+    BeginLoop(BegunLoop),
+    /// Answered by [`Reply::LastLoop`], even if the session has a loss to hear of.
+    LastLoop,
+}
+
+/// A loop of a run, by which its next program can tell whether a loss that lists no steps has undone only that loop's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BegunLoop {
+    /// A hash of how its keys begin.
+    pub prefix: u64,
+    /// The last step before it, which it cannot run again, or 0.
+    pub after: StepNumber,
+    /// How many batches it will have run when it stops, if that is known.
+    pub end: Option<u64>,
 }
 
 /// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
@@ -182,6 +198,8 @@ impl Request {
             | Self::UploadPiece(..)
             | Self::EndUpload(_)
             | Self::Stranger
+            | Self::BeginLoop(_)
+            | Self::LastLoop
             | Self::Watch(..) => Consequence::None,
         }
     }
@@ -377,6 +395,8 @@ pub enum Reply {
     Stranger(Option<String>),
     /// Every master's address. The leader sends it unasked, as the answer to [`NEWS`], whenever that list changes.
     Masters(Vec<String>),
+    /// The last loop that the run is known to have begun.
+    LastLoop(Option<BegunLoop>),
 }
 
 /// Why a request failed. Each says whether a step happened.

@@ -164,7 +164,7 @@ class Loop:
                 self.batches.forget(self.done)
 
     def _submit_next(self) -> bool:
-        assert self.reached is not None, "the run finds where it stands before it submits"
+        assert self.reached is not None and self.start, "the run finds where it stands before it submits"
         index = self.done + len(self.window)
         if time.monotonic() >= self.deadline:
             self.end = min(self.end, self.reached)
@@ -184,6 +184,8 @@ class Loop:
         if self.skips.may_skip_rows and (work.variant.built.feeds or index in self.skips):
             # If its feeds made it fail, the next step would take its rows, with other feeds.
             self.alone = index
+        if not self.window:
+            self.start.record()
         self.window.append(self._submit(work, index))
         self.step.session._notes.loops.add(self.prefix)
         self.reached = max(self.reached, index + 1)
@@ -338,7 +340,9 @@ class Loop:
         if not self.unsure:
             return
         session, history = self.step.session, self.step.session.history()
-        start = self.start = self.start or Start(self.step, self.prefix, history, self.is_nested)
+        start = self.start = self.start or Start(
+            self.step, self.prefix, history, self.is_nested, self._limit()
+        )
         refusal, self.refusal = self.refusal, None
         if refusal is not None and not start.is_overtaken(history):
             raise refusal
@@ -346,8 +350,9 @@ class Loop:
             if start.is_lost(history, self.unacknowledged.losses):
                 loss = self.unacknowledged.losses[-1]
                 self.fatal = (
-                    f"a rollback to step {loss.restored_step} undid steps from before this loop, which it "
-                    f"cannot run again: {loss.reason}. Call session.acknowledge(error), and repeat them"
+                    f"a rollback to step {loss.restored_step} {'undid' if loss.exact else 'may have undone'} "
+                    f"steps from before this loop, which it cannot run again: {loss.reason}. Call "
+                    "session.acknowledge(error), and repeat them"
                 )
                 return
             if names := self._replaced_variables(self.unacknowledged.losses):
@@ -373,9 +378,11 @@ class Loop:
             self.report.lost_steps += self.done - standing
             self.done = standing
         self.saver.rewind(self.done)
-        length = math.inf if self.batches.length is None else self.batches.length
-        self.display.restart(self.done, min(self.end, length))
+        self.display.restart(self.done, self._limit())
         self.unsure = False
+
+    def _limit(self) -> float:
+        return min(self.end, math.inf if self.batches.length is None else self.batches.length)
 
     def _position_datasets(self, start: Start, history: list[Commit]) -> None:
         try:

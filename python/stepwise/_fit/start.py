@@ -2,13 +2,16 @@
 
 from __future__ import annotations
 
+import hashlib
 import itertools
+import math
 import re
+from concurrent.futures import Future
 
 from stepwise._fit.saves import Saver
 from stepwise._fit.skips import SKIPPED
 from stepwise._session import claims
-from stepwise._session.records import Commit
+from stepwise._session.records import BegunLoop, Commit
 from stepwise._session.step import CompiledStep
 from stepwise.data import Dataset
 from stepwise.errors import InvalidRequest, KeyConflict, Loss
@@ -27,7 +30,9 @@ def index_in(key: str, prefix: str) -> int | None:
 class Start:
     """The workspace as one call of `sw.fit` found it."""
 
-    def __init__(self, step: CompiledStep, prefix: str, history: list[Commit], is_nested: bool) -> None:
+    def __init__(
+        self, step: CompiledStep, prefix: str, history: list[Commit], is_nested: bool, end: float
+    ) -> None:
         self._step, self._session, self._prefix = step, step.session, prefix
         self._last_batch = self._last_batch_in(history)
         notes = self._session._notes
@@ -42,6 +47,14 @@ class Start:
         acknowledged, newest, key = notes.newest
         if newest and acknowledged == notes.acknowledged and not key.startswith(prefix):
             self._needed.add(newest)
+        digest = hashlib.sha256(prefix.encode()).digest()
+        self._record = BegunLoop(
+            int.from_bytes(digest[:8], "little"),
+            max(self._needed, default=0),
+            math.ceil(end) if 0 <= end < 2**63 else None,
+        )
+        self._is_nested = is_nested
+        self._recording: Future[object] | None = None
         self._claims: dict[str, claims.Claim] = {}
         self.has_undone_restart = False
         """Whether it has put back a position that this session's program had restarted."""
@@ -57,7 +70,32 @@ class Start:
             return True
         # An earlier session of the run may have run steps that were gone before this call looked.
         has_begun = self._last_batch_in(history) > 0
-        return not has_begun and any(map(self._undid_earlier_steps, losses))
+        if not has_begun and any(map(self._undid_earlier_steps, losses)):
+            return True
+        return self._session._shares_run and not self._was_there() and self._is_unaccounted(history, losses)
+
+    def _was_there(self) -> bool:
+        """Whether the session has seen all that the run's earlier ones did, before any loss undid it."""
+        is_recorded = self._recording is not None and self._recording.exception() is None
+        return is_recorded or self._session._notes.newest[1] > 0
+
+    def _is_unaccounted(self, history: list[Commit], losses: list[Loss]) -> bool:
+        """Whether the losses may have undone an earlier program's steps, going by the run's last loop."""
+        is_vague, last = not all(loss.exact for loss in losses), self._session._last_loop()
+        done = len({index_in(key, self._prefix) for _, key in history} - {None})
+        if last is None or last.prefix != self._record.prefix:
+            return is_vague and not done
+        if last.after and all(commit.step != last.after for commit in history):
+            return True
+        # What was undone after a loop had stopped is not its own, and it is now to go on from there.
+        goes_on = last.end is not None and last.end <= done < (self._record.end or math.inf)
+        return goes_on and (is_vague or any(map(self._undid_earlier_steps, losses)))
+
+    def record(self) -> None:
+        """Tells the run's later programs that what follows is this loop's. It does not wait."""
+        recording = self._recording
+        if not self._is_nested and (recording is None or (recording.done() and recording.exception())):
+            self._recording = self._session._begin_loop(self._record)
 
     def _undid_earlier_steps(self, loss: Loss) -> bool:
         to_redo = set(loss.keys_to_redo)

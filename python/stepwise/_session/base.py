@@ -19,7 +19,15 @@ from stepwise._graph.variable import Variable
 from stepwise._session import export, write
 from stepwise._session.built import BuiltStep
 from stepwise._session.notes import Notes
-from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
+from stepwise._session.records import (
+    BegunLoop,
+    Checkpoint,
+    Commit,
+    DamagedPart,
+    Explanation,
+    Result,
+    VariableInfo,
+)
 from stepwise._session.snapshot import Snapshot
 from stepwise._session.step import Committed, CompiledStep, failed
 from stepwise._session.uploads import Assignment
@@ -356,6 +364,13 @@ class Session(ABC):
 
     @abstractmethod
     def _acknowledge(self, generation: int) -> None: ...
+
+    def _begin_loop(self, begun: BegunLoop) -> Future[object] | None:
+        """Records it for the run's later sessions, if any. It fails if there is a loss to hear of."""
+        return None
+
+    def _last_loop(self) -> BegunLoop | None:
+        return None
 
     def _streak(self) -> int:
         """Changes when steps may go ahead again, after some have failed for the cluster's reasons."""

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
 from stepwise._session.connection import Connection
-from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, VariableInfo
+from stepwise._session.records import BegunLoop, Checkpoint, Commit, DamagedPart, Explanation, VariableInfo
 from stepwise._session.slow_steps import SlowStep
 from stepwise._session.trace import Trace
 from stepwise.errors import Loss
@@ -145,6 +145,15 @@ def losses(connection: Connection) -> list[Loss]:
 
 def acknowledge(connection: Connection, generation: int) -> None:
     connection.call({"Acknowledge": generation})
+
+
+def start_begin_loop(connection: Connection, begun: BegunLoop) -> Future[object]:
+    return connection.start({"BeginLoop": begun._asdict()})
+
+
+def last_loop(connection: Connection) -> BegunLoop | None:
+    fields = connection.call("LastLoop")
+    return None if fields is None else BegunLoop(**fields)
 
 
 def explain(connection: Connection, compiled: int) -> Explanation:

@@ -68,6 +68,17 @@ class Result:
         return f"Result(step={self.step}, value={self.value!r})"
 
 
+class BegunLoop(NamedTuple):
+    """What the store keeps of the last loop that a named run began."""
+
+    prefix: int
+    """A hash of how its keys begin."""
+    after: int
+    """The last step before it, or 0."""
+    end: int | None
+    """How many batches it will have run when it stops, if that is known."""
+
+
 class Commit(NamedTuple):
     """One entry of `session.history()`."""
 

@@ -23,7 +23,15 @@ from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import ends_within
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
 from stepwise._session.progress import bytes_bar
-from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
+from stepwise._session.records import (
+    BegunLoop,
+    Checkpoint,
+    Commit,
+    DamagedPart,
+    Explanation,
+    Result,
+    VariableInfo,
+)
 from stepwise._session.slow_steps import SlowStep
 from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed
@@ -242,6 +250,12 @@ class RemoteSession(Session):
 
     def _acknowledge(self, generation: int) -> None:
         control.acknowledge(self._connection, generation)
+
+    def _begin_loop(self, begun: BegunLoop) -> Future[object] | None:
+        return control.start_begin_loop(self._connection, begun) if self._shares_run else None
+
+    def _last_loop(self) -> BegunLoop | None:
+        return control.last_loop(self._connection) if self._shares_run else None
 
     def _streak(self) -> int:
         return self._native.streak()

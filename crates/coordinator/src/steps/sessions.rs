@@ -8,7 +8,7 @@ use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_ledger::history;
 use stepwise_ledger::workspace::weight;
 use stepwise_protocol::Generation;
-use stepwise_protocol::client::{Error, Loss, Open, Reply, Request, SessionId, WorkspaceIdentity};
+use stepwise_protocol::client::{BegunLoop, Error, Loss, Open, Reply, Request, SessionId, WorkspaceIdentity};
 use stepwise_tensor::Tensor;
 
 use super::Steps;
@@ -296,6 +296,23 @@ impl Steps {
             cx.edit(self.id, Edit::Acknowledge(session.run.clone(), generation));
         }
         Ok(is_new)
+    }
+
+    /// Records the loop that a session's run is beginning. Says whether that is new, which it never is for a run that is not kept.
+    pub fn begin_loop(&self, cx: &mut Context, id: SessionId, begun: BegunLoop) -> Result<bool, Error> {
+        // It would vouch for a loss that came before it.
+        self.check_losses(cx, id)?;
+        let run = &self.sessions[&id].run;
+        let is_new = cx.metadata(self.id).runs.get(run).is_some_and(|run| run.last_loop != Some(begun));
+        if is_new {
+            cx.edit(self.id, Edit::BeginLoop(run.clone(), begun));
+        }
+        Ok(is_new)
+    }
+
+    /// The last loop that a session's run began.
+    pub fn last_loop(&self, cx: &Context, id: SessionId) -> Option<BegunLoop> {
+        cx.metadata(self.id).runs.get(&self.sessions[&id].run)?.last_loop
     }
 
     /// For a request that must not be repeated: the generation that it left, if it has been sent before.

@@ -90,6 +90,18 @@ impl Workspace {
                 }
                 cx.out.reply(caller, Ok(Reply::Done));
             }
+            Request::BeginLoop(begun) => {
+                access?;
+                if self.steps.begin_loop(cx, session, begun)? {
+                    self.durability.note_change();
+                }
+                cx.out.reply_after_log(caller, Ok(Reply::Done));
+            }
+            Request::LastLoop => {
+                access?;
+                let last = self.steps.last_loop(cx, session);
+                cx.out.reply(caller, Ok(Reply::LastLoop(last)));
+            }
             Request::Compile(id, step, placer) => {
                 access?;
                 self.plans.compile(cx, session, caller, id, *step, placer)?;

@@ -97,7 +97,13 @@ fn metadata() -> Metadata {
         Entry::new(Arc::new(declaration), homes, Version::default())
     };
     let catalog: BTreeMap<_, _> = (0..).map(VariableId).zip(declarations().into_iter().map(entry)).collect();
-    let run = Run { id: RunId(0), acknowledged: Generation(1), ended: true, began: Serial::default() };
+    let run = Run {
+        id: RunId(0),
+        acknowledged: Generation(1),
+        ended: true,
+        began: Serial::default(),
+        last_loop: None,
+    };
     let reason = "a shard was lost".into();
     let drop =
         VariableDrop { variable: VariableId(5), name: "old".into(), after: StepNumber(8), was_used: true };

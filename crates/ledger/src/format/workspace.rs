@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use stepwise_protocol::client::BegunLoop;
 use stepwise_protocol::{Generation, StepNumber, VariableId, Version};
 
 use super::checkpoint::{LayerTable, StoredCheckpoint, StoredLayer};
@@ -84,6 +85,21 @@ struct StoredRun {
     /// The generation of the last loss that it has acknowledged.
     acknowledged: u64,
     ended: bool,
+    /// Version 3 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_loop: Option<StoredLoop>,
+}
+
+/// The last loop that a run began.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredLoop {
+    /// A hash of how its keys begin.
+    prefix: u64,
+    /// The last step before it.
+    after: u64,
+    /// How many batches it will have run when it stops.
+    end: Option<u64>,
 }
 
 /// A rollback that undid the steps which lead to `from` but not to `to`.
@@ -128,6 +144,11 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         id: run.id.0,
         acknowledged: run.acknowledged.0,
         ended: run.ended,
+        last_loop: run.last_loop.map(|BegunLoop { prefix, after, end }| StoredLoop {
+            prefix,
+            after: after.0,
+            end,
+        }),
     };
     let store_loss = |loss: &LossEntry| StoredLoss {
         generation: loss.generation.0,
@@ -181,8 +202,11 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
         let (id, declaration, homes) = variable.load(&declarations)?;
         Ok((id, Entry { copies, ..Entry::new(declaration, homes, Version::default()) }))
     };
-    let load_run = |StoredRun { name, id, acknowledged, ended }| {
-        (name, Run { id: RunId(id), acknowledged: Generation(acknowledged), ended, began: Serial::default() })
+    let load_run = |StoredRun { name, id, acknowledged, ended, last_loop }| {
+        let load_loop =
+            |StoredLoop { prefix, after, end }| BegunLoop { prefix, after: StepNumber(after), end };
+        let (acknowledged, last_loop) = (Generation(acknowledged), last_loop.map(load_loop));
+        (name, Run { id: RunId(id), acknowledged, ended, began: Serial::default(), last_loop })
     };
     let load_loss = |StoredLoss { generation, from, to, exact, reason, undone_drops }| LossEntry {
         generation: Generation(generation),
