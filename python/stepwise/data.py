@@ -295,16 +295,20 @@ class Dataset:
         """
         if self._batch is None:
             raise self._error("nothing reads it yet: call batch() first")
+        with session._budget():
+            self._take_to_start(session)
+        session._notes.restarts[self.name] += 1
+
+    def _take_to_start(self, session: Session) -> None:
+        """Moves it whichever session of the run has claimed it."""
         while True:
             try:
-                self._move(session, 0, f"{session.run}/")
-                break
+                return self._move(session, 0, f"{session.run}/")
             except (InvalidRequest, KeyConflict):
                 last = claims.last_in(session.history(), session.run, self.name)
                 if last.step <= session._notes.claims.get(self.name, claims.Claim()).step:
                     raise
                 session._notes.claims[self.name] = last
-        session._notes.restarts[self.name] += 1
 
     def _move(self, session: Session, position: int, prefix: str) -> None:
         """Sets the position. The step's key says where it was, for a loop that is resumed later."""

@@ -5,17 +5,15 @@ import time
 
 import numpy as np
 import pytest
-from known_issues import expect_fixed, known_issue
 from signals import send_to_group
 
 import stepwise as sw
 from harness.cluster import running
-from stepwise._session.uploads import Upload
+from stepwise._session.uploads import PATIENCE_SECONDS, Upload, _Silence
 
 SHAPE = (64 * 1024, 256)
 
 
-@known_issue("large_write_outlasts_the_bound")
 def test_the_time_that_an_upload_was_stalled_counts_against_its_step(tmp_path, monkeypatch):
     """The shard's machine freezes as the upload begins, and the masters as it ends."""
     find_routes, upload, frozen_at = Upload._routes, Upload.send, []
@@ -42,4 +40,25 @@ def test_the_time_that_an_upload_was_stalled_counts_against_its_step(tmp_path, m
             session.write("table", np.ones(SHAPE, "float32"))
         waited = time.monotonic() - frozen_at[0]
         session.close(wait=False)
-    expect_fixed(waited <= 30, f"the error came {waited:.0f} s after the shard's machine froze")
+    assert waited <= 30, f"the error came {waited:.0f} s after the shard's machine froze"
+
+
+def test_an_agent_that_thaws_before_its_pieces_time_out_is_charged_too(tmp_path, monkeypatch):
+    find_routes, charged = Upload._routes, []
+
+    def freeze_the_machine(*arguments):
+        routes = find_routes(*arguments)
+        send_to_group(cluster.machines[0].process.pid, signal.SIGSTOP)
+        return routes
+
+    def thaw_the_machine(silence):
+        charged.append(silence.seconds())
+        monkeypatch.undo()
+        send_to_group(cluster.machines[0].process.pid, signal.SIGCONT)
+
+    with running(tmp_path, [(1, 0)]) as cluster, cluster.session("write") as session:
+        session.compile(updates=sw.Graph().variable("table", SHAPE).add(1)).run()
+        monkeypatch.setattr(Upload, "_routes", freeze_the_machine)
+        monkeypatch.setattr(_Silence, "charge", thaw_the_machine)
+        session.write("table", np.ones(SHAPE, "float32"))
+    assert charged and charged[0] < PATIENCE_SECONDS

@@ -612,3 +612,28 @@ fn a_readers_own_pause_is_not_charged_to_its_next_attempt() {
         "known issue: restarted_read_fails_its_session_in_a_calm: {failures:?}"
     );
 }
+
+#[test]
+fn the_stalls_of_one_stage_of_a_call_count_against_the_next() {
+    for is_same_call in [true, false] {
+        let mut world = World::new();
+        let budget = world.session.open_budget(world.now);
+        world.pass(5);
+        world.session.note_stall(world.now, budget, Duration::from_secs(5));
+        let pin = world.call(Request::Pin);
+        world.session.charge_to(world.now, budget, pin);
+        world.stalls.note_stall(pin, world.now..world.now + Duration::from_secs(10));
+        world.pass(11);
+        world.answer(pin, Ok(Reply::Done));
+        if !is_same_call {
+            world.session.close_budget(budget);
+        }
+        let step = world.submit("k");
+        world.session.charge_to(world.now, budget, step);
+        world.pass(60);
+        assert!(!world.outcomes.contains_key(&step), "honest work is not charged");
+        world.frozen = vec!["a", "b", "c"];
+        world.pass(7);
+        assert_eq!(world.outcomes.contains_key(&step), is_same_call);
+    }
+}

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import operator
 import os
@@ -17,6 +18,7 @@ from stepwise import _core
 from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
 from stepwise._session import export, write
+from stepwise._session.budgets import staged
 from stepwise._session.built import BuiltStep
 from stepwise._session.notes import Notes
 from stepwise._session.records import (
@@ -74,6 +76,7 @@ class Session(ABC):
         self.run: str = _RunName(f"unnamed-{self._token}" if run is None else run)
         """The name of the run that its keys and acknowledged losses belong to."""
 
+    @staged
     def compile(
         self, fetch: Any = None, updates: Any = (), *, feed: Iterable[Any] = (), placer: str = "cost"
     ) -> CompiledStep:
@@ -87,6 +90,7 @@ class Session(ABC):
             raise graph_error("compile", f"the placer must be one of {PLACERS}, not {placer!r}")
         return CompiledStep(self, fetch, updates, feed, placer)
 
+    @staged
     def read(self, variable: Variable | str, rows: Any = None) -> np.ndarray:
         """A variable's value after the session's earlier steps: all of it, or `rows` (ids or a slice)."""
         name = name_of(variable)
@@ -107,6 +111,7 @@ class Session(ABC):
         self._create(variable)
         return self._with_snapshot(read)
 
+    @staged
     def write(
         self, variable: Variable | str, values: Any, rows: Any = None, *, progress: bool | None = None
     ) -> Result:
@@ -160,6 +165,7 @@ class Session(ABC):
         The next save writes their rows afresh from the shards. The cluster also scrubs slowly by itself.
         """
 
+    @staged
     def restore(
         self,
         checkpoint: Checkpoint | str,
@@ -189,6 +195,7 @@ class Session(ABC):
         self._await_loads(progress)
         return loss
 
+    @staged
     def reshard(self, variable: Variable | str, shards: int, *, progress: bool | None = None) -> None:
         """Divides a variable into this many shards, keeping its value. Graphs must then declare it so.
 
@@ -199,6 +206,7 @@ class Session(ABC):
         """
         self._reshard(self._shard_counts({name_of(variable): shards}), progress)
 
+    @staged
     def export(
         self,
         path: str | os.PathLike[str],
@@ -293,6 +301,10 @@ class Session(ABC):
 
     def __repr__(self) -> str:
         return f"<Session on {self.workspace!r}, run {self.run!r}>"
+
+    def _budget(self) -> contextlib.AbstractContextManager[None]:
+        """Surrounds the stages of one call of the user's."""
+        return contextlib.nullcontext()
 
     def _key(self, key: str | None) -> str:
         if key is None:

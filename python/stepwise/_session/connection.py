@@ -103,6 +103,16 @@ class Connection:
         self.native.start_call(call, json.dumps(request))
         return call
 
+    @contextlib.contextmanager
+    def budget(self) -> Iterator[None]:
+        """The calls that this thread makes in the block are stages of one, and their stalls add up."""
+        is_outermost = self.native.open_budget()
+        try:
+            yield
+        finally:
+            if is_outermost:
+                self.native.close_budget()
+
     def close(self, wait: bool) -> None:
         self.native.seal()
         try:

@@ -19,6 +19,7 @@ from stepwise import _core
 from stepwise._graph.variable import Variable
 from stepwise._session import control, write
 from stepwise._session.base import EXCHANGES, Session, T, name_of
+from stepwise._session.budgets import staged
 from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import ends_within
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
@@ -128,6 +129,7 @@ class RemoteSession(Session):
             seconds=math.ceil(min(seconds, 2**31)),
         )
 
+    @staged
     def move(self, variable: Variable | str, shard: int = 0, to: str | None = None) -> str:
         """Gives a shard a new home while steps go on, and returns that task's name once it is there.
 
@@ -153,6 +155,7 @@ class RemoteSession(Session):
     def scrub(self) -> list[DamagedPart]:
         return control.scrub(self._connection)
 
+    @staged
     def history(self) -> list[Commit]:
         pages: list[list[Commit]] = []
         while True:
@@ -189,6 +192,10 @@ class RemoteSession(Session):
     def close(self, wait: bool = True) -> None:
         self._connection.close(wait)
 
+    def _budget(self) -> contextlib.AbstractContextManager[None]:
+        return self._connection.budget()
+
+    @staged
     def _compile(self, built: BuiltStep, placer: str) -> tuple[int, Explanation]:
         step, arrays = built.native, built.held_arrays
         for info in self.variables() if arrays else ():

@@ -100,7 +100,14 @@ class CompiledStep:
         After `timeout` seconds the step is cancelled and raises `sw.Cancelled`, unless it commits first.
         Ctrl-C cancels it too, but does not wait to learn which happened.
         """
-        given, key = key, self.session._key(key)
+        # Any other step is one call to the cluster.
+        if self._lookalikes or (isinstance(feeds, Mapping) and self._plain.built.fed_intermediates(feeds)):
+            with self.session._budget():
+                return self._run(feeds, key, timeout)
+        return self._run(feeds, key, timeout)
+
+    def _run(self, feeds: Feeds | None, given: str | None, timeout: float | None) -> Result:
+        key = self.session._key(given)
         work = self._prepare_for(feeds, given)
         if timeout is not None:
             return wait_or_cancel(self._submit(work, key), timeout)

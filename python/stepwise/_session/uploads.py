@@ -12,8 +12,9 @@ import threading
 import time
 import warnings
 from collections.abc import Callable, Sequence
+from concurrent.futures import Executor, Future
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
@@ -30,10 +31,19 @@ PIECES_IN_FLIGHT = 4
 PATIENCE_SECONDS = 12
 """It gives up once no piece has become durable for this long. A last try may take as long again."""
 RETRY_SECONDS = 0.25
+PROBE_AFTER_SECONDS = 1
+"""A piece may honestly be slow. So after this long with none done, its agent is connected to again."""
+PROBE_SECONDS = 2
+"""If that takes this long, the upload counts as stalled."""
 
 Part = dict[str, Any]
-Route = Callable[[range | np.ndarray, np.ndarray], Part]
-"""Sends a piece, and gives its part once that is durable."""
+
+
+class Route(NamedTuple):
+    send: Callable[[range | np.ndarray, np.ndarray], Part]
+    """Sends a piece, and gives its part once that is durable."""
+    answers: Callable[[], bool]
+    """Whether the other end can be reached now."""
 
 
 @dataclass(frozen=True)
@@ -92,6 +102,7 @@ class Upload:
         id_bytes = sum(8 * len(it.rows) for it in assignments if not isinstance(it.rows, range))
         parts: dict[int, Part] = {}
         folder, progress_at = None, time.monotonic()
+        silence = _Silence(self._connection)
         with bytes_bar("Sending", total, progress) as bar:
             while len(parts) < len(pieces):
                 targets = control.begin_upload(self._connection, self._id, total + id_bytes)
@@ -100,14 +111,16 @@ class Upload:
                     folder, parts = targets.folder, {}
                     bar.reset()
                 before = len(parts)
-                sender = _Sender(assignments, pieces, parts, bar)
+                sender = _Sender(assignments, pieces, parts, bar, silence)
+                silence.begin()
                 failure = sender.run(self._routes(targets.addresses))
                 if len(parts) > before:
                     progress_at = sender.progress_at
                 if failure and len(parts) < len(pieces):
-                    if time.monotonic() - progress_at >= PATIENCE_SECONDS:
+                    if time.monotonic() - progress_at >= PATIENCE_SECONDS or silence.is_too_long():
                         raise failure
                     time.sleep(RETRY_SECONDS)
+                    silence.charge()
         grouped: list[list[Part]] = [[] for _ in assignments]
         for index, (at, _) in enumerate(pieces):
             grouped[at].append(parts[index])
@@ -116,19 +129,44 @@ class Upload:
     def _routes(self, addresses: list[str]) -> list[Route]:
         """One for each piece in flight: to the agents that answer, or else to the leader."""
         native = self._connection.native
-        links = [
-            native.upload_link(addresses[at % len(addresses)], self._id) for at in range(PIECES_IN_FLIGHT)
-        ]
-        with concurrent.futures.ThreadPoolExecutor(len(links)) as pool:
-            reached = list(itertools.compress(links, pool.map(lambda link: link.connect(), links)))
-        if reached:
-            return [link.send for link in reached]
+
+        def connect(address: str) -> Route | None:
+            link = native.upload_link(address, self._id)
+            return Route(link.send, lambda: connect(address) is not None) if link.connect() else None
+
+        with concurrent.futures.ThreadPoolExecutor(PIECES_IN_FLIGHT) as pool:
+            routes = pool.map(connect, itertools.islice(itertools.cycle(addresses), PIECES_IN_FLIGHT))
+            if reached := [route for route in routes if route is not None]:
+                return reached
         warnings.warn(
             f"no agent answers at {', '.join(addresses)}, so a large array is going by way of the leader. "
             "Let clients reach the agents' --upload-port",
             stacklevel=1,
         )
-        return [functools.partial(native.upload_piece, self._id)] * PIECES_IN_FLIGHT
+        return [Route(functools.partial(native.upload_piece, self._id), lambda: True)] * PIECES_IN_FLIGHT
+
+
+class _Silence:
+    """The time since a piece became durable. The user's call is charged once that proves to be a stall."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._native, self._has_stalled = connection.native, False
+        self.begin()
+
+    def begin(self) -> None:
+        self._since = time.monotonic()
+
+    def seconds(self) -> float:
+        return time.monotonic() - self._since
+
+    def charge(self) -> None:
+        self._native.note_stall(self.seconds())
+        self._has_stalled = True
+        self.begin()
+
+    def is_too_long(self) -> bool:
+        # Until then the values may only be slow to read.
+        return self._has_stalled and self._native.is_spent(self.seconds())
 
 
 class _Sender:
@@ -140,24 +178,56 @@ class _Sender:
         pieces: list[tuple[int, slice]],
         parts: dict[int, Part],
         bar: Any,
+        silence: _Silence,
     ) -> None:
         self._assignments, self._pieces, self._parts, self._bar = assignments, pieces, parts, bar
         self._left = [index for index in reversed(range(len(pieces))) if index not in parts]
-        self._lock = threading.Lock()
+        self._lock, self._silence = threading.Lock(), silence
         self.progress_at = time.monotonic()
 
     def run(self, routes: list[Route]) -> Unavailable | None:
         """Gives a route's failure, if any failed."""
-        pool = concurrent.futures.ThreadPoolExecutor(len(routes), "stepwise-upload")
+        pool = concurrent.futures.ThreadPoolExecutor(2 * len(routes), "stepwise-upload")
+        if self._silence.seconds() >= PROBE_AFTER_SECONDS + PROBE_SECONDS:
+            # Some agent did not answer when the routes were found.
+            self._silence.charge()
         try:
-            ended = concurrent.futures.as_completed([pool.submit(self._carry, route) for route in routes])
-            failures = [future.result() for future in ended]
+            failures = self._await(pool, {pool.submit(self._carry, route): route for route in routes})
         finally:
             # After Ctrl-C or bad values, the other threads stop with the pieces in hand.
             with self._lock:
                 self._left.clear()
             pool.shutdown(wait=False)
         return next(filter(None, failures), None)
+
+    def _await(self, pool: Executor, carrying: dict[Future, Route]) -> list[Unavailable | None]:
+        """Charges the call for the time in which no piece became durable and an agent did not answer."""
+        failures: list[Unavailable | None] = []
+        probes: dict[Future, Future[bool]] = {}
+        probed_at = -math.inf
+        while carrying:
+            for ended in concurrent.futures.wait(
+                carrying, RETRY_SECONDS, concurrent.futures.FIRST_COMPLETED
+            ).done:
+                del carrying[ended]
+                failures.append(ended.result())
+                if failures[-1] is not None:
+                    self._silence.charge()
+            now, unanswered = (
+                time.monotonic(),
+                [it for it in probes if not (probes[it].done() and probes[it].result())],
+            )
+            if self.progress_at < probed_at <= now - PROBE_SECONDS and not carrying.keys().isdisjoint(
+                unanswered
+            ):
+                self._silence.charge()
+            if carrying and self._silence.is_too_long():
+                raise Unavailable("the agents did not take the values, and the call has waited for too long")
+            if now >= max(self.progress_at, probed_at) + PROBE_AFTER_SECONDS and all(
+                it.done() for it in probes.values()
+            ):
+                probes, probed_at = {it: pool.submit(route.answers) for it, route in carrying.items()}, now
+        return failures
 
     def _carry(self, route: Route) -> Unavailable | None:
         while True:
@@ -168,9 +238,10 @@ class _Sender:
             at, which = self._pieces[index]
             rows, values = self._assignments[at].piece(which)
             try:
-                part = route(rows, values)
+                part = route.send(rows, values)
             except Unavailable as failure:
                 return failure
             with self._lock:
                 self._parts[index], self.progress_at = part, time.monotonic()
+                self._silence.begin()
                 self._bar.update(values.nbytes)

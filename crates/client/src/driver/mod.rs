@@ -5,6 +5,7 @@ mod socket;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak, mpsc};
+use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 pub use socket::sockets;
@@ -17,7 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::AbortHandle;
 
-use crate::session::{Identity, Limits, LinkId, Outcome, Output, Session, TICK};
+use crate::session::{BudgetId, Identity, Limits, LinkId, Outcome, Output, Session, TICK};
 
 /// Where and as whom a [`Client`] connects.
 #[derive(Clone, Debug, Default)]
@@ -43,7 +44,15 @@ struct State {
     session: Session,
     waiters: HashMap<CallId, Waiter>,
     links: HashMap<LinkId, (UnboundedSender<(CallId, Request)>, AbortHandle)>,
+    /// For each thread that is in a call of several stages, that call's.
+    budgets: HashMap<ThreadId, BudgetId>,
     closed: bool,
+}
+
+impl State {
+    fn budget(&self) -> Option<BudgetId> {
+        if self.budgets.is_empty() { None } else { self.budgets.get(&thread::current().id()).copied() }
+    }
 }
 
 struct Shared {
@@ -108,6 +117,7 @@ impl Client {
                 session,
                 waiters: HashMap::new(),
                 links: HashMap::new(),
+                budgets: HashMap::new(),
                 closed: false,
             }),
             room: Condvar::new(),
@@ -123,9 +133,7 @@ impl Client {
                 ticked.update(|state, now| state.session.tick(now));
             }
         };
-        std::thread::Builder::new()
-            .name("stepwise-client".into())
-            .spawn(move || runtime.block_on(keep_time))?;
+        thread::Builder::new().name("stepwise-client".into()).spawn(move || runtime.block_on(keep_time))?;
         Ok(Self(shared))
     }
 
@@ -180,6 +188,40 @@ impl Client {
         })
     }
 
+    /// Has this thread's calls share one [budget](Session::open_budget) from now on. False if they do already.
+    pub fn open_budget(&self) -> bool {
+        self.0.update(|state, now| {
+            let is_new = state.budget().is_none();
+            if is_new {
+                state.budgets.insert(thread::current().id(), state.session.open_budget(now));
+            }
+            is_new
+        })
+    }
+
+    /// See [`Session::note_stall`]. It is charged to this thread's budget.
+    pub fn note_stall(&self, length: Duration) {
+        self.0
+            .update(|state, now| state.budget().map(|budget| state.session.note_stall(now, budget, length)));
+    }
+
+    /// See [`Session::is_spent`].
+    pub fn is_spent(&self, silence: Duration) -> bool {
+        self.0.update(|state, now| {
+            state.budget().is_some_and(|budget| state.session.is_spent(now, budget, silence))
+        })
+    }
+
+    /// Gives this thread's calls accounts of their own again.
+    pub fn close_budget(&self) {
+        let state = &mut *self.0.lock();
+        state
+            .budgets
+            .remove(&thread::current().id())
+            .into_iter()
+            .for_each(|it| state.session.close_budget(it));
+    }
+
     /// See [`Session::fail_step`].
     pub fn fail_step(&self) -> CallId {
         self.0.update(|state, _| state.session.fail_step())
@@ -219,6 +261,7 @@ impl Client {
         self.0.update(|state, now| {
             let (call, result) = start(&mut state.session, now);
             state.waiters.insert(call, waiter);
+            state.budget().into_iter().for_each(|budget| state.session.charge_to(now, budget, call));
             result
         })
     }

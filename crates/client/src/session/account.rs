@@ -87,9 +87,15 @@ impl Account {
 
     /// All that counts against the calls now.
     pub fn charges(&self, now: Duration) -> Stalls {
-        let mut charges = self.own.clone();
-        charges.add(&self.reported, |time| time);
+        let mut charges = self.known_stalls();
         charges.note_stall(EVERY_CALL, self.vouched_at..now);
         charges
+    }
+
+    /// The same, but for the time that a leader may yet vouch for.
+    pub fn known_stalls(&self) -> Stalls {
+        let mut stalls = self.own.clone();
+        stalls.add(&self.reported, |time| time);
+        stalls
     }
 }

@@ -8,6 +8,7 @@ mod account;
 mod calls;
 mod io;
 mod search;
+mod stages;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,12 +17,14 @@ use account::Account;
 use calls::Calls;
 pub use io::{Identity, Limits, LinkId, Outcome, Output};
 use search::Search;
+pub use stages::BudgetId;
+use stages::{Stage, Stages};
 use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{
     CallId, CompiledId, Error, Open, Reply, Request, SnapshotId, WorkspaceIdentity,
 };
-use stepwise_protocol::stalls::{Headway, Work};
+use stepwise_protocol::stalls::{Headway, Stalls, Waiter, Work};
 use stepwise_protocol::{Generation, StepNumber};
 use stepwise_tensor::Tensor;
 
@@ -76,6 +79,7 @@ pub struct Session {
     link: Option<Link>,
     calls: Calls,
     account: Account,
+    stages: Stages,
     /// The latest thing that went wrong, to explain giving up.
     trouble: String,
     /// Why a leader last would not open the session. That explains more than the followers' redirects after it.
@@ -97,6 +101,7 @@ impl Session {
             link: None,
             calls: Calls::new(),
             account: Account::default(),
+            stages: Stages::default(),
             trouble: String::new(),
             refusal: None,
             outputs: VecDeque::new(),
@@ -134,6 +139,32 @@ impl Session {
         unless: Vec<String>,
     ) -> CallId {
         self.begin(now, |calls| calls.add_step(now, step, key, feeds, unless))
+    }
+
+    /// Begins a call of the user's that has several stages. They share one patience.
+    pub fn open_budget(&mut self, now: Duration) -> BudgetId {
+        self.stages.open(now)
+    }
+
+    /// Makes a call that has just been made one of those stages.
+    pub fn charge_to(&mut self, now: Duration, budget: BudgetId, call: CallId) {
+        self.stages.join(budget, call, now);
+    }
+
+    /// Notes that a stage which is no call here, such as an upload, has been stalled for this long until now.
+    pub fn note_stall(&mut self, now: Duration, budget: BudgetId, length: Duration) {
+        self.stages.spent(budget).into_iter().for_each(|spent| spent.note_stall(length, now));
+    }
+
+    /// Whether such a stage should give up, when it has also been waiting this long for an answer.
+    pub fn is_spent(&mut self, now: Duration, budget: BudgetId, silence: Duration) -> bool {
+        let spent = self.stages.spent(budget).map(|spent| (spent.began, spent.stalled_for(now)));
+        spent.is_some_and(|(began, stalled)| self.is_too_long(began, stalled + silence, now))
+    }
+
+    /// Ends the user's call.
+    pub fn close_budget(&mut self, budget: BudgetId) {
+        self.stages.close(budget);
     }
 
     /// Counts a step as failed for the cluster's reasons although it was never submitted, as when it could not be compiled.
@@ -191,7 +222,7 @@ impl Session {
     /// Lets time pass.
     pub fn tick(&mut self, now: Duration) {
         let Some(oldest) = self.calls.waiting_since() else { return self.search.stop(&mut self.outputs) };
-        if self.has_run_out(oldest, now) {
+        if self.has_run_out(oldest, now) || self.has_stage_run_out(now) {
             let waited = self.limits.patience;
             if let Some(link) =
                 self.link.as_ref().filter(|link| link.open && now < link.silent_since + PROMPT)
@@ -252,8 +283,12 @@ impl Session {
                 link.awaits_store = matches!(headway.work, Work::Store(_));
                 self.account.note_headway(&headway, link.pinged_at);
             }
-            OPEN => self.opened(now, outcome),
+            OPEN => {
+                self.opened(now, outcome);
+                self.update_stages(now);
+            }
             _ => {
+                self.update_stages(now);
                 if let (Some(&Request::Acknowledge(generation)), Ok(_)) = (self.calls.request(call), &outcome)
                 {
                     self.generation = self.generation.max(Some(generation));
@@ -315,6 +350,29 @@ impl Session {
                 && (charges.stalled_for(waiter, now) >= patience.mul_f64(SHARE_FOR_STALLS)
                     || !keeps_its_work && charges.is_worn_out(waiter))
         })
+    }
+
+    fn has_stage_run_out(&self, now: Duration) -> bool {
+        let mut late =
+            self.stages.iter().filter(|(_, it)| now >= it.earlier.began + self.limits.patience).peekable();
+        let Some(charges) = late.peek().map(|_| self.account.charges(now)) else { return false };
+        late.any(|(call, stage)| {
+            let earlier = stage.earlier.stalled_for(now);
+            stage_stalled_for(&self.calls, &charges, call, stage, now)
+                .is_some_and(|stalled| self.is_too_long(stage.earlier.began, earlier + stalled, now))
+        })
+    }
+
+    fn is_too_long(&self, began: Duration, stalled: Duration, now: Duration) -> bool {
+        now >= began + self.limits.patience && stalled >= self.limits.patience.mul_f64(SHARE_FOR_STALLS)
+    }
+
+    /// Comes before a call can end with anything but a failure, so that the next stage is charged with its stalls.
+    fn update_stages(&mut self, now: Duration) {
+        if !self.stages.is_empty() {
+            let (calls, stalls) = (&self.calls, self.account.known_stalls());
+            self.stages.update(now, |call, stage| stage_stalled_for(calls, &stalls, call, stage, now));
+        }
     }
 
     fn begin(&mut self, now: Duration, add: impl FnOnce(&mut Calls) -> CallId) -> CallId {
@@ -399,4 +457,16 @@ impl Session {
             self.account.note_link_lost(link.silent_since);
         }
     }
+}
+
+/// How long one stage has itself been stalled, unless it has ended.
+fn stage_stalled_for(
+    calls: &Calls,
+    stalls: &Stalls,
+    call: CallId,
+    stage: &Stage,
+    now: Duration,
+) -> Option<Duration> {
+    let is_step = matches!(calls.request(call)?, Request::Submit(_));
+    Some(stalls.stalled_for(Waiter { call, began: stage.began, is_step }, now))
 }

@@ -282,6 +282,25 @@ impl Connection {
         self.own_client().map_or(0, |client| client.fail_step().0)
     }
 
+    /// Has this thread's calls share one patience until `close_budget`. False if they do already.
+    fn open_budget(&self) -> bool {
+        self.own_client().is_some_and(Client::open_budget)
+    }
+
+    /// Charges them with a stall of so many seconds, which has just ended.
+    fn note_stall(&self, seconds: f64) {
+        self.own_client().inspect(|client| client.note_stall(Duration::from_secs_f64(seconds.max(0.0))));
+    }
+
+    /// Whether their patience is at an end, after so many more seconds without an answer.
+    fn is_spent(&self, seconds: f64) -> bool {
+        self.own_client().is_some_and(|client| client.is_spent(Duration::from_secs_f64(seconds.max(0.0))))
+    }
+
+    fn close_budget(&self) {
+        self.own_client().inspect(|client| client.close_budget());
+    }
+
     /// The workspace's folder in the store.
     fn folder(&self) -> Option<String> {
         self.own_client().and_then(Client::folder)
