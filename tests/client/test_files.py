@@ -4,7 +4,9 @@ import contextlib
 import json
 import resource
 import shutil
+import struct
 import subprocess
+import zlib
 
 import pytest
 from safetensors.numpy import load_file
@@ -56,6 +58,42 @@ def test_a_local_cluster_remembers_where_its_store_has_gone(tmp_path):
     assert exported_count() == 2
     assert train_once(data=data) == str(elsewhere)
     assert exported_count() == 3
+
+
+@pytest.mark.parametrize("slip", ["nowhere", "another cluster's"])
+def test_a_local_cluster_does_not_remember_a_store_that_is_not_its_own(tmp_path, slip):
+    data, store = tmp_path / "data", tmp_path / "store"
+    train_once(data=data, store=store)
+    if slip != "nowhere":
+        train_once(data=tmp_path / "other", store=tmp_path / slip)
+    with contextlib.suppress(sw.LaunchError):
+        sw.local(1, 1, data=data, store=tmp_path / slip).close()
+    assert train_once(data=data) == str(store)
+
+
+def frame(message):
+    head = struct.pack("<II", len(message), zlib.crc32(message))
+    return head + struct.pack("<I", zlib.crc32(head)) + message
+
+
+@pytest.mark.parametrize("differs_in", ["version", "state"])
+def test_a_local_cluster_says_what_to_do_about_another_releases_log(tmp_path, differs_in):
+    train_once(data=tmp_path)
+    (snapshot,) = tmp_path.glob("master-0/*/snapshot")
+    rest, messages = snapshot.read_bytes(), []
+    while rest:
+        end = 12 + struct.unpack_from("<I", rest)[0]
+        rest, messages = rest[end:], [*messages, rest[12:end]]
+    if differs_in == "version":
+        messages[0] = bytes([8])
+    else:
+        messages[-1] = messages[-1][:2] + b"\xff" * (len(messages[-1]) - 2)
+    snapshot.write_bytes(b"".join(map(frame, messages)))
+    with pytest.raises(sw.LaunchError, match="Move every master's data folder aside"):
+        sw.local(1, 1, data=tmp_path)
+    (tmp_path / "master-0").rename(tmp_path / "aside")
+    with sw.local(1, 1, data=tmp_path) as cluster, cluster.session("night") as session:
+        assert session.read("count") == 1
 
 
 def test_a_data_folder_that_is_moved_takes_its_own_store_along(tmp_path):

@@ -120,9 +120,14 @@ impl Store {
         if self.read_record(identity::NAME).await?.is_none() {
             let _ = self.put(identity::NAME, identity::encode(proposed), None, Mode::IfAbsent).await?;
         }
-        let found = self.read_record(identity::NAME).await?.as_deref().and_then(identity::decode);
+        let found = self.shown_identity().await?;
         found
             .ok_or_else(|| self.unavailable(identity::NAME, io::Error::other("it is not a store's identity")))
+    }
+
+    /// The identity that the store has, if it has one. Nothing is written.
+    pub async fn shown_identity(&self) -> Result<Option<StoreId>> {
+        Ok(self.read_record(identity::NAME).await?.as_deref().and_then(identity::decode))
     }
 
     /// The store's location, without any credentials.

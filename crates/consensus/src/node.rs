@@ -62,7 +62,15 @@ impl<M: Machine> Node<M> {
             off_thread(move || Disk::open(&folder).and_then(|disk| Ok((disk.old_log()?, disk)))).await;
         let (old_log, disk) =
             opened.map_err(|source| Error::Folder { folder: config.folder.clone(), source })?;
-        let phase = watch::Sender::new(Phase::Waiting(random_id(), old_log.map(Arc::new)));
+        let old_log = old_log.map(Arc::new);
+        // Otherwise every bootstrap would fail, for as long as the process runs.
+        if let Some(old_log) = old_log.clone()
+            && let Err(source) = off_thread(move || old_log.state::<M>().map(drop)).await
+            && source.kind() == io::ErrorKind::InvalidData
+        {
+            return Err(Error::Folder { folder: config.folder, source });
+        }
+        let phase = watch::Sender::new(Phase::Waiting(random_id(), old_log));
         let (peers, found_leader) = (watch::Sender::new(config.peers.clone()), watch::Sender::default());
         Ok(Arc::new(Self {
             config,

@@ -109,7 +109,7 @@ impl Cluster {
         let _lock = folder.lock()?;
         let record = settle_record(&folder, &options, machines, &mut ports)?;
         let mut cluster = Self {
-            store: folder.store()?,
+            store: record.tried_store.clone().or(record.store.clone()).unwrap_or_else(|| folder.own_store()),
             offers: options.offers.sharing_memory(options.size.parameter_tasks, options.size.compute_tasks),
             node_credentials: record.tls.then(|| folder.ensure_credentials()).transpose()?,
             zones: options.zones.into(),
@@ -128,7 +128,7 @@ impl Cluster {
 
     fn add_master(&mut self, index: usize) -> anyhow::Result<()> {
         let name = format!("master-{index}");
-        let data = self.folder.path().join(&name);
+        let data = self.folder.master(index);
         let mut flags = vec![
             "master".into(),
             format!("--peers={}", self.record.masters.join(",")),
@@ -269,8 +269,14 @@ fn settle_record(
     ports: &mut Ports,
 ) -> anyhow::Result<Record> {
     let store = options.store.as_deref().map(absolute_location).transpose()?;
-    let mut record =
-        Record { masters: Vec::new(), tls: options.tls, store, size: options.size.clone(), machines };
+    let mut record = Record {
+        masters: Vec::new(),
+        tls: options.tls,
+        store,
+        tried_store: None,
+        size: options.size.clone(),
+        machines,
+    };
     if let Some(old) = folder.record()? {
         let masters = old.masters.len();
         ensure!(
@@ -282,7 +288,13 @@ fn settle_record(
         }
         record.masters = old.masters;
         record.tls |= old.tls;
-        record.store = record.store.or(old.store);
+        let known = if old.tried_store.is_some() { Some(folder.store()?) } else { old.store };
+        // Masters that have a log will use no store but its own, so another location has yet to prove itself.
+        if (0..masters).any(|index| folder.master(index).exists()) {
+            record.tried_store =
+                record.store.take_if(|store| Some(&*store) != known.as_ref() && !folder.is_own_store(store));
+        }
+        record.store = record.store.or(known);
         if old.size == record.size {
             record.machines = old.machines;
         }
@@ -294,7 +306,7 @@ fn settle_record(
         record.masters = (0..options.masters).map(|_| ports.any()).collect::<anyhow::Result<_>>()?;
     }
     // A copy of the data folder must not go on using the original's store.
-    record.store.take_if(|store| folder.is_own_store(store));
+    record.store.take_if(|store| *store == folder.own_store() || folder.is_own_store(store));
     folder.write_record(&record)?;
     Ok(record)
 }

@@ -3,11 +3,15 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
+use stepwise_checkpoint::Store;
+use stepwise_protocol::StoreId;
 use stepwise_transport::credentials;
+use tokio::time::timeout;
 
 use super::layout::{Machine, Size};
 
@@ -15,6 +19,8 @@ use super::layout::{Machine, Size};
 pub const DEFAULT_DATA: &str = "stepwise-data";
 /// The user that a local cluster under TLS comes with.
 const USER: &str = "local";
+/// How long a store may take to show that it is the one that a local cluster has moved to.
+const STORE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What has to be the same when the cluster starts again.
 #[derive(Serialize, Deserialize)]
@@ -24,6 +30,9 @@ pub struct Record {
     /// Where checkpoints go, unless that is the folder's own `store/`.
     #[serde(default)]
     pub(super) store: Option<String>,
+    /// Another location that the last start was given. It may have been a slip, or a store that was away.
+    #[serde(default)]
+    pub(super) tried_store: Option<String>,
     pub(super) size: Size,
     /// Those that `size` gives, and any added since.
     pub(super) machines: Vec<Machine>,
@@ -78,10 +87,23 @@ impl Folder {
         Ok(File::open(&self.0)?.sync_all()?)
     }
 
-    /// The store that the cluster was last started on.
+    /// Where the cluster's store was last found.
     pub fn store(&self) -> anyhow::Result<String> {
-        let elsewhere = self.record()?.and_then(|record| record.store);
-        Ok(elsewhere.unwrap_or_else(|| self.0.join("store").display().to_string()))
+        let (store, tried) =
+            self.record()?.map(|record| (record.store, record.tried_store)).unwrap_or_default();
+        let store = store.unwrap_or_else(|| self.own_store());
+        let has_moved = |tried: &String| {
+            identity_of(tried).is_some_and(|found| identity_of(&store).is_none_or(|known| known == found))
+        };
+        Ok(tried.filter(has_moved).unwrap_or(store))
+    }
+
+    pub(super) fn own_store(&self) -> String {
+        self.0.join("store").display().to_string()
+    }
+
+    pub(super) fn master(&self, index: usize) -> PathBuf {
+        self.0.join(format!("master-{index}"))
     }
 
     /// Whether a location is the folder's own `store/`, by any path.
@@ -128,6 +150,20 @@ impl Folder {
         let lines: Vec<_> = text.lines().collect();
         lines[lines.len().saturating_sub(12)..].join("\n")
     }
+}
+
+/// None unless there is a store at the location, and it answers.
+fn identity_of(location: &str) -> Option<StoreId> {
+    let ask = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+        let asked =
+            async { timeout(STORE_PATIENCE, Store::open(location).ok()?.shown_identity()).await.ok()?.ok()? };
+        let identity = runtime.block_on(asked);
+        runtime.shutdown_background();
+        identity
+    };
+    // The caller may be in a runtime of its own.
+    std::thread::scope(|scope| scope.spawn(ask).join().ok()?)
 }
 
 impl std::fmt::Display for Folder {

@@ -24,6 +24,9 @@ pub(crate) use writer::{Change, Writer};
 use crate::raft::IncarnationId;
 
 const INCARNATION_PREFIX: &str = "incarnation-";
+/// What to do about a log that another release wrote.
+const UPGRADE_ADVICE: &str = "Move every master's data folder aside, and all that was saved comes back from the store. \
+                              See Upgrading in the runbook";
 
 pub(crate) struct Disk {
     folder: PathBuf,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_transport::frame;
 
 use super::writer::SEGMENT_PREFIX;
-use super::{Change, Label, damaged, numbered, snapshot};
+use super::{Change, Label, UPGRADE_ADVICE, damaged, numbered, snapshot};
 use crate::Machine;
 use crate::raft::{Entry, LogId, Membership, addresses, term_of};
 
@@ -80,7 +80,7 @@ impl OldLog {
 
 /// For bytes that passed their checksum, and still make no sense.
 fn foreign(error: impl std::fmt::Display) -> io::Error {
-    damaged(format!("another release seems to have written its log ({error}); see Upgrading in the runbook"))
+    damaged(format!("another release seems to have written its log ({error}). {UPGRADE_ADVICE}"))
 }
 
 fn voters(membership: &Membership) -> Vec<BTreeSet<String>> {

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stepwise_transport::{PROTOCOL_VERSION, frame};
 
-use super::{damaged, sync_folder};
+use super::{UPGRADE_ADVICE, damaged, sync_folder};
 use crate::raft::{Snapshot, SnapshotMeta};
 
 pub(super) const FILE: &str = "snapshot";
@@ -48,7 +48,9 @@ pub(super) fn read(folder: &Path) -> io::Result<Option<(Label, Snapshot)>> {
     let rest = &mut &contents[..];
     let version: u16 = take(rest)?;
     if version != PROTOCOL_VERSION {
-        let reason = format!("its log is of version {version}, and this master reads {PROTOCOL_VERSION}");
+        let reason = format!(
+            "its log is of version {version}, and this master reads {PROTOCOL_VERSION}. {UPGRADE_ADVICE}"
+        );
         return Err(io::Error::new(io::ErrorKind::Unsupported, reason));
     }
     let (label, meta, length): (Label, SnapshotMeta, usize) = take(rest)?;
