@@ -1,9 +1,12 @@
 """The files that a user is left with: what is exported, and what a local cluster remembers."""
 
 import contextlib
+import errno
 import json
+import os
 import resource
 import shutil
+import stat
 import struct
 import subprocess
 import zlib
@@ -37,6 +40,21 @@ def test_an_export_that_finds_no_room_fails_and_leaves_the_last_one(tmp_path, mi
         session.export(path)
     assert path.read_bytes() == whole and list(tmp_path.iterdir()) == [path]
     assert load_file(path)["second"].sum() == 256
+
+
+def test_an_export_keeps_the_mode_of_the_file_that_it_replaces(tmp_path):
+    (path := tmp_path / "model.safetensors").touch(0o600)
+    sw.serial().export(path)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+
+
+def test_an_export_succeeds_where_folders_cannot_be_synced(tmp_path, monkeypatch):
+    def sync_files_only(descriptor):
+        if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            raise OSError(errno.EINVAL, "Invalid argument")
+
+    monkeypatch.setattr(os, "fsync", sync_files_only)
+    sw.serial().export(tmp_path / "model.safetensors")
 
 
 def train_once(**options):

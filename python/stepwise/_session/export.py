@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import json
 import math
 import os
 import secrets
+import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -32,6 +34,9 @@ def write(
     draft = Path(f"{os.fspath(path)}.{secrets.token_hex(4)}.unfinished")
     try:
         with draft.open("xb") as file, bytes_bar("Exporting", total, progress) as bar:
+            with contextlib.suppress(OSError):
+                # A file that was kept from other users must stay so. Some file systems have no modes.
+                shutil.copymode(path, draft)
             file.write(header)
             for info in ordered.values():
                 for chunk in snapshot.chunks(info, range(info.shape[0] if info.shape else 1)):
@@ -47,11 +52,14 @@ def write(
 
 
 def _sync_folder(folder: Path) -> None:
-    """Makes a rename durable, unless the user may write to the folder and not read it."""
+    """Makes a rename durable, unless the user may not read the folder, or its file system cannot sync one."""
     with contextlib.suppress(PermissionError):
         descriptor = os.open(folder, os.O_RDONLY)
         try:
             os.fsync(descriptor)
+        except OSError as error:
+            if error.errno not in (errno.EINVAL, errno.ENOTSUP):
+                raise
         finally:
             os.close(descriptor)
 

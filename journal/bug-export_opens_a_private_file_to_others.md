@@ -1,0 +1,9 @@
+# `session.export` opened a private file to other users, and failed where a folder cannot be synced
+
+**How it showed.** An export over a file of mode 0600 left one of mode 0644. With `fsync` made to refuse folders, as some network file systems do, it raised after it had replaced the file.
+
+**Cause.** The draft took the process's default mode. Any error from syncing the folder was raised.
+
+**Fix.** The draft takes the mode of the file that it will replace, before anything is written to it. A file system that cannot sync a folder is no error.
+
+**Test.** `test_an_export_keeps_the_mode_of_the_file_that_it_replaces` and `test_an_export_succeeds_where_folders_cannot_be_synced`, in `tests/client/test_files.py`.
