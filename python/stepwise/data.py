@@ -14,7 +14,7 @@ import os
 import re
 import secrets
 import warnings
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import numpy as np
@@ -310,9 +310,16 @@ class Dataset:
                     raise
                 session._notes.claims[self.name] = last
 
-    def _move(self, session: Session, position: int, prefix: str) -> None:
-        """Sets the position. The step's key says where it was, for a loop that is resumed later."""
+    def _move(
+        self, session: Session, position: int, prefix: str, is_due: Callable[[], bool] | None = None
+    ) -> None:
+        """Sets the position. The step's key says where it was, for a loop that is resumed later.
+
+        `is_due` is asked once the run's other sessions can take no more rows, in case they just have.
+        """
         self._claim(session, moves=True)
+        if session._shares_run and is_due is not None and not is_due():
+            return
         found = f"{int(session.read(self.position))}-{self._last_pass(session).order % 2**64:x}"
         self._record(session, position, f"{prefix}{self._move_label()}-{found}-{secrets.token_hex(4)}")
 
@@ -338,7 +345,7 @@ class Dataset:
     def _move_label(self) -> str:
         return f"restart-{_hash(self.name) % 2**48:012x}"
 
-    def _begin(self, session: Session, prefix: str, has_moved: bool) -> None:
+    def _begin(self, session: Session, prefix: str, has_moved: bool, is_due: Callable[[], bool]) -> None:
         """Restarts if the position was counted in other files. A step for that has its key in `prefix`."""
         position, last, this = int(session.read(self.position)), self._last_pass(session), self._pass()
         has_ended = 0 <= last.steps <= position
@@ -352,7 +359,7 @@ class Dataset:
                     RuntimeWarning,
                     stacklevel=1,
                 )
-            self._move(session, 0, prefix)
+            self._move(session, 0, prefix, is_due)
             return
         if has_moved and position:
             warnings.warn(

@@ -358,7 +358,7 @@ def test_a_program_that_was_paused_after_a_restart_takes_no_rows_of_its_successo
     assert (paused[0].session.read("seen") == 1).all()
 
 
-def test_a_restart_that_was_paused_does_not_move_the_dataset_under_a_loop(twins, monkeypatch):
+def test_a_restart_that_was_paused_does_not_move_the_dataset_under_a_loop(cluster, twins, monkeypatch):
     (step, data), (other, others) = twins
     record, begun, moved = others._record, threading.Event(), threading.Event()
 
@@ -369,7 +369,7 @@ def test_a_restart_that_was_paused_does_not_move_the_dataset_under_a_loop(twins,
         record(*arguments)
 
     def train():
-        with step.session._cluster.session(step.session.workspace, run="night") as session:
+        with cluster.session(step.session.workspace, run="night") as session:
             third = counting(session, pathlib.Path(data._folder))
             with contextlib.suppress(sw.InvalidRequest):
                 sw.fit(*third, 1, name="last", on_result=once(2, lambda: (begun.set(), moved.wait())))
@@ -382,6 +382,27 @@ def test_a_restart_that_was_paused_does_not_move_the_dataset_under_a_loop(twins,
         moved.set()
         training.join()
     assert step.session.read("seen").max() == 2
+
+
+def test_a_loop_does_not_put_its_dataset_back_behind_batches_that_have_run_meanwhile(
+    cluster, twins, monkeypatch
+):
+    paused, (step, data) = twins
+    sw.fit(*paused, steps=3, name="second")
+    data.restart(step.session)
+    with cluster.session(step.session.workspace, run="night") as session:
+        third, claim = counting(session, pathlib.Path(data._folder)), data._claim
+
+        def train_first(*arguments, **options):
+            monkeypatch.undo()
+            for index in (3, 4):
+                third[0].run(key=f"night/second/{index}")
+            claim(*arguments, **options)
+
+        sw.fit(*third, steps=3, name="second")
+        monkeypatch.setattr(data, "_claim", train_first)
+        sw.fit(step, data, name="second")
+    assert (step.session.read("seen") == 2).all()
 
 
 def test_programs_that_run_side_by_side_make_each_pass_once(cluster, folder):

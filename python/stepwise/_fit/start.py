@@ -38,6 +38,8 @@ class Start:
         notes = self._session._notes
         # A program that is run again repeats what it did between its loops, but not what a callback did.
         self._is_rerun = self._last_batch > 0 and prefix not in notes.loops and not is_nested
+        for name, claim in self._claims_in(history).items():
+            notes.claims.setdefault(name, claim)
         history = [commit for commit in history if not claims.is_claim(commit.key)]
         before = list(itertools.takewhile(lambda commit: not commit.key.startswith(prefix), history))
         # The program may also have run steps since an earlier call of this loop.
@@ -150,14 +152,14 @@ class Start:
             if not last_batch:
                 self._begin_datasets(history)
             elif self._is_rerun and last_batch <= self._last_batch:
-                self._resume_datasets([key for step, key in history if step > last_batch])
+                self._resume_datasets(last_batch, [key for step, key in history if step > last_batch])
         except BaseException:
             # The next attempt must still find that the claims are another session's.
             known.update({name: before[name] for name in before if known[name] == self._claims.get(name)})
             raise
         for dataset in self._step._datasets():
             if (last := self._claims.get(dataset.name)) is not None and last == known[dataset.name]:
-                is_news = last.step > before.get(dataset.name, last).step
+                is_news = last.step > before[dataset.name].step
                 self._follow_claim(dataset, last, is_news, [it for it in history if it.step > last.step])
         self._claims = {name: known[name] for name in self._claims}
 
@@ -192,16 +194,19 @@ class Start:
         seen = {location for prefix in prefixes for location in re.findall(r"@([0-9a-f]{12})", prefix)}
         for dataset in self._step._datasets():
             has_moved = bool(seen) and dataset._location() in self._prefix and dataset._location() not in seen
-            dataset._begin(self._session, self._prefix, has_moved)
+            dataset._begin(self._session, self._prefix, has_moved, lambda: self._stands_at(0))
 
-    def _resume_datasets(self, later_keys: list[str]) -> None:
+    def _resume_datasets(self, last_batch: int, later_keys: list[str]) -> None:
         """Where the run has moved a dataset since the loop's last batch, the first move says where it was."""
         for dataset in self._step._datasets():
             moves = {key: found for key in later_keys if (found := dataset._moved_from(key))}
             position, is_same_order = next(iter(moves.values()), (0, False))
             if is_same_order and any(key.startswith(f"{self._session.run}/") for key in moves):
-                dataset._move(self._session, position, self._prefix)
+                dataset._move(self._session, position, self._prefix, lambda: self._stands_at(last_batch))
                 self.has_undone_restart |= self._session._notes.restarts[dataset.name] > 0
+
+    def _stands_at(self, last_batch: int) -> bool:
+        return self._last_batch_in(self._session.history()) == last_batch
 
     def _last_batch_in(self, history: list[Commit]) -> int:
         """The step of the loop's last batch, or 0."""
