@@ -12,4 +12,4 @@ fails, or takes 2 s to accept a further connection. So a piece that is only slow
 
 **Test.** `tests/cluster/test_bound_of_writes.py`, and `the_stalls_of_one_stage_of_a_call_count_against_the_next` in `crates/client/tests/session.rs`.
 
-**Cost.** A long read, export or upload now fails if it is stalled for 20 s of five minutes, as a long step does. Each of its chunks used to have an account of its own.
+**Cost.** A long read, export or upload now fails if it is stalled for 20 s of any 40, as a long step does. Each of its chunks used to have an account of its own.

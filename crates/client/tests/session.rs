@@ -615,7 +615,7 @@ fn a_readers_own_pause_is_not_charged_to_its_next_attempt() {
 
 #[test]
 fn the_stalls_of_one_stage_of_a_call_count_against_the_next() {
-    for is_same_call in [true, false] {
+    for (is_same_call, calm, fails) in [(true, 15, true), (false, 15, false), (true, 60, false)] {
         let mut world = World::new();
         let budget = world.session.open_budget(world.now);
         world.pass(5);
@@ -630,10 +630,10 @@ fn the_stalls_of_one_stage_of_a_call_count_against_the_next() {
         }
         let step = world.submit("k");
         world.session.charge_to(world.now, budget, step);
-        world.pass(60);
+        world.pass(calm);
         assert!(!world.outcomes.contains_key(&step), "honest work is not charged");
         world.frozen = vec!["a", "b", "c"];
         world.pass(7);
-        assert_eq!(world.outcomes.contains_key(&step), is_same_call);
+        assert_eq!(world.outcomes.contains_key(&step), fails);
     }
 }

@@ -1,12 +1,13 @@
 //! Gives one budget to a call of the user's that is several calls here, such as an upload, a compile and a step.
 //!
-//! Rule: each stage is charged with the stalls of those before it.
+//! Rule: each stage is charged with the stalls of those before it. Those stages' work stands, so their stalls count only for as
+//! long as silences do, and an export of hours outlasts them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_protocol::client::CallId;
-use stepwise_protocol::stalls::STALLS_ADD_UP_FOR;
+use stepwise_protocol::stalls::SILENCES_ADD_UP_FOR;
 
 /// One call of the user's that has several stages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,12 +23,12 @@ pub(super) struct Spent {
 
 impl Spent {
     pub fn stalled_for(&self, now: Duration) -> Duration {
-        let start = now.saturating_sub(STALLS_ADD_UP_FOR);
+        let start = now.saturating_sub(SILENCES_ADD_UP_FOR);
         self.stalls.iter().map(|&(end, length)| length.min(end.saturating_sub(start))).sum()
     }
 
     pub fn note_stall(&mut self, length: Duration, now: Duration) {
-        self.stalls.retain(|&(end, _)| end + STALLS_ADD_UP_FOR > now);
+        self.stalls.retain(|&(end, _)| end + SILENCES_ADD_UP_FOR > now);
         self.stalls.push((now, length));
     }
 }
