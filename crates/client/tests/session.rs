@@ -591,7 +591,6 @@ fn a_request_on_which_two_leaders_have_stopped_is_not_sent_to_the_last() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: restarted_read_fails_its_session_in_a_calm")]
 fn a_readers_own_pause_is_not_charged_to_its_next_attempt() {
     let mut world = World::new();
     let pin = world.call(Request::Pin);
@@ -607,10 +606,26 @@ fn a_readers_own_pause_is_not_charged_to_its_next_attempt() {
     let calls = [world.call(Request::Pin), world.call(Request::Variables)];
     world.pass(1);
     let failures = calls.map(|call| world.outcomes.get(&call).cloned());
-    assert!(
-        failures == [None, None],
-        "known issue: restarted_read_fails_its_session_in_a_calm: {failures:?}"
-    );
+    assert_eq!(failures, [None, None]);
+}
+
+#[test]
+fn a_pin_long_after_an_interrupted_read_has_an_account_of_its_own() {
+    let mut world = World::new();
+    let pin = world.call(Request::Pin);
+    world.answer(pin, Ok(Reply::Pinned(SnapshotId(7), vec![])));
+    let Ok(Reply::Pinned(snapshot, _)) = world.outcomes[&pin] else { panic!() };
+    let read = world.call(Request::Read(snapshot, "v".into(), Rows::Range(0..1)));
+    world.frozen = vec!["a", "b", "c"];
+    world.reset_link();
+    world.pass(19);
+    world.frozen.clear();
+    world.pass(5);
+    assert_eq!(world.outcomes[&read], Err(Error::NotLeader(None)));
+    world.pass(30);
+    let pin = world.call(Request::Pin);
+    world.pass(3);
+    assert_eq!(world.outcomes.get(&pin), None);
 }
 
 #[test]

@@ -56,11 +56,9 @@ impl Account {
         self.own.note_silence(EVERY_CALL, since..now);
     }
 
-    /// Notes that no call has been waiting until now.
+    /// Notes that no call has been waiting until now. An idle session seeks no leader, so it is no stall to have had none.
     pub fn note_idle(&mut self, now: Duration) {
-        if self.opened_at.is_some() {
-            self.vouched_at = now;
-        }
+        self.vouched_at = now;
     }
 
     pub fn note_commit(&mut self, step: CallId, now: Duration) {

@@ -10,6 +10,9 @@ use stepwise_tensor::Tensor;
 
 use super::{LinkId, OPEN, Outcome, Output};
 
+/// A reader who is told to start again does so at once. A later pin is another read's.
+const RESTARTS_WITHIN: Duration = Duration::from_secs(2);
+
 #[derive(Debug)]
 struct Call {
     request: Request,
@@ -94,6 +97,8 @@ pub(super) struct Calls {
     readers: BTreeMap<SnapshotId, (Duration, bool)>,
     /// When a reader began who has just been told to start again.
     interrupted: Option<Duration>,
+    /// When a reader can last have been told so, which is as a read is made or as a link opens.
+    interrupted_at: Duration,
     /// Requests that concern only the current link, and whose answers do not matter.
     tidying: Vec<Request>,
     streak: Streak,
@@ -115,6 +120,7 @@ impl Calls {
             snapshots: BTreeMap::new(),
             readers: BTreeMap::new(),
             interrupted: None,
+            interrupted_at: Duration::ZERO,
             tidying: Vec::new(),
             streak: Streak::default(),
             feed_bytes: 0,
@@ -164,9 +170,11 @@ impl Calls {
 
     pub(super) fn add(&mut self, now: Duration, request: Request) -> CallId {
         self.last = self.last.next();
+        self.interrupted.take_if(|_| now >= self.interrupted_at + RESTARTS_WITHIN);
         let earlier = match &request {
             Request::Pin => self.interrupted.take(),
             Request::Read(snapshot, ..) => {
+                self.interrupted_at = now;
                 self.readers.get(snapshot).and_then(|&(began, is_restart)| is_restart.then_some(began))
             }
             _ => None,
@@ -290,6 +298,10 @@ impl Calls {
         if let Some((&id, _)) = self.pending.iter().find(|(_, call)| is_sent_drop(call)) {
             self.answer(id, Ok(Reply::Done));
         }
+    }
+
+    pub(super) fn link_opened(&mut self, now: Duration) {
+        self.interrupted_at = now;
     }
 
     /// Forgets what only the last link knew.

@@ -110,7 +110,7 @@ impl Session {
 
     /// Makes any call that has no method of its own here. A [`Request::Read`] whose snapshot went with its
     /// link ends in [`Error::NotLeader`], and the reader should start again; no other call ever does. The next
-    /// [`Request::Pin`] is taken for that, and goes on with what is left of the reader's patience.
+    /// [`Request::Pin`] is taken for that if it comes at once, and goes on with what is left of the reader's patience.
     pub fn call(&mut self, now: Duration, request: Request) -> CallId {
         if matches!(request, Request::Acknowledge(_)) {
             self.calls.notice(self.calls.next_id());
@@ -430,6 +430,7 @@ impl Session {
                 masters.into_iter().for_each(|address| self.search.learn(address));
                 self.link.iter_mut().for_each(|link| link.open = true);
                 self.account.note_opened(now);
+                self.calls.link_opened(now);
                 self.trouble.clear();
                 self.refusal = None;
             }

@@ -15,7 +15,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
     for call in &evidence.calls {
         let has_cause = || {
             evidence.causes.explain_error(evidence.workspace, evidence.history, call)
-                || !evidence.faults.is_empty() && known_issue(evidence.history, call).is_some()
+                || !evidence.faults.is_empty() && known_issue(call).is_some()
         };
         let is_allowed = match (call.error(), &call.ask) {
             (None | Some(Error::StepsLost(_) | Error::Overloaded(_)), _) => true,
@@ -51,9 +51,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
 /// Fails for the errors that `check` has passed over as known issues. It comes last, so that those hide no other violation.
 pub fn check_known_issues(workspace: &Workspace, history: &[Call], causes: &Causes) -> Verdict {
     for call in history.iter().filter(|call| call.workspace == workspace.name) {
-        if let Some(name) =
-            known_issue(history, call).filter(|_| !causes.explain_error(workspace, history, call))
-        {
+        if let Some(name) = known_issue(call).filter(|_| !causes.explain_error(workspace, history, call)) {
             return Err(Violation::new(Violation::KNOWN_ISSUE, format!("{name}: {call} has no cause")));
         }
     }
@@ -61,18 +59,10 @@ pub fn check_known_issues(workspace: &Workspace, history: &[Call], causes: &Caus
 }
 
 /// The open bug that gives this error, if it has no other cause.
-fn known_issue(history: &[Call], call: &Call) -> Option<&'static str> {
-    let own = || history.iter().filter(|it| it.session == call.session);
-    let is_spent_reader = |reader: &Call| {
-        matches!((&reader.ask, reader.error()), (Ask::Pin | Ask::Read { .. }, Some(Error::Unavailable(why))) if why.contains("25s"))
-            && own().any(|it| it.began <= reader.began && matches!(it.error(), Some(Error::NotLeader(_))))
-    };
+fn known_issue(call: &Call) -> Option<&'static str> {
     match (&call.ask, call.error()?) {
         (Ask::Save | Ask::SaveFull, Error::Unconfirmed(why)) if why.contains("made no headway") => {
             Some("small_saves_crawl_on_a_slow_store")
-        }
-        _ if own().any(|it| it.ended == call.ended && is_spent_reader(it)) => {
-            Some("restarted_read_fails_its_session_in_a_calm")
         }
         _ => None,
     }
