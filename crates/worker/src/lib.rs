@@ -4,6 +4,8 @@
 //! their programs on an [`Executor`]. The `node` crate wraps them in real processes.
 
 mod agent;
+#[cfg(test)]
+mod charges;
 mod exchange;
 mod executor;
 mod fragments;

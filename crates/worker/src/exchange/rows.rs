@@ -40,8 +40,10 @@ pub(crate) fn collect(pairs: &[Tensor]) -> Result<Tensor> {
     let values: Vec<Tensor> = pairs.iter().skip(1).step_by(2).cloned().collect();
     let first = alike_rows(&values)?;
     let count: usize = pairs.iter().step_by(2).map(Tensor::len).sum();
-    // Sorting takes half as much again.
-    let _scratch = Reservation::for_scratch(count * size_of::<(&i64, &[u8])>() * 3 / 2)?;
+    /// A stable sort takes a copy of a list of up to this size, and of half of a larger one.
+    const WHOLLY_COPIED_BYTES: usize = 8_000_000;
+    let bytes = count * size_of::<(&i64, &[u8])>();
+    let _scratch = Reservation::for_scratch(bytes + (bytes / 2).max(bytes.min(WHOLLY_COPIED_BYTES)))?;
     let mut rows = Vec::with_capacity(count);
     for (ids, values) in pairs.iter().step_by(2).zip(&values) {
         if ids.dtype() != DType::I64 || ids.shape() != [values.rows()] {

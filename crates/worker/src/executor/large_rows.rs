@@ -240,3 +240,16 @@ impl SlicedRead {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::charges::{IDS, assert_charged, distinct_ids};
+
+    #[test]
+    fn a_write_to_a_stand_in_is_charged_before_it_allocates() {
+        let flags = || Tensor::zeros(DType::Bool, &[IDS]).unwrap();
+        let (stand_in, inputs) = (Shard::new(0, flags(), Version::default()), vec![distinct_ids(), flags()]);
+        assert_charged("a write", || new_value(stand_in, &[UpdateKind::ScatterAssign], inputs));
+    }
+}

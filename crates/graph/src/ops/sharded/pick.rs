@@ -163,3 +163,30 @@ pub(super) fn unslice_part(slice: &Slice, along: &ShardedAxis, shard: u32, x: &T
     let mut zeroes = Tensor::zeros(x.dtype(), &shape)?;
     Ok([kernels::scatter(&mut zeroes, &positions, &cut(x, axis, own)?, axis, false)?].into())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use stepwise_tensor::account::{Account, charging};
+
+    use super::*;
+
+    struct Full;
+
+    impl Account for Full {
+        fn admit(&self, bytes: usize) -> Result<()> {
+            Err(TensorError::TooLarge(bytes))
+        }
+
+        fn charge(&self, _: usize) {}
+
+        fn refund(&self, _: usize) {}
+    }
+
+    #[test]
+    fn a_list_of_ids_is_refused_as_it_grows() {
+        let (_charging, mut positions) = (charging(Arc::new(Full)), 0..10 * IDS_RESERVED_AT_ONCE);
+        assert!(id_vector(&mut positions).is_err() && positions.start < 2 * IDS_RESERVED_AT_ONCE);
+    }
+}
