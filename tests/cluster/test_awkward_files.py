@@ -64,6 +64,25 @@ def test_every_kind_of_page_gives_the_same_values(tmp_path, compression, version
     assert bag.tolist() == sw.data.hash_ids([it for bag in bags for it in bag], 1 << 40).tolist()
 
 
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize(
+    ("dtype", "encoding"),
+    [
+        ("bool", "RLE"),
+        ("int64", "DELTA_BINARY_PACKED"),
+        ("float32", "BYTE_STREAM_SPLIT"),
+        ("float16", "BYTE_STREAM_SPLIT"),
+    ],
+)
+def test_numbers_are_read_in_their_own_encodings(tmp_path, version, dtype, encoding):
+    values = np.random.default_rng(0).integers(3, size=5000).astype(dtype)
+    layout = {"use_dictionary": False, "column_encoding": encoding, "data_page_size": 512}
+    pq.write_table(pa.table({"x": values}), tmp_path / "0.parquet", data_page_version=version, **layout)
+    batch = sw.data.parquet(sw.Graph(), "data", tmp_path, {"x": "float32"}, len(values), window=700).batch()
+    with sw.serial() as session:
+        assert np.array_equal(session.compile(batch["x"]).run().value, values)
+
+
 @pytest.mark.parametrize("layout", ["hadoop", "framed", "raw"])
 def test_each_layout_that_writers_have_called_lz4_is_read(tmp_path, layout):
     body = struct.pack("<q", 7)

@@ -128,6 +128,7 @@ impl Header {
             7 => Encoding::DELTA_BYTE_ARRAY,
             8 => Encoding::RLE_DICTIONARY,
             9 => Encoding::BYTE_STREAM_SPLIT,
+            10 => Encoding::ALP,
             other => {
                 return Err(Error::other(format!("it has encoding number {other}, which cannot be read")));
             }
