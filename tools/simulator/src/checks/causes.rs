@@ -35,7 +35,12 @@ impl<'a> Causes<'a> {
 
     /// An error needs a fault of the store, of an election, or of nodes that the call needed, while it waited.
     pub fn explain_error(&self, workspace: &Workspace, history: &[Call], call: &Call) -> bool {
-        let time = first_of_series(history, call).began..call.ended.unwrap_or(Duration::MAX);
+        // A call that runs out takes those behind it in its session along.
+        let failed_together = history
+            .iter()
+            .filter(|it| it.session == call.session && it.ended == call.ended && it.error().is_some());
+        let began = failed_together.map(|it| first_of_series(history, it).began).min().unwrap_or(call.began);
+        let time = began..call.ended.unwrap_or(Duration::MAX);
         let needed = self.needed_nodes(workspace, history, call, &time);
         let is_needed = |injury: &Injury| match injury {
             Injury::Death(node, _) | Injury::Stall(node, _) => needed.contains(node),
