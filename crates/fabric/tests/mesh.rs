@@ -154,3 +154,22 @@ fn both_ends_notice_a_receiver_that_stops_reading() {
     assert!(nodes[0].mesh.delays().any(|it| matches!(it, LinkDelay::SendQueue(2, took) if took >= PAUSE)));
     assert!(nodes[1].mesh.delays().any(|it| matches!(it, LinkDelay::Arrival(1, late) if late >= PAUSE / 2)));
 }
+
+#[test]
+fn a_link_is_silent_for_as_long_as_it_holds_a_frame_up_and_not_while_it_is_idle() {
+    const QUIET: Duration = Duration::from_millis(700);
+    let mut nodes = exchange(Security::from_folder(None).unwrap());
+    let mut silences_after = |quiet_ticks, held: Duration| {
+        nodes[0].mesh.queue(2, parcel(1));
+        std::thread::sleep(held);
+        (0..quiet_ticks).for_each(|_| nodes[1].mesh.tick());
+        while nodes[1].heard.pop().is_none() {
+            nodes.iter_mut().for_each(Node::turn);
+        }
+        Vec::from_iter(nodes[1].mesh.take_silences())
+    };
+    // Small frames show the link's best latency.
+    (0..10).for_each(|_| assert_eq!(silences_after(0, Duration::ZERO), []));
+    assert_eq!(silences_after(7, 2 * QUIET), [(1, QUIET)]);
+    assert!((0..10).any(|_| silences_after(7, Duration::ZERO).is_empty()));
+}
