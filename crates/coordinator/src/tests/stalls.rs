@@ -90,6 +90,18 @@ fn a_step_fails_in_time_on_a_machine_that_keeps_freezing() {
 }
 
 #[test]
+fn the_freeze_that_ends_an_attempt_does_not_make_it_a_long_one() {
+    let (mut world, mut client) = started();
+    let call = world.submit(&mut client, "a");
+    let outcome = answer_under(&mut world, &client, call, |world| {
+        world.pass(seconds(10));
+        freeze(world, PARAMETER, 4000);
+        world.join(PARAMETER);
+    });
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+}
+
+#[test]
 fn a_step_fails_in_time_on_a_task_that_keeps_freezing() {
     let (mut world, mut client) = started();
     let call = world.submit(&mut client, "a");

@@ -88,6 +88,19 @@ impl Accounts {
         self.stalls_of(caller.connection, INTERRUPTED).note_undone(caller.call, since..now);
     }
 
+    /// Notes that a step's attempt is undone. It is a setback only if it was long without the time for which it was stalled.
+    fn note_restart(&mut self, caller: Caller, launched: Duration, is_first_attempt: bool, now: Duration) {
+        let (call, stalls) = (caller.call, self.stalls_of(caller.connection, INTERRUPTED));
+        let stalled = stalls.stalled_for(Waiter { call, began: launched, is_step: true }, now);
+        if now - launched >= LONG_ATTEMPT + stalled {
+            stalls.note_undone(call, launched..now);
+        } else if is_first_attempt {
+            stalls.note_stall(call, launched.max(now.saturating_sub(UNNOTICED))..now);
+        } else {
+            stalls.note_stall(call, launched..now);
+        }
+    }
+
     /// The error for a call, if it is time to give it up.
     pub fn verdict(&self, connection: ConnectionId, waiter: Waiter, now: Duration) -> Option<Error> {
         let account = self.by_connection.get(&connection).filter(|_| now - waiter.began >= LEAST_WAIT)?;
@@ -176,9 +189,7 @@ impl Workspace {
     /// Charges the running steps with the end of their epoch.
     pub(super) fn note_restarts(&mut self, cx: &Context) {
         for (caller, launched, is_first_attempt) in self.steps.first_attempts_of_sessions() {
-            let is_excused = is_first_attempt && cx.now - launched < LONG_ATTEMPT;
-            let since = if is_excused { launched.max(cx.now.saturating_sub(UNNOTICED)) } else { launched };
-            self.accounts.note_undone(caller, since, cx.now);
+            self.accounts.note_restart(caller, launched, is_first_attempt, cx.now);
         }
     }
 
