@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +19,7 @@ use stepwise_tensor::Tensor;
 use url::Url;
 
 use crate::hedge::Hedge;
-use crate::progress::{PIECE_BYTES, Progress, SlowWrites};
+use crate::progress::{PIECE_BYTES, Progress};
 use crate::skew;
 use crate::store::{Created, Fetched, Mode, buffer};
 
@@ -39,7 +39,6 @@ pub struct Bucket {
     brief_requests: Hedge,
     large_writes: Hedge,
     listings: Hedge,
-    slow_writes: SlowWrites,
 }
 
 struct Clients {
@@ -68,8 +67,7 @@ impl Bucket {
         }
         let prefix = Path::from_url_path(url.path()).map_err(|error| error.to_string())?;
         let [brief_requests, large_writes, listings] = [0, 2, 1].map(Duration::from_secs).map(Hedge::new);
-        let (clients, slow_writes) = Default::default();
-        Ok(Self { settings, prefix, clients, brief_requests, large_writes, listings, slow_writes })
+        Ok(Self { settings, prefix, clients: OnceLock::new(), brief_requests, large_writes, listings })
     }
 
     /// The client, whose paths are relative to the prefix.
@@ -100,7 +98,7 @@ impl Bucket {
     }
 
     pub(crate) async fn put(
-        self: &Arc<Self>,
+        &self,
         name: &Path,
         head: Vec<u8>,
         body: Option<Tensor>,
@@ -112,35 +110,23 @@ impl Bucket {
             Mode::Replace => PutMode::Overwrite,
             Mode::IfAbsent => PutMode::Create,
         };
-        let is_large_part = mode == PutMode::Overwrite && payload.content_length() > PIECE_BYTES;
         let (mut options, progress) = (PutOptions::from(mode), Progress::default());
         if payload.content_length() > PIECE_BYTES {
             options.extensions.insert(progress.clone());
         }
-        let write = self.clone().write(name.clone(), payload, options);
-        let outcome = if is_large_part {
-            self.slow_writes.watch(progress, write).await
-        } else {
-            progress.watch(write).await
-        };
-        outcome.ok_or_else(no_answer)?
+        progress.watch(self.write(name, payload, options)).await.ok_or_else(no_answer)?
     }
 
-    async fn write(
-        self: Arc<Self>,
-        name: Path,
-        payload: PutPayload,
-        options: PutOptions,
-    ) -> io::Result<Created> {
+    async fn write(&self, name: &Path, payload: PutPayload, options: PutOptions) -> io::Result<Created> {
         let hedge =
             if payload.content_length() < LARGE_BYTES { &self.brief_requests } else { &self.large_writes };
         hedge
             .run(|| async {
-                match self.client()?.put_opts(&name, payload.clone(), options.clone()).await {
+                match self.client()?.put_opts(name, payload.clone(), options.clone()).await {
                     Ok(_) => Ok(Created::New),
                     // A conflict that outlasts the retries looks the same, though nothing may have been written.
                     Err(Error::AlreadyExists { .. }) if options.mode == PutMode::Create => {
-                        Ok(self.client()?.head(&name).await.map(|_| Created::AlreadyThere)?)
+                        Ok(self.client()?.head(name).await.map(|_| Created::AlreadyThere)?)
                     }
                     Err(error) => Err(error.into()),
                 }

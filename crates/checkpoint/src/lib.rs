@@ -13,6 +13,7 @@ mod format;
 mod hedge;
 mod identity;
 mod progress;
+mod send_queue;
 mod skew;
 mod store;
 mod stride;

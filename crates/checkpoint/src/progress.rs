@@ -1,26 +1,30 @@
 //! Gives up on a request that has stopped making progress of its own.
 //!
-//! That a server answers other requests says nothing of this one. So a write's sign of life is that the socket takes more of its body.
-//! The S3 client does not tell that, and so large writes go out through a client of our own.
+//! That a server answers other requests says nothing of this one. So a write's sign of life is that the socket takes more of its body,
+//! or gets rid of more. The S3 client does not tell that, and so large writes go out through a client of our own.
 
+use std::convert::Infallible;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http_body::{Body, Frame, SizeHint};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse};
 use object_store::{ClientConfigKey as Key, ClientOptions};
+use tower::util::MapResponseLayer;
+
+use crate::send_queue::SendQueue;
 
 /// How long a request to the store may go without progress. It leaves time to tell a client within its bound.
 const SILENCE: Duration = Duration::from_secs(15);
 /// How many times a request's progress is looked at within [`SILENCE`].
 const CHECKS: u32 = 15;
-/// For this long after a write to S3 has succeeded only after a long silence, others may be as silent.
-const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(600);
+/// A peer that was slow to take a write has some of it in its own buffers at the end. It has up to this many more checks to answer.
+const MOST_CHECKS_TO_DRAIN: u32 = 10;
 /// A write to S3 shows its progress in pieces of this size.
 pub(crate) const PIECE_BYTES: usize = 64 << 10;
 
@@ -35,13 +39,9 @@ impl Progress {
 
     /// Waits for the request, unless it falls silent.
     pub async fn watch<T>(&self, request: impl Future<Output = T>) -> Option<T> {
-        self.watch_for(CHECKS, request).await
-    }
-
-    async fn watch_for<T>(&self, checks: u32, request: impl Future<Output = T>) -> Option<T> {
         // Silence is counted in checks and not by the clock, so a process that was paused blames no one.
         let (mut request, mut seen, mut silent_checks) = (pin!(request), 0, 0);
-        while silent_checks < checks {
+        while silent_checks < CHECKS {
             if let Ok(outcome) = tokio::time::timeout(SILENCE / CHECKS, &mut request).await {
                 return Some(outcome);
             }
@@ -52,77 +52,76 @@ impl Progress {
     }
 }
 
-/// Tells a link whose buffers take long to drain from a server that has stopped. Both take a write's last byte, and then say nothing.
-///
-/// One write that has been given up is left to go on. If it succeeds after all, later ones may be silent for longer.
-#[derive(Clone, Default)]
-pub(crate) struct SlowWrites(Arc<Mutex<Allowance>>);
-
-#[derive(Default)]
-struct Allowance {
-    is_following_one: bool,
-    /// How many more checks a write may be silent for, and when a write last needed that.
-    extra: Option<(u32, Instant)>,
-}
-
-impl SlowWrites {
-    /// Waits for a write that may safely land late, unless it falls silent.
-    pub async fn watch<T: Send + 'static>(
-        &self,
-        progress: Progress,
-        write: impl Future<Output = io::Result<T>> + Send + 'static,
-    ) -> Option<io::Result<T>> {
-        let extra = self.lock().extra.filter(|(_, at)| at.elapsed() < SLOWNESS_REMEMBERED);
-        let (mut write, began) = (Box::pin(write), Instant::now());
-        let outcome = progress.watch_for(CHECKS + extra.map_or(0, |(checks, _)| checks), &mut write).await;
-        let mut allowance = self.lock();
-        match outcome {
-            Some(Ok(_)) if began.elapsed() > SILENCE => allowance
-                .extra
-                .iter_mut()
-                .filter(|_| extra.is_some())
-                .for_each(|(_, at)| *at = Instant::now()),
-            Some(_) => {}
-            None => {
-                allowance.extra.take_if(|_| extra.is_some());
-                if !std::mem::replace(&mut allowance.is_following_one, true) {
-                    tokio::spawn(self.clone().follow(write, began));
-                }
-            }
-        }
-        outcome
-    }
-
-    /// The HTTP client's own limit ends the write, if nothing else does.
-    async fn follow<T>(self, write: impl Future<Output = io::Result<T>>, began: Instant) {
-        let has_succeeded = write.await.is_ok();
-        let mut allowance = self.lock();
-        allowance.is_following_one = false;
-        if has_succeeded {
-            let checks = began.elapsed().div_duration_f64(SILENCE / CHECKS) as u32;
-            allowance.extra = Some((checks, Instant::now()));
-        }
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Allowance> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
 /// Sends the requests that carry a [`Progress`], and keeps that up to date.
 #[derive(Debug)]
-pub(crate) struct Uploader(reqwest::Client);
+pub(crate) struct Uploader {
+    options: ClientOptions,
+    /// They are built as they are needed, since each loads the system's certificates.
+    lanes: Mutex<Vec<Arc<Lane>>>,
+}
+
+/// An HTTP client that sends one request at a time, so that whatever its sockets hold belongs to that one.
+#[derive(Debug)]
+struct Lane {
+    client: reqwest::Client,
+    queue: SendQueue,
+}
+
+/// How far one try at a request has got.
+#[derive(Clone)]
+struct Try {
+    bytes: Arc<AtomicU64>,
+    request: Progress,
+}
+
+impl Try {
+    /// A later try gets nowhere until it has passed the earlier ones.
+    fn advance(&self, bytes: u64) {
+        self.request.0.fetch_max(self.bytes.fetch_add(bytes, Relaxed) + bytes, Relaxed);
+    }
+}
 
 impl Uploader {
+    pub fn new(options: ClientOptions) -> Self {
+        Self { options, lanes: Mutex::default() }
+    }
+
+    pub async fn send(&self, request: HttpRequest, progress: Progress) -> Result<HttpResponse, HttpError> {
+        let lane = self.free_lane().map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
+        let attempt = Try { bytes: Arc::default(), request: progress };
+        tokio::select! {
+            outcome = lane.send(request, attempt.clone()) => outcome,
+            never = lane.watch_queue(&attempt) => match never {},
+        }
+    }
+
+    fn free_lane(&self) -> io::Result<Arc<Lane>> {
+        let lanes = || self.lanes.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(free) = lanes().iter().find(|lane| Arc::strong_count(lane) == 1) {
+            return Ok(free.clone());
+        }
+        let lane = Arc::new(Lane::new(&self.options)?);
+        lanes().push(lane.clone());
+        Ok(lane)
+    }
+}
+
+impl Lane {
     /// It takes the settings that decide how the server is reached.
-    pub fn new(options: &ClientOptions) -> io::Result<Self> {
+    fn new(options: &ClientOptions) -> io::Result<Self> {
         let setting = |key| options.get_config_value(&key);
         let is_on = |key| {
             let value = setting(key).unwrap_or_default().to_ascii_lowercase();
             ["1", "true", "on", "yes", "y"].contains(&value.as_str())
         };
         let duration = |text: String| humantime::parse_duration(&text).map_err(io::Error::other);
+        let queue = SendQueue::default();
+        let watcher = queue.clone();
         let mut builder = reqwest::Client::builder()
+            .connector_layer(MapResponseLayer::new(move |connection| {
+                watcher.watch(&connection);
+                connection
+            }))
             .https_only(!is_on(Key::AllowHttp))
             .danger_accept_invalid_certs(is_on(Key::AllowInvalidCertificates))
             .user_agent(setting(Key::UserAgent).unwrap_or_else(|| "stepwise".into()));
@@ -141,14 +140,32 @@ impl Uploader {
             let authority = reqwest::Certificate::from_pem(pem.as_bytes()).map_err(io::Error::other)?;
             builder = builder.tls_certs_merge([authority]);
         }
-        builder.build().map(Self).map_err(io::Error::other)
+        Ok(Self { client: builder.build().map_err(io::Error::other)?, queue })
     }
 
-    pub async fn send(&self, request: HttpRequest, progress: Progress) -> Result<HttpResponse, HttpError> {
-        let watched =
-            |body| reqwest::Body::wrap(WatchedBody { body, rest: Bytes::new(), taken: 0, progress });
+    /// A socket can hold megabytes. While it takes no more of the body, the bytes that leave it are the write's progress.
+    async fn watch_queue(&self, attempt: &Try) -> Infallible {
+        let (mut seen, mut queued, mut checks_to_drain) = (0, 0u64, 0);
+        loop {
+            tokio::time::sleep(SILENCE / CHECKS).await;
+            if attempt.bytes.load(Relaxed) == seen || queued > 0 {
+                let before = std::mem::replace(&mut queued, self.queue.bytes().await);
+                attempt.advance(before.saturating_sub(queued));
+            }
+            if queued > 0 {
+                checks_to_drain = MOST_CHECKS_TO_DRAIN.min(checks_to_drain + 1);
+            } else if checks_to_drain > 0 {
+                checks_to_drain -= 1;
+                attempt.advance(1);
+            }
+            seen = attempt.bytes.load(Relaxed);
+        }
+    }
+
+    async fn send(&self, request: HttpRequest, attempt: Try) -> Result<HttpResponse, HttpError> {
+        let watched = |body| reqwest::Body::wrap(WatchedBody { body, rest: Bytes::new(), attempt });
         let answer =
-            self.0.execute(request.map(watched).try_into().map_err(failure)?).await.map_err(failure)?;
+            self.client.execute(request.map(watched).try_into().map_err(failure)?).await.map_err(failure)?;
         let (status, headers) = (answer.status(), answer.headers().clone());
         let mut response = HttpResponse::new(answer.bytes().await.map_err(failure)?.into());
         (*response.status_mut(), *response.headers_mut()) = (status, headers);
@@ -166,8 +183,7 @@ struct WatchedBody {
     body: HttpRequestBody,
     /// What is left of the body's current frame.
     rest: Bytes,
-    taken: u64,
-    progress: Progress,
+    attempt: Try,
 }
 
 impl Body for WatchedBody {
@@ -185,9 +201,7 @@ impl Body for WatchedBody {
             self.rest = frame?.into_data().unwrap_or_default();
         }
         let length = self.rest.len().min(PIECE_BYTES);
-        self.taken += length as u64;
-        // A later try gets nowhere until it has passed the earlier ones.
-        self.progress.0.fetch_max(self.taken, Relaxed);
+        self.attempt.advance(length as u64);
         Poll::Ready(Some(Ok(Frame::data(self.rest.split_to(length)))))
     }
 

@@ -78,34 +78,27 @@ struct Connector(Arc<Signer>);
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        let (options, uploader) = (options.clone(), OnceLock::new());
-        Ok(HttpClient::new(Service { client, options, uploader, signer: self.0.clone() }))
+        Ok(HttpClient::new(Service {
+            client,
+            uploader: Uploader::new(options.clone()),
+            signer: self.0.clone(),
+        }))
     }
 }
 
 #[derive(Debug)]
 struct Service {
     client: HttpClient,
-    options: ClientOptions,
-    /// Built for the first large write, since that loads the system's certificates again.
-    uploader: OnceLock<Uploader>,
+    uploader: Uploader,
     signer: Arc<Signer>,
 }
 
 impl Service {
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let Some(progress) = request.extensions().get::<Progress>().cloned() else {
-            return self.client.execute(request).await;
-        };
-        let uploader = match self.uploader.get() {
-            Some(uploader) => uploader,
-            None => {
-                let built =
-                    Uploader::new(&self.options).map_err(|it| HttpError::new(HttpErrorKind::Unknown, it))?;
-                self.uploader.get_or_init(|| built)
-            }
-        };
-        uploader.send(request, progress).await
+        match request.extensions().get::<Progress>().cloned() {
+            Some(progress) => self.uploader.send(request, progress).await,
+            None => self.client.execute(request).await,
+        }
     }
 }
 

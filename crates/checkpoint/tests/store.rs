@@ -301,6 +301,11 @@ async fn a_record_that_could_not_be_read_back_is_not_written() {
 /// A store whose server answers every HEAD at once. Of any other request it takes so many bytes a second, and it answers once it
 /// has had `wanted`.
 async fn store_that_takes(bytes_a_second: usize, wanted: usize) -> Store {
+    store_that_takes_and_lingers(bytes_a_second, wanted, Duration::ZERO).await
+}
+
+/// The same, but it waits before it answers, as a proxy does that has yet to pass on what it has taken.
+async fn store_that_takes_and_lingers(bytes_a_second: usize, wanted: usize, wait: Duration) -> Store {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     let listener = tokio::net::TcpSocket::new_v4().unwrap();
     listener.set_recv_buffer_size(64 << 10).unwrap();
@@ -320,6 +325,7 @@ async fn store_that_takes(bytes_a_second: usize, wanted: usize) -> Store {
             tokio::time::sleep(Duration::from_secs(1)).await;
             taken += socket.read_exact(&mut vec![0; bytes_a_second.min(wanted - taken)]).await?;
         }
+        tokio::time::sleep(wait).await;
         socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\netag: a\r\n\r\n").await?;
         socket.read_to_end(&mut Vec::new()).await.map(drop)
     };
@@ -365,27 +371,22 @@ async fn a_write_or_a_listing_goes_on_for_just_as_long_as_its_own_bytes_move() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: write_that_drains_slowly_is_given_up")]
 async fn a_write_goes_on_while_its_last_bytes_are_still_leaving_the_buffers() {
     const BYTES: usize = 400 << 10;
     let piece =
         Piece { rows: Rows::Range(0..BYTES), values: Tensor::private(DType::Bool, &[BYTES]).unwrap() };
-    if let Err(error) = store_that_takes(BYTES / 40, BYTES).await.write_part("part", &piece).await {
-        assert!(error.to_string().contains("does not answer"), "{error}");
-        panic!("known issue: write_that_drains_slowly_is_given_up");
-    }
+    store_that_takes(BYTES / 40, BYTES).await.write_part("part", &piece).await.unwrap();
 }
 
 #[tokio::test]
-async fn a_write_that_drains_slowly_succeeds_when_it_is_tried_again() {
-    const BYTES: usize = 400 << 10;
+async fn a_peer_that_was_slow_to_take_a_write_has_a_little_longer_to_answer() {
+    const BYTES: usize = 2 << 20;
     let piece =
         Piece { rows: Rows::Range(0..BYTES), values: Tensor::private(DType::Bool, &[BYTES]).unwrap() };
-    let store = store_that_takes(BYTES / 20, BYTES).await;
-    for attempt in 0..5 {
-        if store.write_part(&format!("part-{attempt}"), &piece).await.is_ok() {
-            return;
-        }
-    }
-    panic!("every try was given up");
+    let proxy = store_that_takes_and_lingers(BYTES / 16, BYTES, Duration::from_secs(18)).await;
+    let stopped = store_that_takes_and_lingers(BYTES / 16, BYTES, Duration::from_secs(40)).await;
+    let (written, failed) =
+        tokio::join!(proxy.write_part("part", &piece), stopped.write_part("part", &piece));
+    written.unwrap();
+    assert!(failed.unwrap_err().to_string().contains("does not answer"));
 }
