@@ -45,6 +45,7 @@ pub(super) struct Inspector {
     proven: Option<Proven>,
     inspection: Option<Inspection>,
     waiting: Option<Candidate>,
+    head_start: Option<HeadStart>,
     retry_at: Duration,
     /// How many reads of older manifests have failed since a search of them last ended.
     failed_reads: u32,
@@ -90,6 +91,15 @@ struct Inspection {
     calls: BTreeSet<StoreCallId>,
 }
 
+/// The listings of a manifest's new files, begun once it was written and while the leader was still finding out whether it counts.
+#[derive(Debug)]
+struct HeadStart {
+    manifest: Serial,
+    folders: BTreeSet<String>,
+    listing: Listing,
+    calls: BTreeSet<StoreCallId>,
+}
+
 #[derive(Debug)]
 enum Stage {
     ListFiles,
@@ -117,7 +127,18 @@ impl Inspector {
     pub fn new(id: WorkspaceId) -> Self {
         let (proven, inspection, waiting, retry_at, failed_reads, sweeps, deletions, markings) =
             Default::default();
-        Self { id, proven, inspection, waiting, retry_at, failed_reads, sweeps, deletions, markings }
+        Self {
+            id,
+            proven,
+            inspection,
+            waiting,
+            head_start: None,
+            retry_at,
+            failed_reads,
+            sweeps,
+            deletions,
+            markings,
+        }
     }
 
     pub fn is_proven(&self) -> bool {
@@ -144,16 +165,39 @@ impl Inspector {
             return;
         }
         let Some(candidate) = self.waiting.take() else { return };
-        let new_files = self.proven.as_ref().map(|proven| proven.new_files(&candidate.metadata));
-        let new_files = new_files.filter(|paths| folders_of(paths).len() <= MOST_LISTINGS);
+        let new_files = self.new_files(&candidate.metadata);
         let folders = match &new_files {
             Some(paths) => folders_of(paths),
             None => [manifest::data_of(&candidate.metadata.folder)].into(),
         };
-        let calls =
-            folders.into_iter().map(|folder| cx.store(Some(self.id), StoreCall::List(folder))).collect();
-        let (listing, stage) = (Listing::default(), Stage::ListFiles);
+        let head_start = self.head_start.take_if(|it| it.manifest == candidate.metadata.serial);
+        let (listing, calls) = match head_start.filter(|it| it.folders.is_superset(&folders)) {
+            Some(HeadStart { listing, calls, .. }) => (listing, calls),
+            None => (Listing::default(), self.list(cx, &folders)),
+        };
+        let stage = Stage::ListFiles;
         self.list_manifests_after_files(cx, Inspection { candidate, new_files, listing, stage, calls });
+    }
+
+    /// Begins to list the new files of a manifest that has just been written.
+    ///
+    /// If the next fence is then found absent, it was absent all along, and so the manifest has counted since it was written. A backup
+    /// that took the fence away took the manifest too, and the manifests are listed only after both answers.
+    pub fn list_ahead(&mut self, cx: &mut Context, written: &Metadata) {
+        self.head_start = self.new_files(written).map(|paths| {
+            let (folders, listing) = (folders_of(&paths), Listing::default());
+            HeadStart { manifest: written.serial, calls: self.list(cx, &folders), folders, listing }
+        });
+    }
+
+    /// The files of a manifest that are not known to be in the store, unless its whole folder must be listed.
+    fn new_files(&self, metadata: &Metadata) -> Option<Vec<String>> {
+        let new_files = self.proven.as_ref().map(|proven| proven.new_files(metadata));
+        new_files.filter(|paths| folders_of(paths).len() <= MOST_LISTINGS)
+    }
+
+    fn list(&self, cx: &mut Context, folders: &BTreeSet<String>) -> BTreeSet<StoreCallId> {
+        folders.iter().map(|folder| cx.store(Some(self.id), StoreCall::List(folder.clone()))).collect()
     }
 
     /// Takes any answer of the store's.
@@ -174,6 +218,13 @@ impl Inspector {
         }
         if let Some(proven) = &self.proven {
             self.sweeps.on_answer(cx, self.id, &proven.name, call, answer);
+        }
+        // After a failure, the inspection makes its own listings.
+        if let Some(mut head_start) = self.head_start.take_if(|it| it.calls.remove(&call))
+            && let Ok(StoreOutput::Listed(paths)) = answer
+        {
+            head_start.listing.extend(paths);
+            self.head_start = Some(head_start);
         }
         let mut inspection = self.inspection.take_if(|inspection| inspection.calls.remove(&call))?;
         match (std::mem::replace(&mut inspection.stage, Stage::ListFiles), answer) {
@@ -369,6 +420,7 @@ impl Inspector {
     /// Trusts nothing that was shown so far, and gives up all garbage, since a checkpoint that is salvaged may need some of it.
     fn forget_proof(&mut self) {
         self.proven = None;
+        self.head_start = None;
         self.sweeps = Sweeps::default();
         let inspected = self.inspection.iter_mut().map(|inspection| &mut inspection.candidate);
         inspected.chain(&mut self.waiting).for_each(|candidate| candidate.garbage.clear());

@@ -7,7 +7,7 @@ use stepwise_ledger::format::{encode_history, encode_manifest};
 use stepwise_ledger::manifest::{
     ManifestName, RESERVED_STEPS, Serial, {self},
 };
-use stepwise_ledger::workspace::{Activity, Archive, WorkspaceState};
+use stepwise_ledger::workspace::{Activity, Archive, Metadata, WorkspaceState};
 use stepwise_protocol::{StepNumber, WorkspaceId};
 
 use super::fence::FencedWrite;
@@ -18,7 +18,7 @@ use super::inspection::{Candidate, Inspector, Setback};
 use super::sweep::Garbage;
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
-use crate::io::{StoreCall, StoreCallId};
+use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
 /// Changes that no one waits for are gathered for this long.
 const GATHER: Duration = Duration::from_secs(1);
@@ -155,13 +155,15 @@ impl Publisher {
     /// Begins the next write, if a manifest is due or `is_wanted` at once.
     pub fn advance(&mut self, cx: &mut Context, is_wanted: bool, unrecorded: impl FnOnce() -> Unrecorded) {
         self.inspector.advance(cx);
-        if cx.fence.token().is_some()
-            && self.writing.is_none()
-            && cx.now >= self.retry_at
-            && (is_wanted || self.is_due(cx))
-        {
-            let history = self.write_history(cx);
+        if cx.fence.token().is_none() || self.writing.is_some() || cx.now < self.retry_at {
+            return;
+        }
+        if is_wanted || self.is_due(cx) {
+            let history = self.write_history(cx, last_named_step(cx.metadata(self.id)));
             self.writing = Some(history.unwrap_or_else(|| self.write_manifest(cx, unrecorded)));
+        } else if let Some((_, cut)) = cx.state(self.id).saving.under_way() {
+            // The save's manifest will need this, and it can be written beside the parts.
+            self.writing = self.write_history(cx, cut.head);
         }
     }
 
@@ -178,7 +180,13 @@ impl Publisher {
                     Progress::Failed
                 }
             }
-            Some(Writing::Manifest { write, .. }) if write.awaits(call) => write.on_answer(cx, answer),
+            Some(Writing::Manifest { write, candidate, .. }) if write.awaits(call) => {
+                let progress = write.on_answer(cx, answer);
+                if let Ok(StoreOutput::Created(_)) = answer {
+                    self.inspector.list_ahead(cx, &candidate.metadata);
+                }
+                progress
+            }
             _ => return,
         };
         match (progress, self.writing.take_if(|_| progress != Progress::Pending)) {
@@ -215,15 +223,12 @@ impl Publisher {
             || (has_run && age >= HEARTBEAT)
     }
 
-    /// Writes the next file of history that a manifest would refer to, if the store lacks one.
-    fn write_history(&self, cx: &mut Context) -> Option<Writing> {
+    /// Writes the next file of history, if the store lacks any step up to the `needed` one.
+    fn write_history(&self, cx: &mut Context, needed: StepNumber) -> Option<Writing> {
         let WorkspaceState { metadata, history, .. } = cx.state(self.id);
-        let named = metadata
-            .checkpoints
-            .iter()
-            .map(|state| state.step)
-            .chain(metadata.losses.iter().map(|loss| loss.from));
-        let needed = named.max().filter(|&needed| needed > metadata.archived())?;
+        if needed <= metadata.archived() {
+            return None;
+        }
         let end_of =
             |files: usize| metadata.archives[..files].last().map_or(StepNumber(0), |archive| archive.last);
         let files = metadata.archives.len();
@@ -272,6 +277,12 @@ impl Publisher {
         let write = FencedWrite::start(cx, Some(self.id), name, bytes);
         Writing::Manifest { write, published: Box::new(published), candidate }
     }
+}
+
+/// The last step that a manifest of this would refer to.
+fn last_named_step(Metadata { checkpoints, losses, .. }: &Metadata) -> StepNumber {
+    let named = checkpoints.iter().map(|state| state.step).chain(losses.iter().map(|loss| loss.from));
+    named.max().unwrap_or_default()
 }
 
 pub(super) fn is_generation_published(state: &WorkspaceState) -> bool {

@@ -622,3 +622,20 @@ fn going_back_to_a_backup_undoes_no_drop_that_came_before_the_lost_steps() {
     recovered_history(&mut world);
     assert!(world.ledger.workspaces.values().all(|state| state.metadata.variable("dropped").is_none()));
 }
+
+/// On a slow store, a save takes as long as the requests that it makes one after another.
+#[test]
+fn a_save_waits_for_six_rounds_of_requests_after_its_parts() {
+    let (mut world, mut client) = busy();
+    world.pass(seconds(2));
+    world.holds_call = |_| true;
+    world.saves = Some(Vec::new());
+    let call = world.send(&mut client, Request::Save);
+    world.release_calls();
+    world.release_saves();
+    for _ in 0..6 {
+        assert_eq!(world.reply(&client, call), None);
+        world.release_calls();
+    }
+    assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
+}

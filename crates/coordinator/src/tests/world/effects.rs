@@ -36,6 +36,7 @@ impl World {
             Effect::Store(_, StoreCall::Delete(_)) if let Some(held) = &mut self.deletions => {
                 held.push(effect)
             }
+            Effect::Store(_, ref call) if (self.holds_call)(call) => self.held_calls.push(effect),
             Effect::Store(..) if self.store_is_hung => {}
             Effect::Store(id, call) => {
                 let lists_all = matches!(&call, StoreCall::List(folder) if folder == MANIFESTS);

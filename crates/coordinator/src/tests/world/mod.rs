@@ -101,6 +101,9 @@ pub struct World {
     pub listings: Option<Vec<Input>>,
     /// While deletions are held, they wait here.
     pub deletions: Option<Vec<Effect>>,
+    /// The calls to the store that this picks wait in `held_calls`.
+    pub holds_call: fn(&StoreCall) -> bool,
+    pub held_calls: Vec<Effect>,
     /// While the planner is slow, its answers wait here.
     pub plans: Option<Vec<Input>>,
     /// No pass of a stream ever ends.
@@ -188,6 +191,8 @@ impl World {
             loads: None,
             listings: None,
             deletions: None,
+            holds_call: |_| false,
+            held_calls: Vec::new(),
             plans: None,
             holds_copies: false,
             chores: Vec::new(),
@@ -210,6 +215,7 @@ impl World {
         let leadership = Leadership { bootstrap: self.bootstrap, address, masters, ..leadership(term) };
         self.coordinator = Coordinator::new(ledger, leadership, self.settings.clone(), self.now);
         self.inputs.clear();
+        self.held_calls.clear();
         self.stalled = None;
         self.launches.iter_mut().for_each(VecDeque::clear);
         let mut machines: Vec<_> = (0..self.agents.len()).collect();
@@ -314,6 +320,14 @@ impl World {
 
     pub fn release_deletions(&mut self) {
         self.deletions.take().into_iter().flatten().for_each(|deletion| self.perform(deletion));
+        self.settle();
+    }
+
+    /// Performs the calls that are held now. Those that follow from them are held in their turn.
+    pub fn release_calls(&mut self) {
+        let holds_call = std::mem::replace(&mut self.holds_call, |_| false);
+        std::mem::take(&mut self.held_calls).into_iter().for_each(|call| self.perform(call));
+        self.holds_call = holds_call;
         self.settle();
     }
 
