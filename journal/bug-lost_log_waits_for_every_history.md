@@ -5,8 +5,23 @@ million steps on, every user's calls raise `Unavailable` before the recovery end
 
 **Cause.** `durability/recovery` reads and packs each workspace's whole history, and puts it in the log, before any session may open.
 
-**Still open.** No fix has been tried. The one to try is to open each workspace as soon as its own history is in, the shortest first, and to tell the
-clients of the others that the store is making progress. That changes when the ledger counts as recovered, on which the fence's rules rest.
+**Fix.** The ledger counts as recovered once every manifest has been read, which is all that the fence's rules need. Histories are awaited for one more second,
+and after that `durability/histories` takes each workspace in as soon as its own is whole, the shortest first. Until then the ledger lists it as recovering: its
+sessions wait, its name is taken, a range tombstone spares it, and the status shows it. A new leader finds it in the store again, and starts it over. Files of history are
+decoded and packed on other threads, 16 at once, and go to the log as they come. Each read waits for the log, so other workspaces' records are not held up for long.
 
-**Test.** `recovery_from_a_lost_log_serves_a_session_before_it_has_gone_through_the_history`, in the coordinator's `tests/long_turns.rs`, counts the
-work, and is expected to fail.
+These runs had 85,405 files, a hash of its own for every step, and real masters on empty folders. They shared 32 cores with a load of 150 to 220.
+
+| Steps | Masters | Another workspace opens in | Its longest step | The long one opens in | Largest master |
+|---|---|---|---|---|---|
+| 45 million | 3 | 3.4 and 3.7 s | 1.9 s | 20 and 23 s | 4.6 GB |
+| 180 million | 1 | 2.5 s | 2.2 s | 68 s | 16 GB |
+
+There was no second election, and the first step then took 16 to 19 s to load the parts. So at that load, from about 50 million steps on, the long workspace's own
+first `session` raises `Unavailable` after 25 s, which says that its history is being read, and a later one succeeds. No other workspace is held up at any size.
+No thread took more than 0.11 s for a million steps, so idle machines should reach about 200 million, but that has not been measured.
+
+**Test.** The coordinator's `tests/histories.rs` holds one history back. `recovery_from_a_lost_log_serves_a_session_before_it_has_gone_through_the_history`, in
+`tests/long_turns.rs`, counts the work of the coordinator's own thread.
+
+**Cost.** The log's records and the report of vitals have another form. A warm start from a workspace that is still being read raises `Unavailable`.

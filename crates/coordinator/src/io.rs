@@ -1,5 +1,6 @@
 //! What goes into a [`Coordinator`](crate::Coordinator), and what comes out.
 
+use stepwise_ledger::packed::Packed;
 use stepwise_ledger::{Applied, Record};
 use stepwise_protocol::client::{CallId, Error, Reply, Request};
 use stepwise_protocol::control::{Command, Report};
@@ -86,6 +87,8 @@ pub enum StoreCall {
     WritePart(String, Piece),
     /// Reads an object.
     Get(String),
+    /// Reads a file of history, and packs it. That takes too long for the coordinator's thread. A file that is absent gives [`StoreOutput::Got`].
+    GetHistory(String),
     /// Names every object whose path starts with this, at any depth.
     List(String),
     /// Removes objects. One that is absent is no error.
@@ -103,10 +106,21 @@ pub enum StoreOutput {
     Written(Part),
     /// The object, if there is one.
     Got(Option<Vec<u8>>),
+    /// The stretches in the file of history.
+    History(Vec<Packed>),
     /// The object is there, but can never be read, for this reason.
     Unreadable(String),
     /// Whole paths, in any order.
     Listed(Vec<String>),
     /// They are gone.
     Deleted,
+}
+
+impl StoreOutput {
+    /// Turns the answer to a [`StoreCall::Get`] into that to a [`StoreCall::GetHistory`].
+    #[must_use]
+    pub fn into_history(self) -> Self {
+        let Self::Got(Some(file)) = self else { return self };
+        Packed::decode_all(&file).map_or_else(Self::Unreadable, Self::History)
+    }
 }

@@ -75,11 +75,13 @@ pub enum Change {
     Absences(BTreeMap<TaskId, Duration>),
     /// Takes some off it.
     Returned(BTreeSet<TaskId>),
-    /// Some history for the next workspace to be added.
-    Incoming(Arc<Packed>),
-    /// Some variables and checkpoints for it.
+    /// The store has a workspace with this stem, whose history is about to be read from its start.
+    Recovering(String),
+    /// Some of the history of the workspace with this stem.
+    Incoming(String, Arc<Packed>),
+    /// Some variables and checkpoints for the next workspace to be added.
     IncomingFragments(Arc<[Fragment]>),
-    /// A workspace is created or recovered. It takes the next id, and whatever history and fragments are incoming.
+    /// A workspace is created or recovered. It takes the next id, its history, and whatever fragments are incoming.
     AddWorkspace(Box<Metadata>),
     /// The workspace with this stem cannot be recovered.
     Damaged {

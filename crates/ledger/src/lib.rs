@@ -42,7 +42,7 @@ use self::fragments::Fragment;
 use self::history::History;
 pub use self::invariants::Branch;
 use self::lineage::Lineage;
-use self::manifest::{Serial, Token};
+use self::manifest::{Serial, Token, stem_of_name};
 use self::workspace::WorkspaceState;
 
 /// The state that the masters' log builds. A snapshot is its serde form; a clone is cheap.
@@ -56,7 +56,7 @@ pub struct Ledger {
     pub log: Option<ClusterId>,
     /// The identity of the checkpoint store, once it is known. No other store is ever used.
     pub store: Option<StoreId>,
-    /// Whether every workspace in the store has been taken in. Until then, none is served.
+    /// Whether every workspace in the store has been found. Until then, none is served.
     pub recovered: bool,
     /// The masters' bootstrap, as of the last term.
     pub bootstrap: u64,
@@ -92,9 +92,9 @@ pub struct Ledger {
     pub past_drops: PastDrops,
     /// The stems of the workspaces that could not be recovered, and why.
     pub damaged: BTreeMap<String, String>,
-    /// The history of a workspace that is being recovered, which is too large for one record.
-    incoming: History,
-    /// The same for its variables and checkpoints.
+    /// By stem, the workspaces that are being recovered in this term, each with as much of its history as has been read.
+    recovering: BTreeMap<String, History>,
+    /// The variables and checkpoints of the next workspace to be added, which are too large for one record.
     incoming_fragments: Vec<Arc<[Fragment]>>,
 }
 
@@ -236,6 +236,26 @@ impl Ledger {
         self.workspaces.values().map(|state| &state.metadata.folder).chain(self.dropped.keys())
     }
 
+    /// The stems of the workspaces whose histories are still being read.
+    pub fn recovering(&self) -> impl Iterator<Item = &String> {
+        self.recovering.keys()
+    }
+
+    /// Why the workspace with this name cannot be used yet, if its history is still being read.
+    pub fn check_recovered(&self, name: &str) -> Result<(), String> {
+        if self.recovering.contains_key(&stem_of_name(name)) {
+            return Err(format!(
+                "the history of the workspace '{name}' is still being read from the checkpoint store"
+            ));
+        }
+        Ok(())
+    }
+
+    /// The stems of the workspaces that the store has, and that have not been taken in. Nothing of theirs may be deleted or outranked.
+    pub fn unrecovered(&self) -> impl Iterator<Item = &String> {
+        self.damaged.keys().chain(self.recovering())
+    }
+
     /// Starts from nothing but what is known of the store.
     fn found(&mut self, cluster: ClusterId) {
         let old = std::mem::take(self);
@@ -268,7 +288,7 @@ impl Ledger {
             Change::Store(store) => self.store = Some(*store),
             Change::Recovered(recovered) => self.recovered = *recovered,
             Change::Term => {
-                self.incoming = History::default();
+                self.recovering.clear();
                 self.incoming_fragments.clear();
                 self.workspaces.values_mut().for_each(WorkspaceState::begin_term);
             }
@@ -296,6 +316,7 @@ impl Ledger {
                 self.lineage.clone_from(lineage);
                 // Each is about to be read again, and may have been repaired or removed.
                 self.damaged.clear();
+                self.recovering.clear();
             }
             Change::Serial => self.serial.count += 1,
             Change::AddMachine(machine) => {
@@ -313,12 +334,16 @@ impl Ledger {
             Change::Zone(id, zone) => self.machines[id.index()].zone.clone_from(zone),
             Change::Absences(absences) => self.absences.clone_from(absences),
             Change::Returned(tasks) => self.absences.retain(|task, _| !tasks.contains(task)),
-            Change::Incoming(stretch) => self.incoming.insert(stretch.clone()),
+            Change::Recovering(stem) => _ = self.recovering.insert(stem.clone(), History::default()),
+            Change::Incoming(stem, stretch) => {
+                self.recovering.get_mut(stem).expect("it is being recovered").insert(stretch.clone())
+            }
             Change::IncomingFragments(fragments) => self.incoming_fragments.push(fragments.clone()),
             Change::AddWorkspace(outline) => {
                 let fragments = std::mem::take(&mut self.incoming_fragments);
                 let metadata = (**outline).clone().joined_with(fragments.iter().flat_map(|it| it.iter()));
-                let state = WorkspaceState::new(metadata, std::mem::take(&mut self.incoming));
+                let history = self.recovering.remove(&stem_of_name(&metadata.name)).unwrap_or_default();
+                let state = WorkspaceState::new(metadata, history);
                 self.workspaces.insert(self.next_workspace, state);
                 self.next_workspace = self.next_workspace.next();
             }
@@ -329,7 +354,10 @@ impl Ledger {
                 state.metadata.checkpoints.extend(found.checkpoints);
                 state.metadata.checkpoints.sort_by_key(|checkpoint| checkpoint.serial);
             }
-            Change::Damaged { stem, reason } => drop(self.damaged.insert(stem.clone(), reason.clone())),
+            Change::Damaged { stem, reason } => {
+                self.recovering.remove(stem);
+                self.damaged.insert(stem.clone(), reason.clone());
+            }
             Change::DropWorkspace(id) => {
                 if let Some(state) = self.workspaces.remove(id) {
                     self.change(&Change::ResumeDrop(state.metadata.folder));

@@ -28,16 +28,24 @@ async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreErr
             StoreOutput::Created(store.create(&path, bytes).await? == Created::New)
         }
         StoreCall::WritePart(path, piece) => StoreOutput::Written(store.write_part(&path, &piece).await?),
-        StoreCall::Get(path) => match store.get(&path).await {
-            Err(StoreError::Damaged { reason, .. }) => StoreOutput::Unreadable(reason),
-            outcome => StoreOutput::Got(outcome?),
-        },
+        StoreCall::Get(path) => get(store, &path).await?,
+        StoreCall::GetHistory(path) => {
+            let file = get(store, &path).await?;
+            tokio::task::spawn_blocking(|| file.into_history()).await.expect("decoding does not panic")
+        }
         StoreCall::List(prefix) => StoreOutput::Listed(store.list(&prefix).await?),
         StoreCall::Delete(paths) => {
             store.delete(paths).await?;
             StoreOutput::Deleted
         }
     })
+}
+
+async fn get(store: &Store, path: &str) -> Result<StoreOutput, StoreError> {
+    match store.get(path).await {
+        Err(StoreError::Damaged { reason, .. }) => Ok(StoreOutput::Unreadable(reason)),
+        outcome => outcome.map(StoreOutput::Got),
+    }
 }
 
 #[cfg(test)]

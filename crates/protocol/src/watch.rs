@@ -97,6 +97,8 @@ pub struct VitalsReport {
     pub store_error: Option<String>,
     /// Why each workspace that the store has, and that cannot be recovered, cannot. Nobody can tell whose they are.
     pub unrecoverable: Vec<String>,
+    /// The workspaces that the caller may open once their histories have been read from the store.
+    pub recovering: Vec<String>,
     /// The machines that plans are avoiding, because they answer others late.
     pub slow_machines: Vec<String>,
     /// The users whose access has ended. Only a node is told.

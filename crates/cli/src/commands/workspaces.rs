@@ -42,7 +42,7 @@ impl ShowWorkspaces {
             let objects: Vec<_> = vitals_report.workspaces.iter().map(object).collect();
             return show(format!(
                 "{}\n",
-                json!({"workspaces": objects, "unrecoverable": vitals_report.unrecoverable})
+                json!({"workspaces": objects, "unrecoverable": vitals_report.unrecoverable, "recovering": vitals_report.recovering})
             ));
         }
         show(describe(&vitals_report))
@@ -101,15 +101,18 @@ pub(super) fn describe(vitals_report: &VitalsReport) -> String {
     text.extend(
         vitals_report.store_error.iter().map(|error| format!("The checkpoint store is failing: {error}\n")),
     );
-    text + &describe_unrecoverable(vitals_report)
+    text + &describe_unrecovered(vitals_report)
 }
 
-fn describe_unrecoverable(vitals_report: &VitalsReport) -> String {
-    vitals_report
-        .unrecoverable
-        .iter()
-        .map(|why| format!("A workspace cannot be recovered: {why}\n"))
-        .collect()
+fn describe_unrecovered(vitals_report: &VitalsReport) -> String {
+    let VitalsReport { unrecoverable, recovering, .. } = vitals_report;
+    let lost = unrecoverable.iter().map(|why| format!("A workspace cannot be recovered: {why}\n"));
+    lost.chain(
+        recovering
+            .iter()
+            .map(|name| format!("{name}: its history is being read from the checkpoint store\n")),
+    )
+    .collect()
 }
 
 fn row(vitals: &Vitals) -> [String; 12] {
@@ -154,15 +157,15 @@ pub struct ShowCheckpoints {
 impl ShowCheckpoints {
     pub fn run(self) -> anyhow::Result<()> {
         let vitals_report = vitals_report(self.target.config()?)?;
-        let unrecoverable = describe_unrecoverable(&vitals_report);
+        let unrecovered = describe_unrecovered(&vitals_report);
         let mut workspaces = vitals_report.workspaces;
         let Some(wanted) = &self.workspace else {
             self.list(&workspaces)?;
-            ensure!(unrecoverable.is_empty(), "that is not all of them\n{}", unrecoverable.trim_end());
+            ensure!(unrecovered.is_empty(), "that is not all of them\n{}", unrecovered.trim_end());
             return Ok(());
         };
         workspaces.retain(|vitals| vitals.status.name == *wanted);
-        let absence = format!("there is no workspace '{wanted}' that you may open\n{unrecoverable}");
+        let absence = format!("there is no workspace '{wanted}' that you may open\n{unrecovered}");
         ensure!(!workspaces.is_empty(), "{}", absence.trim_end());
         self.list(&workspaces)
     }

@@ -228,6 +228,10 @@ impl Coordinator {
         if !cx.ledger.recovered || awaits_tombstone || awaits_fence {
             return self.await_store(waited);
         }
+        if let Err(why) = cx.ledger.check_recovered(&open.workspace) {
+            let is_given_up = waited >= cx.settings.patience && cx.store_error.is_none();
+            return if is_given_up { Err(Error::Unavailable(why)) } else { self.await_store(waited) };
+        }
         // After old disks, the revocation is known before the workspace has the new manifest that is awaited below.
         cx.check_standing(user.as_deref())?;
         let id = match named {

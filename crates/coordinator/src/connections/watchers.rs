@@ -50,6 +50,12 @@ impl Coordinator {
             slow_machines: slow.map(|(_, entry)| entry.name.clone()).collect(),
             store_error: store_error.or_else(|| self.cx.damage_to_allowances()),
             unrecoverable: self.cx.ledger.damaged.values().cloned().collect(),
+            recovering: self
+                .durability
+                .recovering()
+                .filter(|it| it.admits(user))
+                .map(|it| it.name.clone())
+                .collect(),
             revoked: self.cx.revoked_users().filter(|_| user.is_none()).map(String::from).collect(),
             workspaces: workspaces
                 .map(|((_, workspace), status)| {
@@ -61,6 +67,7 @@ impl Coordinator {
     }
 
     fn find(&self, name: &str, user: Option<&str>) -> Result<WorkspaceId, Error> {
+        self.cx.ledger.check_recovered(name).map_err(Error::Unavailable)?;
         let found = self.cx.ledger.workspace_named(name).filter(|&id| self.cx.metadata(id).admits(user));
         let denied = || Error::Denied(format!("there is no workspace '{name}' that you may open"));
         found.ok_or_else(denied)

@@ -135,7 +135,7 @@ pub(super) fn find_gaps(ledger: &Ledger, expected: &BTreeMap<String, Serial>, pa
     let is_revived = |(folder, tombstone): &&(String, Serial)| {
         let stem = stem_of_folder(folder);
         newest.get(stem).is_some_and(|name| !name.is_tombstone && name.serial < *tombstone)
-            && !ledger.damaged.contains_key(stem)
+            && ledger.unrecovered().all(|other| other != stem)
             && ledger.folders().all(|other| stem_of_folder(other) != stem)
     };
     Gaps {

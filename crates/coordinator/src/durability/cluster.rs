@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Allowance, Error, Reply, Subject};
 use stepwise_protocol::control::Memo;
@@ -79,6 +80,11 @@ impl ClusterDurability {
     /// Whether the store has lost saves since the last call.
     pub fn take_lost_saves(&mut self) -> bool {
         std::mem::take(&mut self.has_lost_saves)
+    }
+
+    /// The workspaces that only the store has, and whose histories are still being read. None of their shards has a home.
+    pub fn recovering(&self) -> impl Iterator<Item = &Metadata> {
+        self.recovery.workspaces()
     }
 
     /// Says whether a workspace can be created under this name, or else that the store has yet to say.

@@ -70,7 +70,7 @@ impl Compaction {
         }
         self.tombstones = 0;
         self.spared_stems = stems_in_use(&cx.ledger).map(Into::into).collect();
-        let spared = cx.ledger.folders().chain(cx.ledger.damaged.keys()).cloned().collect();
+        let spared = cx.ledger.folders().chain(cx.ledger.unrecovered()).cloned().collect();
         cx.record(Change::Serial);
         let name =
             ManifestName { stem: RANGE_TOMBSTONES.into(), serial: cx.ledger.serial, is_tombstone: false };
@@ -128,7 +128,7 @@ pub(super) fn count_tombstones(ledger: &Ledger, names: &[ManifestName]) -> usize
 }
 
 fn stems_in_use(ledger: &Ledger) -> impl Iterator<Item = &str> {
-    ledger.folders().map(|folder| stem_of_folder(folder)).chain(ledger.damaged.keys().map(String::as_str))
+    ledger.folders().map(|folder| stem_of_folder(folder)).chain(ledger.unrecovered().map(String::as_str))
 }
 
 /// A tombstone with a manifest beside it is of a drop that the next leader is to finish, and stays for that.

@@ -53,7 +53,7 @@ pub(super) struct FencedWrite {
 }
 
 impl Fence {
-    /// Whether the ledger has been compared with the store in this term, and has taken in all that it lacked.
+    /// Whether the ledger has been compared with the store in this term, and has found every workspace that it lacked.
     pub fn is_checked(&self) -> bool {
         matches!(self.state, State::Held(_) | State::Lost { was_checked: true })
     }

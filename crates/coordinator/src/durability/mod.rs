@@ -4,7 +4,7 @@
 //! disks, and it cannot stop a write that is already on its way to the store. This folder answers five questions:
 //!
 //! - *Which manifest is the truth?* The one with the highest serial number, because of the `fence`. Each term starts with a
-//!   `claim`, and `recovery` then compares the log with the store. The `publisher`, `tombstones` and `allowances` write new ones,
+//!   `claim`, and `recovery` then compares the log with the store, and reads the `histories` that it lacks. The `publisher`, `tombstones` and `allowances` write new ones,
 //!   and each then has a `sweep` delete what is obsolete and under none of the `leases`. `compaction` bounds the tombstones.
 //! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know.
 //! - *Has the store been put back from a backup?* The `audit` asks the log. If that is lost too, agents bring `memos`.
@@ -23,6 +23,7 @@ mod compaction;
 mod failed_reads;
 mod fence;
 mod gate;
+mod histories;
 mod identity;
 mod inspection;
 mod leases;

@@ -1,11 +1,9 @@
 //! Starts each term: claims a fencing token, compares the ledger with the store, and takes in what only the store has.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_ledger::catalog::disown;
-use stepwise_ledger::change::{Change, Edit, RollBack};
+use stepwise_ledger::change::Change;
 use stepwise_ledger::format::{
     Flaw, {self},
 };
@@ -14,7 +12,6 @@ use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::manifest::{
     ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, {self},
 };
-use stepwise_ledger::packed::Packed;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::Generation;
 use stepwise_protocol::coverage::Probe;
@@ -25,16 +22,15 @@ use super::claim::{Claim, Outcome, leave_lineage};
 use super::compaction::RangeTombstone;
 use super::failed_reads::FailedReads;
 use super::fence::resign;
+use super::histories::Histories;
 use super::memos::Memos;
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
-/// Files of history that are read at once.
-const READS_IN_FLIGHT: usize = 16;
-/// A recovered workspace's history goes into the log in records of about this many steps.
-const STEPS_A_RECORD: usize = 16_384;
-/// Its variables and checkpoints go in records of about this size.
+/// How long the workspaces that have been recovered wait for those with longer histories, before they are served without them.
+const HISTORIES_AWAITED: Duration = Duration::from_secs(1);
+/// A recovered workspace's variables and checkpoints go into the log in records of about this size.
 const BYTES_A_RECORD: usize = 1 << 20;
 
 #[derive(Debug, Default)]
@@ -54,8 +50,7 @@ pub(super) struct Recovery {
     listed: BTreeMap<String, BTreeSet<ManifestName>>,
     /// For some stems, the serial number before which the manifests have only failed to be deleted.
     marked: BTreeMap<String, Serial>,
-    /// The newest manifest of the stem that is being read, if the store lacks its history, and why that will not do.
-    unfinished: Option<(Box<Metadata>, String)>,
+    histories: Histories,
 }
 
 #[derive(Debug, Default)]
@@ -66,26 +61,19 @@ enum Stage {
     ListManifests(Lineage),
     /// Reads these, the last first.
     ReadManifests(Vec<ManifestName>),
-    /// Reads the history of a workspace, and then goes on with the `rest` of the manifests.
-    ReadHistory {
-        metadata: Box<Metadata>,
-        unread: Vec<String>,
-        stretches: Vec<Packed>,
-        rest: Vec<ManifestName>,
-    },
+    /// Waits for the histories, until this time at most.
+    AwaitHistories(Duration),
     Done,
 }
 
 impl Recovery {
     /// Makes the calls that the stage needs, or ends it if it needs no more.
     pub fn advance(&mut self, cx: &mut Context, memos: &Memos) {
+        self.histories.advance(cx);
         if cx.now < self.due_at || cx.is_resigning {
             return;
         }
         let (path, call): (String, fn(String) -> StoreCall) = match &mut self.stage {
-            Stage::ReadHistory { unread, .. } if self.calls.len() < READS_IN_FLIGHT && !unread.is_empty() => {
-                (unread.pop().expect("it is not empty"), StoreCall::Get)
-            }
             _ if !self.calls.is_empty() => return,
             Stage::Claim => {
                 self.stage = match self.claim.advance(cx, memos) {
@@ -98,16 +86,15 @@ impl Recovery {
             Stage::ListManifests(_) => (MANIFESTS.into(), StoreCall::List),
             Stage::ReadManifests(names) => match names.last() {
                 Some(name) => (name.path(), StoreCall::Get),
-                None => return self.finish(cx),
-            },
-            Stage::ReadHistory { metadata, stretches, rest, .. } => {
-                if let Some((newer, _)) = self.unfinished.take() {
-                    carry_over(*newer, metadata);
+                None => {
+                    self.stage = Stage::AwaitHistories(cx.now + HISTORIES_AWAITED);
+                    return self.advance(cx, memos);
                 }
-                adopt_workspace(cx, std::mem::take(metadata), std::mem::take(stretches));
-                self.stage = Stage::ReadManifests(std::mem::take(rest));
-                return self.advance(cx, memos);
+            },
+            Stage::AwaitHistories(until) if cx.now < *until && cx.ledger.recovering().next().is_some() => {
+                return;
             }
+            Stage::AwaitHistories(_) => return self.finish(cx),
             Stage::Done => return,
         };
         self.calls.insert(cx.store(None, call(path.clone())), path);
@@ -122,8 +109,14 @@ impl Recovery {
         if self.failed_reads.awaits(call) {
             return self.failed_reads.on_probe_answer(answer);
         }
-        let Some(path) = self.calls.remove(&call) else { return };
-        let is_read = matches!(self.stage, Stage::ReadManifests(_) | Stage::ReadHistory { .. });
+        self.histories.on_answer(cx, call, answer);
+        let Some(path) = self.calls.remove(&call) else {
+            if let Stage::AwaitHistories(_) = self.stage {
+                self.advance(cx, memos);
+            }
+            return;
+        };
+        let is_read = matches!(self.stage, Stage::ReadManifests(_));
         let reviewed = if is_read { self.failed_reads.review(cx, &path, answer) } else { None };
         let answer = reviewed.as_ref().unwrap_or(answer);
         self.stage = match (std::mem::take(&mut self.stage), answer) {
@@ -136,57 +129,36 @@ impl Recovery {
                 if format::may_have_left_older_manifests(bytes) {
                     self.marked.insert(name.stem.clone(), name.serial);
                 }
-                let taken = match &self.unfinished {
-                    Some((newer, _)) => decode_predecessor(bytes, newer).map(Some),
-                    None => take_in(cx, &name, bytes, &mut self.range_tombstone),
-                };
-                match taken {
-                    Ok(Some(metadata)) => {
-                        let (unread, stretches) = (manifest::history_paths(&metadata), Vec::new());
-                        Stage::ReadHistory { metadata: Box::new(metadata), unread, stretches, rest }
-                    }
-                    Ok(None) => Stage::ReadManifests(rest),
-                    Err(flaw) => self.skip_damaged(cx, name.stem, &path, &flaw, rest),
+                match take_in(cx, &name, bytes, &mut self.range_tombstone) {
+                    Ok(Some(metadata)) => self.histories.begin(cx, metadata, self.fallbacks(&name)),
+                    Ok(None) => {}
+                    // An older manifest could bring back less than the store holds, and so is not tried.
+                    Err(flaw) => record_damage(cx, name.stem, describe_damage(&path, &flaw)),
                 }
+                Stage::ReadManifests(rest)
             }
             (Stage::ReadManifests(mut rest), Ok(StoreOutput::Unreadable(flaw))) => {
                 let name = rest.pop().expect("one is being read");
-                self.skip_damaged(cx, name.stem, &path, flaw, rest)
-            }
-            (Stage::ReadHistory { metadata, rest, .. }, Ok(StoreOutput::Unreadable(flaw))) => {
-                self.skip_damaged(cx, manifest::stem_of_name(&metadata.name), &path, flaw, rest)
+                record_damage(cx, name.stem, describe_damage(&path, flaw));
+                Stage::ReadManifests(rest)
             }
             // Only a later leader deletes the newest manifest.
             (Stage::ReadManifests(_), Ok(_)) => {
                 self.due_at = cx.now + STORE_RETRY;
-                self.claim = Claim::default();
-                self.unfinished = None;
+                (self.claim, self.histories) = Default::default();
                 Stage::Claim
             }
-            (Stage::ReadHistory { metadata, rest, .. }, Ok(StoreOutput::Got(None))) => {
-                self.try_older_manifest(cx, metadata, &path, rest)
-            }
-            (
-                Stage::ReadHistory { metadata, unread, mut stretches, rest },
-                Ok(StoreOutput::Got(Some(bytes))),
-            ) => match format::decode_history(bytes) {
-                Ok(read) => {
-                    stretches.extend(read.iter().map(Packed::new));
-                    Stage::ReadHistory { metadata, unread, stretches, rest }
-                }
-                Err(flaw) => {
-                    self.skip_damaged(cx, manifest::stem_of_name(&metadata.name), &path, &flaw, rest)
-                }
-            },
-            (mut stage, _) => {
-                if let Stage::ReadHistory { unread, .. } = &mut stage {
-                    unread.push(path);
-                }
+            (stage, _) => {
                 self.due_at = cx.now + STORE_RETRY;
                 stage
             }
         };
         self.advance(cx, memos);
+    }
+
+    /// The workspaces whose histories are still being read.
+    pub fn workspaces(&self) -> impl Iterator<Item = &Metadata> {
+        self.histories.workspaces()
     }
 
     /// What the store has forgotten, once the recovery is over and for the first caller only.
@@ -242,42 +214,14 @@ impl Recovery {
         Stage::ReadManifests(wanted)
     }
 
-    /// Follows a manifest whose history is missing. Once it has been shown to be whole, the older ones are deleted or it is marked. So if
-    /// an older one is still there, the store went back as this one was written, and that one is what the store holds.
-    fn try_older_manifest(
-        &mut self,
-        cx: &mut Context,
-        metadata: Box<Metadata>,
-        path: &str,
-        mut rest: Vec<ManifestName>,
-    ) -> Stage {
-        const FLAW: &str = "it is missing";
-        let stem = manifest::stem_of_name(&metadata.name);
-        let older = self.listed[&stem].iter().rfind(|name| name.serial < metadata.serial);
-        let is_leftover = |name: &ManifestName| Some(&name.serial) < self.marked.get(&stem);
-        let Some(older) = older.filter(|name| !name.is_tombstone && !is_leftover(name)) else {
-            return self.skip_damaged(cx, stem, path, FLAW, rest);
-        };
-        rest.push(older.clone());
-        self.unfinished.get_or_insert((metadata, describe_damage(path, FLAW)));
-        self.calls.clear();
-        Stage::ReadManifests(rest)
-    }
-
-    /// An older manifest could bring back less than the store holds, and so is not tried.
-    fn skip_damaged(
-        &mut self,
-        cx: &mut Context,
-        stem: String,
-        path: &str,
-        flaw: &str,
-        rest: Vec<ManifestName>,
-    ) -> Stage {
-        let reason = self.unfinished.take().map_or_else(|| describe_damage(path, flaw), |(_, reason)| reason);
-        tracing::error!(reason, "a workspace cannot be recovered");
-        cx.record(Change::Damaged { stem, reason });
-        self.calls.clear();
-        Stage::ReadManifests(rest)
+    /// The manifests that may stand in for one whose history is missing, oldest first.
+    fn fallbacks(&self, newest: &ManifestName) -> Vec<ManifestName> {
+        let is_leftover = |name: &ManifestName| Some(&name.serial) < self.marked.get(&newest.stem);
+        let older = self.listed[&newest.stem].iter().rev().filter(|name| name.serial < newest.serial);
+        let mut usable: Vec<_> =
+            older.take_while(|name| !name.is_tombstone && !is_leftover(name)).cloned().collect();
+        usable.reverse();
+        usable
     }
 
     fn finish(&mut self, cx: &mut Context) {
@@ -351,57 +295,13 @@ fn take_in(
     Ok(Some(metadata))
 }
 
-fn describe_damage(path: &str, flaw: &str) -> String {
+pub(super) fn record_damage(cx: &mut Context, stem: String, reason: String) {
+    tracing::error!(reason, "a workspace cannot be recovered");
+    cx.record(Change::Damaged { stem, reason });
+}
+
+pub(super) fn describe_damage(path: &str, flaw: &str) -> String {
     format!("'{path}' is damaged: {flaw}")
-}
-
-fn decode_predecessor(bytes: &[u8], newer: &Metadata) -> Result<Metadata, Flaw> {
-    let older = format::decode_manifest(bytes)?;
-    let is_predecessor = older.folder == newer.folder && older.serial < newer.serial;
-    if is_predecessor { Ok(older) } else { Err("it is of another workspace".into()) }
-}
-
-/// Gives an older manifest what must not go back with it: the numbers that have been used, and the list of users.
-fn carry_over(newer: Metadata, older: &mut Metadata) {
-    older.serial = newer.serial;
-    older.committed = older.committed.max(newer.committed);
-    older.generation = older.generation.max(newer.generation);
-    older.next_variable = older.next_variable.max(newer.next_variable);
-    older.shared = newer.shared;
-}
-
-/// Takes a workspace into the ledger, rolled back to its checkpoint and with no shard at home.
-fn adopt_workspace(cx: &mut Context, mut metadata: Metadata, stretches: Vec<Packed>) {
-    tracing::warn!(workspace = metadata.name, step = %metadata.saved_step(), "recovering from the store");
-    let mut steps = 0;
-    for stretch in stretches {
-        steps += stretch.steps;
-        cx.record(Change::Incoming(Arc::new(stretch)));
-        if steps >= STEPS_A_RECORD {
-            cx.out.cut_record();
-            steps = 0;
-        }
-    }
-    if metadata.head > metadata.archived() {
-        metadata.head = metadata.saved_step();
-    }
-    metadata.catalog.values_mut().for_each(|entry| disown(&mut entry.homes));
-    for state in &mut metadata.checkpoints {
-        Arc::make_mut(state).variables.values_mut().for_each(|saved| disown(&mut saved.homes));
-    }
-    let rollback = RollBack {
-        checkpoint: metadata.base,
-        generation: blind_generation(cx, &metadata),
-        reason: Some("the masters' log was lost, and the workspace was recovered from the store".into()),
-        exact: false,
-        is_restore: false,
-    };
-    let id = cx.ledger.next_workspace;
-    let (outline, fragments) = metadata.split();
-    record_fragments(cx, fragments);
-    cx.record(Change::AddWorkspace(Box::new(outline)));
-    cx.edit(id, Edit::RollBack(rollback));
-    cx.out.cut_record();
 }
 
 /// Rule: no record grows with a recovered workspace, or the log could not take it and no workspace would be served.

@@ -304,7 +304,6 @@ fn a_missing_part_does_not_have_every_checkpoint_composed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: lost_log_waits_for_every_history")]
 fn recovery_from_a_lost_log_serves_a_session_before_it_has_gone_through_the_history() {
     const STEPS: u64 = 50_000;
     let mut world = World::new();
@@ -319,5 +318,5 @@ fn recovery_from_a_lost_log_serves_a_session_before_it_has_gone_through_the_hist
     neighbour.open.workspace = "other".into();
     let work = work_of(|| (world.resume(Default::default()), world.open(&mut neighbour).unwrap()));
     assert!(state(&mut world).metadata.saved_step() > StepNumber(STEPS), "the history was saved");
-    assert!(work < STEPS / 5, "known issue: lost_log_waits_for_every_history");
+    assert!(work < STEPS / 5, "{work}");
 }

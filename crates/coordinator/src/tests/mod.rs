@@ -11,6 +11,7 @@ mod faults;
 mod fence;
 mod first_values;
 mod health;
+mod histories;
 mod large_requests;
 mod large_workspaces;
 mod loads;

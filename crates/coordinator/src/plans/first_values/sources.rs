@@ -16,6 +16,7 @@ pub(super) fn check_source(
     users: &[Option<String>],
 ) -> Result<(), Error> {
     let Some(ImportSource::Checkpoint { workspace, owner, .. }) = source_of(variable) else { return Ok(()) };
+    ledger.check_recovered(workspace).map_err(Error::Unavailable)?;
     // Rule: access is checked first, since the other errors tell of what the workspace holds.
     if let Some(id) = ledger.workspace_named(workspace) {
         check_access(&ledger.workspaces[&id].metadata, owner.as_deref(), users).map_err(|why| {

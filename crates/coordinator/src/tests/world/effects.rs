@@ -1,5 +1,7 @@
 //! How the log, the store and the agents of a [`World`] answer the coordinator's effects.
 
+use stepwise_protocol::coverage::{count_work, take_work};
+
 use super::*;
 
 impl World {
@@ -46,7 +48,9 @@ impl World {
                         Err("it is full".into())
                     }
                     StoreCall::Delete(_) if self.refuses_deletions => Err("access is denied".into()),
-                    StoreCall::Get(path) if self.failing.is_some_and(|prefix| path.starts_with(prefix)) => {
+                    StoreCall::Get(path) | StoreCall::GetHistory(path)
+                        if self.failing.is_some_and(|prefix| path.starts_with(prefix)) =>
+                    {
                         Err("input/output error".into())
                     }
                     call => Ok(self.call_store(call)),
@@ -71,10 +75,20 @@ impl World {
                 let Rows::Range(span) = piece.rows else { panic!("an initializer is whole") };
                 StoreOutput::Written(self.write_part(path, span, 1000))
             }
-            StoreCall::Get(path) if self.unreadable.is_some_and(|prefix| path.starts_with(prefix)) => {
+            StoreCall::Get(path) | StoreCall::GetHistory(path)
+                if self.unreadable.is_some_and(|prefix| path.starts_with(prefix)) =>
+            {
                 StoreOutput::Unreadable("it is too large".into())
             }
             StoreCall::Get(path) => StoreOutput::Got(self.store.get(&path).cloned()),
+            StoreCall::GetHistory(path) => {
+                // The driver does this on other threads, so it is none of the leader's work.
+                let (before, file) = (take_work(), StoreOutput::Got(self.store.get(&path).cloned()));
+                let history = file.into_history();
+                take_work();
+                count_work(before as usize);
+                history
+            }
             StoreCall::List(folder) => StoreOutput::Listed(
                 self.store.keys().filter(|path| path.starts_with(&folder)).cloned().collect(),
             ),

@@ -1,0 +1,222 @@
+//! Reads the histories of the workspaces that only the store has, and takes each workspace in as soon as its own is whole.
+//!
+//! A history can take far longer to read than a call may wait, so the other workspaces are served meanwhile. Each read waits for the
+//! log to have what came before it, which leaves room there for their records. A new leader starts the unfinished ones again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_ledger::catalog::disown;
+use stepwise_ledger::change::{Change, Edit, RollBack};
+use stepwise_ledger::format::{
+    Flaw, {self},
+};
+use stepwise_ledger::manifest::{
+    ManifestName, {self},
+};
+use stepwise_ledger::packed::Packed;
+use stepwise_ledger::workspace::Metadata;
+
+use super::failed_reads::FailedReads;
+use super::fence::resign;
+use super::recovery::{blind_generation, describe_damage, record_damage, record_fragments};
+use super::{STORE_RETRY, StoreResult};
+use crate::context::Context;
+use crate::io::{StoreCall, StoreCallId, StoreOutput};
+
+/// Files of history that are read at once.
+const READS_IN_FLIGHT: usize = 16;
+/// A recovered workspace's history goes into the log in records of about this many steps.
+const STEPS_A_RECORD: usize = 16_384;
+
+/// The workspaces that are being recovered.
+#[derive(Debug, Default)]
+pub(super) struct Histories {
+    /// By stem.
+    readings: BTreeMap<String, Reading>,
+    /// The stem and the path of each read that is outstanding.
+    calls: BTreeMap<StoreCallId, (String, String)>,
+    /// The stems that have files left to ask for, each after the number of files that it has in all.
+    queue: BTreeSet<(usize, String)>,
+    failed_reads: FailedReads,
+}
+
+#[derive(Debug)]
+struct Reading {
+    metadata: Metadata,
+    unread: Vec<String>,
+    /// When a read may be made again after a failure.
+    due_at: Duration,
+    /// The manifests to fall back on, oldest first.
+    older: Vec<ManifestName>,
+    /// Why the newest manifest will not do, if the store lacks its history.
+    flaw: Option<String>,
+}
+
+impl Histories {
+    /// Begins on a workspace. If the store lacks some of its history, the `older` manifests are tried, the last first.
+    pub fn begin(&mut self, cx: &mut Context, metadata: Metadata, older: Vec<ManifestName>) {
+        let (unread, due_at) = Default::default();
+        self.read_from_start(cx, Reading { metadata, unread, due_at, older, flaw: None });
+    }
+
+    /// The workspaces that have yet to be taken in, with no shard at home.
+    pub fn workspaces(&self) -> impl Iterator<Item = &Metadata> {
+        self.readings.values().map(|reading| &reading.metadata)
+    }
+
+    /// Makes the reads that there is room for, those of the shortest histories first.
+    pub fn advance(&mut self, cx: &mut Context) {
+        while self.calls.len() < READS_IN_FLIGHT && !cx.is_resigning {
+            let is_due = |(_, stem): &&(usize, String)| cx.now >= self.readings[stem].due_at;
+            let Some(turn @ (_, stem)) = &self.queue.iter().find(is_due).cloned() else { return };
+            let reading = self.readings.get_mut(stem).expect("it is queued");
+            let path = reading.unread.pop().expect("it is queued");
+            if reading.unread.is_empty() {
+                self.queue.remove(turn);
+            }
+            let call =
+                if ManifestName::parse(&path).is_some() { StoreCall::Get } else { StoreCall::GetHistory };
+            self.calls.insert(cx.store(None, call(path.clone())), (stem.clone(), path));
+        }
+    }
+
+    /// Takes any answer of the store's.
+    pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        if self.failed_reads.awaits(call) {
+            return self.failed_reads.on_probe_answer(answer);
+        }
+        let Some((stem, path)) = self.calls.remove(&call) else { return };
+        let mut reading = self.readings.remove(&stem).expect("its reads are forgotten with it");
+        self.queue.remove(&reading.turn());
+        let reviewed = self.failed_reads.review(cx, &path, answer);
+        match reviewed.as_ref().unwrap_or(answer) {
+            Ok(StoreOutput::History(stretches)) => {
+                record_stretches(cx, &stem, stretches);
+                self.go_on(cx, reading);
+            }
+            Ok(StoreOutput::Got(Some(bytes))) => match decode_predecessor(bytes, &reading.metadata) {
+                Ok(mut metadata) => {
+                    if format::may_have_left_older_manifests(bytes) {
+                        reading.older.clear();
+                    }
+                    carry_over(reading.metadata, &mut metadata);
+                    self.read_from_start(cx, Reading { metadata, ..reading });
+                }
+                Err(flaw) => self.give_up(cx, reading, &path, &flaw),
+            },
+            // Only a later leader deletes a manifest, so the next coordinator starts by reading the fences.
+            Ok(StoreOutput::Got(None)) if ManifestName::parse(&path).is_some() => resign(cx),
+            Ok(StoreOutput::Got(None)) => self.try_older_manifest(cx, reading, &path),
+            Ok(StoreOutput::Unreadable(flaw)) => self.give_up(cx, reading, &path, flaw),
+            _ => {
+                reading.unread.push(path);
+                reading.due_at = cx.now + STORE_RETRY;
+                self.go_on(cx, reading);
+            }
+        }
+        self.advance(cx);
+    }
+
+    fn read_from_start(&mut self, cx: &mut Context, mut reading: Reading) {
+        let metadata = &mut reading.metadata;
+        metadata.catalog.values_mut().for_each(|entry| disown(&mut entry.homes));
+        for state in &mut metadata.checkpoints {
+            Arc::make_mut(state).variables.values_mut().for_each(|saved| disown(&mut saved.homes));
+        }
+        reading.unread = manifest::history_paths(metadata);
+        cx.record(Change::Recovering(reading.stem()));
+        self.go_on(cx, reading);
+    }
+
+    /// Takes the workspace in, if nothing of it is left to read.
+    fn go_on(&mut self, cx: &mut Context, reading: Reading) {
+        let stem = reading.stem();
+        if !reading.unread.is_empty() {
+            self.queue.insert(reading.turn());
+        } else if self.calls.values().all(|(other, _)| *other != stem) {
+            return adopt_workspace(cx, reading.metadata);
+        }
+        self.readings.insert(stem, reading);
+    }
+
+    /// Follows a manifest whose history is missing. Once it has been shown to be whole, the older ones are deleted or it is marked. So if
+    /// an older one is still there, the store went back as this one was written, and that one is what the store holds.
+    fn try_older_manifest(&mut self, cx: &mut Context, mut reading: Reading, path: &str) {
+        const FLAW: &str = "it is missing";
+        let Some(older) = reading.older.pop() else { return self.give_up(cx, reading, path, FLAW) };
+        self.forget_reads(&reading.stem());
+        reading.flaw.get_or_insert_with(|| describe_damage(path, FLAW));
+        reading.unread = vec![older.path()];
+        self.go_on(cx, reading);
+    }
+
+    fn give_up(&mut self, cx: &mut Context, reading: Reading, path: &str, flaw: &str) {
+        let stem = reading.stem();
+        self.forget_reads(&stem);
+        record_damage(cx, stem, reading.flaw.unwrap_or_else(|| describe_damage(path, flaw)));
+    }
+
+    fn forget_reads(&mut self, stem: &str) {
+        self.calls.retain(|_, (other, _)| other != stem);
+    }
+}
+
+impl Reading {
+    fn stem(&self) -> String {
+        manifest::stem_of_name(&self.metadata.name)
+    }
+
+    fn turn(&self) -> (usize, String) {
+        (self.metadata.archives.len(), self.stem())
+    }
+}
+
+fn record_stretches(cx: &mut Context, stem: &str, stretches: &[Packed]) {
+    let mut steps = 0;
+    for stretch in stretches {
+        steps += stretch.steps;
+        cx.record(Change::Incoming(stem.into(), Arc::new(stretch.clone())));
+        if steps >= STEPS_A_RECORD {
+            cx.out.cut_record();
+            steps = 0;
+        }
+    }
+}
+
+fn decode_predecessor(bytes: &[u8], newer: &Metadata) -> Result<Metadata, Flaw> {
+    let older = format::decode_manifest(bytes)?;
+    let is_predecessor = older.folder == newer.folder && older.serial < newer.serial;
+    if is_predecessor { Ok(older) } else { Err("it is of another workspace".into()) }
+}
+
+/// Gives an older manifest what must not go back with it: the numbers that have been used, and the list of users.
+fn carry_over(newer: Metadata, older: &mut Metadata) {
+    older.serial = newer.serial;
+    older.committed = older.committed.max(newer.committed);
+    older.generation = older.generation.max(newer.generation);
+    older.next_variable = older.next_variable.max(newer.next_variable);
+    older.shared = newer.shared;
+}
+
+/// Takes a workspace into the ledger, rolled back to its checkpoint and with no shard at home.
+fn adopt_workspace(cx: &mut Context, mut metadata: Metadata) {
+    tracing::warn!(workspace = metadata.name, step = %metadata.saved_step(), "recovering from the store");
+    if metadata.head > metadata.archived() {
+        metadata.head = metadata.saved_step();
+    }
+    let rollback = RollBack {
+        checkpoint: metadata.base,
+        generation: blind_generation(cx, &metadata),
+        reason: Some("the masters' log was lost, and the workspace was recovered from the store".into()),
+        exact: false,
+        is_restore: false,
+    };
+    let id = cx.ledger.next_workspace;
+    let (outline, fragments) = metadata.split();
+    record_fragments(cx, fragments);
+    cx.record(Change::AddWorkspace(Box::new(outline)));
+    cx.edit(id, Edit::RollBack(rollback));
+    cx.out.cut_record();
+}

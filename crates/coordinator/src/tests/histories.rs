@@ -1,0 +1,85 @@
+//! After the log is lost, a workspace whose history takes long to read holds up no other, and comes to no harm meanwhile.
+
+use stepwise_protocol::client::{Error, Reply, Request};
+use stepwise_protocol::watch::Watch;
+
+use super::backups::lose_log_and_agents;
+use super::world::{Client, World, seconds};
+use crate::StoreCall;
+
+/// Makes the history of "w" wait, and no other.
+pub(super) fn hold_history(world: &mut World) {
+    world.holds_call =
+        |call| matches!(call, StoreCall::GetHistory(path) if path.starts_with("workspaces/w-"));
+}
+
+pub(super) fn release_history(world: &mut World) {
+    world.holds_call = |_| false;
+    world.release_calls();
+}
+
+fn client_of(world: &mut World, workspace: &str, run: &str) -> Client {
+    let mut client = world.stranger(run, None);
+    client.open.workspace = workspace.into();
+    world.reconnect(&mut client);
+    client
+}
+
+/// The log is lost after "w" and "other" have each saved a step, and the history of "w" has yet to be read.
+fn recovering() -> World {
+    let mut world = World::new();
+    for workspace in ["w", "other"] {
+        let mut client = client_of(&mut world, workspace, "run");
+        world.run(&mut client, workspace).unwrap();
+        world.call(&mut client, Request::Save).unwrap();
+    }
+    hold_history(&mut world);
+    lose_log_and_agents(&mut world);
+    world
+}
+
+fn history_of(world: &mut World, workspace: &str) -> Vec<String> {
+    let mut client = client_of(world, workspace, "reader");
+    world.history(&mut client)
+}
+
+#[test]
+fn other_workspaces_are_served_while_a_history_is_being_read() {
+    let mut world = recovering();
+    let began = world.now;
+    assert_eq!(history_of(&mut world, "other"), ["other"]);
+    client_of(&mut world, "new", "run");
+    assert!(world.now - began < seconds(2));
+
+    let mut waiting = world.stranger("reader", None);
+    let outcome = world.open(&mut waiting);
+    assert!(matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("being read")), "{outcome:?}");
+    let mut operator = world.connection_of(None);
+    let report = world.call(&mut operator, Request::Watch(Watch::VitalsReport, None));
+    assert!(matches!(&report, Ok(Reply::VitalsReport(it)) if it.recovering.len() == 1), "{report:?}");
+
+    let call = world.send_open(&mut waiting);
+    release_history(&mut world);
+    world.wait(&waiting, call).unwrap();
+    assert_eq!(history_of(&mut world, "w"), ["w"]);
+}
+
+#[test]
+fn a_workspace_that_is_being_read_outlasts_a_range_tombstone_and_any_change_of_leader() {
+    let aftermaths: [fn(&mut World); 4] =
+        [|_| {}, World::elect, |world| world.resume(world.ledger.clone()), lose_log_and_agents];
+    for aftermath in aftermaths {
+        let mut world = recovering();
+        world.settings.most_tombstones = 0;
+        world.elect();
+        let mut other = client_of(&mut world, "other", "reader");
+        world.call(&mut other, Request::DropWorkspace).unwrap();
+        world.pass(seconds(10));
+        assert!(world.store.keys().any(|path| path.starts_with("manifests/tombstones/")));
+
+        aftermath(&mut world);
+        world.pass(seconds(10));
+        release_history(&mut world);
+        assert_eq!(history_of(&mut world, "w"), ["w"]);
+    }
+}
