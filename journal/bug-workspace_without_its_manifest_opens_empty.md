@@ -7,6 +7,6 @@ from its initializers.
 
 **Fix.** If a new name has no manifest and no tombstone, the folders that start with its stem are listed. One with both history and parts makes the
 session fail with `CheckpointError`, which says what to put back or delete. A manifest that is put back is taken in when the name is next opened. Such
-a workspace is not in the status, since nothing knows of it until it is opened.
+a workspace [is in the status too](bug-workspace_without_its_manifest_is_not_in_the_status.md).
 
 **Test.** In the coordinator's `tests/repairs.rs`: `a_workspace_whose_manifest_is_missing_is_refused_until_that_is_back`.

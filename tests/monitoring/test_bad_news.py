@@ -4,7 +4,6 @@ import re
 import subprocess
 
 import pytest
-from known_issues import expect_fixed, known_issue
 from waiting import eventually
 from watched import compile_training, fetch
 
@@ -50,7 +49,6 @@ def test_a_workspace_that_cannot_be_recovered_is_shown(tmp_path):
         eventually(lambda: metric(cluster, "workspaces_unrecoverable") == 1)
 
 
-@known_issue("workspace_without_its_manifest_is_not_in_the_status")
 def test_a_workspace_whose_manifest_is_missing_is_shown(tmp_path):
     with sw.local(2, 2, store=tmp_path) as cluster, cluster.session("night") as session:
         compile_training(session).run()
@@ -59,7 +57,7 @@ def test_a_workspace_whose_manifest_is_missing_is_shown(tmp_path):
         manifest.unlink()
     with sw.local(2, 2, store=tmp_path) as cluster:
         cluster.session("other").close()
-        status = command(cluster, "status").stdout
+        assert re.search("cannot be recovered: .*night", command(cluster, "status").stdout)
+        eventually(lambda: metric(cluster, "workspaces_unrecoverable") == 1)
         with pytest.raises(sw.CheckpointError):
             cluster.session("night")
-    expect_fixed("night" in status, "the status does not name the workspace")

@@ -12,8 +12,8 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload,
-    RetryConfig,
+    BackoffConfig, ClientConfigKey, Error, ListResult, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
+    PutPayload, RetryConfig,
 };
 use stepwise_tensor::Tensor;
 use url::Url;
@@ -155,19 +155,38 @@ impl Bucket {
         if room.is_empty() { Ok(Fetched::Whole(contents)) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
-    /// Each page is hedged by itself. A terabyte's parts take a hundred pages, so one of them often hangs.
     pub(crate) async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        self.list_pages(prefix, None, |page| page.objects.into_iter().map(|object| object.location).collect())
+            .await
+    }
+
+    pub(crate) async fn list_folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        let names = self.list_pages(folder, Some("/"), |page| page.common_prefixes).await?;
+        Ok(names.into_iter().map(|name| name + "/").collect())
+    }
+
+    /// Each page is hedged by itself. A terabyte's parts take a hundred pages, so one of them often hangs.
+    async fn list_pages(
+        &self,
+        prefix: &str,
+        delimiter: Option<&'static str>,
+        paths_in: fn(ListResult) -> Vec<Path>,
+    ) -> io::Result<Vec<String>> {
         let root = if self.prefix.as_ref().is_empty() { String::new() } else { format!("{}/", self.prefix) };
         let start = format!("{root}{prefix}");
         let (mut names, mut page_token) = (Vec::new(), None);
         loop {
             let request = || async {
-                let options = PaginatedListOptions { page_token: page_token.clone(), ..Default::default() };
+                let options = PaginatedListOptions {
+                    page_token: page_token.clone(),
+                    delimiter: delimiter.map(Into::into),
+                    ..Default::default()
+                };
                 Ok(self.clients()?.whole_bucket.list_paginated(Some(&start), options).await?)
             };
             let page = Self::promptly(self.listings.run(request)).await??;
-            let found =
-                page.result.objects.iter().filter_map(|object| object.location.as_ref().strip_prefix(&root));
+            let paths = paths_in(page.result);
+            let found = paths.iter().filter_map(|path| path.as_ref().strip_prefix(&root));
             names.extend(found.filter(|name| name.starts_with(prefix)).map(String::from));
             page_token = page.page_token.filter(|token| !token.is_empty());
             if page_token.is_none() {

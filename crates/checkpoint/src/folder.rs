@@ -131,6 +131,22 @@ impl Folder {
         self.require_root().map(|()| names)
     }
 
+    pub fn list_folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        let entries = match fs::read_dir(self.root.join(folder)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            entries => Some(entries?),
+        };
+        let mut names = Vec::new();
+        for entry in entries.into_iter().flatten() {
+            let entry = entry?;
+            note_progress();
+            if entry.file_type()?.is_dir() {
+                names.push(format!("{folder}{}/", entry.file_name().to_string_lossy()));
+            }
+        }
+        self.require_root().map(|()| names)
+    }
+
     /// Durable, so that a manifest cannot come back after its parts are gone.
     pub fn delete(&self, name: &str) -> io::Result<()> {
         self.require_root()?;

@@ -234,6 +234,20 @@ impl Store {
         Ok(names)
     }
 
+    /// The folders directly under a `folder`, in order, as whole names. All end with a `/`.
+    pub async fn list_folders(&self, folder: &str) -> Result<Vec<String>> {
+        parse(&format!("{folder}*"))?;
+        let owned = folder.to_string();
+        let names = match &self.backend {
+            Backend::Folder(root) => blocking(root, move |root| root.list_folders(&owned)).await,
+            Backend::Bucket(bucket) => bucket.list_folders(folder).await,
+        };
+        let mut names = names.map_err(|error| self.unavailable(folder, error))?;
+        self.prove_identity().await?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
     /// Removes those of these parts and records that are there, in any order.
     pub async fn delete(&self, names: Vec<String>) -> Result<()> {
         self.prove_identity_before_writing().await?;

@@ -91,6 +91,8 @@ pub enum StoreCall {
     GetHistory(String),
     /// Names every object whose path starts with this, at any depth.
     List(String),
+    /// Names the folders directly under this one, each with its `/`. Some may be empty.
+    ListFolders(String),
     /// Removes objects. One that is absent is no error.
     Delete(Vec<String>),
 }

@@ -90,6 +90,8 @@ pub enum Change {
         /// What to tell a client that opens it.
         reason: String,
     },
+    /// The store has this stem's saved files in this folder, and no manifest of them. With none, that is over.
+    Orphaned(String, Option<String>),
     /// A workspace is gone from the ledger, and its files are to be deleted.
     DropWorkspace(WorkspaceId),
     /// An earlier cluster began to drop the workspace with this folder, and this one will finish.

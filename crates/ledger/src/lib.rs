@@ -92,6 +92,8 @@ pub struct Ledger {
     pub past_drops: PastDrops,
     /// The stems of the workspaces that could not be recovered, and why.
     pub damaged: BTreeMap<String, String>,
+    /// By stem, the folders that hold a save and have no manifest.
+    pub orphaned: BTreeMap<String, String>,
     /// By stem, the workspaces that are being recovered in this term, each with as much of its history as has been read.
     recovering: BTreeMap<String, History>,
     /// The variables and checkpoints of the next workspace to be added, which are too large for one record.
@@ -334,7 +336,10 @@ impl Ledger {
             Change::Zone(id, zone) => self.machines[id.index()].zone.clone_from(zone),
             Change::Absences(absences) => self.absences.clone_from(absences),
             Change::Returned(tasks) => self.absences.retain(|task, _| !tasks.contains(task)),
-            Change::Recovering(stem) => _ = self.recovering.insert(stem.clone(), History::default()),
+            Change::Recovering(stem) => {
+                self.orphaned.remove(stem);
+                self.recovering.insert(stem.clone(), History::default());
+            }
             Change::Incoming(stem, stretch) => {
                 self.recovering.get_mut(stem).expect("it is being recovered").insert(stretch.clone())
             }
@@ -358,6 +363,8 @@ impl Ledger {
                 self.recovering.remove(stem);
                 self.damaged.insert(stem.clone(), reason.clone());
             }
+            Change::Orphaned(stem, Some(folder)) => _ = self.orphaned.insert(stem.clone(), folder.clone()),
+            Change::Orphaned(stem, None) => _ = self.orphaned.remove(stem),
             Change::DropWorkspace(id) => {
                 if let Some(state) = self.workspaces.remove(id) {
                     self.change(&Change::ResumeDrop(state.metadata.folder));

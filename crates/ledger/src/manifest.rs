@@ -30,6 +30,8 @@ use super::workspace::{Archive, Metadata};
 pub const FENCES: &str = "fences/";
 /// The folder of all workspaces' manifests and tombstones.
 pub const MANIFESTS: &str = "manifests/";
+/// The folder of all workspaces' other files.
+pub const WORKSPACES: &str = "workspaces/";
 /// Takes the place of a stem. It cannot be one, since it has no hash.
 pub const ALLOWANCES: &str = "allowances";
 /// Takes the place of a stem for range tombstones, each of which stands for all the tombstones before it.
@@ -157,12 +159,12 @@ pub fn manifests_of(stem: &str) -> String {
 
 /// Where all of a workspace's files go, apart from its manifests.
 pub fn data_of(folder: &str) -> String {
-    format!("workspaces/{folder}/")
+    format!("{WORKSPACES}{folder}/")
 }
 
 /// How the paths of those files start, for every workspace with this stem.
 pub fn namesakes_of(stem: &str) -> String {
-    format!("workspaces/{stem}-")
+    format!("{WORKSPACES}{stem}-")
 }
 
 /// Where the parts of a workspace's checkpoints go.

@@ -10,7 +10,8 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) async fn call(store: &Store, call: StoreCall) -> Result<StoreOutput, String> {
     // These take a request for each page or object, and the store bounds each of those.
-    let has_many_requests = matches!(call, StoreCall::List(_) | StoreCall::Delete(_));
+    let has_many_requests =
+        matches!(call, StoreCall::List(_) | StoreCall::ListFolders(_) | StoreCall::Delete(_));
     let outcome = tokio::select! {
         biased;
         outcome = perform(store, call) => outcome.map_err(|error| error.to_string()),
@@ -34,6 +35,7 @@ async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreErr
             tokio::task::spawn_blocking(|| file.into_history()).await.expect("decoding does not panic")
         }
         StoreCall::List(prefix) => StoreOutput::Listed(store.list(&prefix).await?),
+        StoreCall::ListFolders(folder) => StoreOutput::Listed(store.list_folders(&folder).await?),
         StoreCall::Delete(paths) => {
             store.delete(paths).await?;
             StoreOutput::Deleted

@@ -7,6 +7,7 @@ use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::watch::{VitalsReport, Watch};
 
 use crate::Coordinator;
+use crate::durability::describe_orphan;
 use crate::outbox::Caller;
 
 impl Coordinator {
@@ -43,13 +44,14 @@ impl Coordinator {
         let store_error = self.cx.store_error.clone().or(save_failure.map(Into::into));
         let workspaces = open.zip(self.workspace_statuses(user));
         let slow = self.cx.machines().filter(|&(id, _)| self.cx.health.straggler(id).is_some());
+        let orphans = self.cx.ledger.orphaned.values().map(|folder| describe_orphan(folder));
         VitalsReport {
             term: self.cx.leadership.term,
             leader: self.cx.leadership.address.clone(),
             masters: self.cx.leadership.masters.clone(),
             slow_machines: slow.map(|(_, entry)| entry.name.clone()).collect(),
             store_error: store_error.or_else(|| self.cx.damage_to_allowances()),
-            unrecoverable: self.cx.ledger.damaged.values().cloned().collect(),
+            unrecoverable: self.cx.ledger.damaged.values().cloned().chain(orphans).collect(),
             recovering: self
                 .durability
                 .recovering()

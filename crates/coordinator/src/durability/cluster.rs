@@ -64,6 +64,7 @@ impl ClusterDurability {
         self.tombstones.advance(cx);
         self.allowances.advance(cx);
         self.new_names.forget_stale(cx.now);
+        self.new_names.advance(cx);
         self.memos.spread(cx);
     }
 
@@ -74,7 +75,7 @@ impl ClusterDurability {
 
     /// Whether this call only checks what the store holds.
     pub fn is_check(&self, cx: &Context, call: StoreCallId) -> bool {
-        cx.audit.awaits(call) || self.allowances.is_reading_back(call)
+        cx.audit.awaits(call) || self.allowances.is_reading_back(call) || self.new_names.is_surveying(call)
     }
 
     /// Whether the store has lost saves since the last call.
@@ -114,6 +115,7 @@ impl ClusterDurability {
         self.follow_recovery(cx);
         self.tombstones.on_answer(cx, call, answer);
         self.allowances.on_answer(cx, call, answer);
+        self.new_names.advance(cx);
         self.memos.spread(cx);
     }
 

@@ -70,7 +70,13 @@ impl Compaction {
         }
         self.tombstones = 0;
         self.spared_stems = stems_in_use(&cx.ledger).map(Into::into).collect();
-        let spared = cx.ledger.folders().chain(cx.ledger.unrecovered()).cloned().collect();
+        let spared = cx
+            .ledger
+            .folders()
+            .chain(cx.ledger.unrecovered())
+            .chain(cx.ledger.orphaned.values())
+            .cloned()
+            .collect();
         cx.record(Change::Serial);
         let name =
             ManifestName { stem: RANGE_TOMBSTONES.into(), serial: cx.ledger.serial, is_tombstone: false };

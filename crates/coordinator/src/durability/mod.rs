@@ -45,6 +45,7 @@ pub(super) use self::cluster::ClusterDurability;
 pub(super) use self::fence::Fence;
 pub(super) use self::gate::Gate;
 pub(super) use self::leases::Leases;
+pub(super) use self::new_names::describe_orphan;
 pub(super) use self::publisher::Unrecorded;
 pub(super) use self::recovery::blind_generation;
 pub(super) use self::workspace::{Verdict, WorkspaceDurability};

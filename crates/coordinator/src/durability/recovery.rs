@@ -171,6 +171,11 @@ impl Recovery {
         self.listed.get(&name.stem).is_some_and(|names| names.contains(name))
     }
 
+    /// Whether any manifest or tombstone with this stem was.
+    pub fn has_listed_stem(&self, stem: &str) -> bool {
+        self.listed.contains_key(stem)
+    }
+
     /// Decides from the names of the manifests whether the log is old, and which of them must be read.
     fn compare(&mut self, cx: &mut Context, lineage: Lineage, paths: &[String]) -> Stage {
         let mut by_stem = BTreeMap::<_, BTreeSet<_>>::new();

@@ -83,3 +83,38 @@ fn a_workspace_that_is_being_read_outlasts_a_range_tombstone_and_any_change_of_l
         assert_eq!(history_of(&mut world, "w"), ["w"]);
     }
 }
+
+fn unrecoverable(world: &mut World) -> Vec<String> {
+    let mut operator = world.connection_of(None);
+    let report = world.call(&mut operator, Request::Watch(Watch::VitalsReport, None));
+    let Ok(Reply::VitalsReport(report)) = report else { panic!("{report:?}") };
+    report.unrecoverable
+}
+
+#[test]
+fn a_workspace_without_its_manifest_is_shown_until_that_is_back_or_its_files_are_gone() {
+    for is_put_back in [true, false] {
+        let mut world = recovering();
+        release_history(&mut world);
+        let manifests =
+            Vec::from_iter(world.store.extract_if(.., |path, _| path.starts_with("manifests/w-")));
+        world.settings.most_tombstones = 0;
+        lose_log_and_agents(&mut world);
+        let mut other = client_of(&mut world, "other", "reader");
+        world.call(&mut other, Request::DropWorkspace).unwrap();
+        world.pass(seconds(10));
+        assert!(world.store.keys().any(|path| path.starts_with("manifests/tombstones/")));
+        assert!(
+            matches!(&unrecoverable(&mut world)[..], [why] if why.contains("no manifest in 'manifests/w-"))
+        );
+
+        if is_put_back {
+            world.store.extend(manifests);
+        } else {
+            world.store.retain(|path, _| !path.starts_with("workspaces/w-"));
+        }
+        world.pass(seconds(31));
+        assert!(unrecoverable(&mut world).is_empty());
+        assert_eq!(history_of(&mut world, "w").len(), usize::from(is_put_back));
+    }
+}

@@ -92,6 +92,11 @@ impl World {
             StoreCall::List(folder) => StoreOutput::Listed(
                 self.store.keys().filter(|path| path.starts_with(&folder)).cloned().collect(),
             ),
+            StoreCall::ListFolders(folder) => {
+                let names = self.store.keys().filter_map(|path| path.strip_prefix(&folder)?.split_once('/'));
+                let folders: BTreeSet<_> = names.map(|(name, _)| format!("{folder}{name}/")).collect();
+                StoreOutput::Listed(folders.into_iter().collect())
+            }
             StoreCall::Delete(paths) => {
                 self.store.retain(|path, _| !paths.contains(path));
                 StoreOutput::Deleted
