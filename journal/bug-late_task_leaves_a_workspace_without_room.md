@@ -7,7 +7,15 @@ Its calls raise `Unavailable`, which says that there is no room. Its checkpoints
 **Cause.** Once no machine has joined for 6 s, each workspace that fits is placed, so that one which is too large stops no other. No such choice is
 taken back.
 
-**Still open.** No fix was tried. A longer wait only moves the limit, and keeping former neighbours together does not cover a workspace that spans
-both tasks. The leader would have to move shards that are in use to make room. An operator can do that with `session.move`, or add a task.
+**Fix.** The leader takes such choices back, by moving shards while steps go on (`shards/former_layout`). The ledger keeps the homes that a recovered workspace had
+in the cluster before, where all are known to have fitted. Once each former task has a successor with room for all that it held, shards move to their successors
+until the homeless ones fit. Standbys make way too, and shards that wait for each other's room in a circle make a detour. While a task is missing, former
+neighbours are kept together, so that few have to move. Room is also kept for [a workspace whose history is being read](bug-lost_log_waits_for_every_history.md).
 
-**Test.** `workspaces_that_shared_tasks_all_find_room_however_late_one_task_is`, in the coordinator's `tests/room.rs`, is expected to fail.
+A move needs room for both copies. So a circle in which no shard fits on any other task would stay, though none of 3,000 layouts that filled two to four tasks
+to the brim ended in one. Variables that are made while a task is missing can take the room too.
+
+**Test.** In the coordinator's `tests/room.rs`: `workspaces_that_shared_tasks_all_find_room_however_late_one_task_is`, `so_do_any_that_filled_their_tasks`,
+`standbys_make_room_too` and `room_is_kept_for_a_workspace_whose_history_is_being_read`.
+
+**Cost.** Each such move ends an epoch of the workspace that makes way. The masters' snapshots have one more field.

@@ -222,7 +222,8 @@ impl Coordinator {
         self.durability.tick(&mut self.cx);
         let is_proven = |id| self.workspaces.get(&id).is_some_and(|it| it.durability.is_store_proven());
         let is_saving = |id| self.workspaces.get(&id).is_some_and(|it| it.snapshots().has_saves());
-        let mut rehomings = self.home_finder.find_new_homes(&mut self.cx, is_proven, is_saving);
+        let mut rehomings =
+            self.home_finder.find_new_homes(&mut self.cx, self.durability.recovering(), is_proven, is_saving);
         for (id, workspace) in &mut self.workspaces {
             workspace.tick(&mut self.cx, rehomings.remove(id).unwrap_or_default());
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stepwise_program::MachineId;
+use stepwise_program::{Homes, MachineId};
 use stepwise_protocol::client::{BegunLoop, Loss, SessionId, UNNAMED_RUN};
 use stepwise_protocol::lost_steps::LostStretch;
 use stepwise_protocol::upload::UploadId;
@@ -85,6 +85,8 @@ pub struct WorkspaceState {
     pub lagging: LaggingCopies,
     /// The decisions behind its large plans, from which a new leader repairs them without a search.
     pub precedents: Precedents,
+    /// If it was recovered from the store, where its shards were in the cluster before. They are known to have fitted there.
+    pub former_homes: Arc<BTreeMap<VariableId, Homes>>,
 }
 
 /// An upload that has not ended, and whose parts are therefore kept.
@@ -289,6 +291,7 @@ impl WorkspaceState {
             ticket: Ticket(metadata.committed.0),
             first_generation: metadata.generation,
             filled_late: BTreeMap::new(),
+            former_homes: Arc::new(metadata.catalog.iter().map(|(&id, it)| (id, it.homes.clone())).collect()),
             metadata,
             history,
             sessions: Sessions::default(),

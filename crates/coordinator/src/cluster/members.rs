@@ -51,6 +51,8 @@ pub(crate) struct Members {
     pub follows_election: bool,
     /// Whether the last search for new homes left some shard without one.
     pub lacks_room: bool,
+    /// The bytes that tasks keep for the workspaces that are being recovered.
+    pub kept_room: BTreeMap<TaskId, u64>,
     /// When a machine from an earlier term last found this leader for the first time.
     pub found_at: Duration,
     /// When the first and the last machine were lost, of those that are going together.
@@ -310,6 +312,7 @@ impl Context {
     pub fn whole_cluster(&self) -> Cluster {
         let (mut used, reserve) = (self.shard_bytes(), self.reserve());
         self.incoming.values().for_each(|&(task, bytes)| *used.entry(task).or_default() += bytes);
+        self.members.kept_room.iter().for_each(|(&task, bytes)| *used.entry(task).or_default() += bytes);
         let mut tasks = Vec::new();
         for (machine, entry) in self.machines() {
             for (index, spec) in (0..).zip(&entry.tasks) {

@@ -8,6 +8,7 @@
 
 mod copies;
 mod divisions;
+mod former_layout;
 mod heat;
 mod inventory;
 mod lagging;

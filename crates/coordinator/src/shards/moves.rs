@@ -15,6 +15,7 @@ use stepwise_protocol::{ShardId, WorkspaceId};
 
 use super::Shards;
 use super::copies::missing_copy;
+use super::former_layout::Shift;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
@@ -30,6 +31,8 @@ pub(super) struct Moves {
     /// The task that is to become each shard's standby. A move of its home cancels that.
     pub standbys: BTreeMap<ShardId, TaskId>,
     waiting: Vec<Waiting>,
+    /// The copies that have been asked to make room for another workspace.
+    shifts: BTreeSet<(ShardId, TaskId)>,
     /// The moves that have lost a stream since they were last asked about, and when that stream began.
     undone: Vec<(Caller, Duration)>,
 }
@@ -119,12 +122,23 @@ impl Shards {
         Ok(())
     }
 
-    /// Takes out of `streams` the clients' moves for which there is no longer room. Other moves may have taken it since they were asked for.
+    /// Moves copies out of another workspace's way, unless they are going elsewhere already.
+    pub fn shift(&mut self, shifts: Vec<Shift>) {
+        for Shift { shard, to, is_home } in shifts {
+            let targets = if is_home { &mut self.moves.destinations } else { &mut self.moves.standbys };
+            if *targets.entry(shard).or_insert(to) == to {
+                self.moves.shifts.insert((shard, to));
+            }
+        }
+    }
+
+    /// Takes out of `streams` the shifts and the clients' moves for which there is no longer room. Other moves may have taken it since they were asked for.
     pub(super) fn give_up_moves_without_room(&mut self, cx: &Context, streams: &mut Vec<(ShardId, TaskId)>) {
-        if streams.is_empty() || self.moves.waiting.is_empty() {
+        if streams.is_empty() || self.moves.waiting.is_empty() && self.moves.shifts.is_empty() {
             return;
         }
-        let asked: BTreeSet<_> = self.moves.waiting.iter().flat_map(|waiting| &waiting.shards).collect();
+        let asked: BTreeSet<_> =
+            self.moves.waiting.iter().flat_map(|waiting| &waiting.shards).chain(&self.moves.shifts).collect();
         let free = |task: Task| (task.id, task.spec.memory_bytes.saturating_sub(task.used_bytes));
         let mut room: BTreeMap<_, _> =
             cx.leaving_room(cx.whole_cluster(), self.id, 0).tasks.into_iter().map(free).collect();
@@ -134,6 +148,7 @@ impl Shards {
             let room = room.entry(*task).or_default();
             if bytes > *room && asked.contains(stream) {
                 self.moves.destinations.remove(shard);
+                self.moves.standbys.extract_if(*shard..=*shard, |_, to| to == task).for_each(drop);
                 refused.insert(*stream);
                 return false;
             }
@@ -164,6 +179,8 @@ impl Shards {
             };
             entry.is_some_and(is_due) && cx.can_host(*task) && !self.moves.destinations.contains_key(shard)
         });
+        let Moves { destinations, standbys, shifts, .. } = &mut self.moves;
+        shifts.retain(|(shard, to)| destinations.get(shard).or(standbys.get(shard)) == Some(to));
     }
 
     /// The moves whose work has been undone since the last call, and when that work began.

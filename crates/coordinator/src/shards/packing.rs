@@ -10,7 +10,11 @@ use stepwise_program::{Homes, TaskId};
 use stepwise_protocol::{VariableId, WorkspaceId};
 use stepwise_tensor::DType;
 
+/// For some tasks that shards were on, the task that takes them all.
+pub(super) type Successors = BTreeMap<TaskId, TaskId>;
+
 /// A variable of which some shards need a home.
+#[derive(Clone)]
 pub(super) struct Homeless<'a> {
     pub id: (WorkspaceId, VariableId),
     pub declaration: &'a Declaration,
@@ -22,7 +26,7 @@ pub(super) struct Homeless<'a> {
 
 impl Homeless<'_> {
     /// The former home and the size of each shard that needs a new home.
-    fn shards(&self) -> impl Iterator<Item = (TaskId, u64)> {
+    pub fn shards(&self) -> impl Iterator<Item = (TaskId, u64)> {
         let shards = (0..).zip(self.homes).filter(|&(shard, _)| self.kept[shard as usize].is_none());
         shards.map(|(shard, &home)| (home, self.declaration.shard_bytes(shard)))
     }
@@ -47,12 +51,25 @@ pub(super) fn pack(homeless: &[Homeless], cluster: &mut Cluster) -> Result<Vec<H
         if !has_room_in_all(homeless, cluster) {
             return Err(error);
         }
-        let mut by_size = in_order;
-        by_size.sort_by_cached_key(|&at| Reverse(homeless[at].shards().map(|(_, bytes)| bytes).max()));
-        let successors = choose_successors(homeless, cluster.clone());
-        place_in_turn(homeless, &by_size, Some(&successors), cluster)
-            .or_else(|_| place_in_turn(homeless, &by_size, None, cluster))
+        let successors = choose_successors(homeless, &[], cluster.clone());
+        pack_beside(homeless, &successors, cluster)
+            .or_else(|_| place_in_turn(homeless, &by_size(homeless), None, cluster))
     })
+}
+
+/// Like [`pack`], but each shard goes to the successor of its former task if it can.
+pub(super) fn pack_beside(
+    homeless: &[Homeless],
+    successors: &Successors,
+    cluster: &mut Cluster,
+) -> Result<Vec<Homes>, GraphError> {
+    place_in_turn(homeless, &by_size(homeless), Some(successors), cluster)
+}
+
+fn by_size(homeless: &[Homeless]) -> Vec<usize> {
+    let mut order: Vec<_> = (0..homeless.len()).collect();
+    order.sort_by_cached_key(|&at| Reverse(homeless[at].shards().map(|(_, bytes)| bytes).max()));
+    order
 }
 
 fn has_room_in_all(homeless: &[Homeless], cluster: &Cluster) -> bool {
@@ -66,7 +83,7 @@ fn has_room_in_all(homeless: &[Homeless], cluster: &Cluster) -> bool {
 fn place_in_turn(
     homeless: &[Homeless],
     order: &[usize],
-    successors: Option<&BTreeMap<TaskId, TaskId>>,
+    successors: Option<&Successors>,
     cluster: &mut Cluster,
 ) -> Result<Vec<Homes>, GraphError> {
     let (mut trial, mut placed) = (cluster.clone(), vec![Homes::new(); homeless.len()]);
@@ -87,8 +104,13 @@ fn place_in_turn(
     Ok(placed)
 }
 
-/// For each former task, one that has room for all that it held. The fullest choose first, and each takes the emptiest.
-fn choose_successors(homeless: &[Homeless], mut cluster: Cluster) -> BTreeMap<TaskId, TaskId> {
+/// For each former task, one that has room for all that it held. The `preferred` pairs are tried first. Of the other former tasks
+/// the fullest choose first, and each takes the emptiest.
+pub(super) fn choose_successors(
+    homeless: &[Homeless],
+    preferred: &[(TaskId, TaskId)],
+    mut cluster: Cluster,
+) -> Successors {
     // It is higher for a constraint that allows fewer tasks.
     let strictness = |variable: &Variable| {
         let Constraint { tasks, kind, .. } = &variable.constraint;
@@ -103,14 +125,28 @@ fn choose_successors(homeless: &[Homeless], mut cluster: Cluster) -> BTreeMap<Ta
             *strictest = std::cmp::max_by_key(variable, *strictest, |it| strictness(it));
         }
     }
-    let mut held = Vec::from_iter(held);
-    held.sort_by_key(|&(_, (bytes, strictest))| Reverse((strictness(strictest), bytes)));
-    let choose = |(former, (bytes, strictest)): (TaskId, (u64, &Variable))| {
-        let (dtype, shape, cuts) = (DType::Bool, vec![1, bytes as usize], Default::default());
-        let all_as_one = Variable { dtype, shape, shards: 1, cuts, ..strictest.clone() };
-        let successor = place_shards(&all_as_one, &[None], None, &cluster).ok()?[0];
-        cluster.tasks.iter_mut().find(|task| task.id == successor)?.used_bytes += bytes;
+    let mut formers = Vec::from_iter(held.keys().copied());
+    formers.sort_by_key(|former| Reverse((strictness(held[former].1), held[former].0)));
+    let tries = preferred.iter().map(|&(former, task)| (former, Some(task)));
+    let choose = |(former, wanted): (TaskId, Option<TaskId>)| {
+        let &(bytes, strictest) = held.get(&former)?;
+        let successor = task_for(strictest, bytes, wanted, &cluster)?;
+        let is_wanted = wanted.is_none_or(|wanted| wanted == successor);
+        cluster.tasks.iter_mut().find(|task| is_wanted && task.id == successor)?.used_bytes += bytes;
+        held.remove(&former);
         Some((former, successor))
     };
-    held.into_iter().filter_map(choose).collect()
+    tries.chain(formers.into_iter().map(|former| (former, None))).filter_map(choose).collect()
+}
+
+/// A task that a variable's constraint allows and that has room for so many bytes: the `wanted` one, or else the emptiest.
+pub(super) fn task_for(
+    variable: &Variable,
+    bytes: u64,
+    wanted: Option<TaskId>,
+    cluster: &Cluster,
+) -> Option<TaskId> {
+    let (dtype, shape, cuts) = (DType::Bool, vec![1, bytes as usize], Default::default());
+    let all_as_one = Variable { dtype, shape, shards: 1, cuts, ..variable.clone() };
+    Some(place_shards(&all_as_one, &[None], Some(wanted.as_slice()), cluster).ok()?[0])
 }

@@ -7,14 +7,16 @@ use stepwise_ledger::catalog::{Declaration, SavedState, SavedVariable};
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::saving::{Repair, Saving};
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
+use stepwise_planner::Cluster;
 use stepwise_program::{Homes, TaskId};
 use stepwise_protocol::client::Error;
 use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
 
 use super::Shards;
 use super::divisions::for_each_copy;
+use super::former_layout::{FormerLayout, Shift};
 use super::loads::is_in_store;
-use super::packing::{Homeless, pack};
+use super::packing::{Homeless, pack, pack_beside};
 use super::returning::Placement;
 use crate::cluster::hosts::{await_parameter_tasks, is_pinned};
 use crate::cluster::members::Outage;
@@ -38,6 +40,8 @@ pub struct Rehoming {
     pub displaced: Vec<VariableId>,
     /// If one of them has been written since it was loaded, the reason for the rollback that must come first.
     pub loss: Option<String>,
+    /// The live copies that are to make room for other workspaces.
+    pub shifts: Vec<Shift>,
 }
 
 /// Looks for new homes on behalf of all workspaces together, since they share the tasks' room.
@@ -45,22 +49,31 @@ pub struct Rehoming {
 pub struct HomeFinder {
     /// When the homes were next checked for tasks that are not coming back.
     due_at: Duration,
+    /// When copies were last seen on their way, while some had to make room.
+    shifted_at: Duration,
 }
 
 impl HomeFinder {
     /// Gives up on tasks that have been away too long, if there is room for their shards elsewhere.
     /// `is_proven` says whether the store has been shown in this term to hold what a workspace would be loaded from.
-    pub fn find_new_homes(
+    /// Room is kept for the `recovering` workspaces, which are not in the ledger yet.
+    pub fn find_new_homes<'a>(
         &mut self,
         cx: &mut Context,
+        recovering: impl Iterator<Item = &'a Metadata>,
         is_proven: impl Fn(WorkspaceId) -> bool,
         is_saving: impl Fn(WorkspaceId) -> bool,
     ) -> BTreeMap<WorkspaceId, Rehoming> {
         if cx.now < self.due_at || cx.quiet() < QUIET || !cx.members.assembled {
             return BTreeMap::new();
         }
-        let homeless = find_homeless(cx, &is_proven);
-        let work = homeless.iter().map(|it| it.kept.len() + cx.ledger.machines.len()).sum::<usize>();
+        cx.members.kept_room.clear();
+        let (homeless, expected) = (find_homeless(cx, &is_proven), find_expected(recovering));
+        let work = homeless
+            .iter()
+            .chain(&expected)
+            .map(|it| it.kept.len() + cx.ledger.machines.len())
+            .sum::<usize>();
         self.due_at = cx.now + WATCH_EVERY * (1 + work / WORK_A_WATCH) as u32;
         let wanted = homeless.len();
         let may_displace = |workspace, id| {
@@ -69,10 +82,21 @@ impl HomeFinder {
                 is_proven(workspace) && !is_flawed(saving, metadata) && saving.damaged().is_empty();
             !is_saving(workspace) && (is_store_sound || !is_in_store(metadata, id))
         };
-        let Placement { placed, displaced } =
-            if wanted == 0 { Placement::default() } else { place(cx, homeless, may_displace) };
+        let is_idle = wanted + expected.len() == 0;
+        let Placement { mut placed, displaced, shifts } =
+            if is_idle { Placement::default() } else { self.place(cx, homeless, expected, may_displace) };
+        let mut kept_room = BTreeMap::new();
+        for (expected, homes) in placed.extract_if(.., |(it, _)| !cx.ledger.workspaces.contains_key(&it.id.0))
+        {
+            for ((_, bytes), home) in expected.shards().zip(homes) {
+                *kept_room.entry(home).or_default() += bytes;
+            }
+        }
         let lacks_room = placed.len() < wanted || !displaced.is_empty();
         let mut rehomings = BTreeMap::<_, Rehoming>::new();
+        for (workspace, shift) in shifts {
+            rehomings.entry(workspace).or_default().shifts.push(shift);
+        }
         for (workspace, id) in displaced {
             rehomings.entry(workspace).or_default().displaced.push(id);
         }
@@ -86,8 +110,46 @@ impl HomeFinder {
                     Some(format!("{task} has gone, and with it shard {shard} of '{}'", entry.name()));
             }
         }
-        cx.members.lacks_room = lacks_room;
+        (cx.members.lacks_room, cx.members.kept_room) = (lacks_room, kept_room);
         rehomings
+    }
+
+    /// Rule: a workspace's shards are placed all together or not at all. Some of them could otherwise take the room that the
+    /// rest need, and a task that joined later would not help. Variables whose drops were undone get only what is left.
+    fn place<'a>(
+        &mut self,
+        cx: &Context,
+        homeless: Vec<Homeless<'a>>,
+        expected: Vec<Homeless<'a>>,
+        may_displace: impl Fn(WorkspaceId, VariableId) -> bool,
+    ) -> Placement<'a> {
+        let mut cluster = cx.cluster();
+        let (mut returning, mut others): (Vec<_>, Vec<_>) =
+            homeless.into_iter().partition(|it| cx.metadata(it.id.0).catalog[&it.id.1].is_returning());
+        others.extend(expected);
+        [&mut returning, &mut others].into_iter().for_each(|all| all.retain(|it| it.is_allowed_in(&cluster)));
+        let unsettled: BTreeSet<_> = others.iter().map(|it| it.id.0).collect();
+        let mut placement = Placement::default();
+        placement.placed = match pack(&others, &mut cluster) {
+            Ok(homes) => others.into_iter().zip(homes).collect(),
+            Err(_) => {
+                let layout = FormerLayout::find(cx, &others, &cluster);
+                placement.shifts = layout.shifts(cx, &mut cluster);
+                if layout.has_strays() && !cx.incoming.is_empty() {
+                    self.shifted_at = cx.now;
+                }
+                if cx.quiet() < LEAST_GRACE {
+                    return placement;
+                }
+                let is_shifting = layout.has_strays() && cx.now - self.shifted_at < LEAST_GRACE;
+                place_each(others, &layout, is_shifting, &mut cluster)
+            }
+        };
+        for (workspace, group) in by_workspace(returning) {
+            let may_displace = |id| !unsettled.contains(&workspace) && may_displace(workspace, id);
+            placement.add_returning(cx, workspace, group, &mut cluster, may_displace);
+        }
+        placement
     }
 }
 
@@ -198,37 +260,52 @@ fn find_homeless(cx: &Context, is_proven: impl Fn(WorkspaceId) -> bool) -> Vec<H
     homeless
 }
 
-/// Gives the variables for which there is room, with their homes.
-///
-/// Rule: a workspace's shards are placed all together or not at all. Some of them could otherwise take the room that the
-/// rest need, and a task that joined later would not help. Variables whose drops were undone get only what is left.
-fn place<'a>(
-    cx: &Context,
-    mut homeless: Vec<Homeless<'a>>,
-    may_displace: impl Fn(WorkspaceId, VariableId) -> bool,
-) -> Placement<'a> {
-    let mut cluster = cx.cluster();
-    homeless.retain(|it| it.is_allowed_in(&cluster));
-    let (returning, others): (Vec<_>, Vec<_>) =
-        homeless.into_iter().partition(|it| cx.metadata(it.id.0).catalog[&it.id.1].is_returning());
-    let unsettled: BTreeSet<_> = others.iter().map(|it| it.id.0).collect();
-    let mut placed = Vec::new();
-    match pack(&others, &mut cluster) {
-        Ok(homes) => placed.extend(others.into_iter().zip(homes)),
-        Err(_) if cx.quiet() < LEAST_GRACE => return Placement::default(),
-        Err(_) => {
-            for group in by_workspace(others).into_values() {
-                let homes = pack(&group, &mut cluster).unwrap_or_default();
-                placed.extend(group.into_iter().zip(homes));
-            }
+/// The variables of the workspaces that are being recovered, under ids that no workspace has.
+fn find_expected<'a>(recovering: impl Iterator<Item = &'a Metadata>) -> Vec<Homeless<'a>> {
+    let mut expected = Vec::new();
+    for (workspace, metadata) in (0..=u32::MAX).rev().map(WorkspaceId).zip(recovering) {
+        for (&id, entry) in metadata.catalog.iter().filter(|(_, entry)| !entry.is_returning()) {
+            let (declaration, homes) = (&*entry.declaration, &entry.homes);
+            expected.push(Homeless {
+                id: (workspace, id),
+                declaration,
+                homes,
+                kept: vec![None; homes.len()],
+            });
         }
     }
-    let mut placement = Placement { placed, displaced: Vec::new() };
-    for (workspace, group) in by_workspace(returning) {
-        let may_displace = |id| !unsettled.contains(&workspace) && may_displace(workspace, id);
-        placement.add_returning(cx, workspace, group, &mut cluster, may_displace);
+    expected
+}
+
+/// Places the workspaces that fit. Those that can be just as they were come first, and no other while copies make room.
+fn place_each<'a>(
+    homeless: Vec<Homeless<'a>>,
+    layout: &FormerLayout,
+    is_shifting: bool,
+    cluster: &mut Cluster,
+) -> Vec<(Homeless<'a>, Homes)> {
+    let (successors, mut placed, mut others) = (&layout.successors, Vec::new(), Vec::new());
+    let is_as_before = |(it, homes): (&Homeless, &Homes)| {
+        it.homes.iter().zip(homes).all(|(former, home)| successors.get(former) == Some(home))
+    };
+    for group in by_workspace(homeless).into_values() {
+        let mut trial = cluster.clone();
+        match pack_beside(&group, successors, &mut trial) {
+            Ok(homes) if group.iter().zip(&homes).all(is_as_before) => {
+                *cluster = trial;
+                placed.extend(group.into_iter().zip(homes));
+            }
+            _ => others.push(group),
+        }
     }
-    placement
+    for group in others.into_iter().filter(|_| !is_shifting) {
+        let has_successor =
+            group.iter().flat_map(|it| it.homes).any(|former| successors.contains_key(former));
+        let beside = has_successor.then(|| pack_beside(&group, successors, cluster).ok()).flatten();
+        let homes = beside.or_else(|| pack(&group, cluster).ok()).unwrap_or_default();
+        placed.extend(group.into_iter().zip(homes));
+    }
+    placed
 }
 
 fn by_workspace(homeless: Vec<Homeless>) -> BTreeMap<WorkspaceId, Vec<Homeless>> {

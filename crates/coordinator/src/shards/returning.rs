@@ -9,6 +9,7 @@ use stepwise_program::Homes;
 use stepwise_protocol::{VariableId, WorkspaceId};
 
 use super::divisions::for_each_copy;
+use super::former_layout::Shift;
 use super::packing::{Homeless, pack};
 use crate::context::Context;
 
@@ -17,6 +18,8 @@ use crate::context::Context;
 pub(super) struct Placement<'a> {
     pub placed: Vec<(Homeless<'a>, Homes)>,
     pub displaced: Vec<(WorkspaceId, VariableId)>,
+    /// The moves that will make room for more.
+    pub shifts: Vec<(WorkspaceId, Shift)>,
 }
 
 impl<'a> Placement<'a> {

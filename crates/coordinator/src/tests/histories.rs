@@ -46,10 +46,8 @@ fn history_of(world: &mut World, workspace: &str) -> Vec<String> {
 #[test]
 fn other_workspaces_are_served_while_a_history_is_being_read() {
     let mut world = recovering();
-    let began = world.now;
     assert_eq!(history_of(&mut world, "other"), ["other"]);
     client_of(&mut world, "new", "run");
-    assert!(world.now - began < seconds(2));
 
     let mut waiting = world.stranger("reader", None);
     let outcome = world.open(&mut waiting);

@@ -7,11 +7,12 @@ use stepwise_graph::Variable;
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::{Change, Edit};
 use stepwise_program::{MachineId, TaskId};
-use stepwise_protocol::Rows;
 use stepwise_protocol::client::{Allowance, Checkpoint, Error, Reply, Request, Subject, UNNAMED_RUN};
 use stepwise_protocol::control::Chore;
+use stepwise_protocol::{Rows, VariableId};
 
 use super::backups::lose_log_and_agents;
+use super::histories::{hold_history, release_history};
 use super::sharing::adding_to;
 use super::world::{Client, World, seconds};
 
@@ -199,7 +200,6 @@ fn a_variable_that_a_fault_brings_back_waits_for_its_quota() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: late_task_leaves_a_workspace_without_room")]
 fn workspaces_that_shared_tasks_all_find_room_however_late_one_task_is() {
     let mut world = World::new();
     for (workspace, units, machine) in [("p", 3, 1), ("q", 4, 0), ("r", 3, 1), ("s", 2, 0)] {
@@ -209,7 +209,76 @@ fn workspaces_that_shared_tasks_all_find_room_however_late_one_task_is() {
     recover(&mut world);
     world.join(1);
     world.pass(seconds(60));
-    assert_eq!(units_held(&world), [6, 6], "known issue: late_task_leaves_a_workspace_without_room");
+    assert_eq!(units_held(&world), [6, 6]);
+}
+
+/// Fills two to four tasks with workspaces that may span them, loses the log, and lets the tasks join ten seconds apart. Says whether all
+/// found room.
+fn is_recovered_onto_late_tasks(seed: u64) -> bool {
+    let mut state = seed;
+    let mut below = |bound: u64| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (state >> 33) % bound
+    };
+    let (mut world, machines) = (World::new(), &[0, 1, 3, 4][..2 + below(3) as usize]);
+    for &machine in &machines[2..] {
+        world.agents.push(Default::default());
+        world.join(machine as usize);
+    }
+    let mut workspaces = BTreeMap::<_, Vec<_>>::new();
+    for machine in machines {
+        let mut left = 6;
+        while left > 0 {
+            let (units, variables) = (1 + below(left), workspaces.entry(below(8)).or_default());
+            variables.push((
+                ["a", "b", "c", "d", "e", "f", "g", "h"][variables.len()],
+                units,
+                std::slice::from_ref(machine),
+            ));
+            left -= units;
+        }
+    }
+    workspaces.iter().for_each(|(name, variables)| _ = save_with(&mut world, &name.to_string(), variables));
+    (3..world.agents.len()).for_each(|machine| world.reboot(machine));
+    machines[1..].iter().for_each(|&machine| world.agents[machine as usize].connection = None);
+    recover(&mut world);
+    for &machine in &machines[1..] {
+        world.join(machine as usize);
+        world.pass(seconds(1));
+        if below(2) == 0 {
+            world.elect();
+        }
+        for _ in 0..if machine == machines.last().copied().unwrap() { 30 } else { 10 } {
+            world.pass(seconds(1));
+            assert!(units_held(&world).first().is_none_or(|&most| most <= 6), "{seed}");
+        }
+    }
+    units_held(&world) == vec![6; machines.len()]
+}
+
+/// In the last three, shards wait for each other's room in a circle.
+#[test]
+fn so_do_any_that_filled_their_tasks() {
+    let failed: Vec<_> =
+        (0..40).chain([509, 998, 999]).filter(|&seed| !is_recovered_onto_late_tasks(seed)).collect();
+    assert_eq!(failed, [0; 0]);
+}
+
+#[test]
+fn room_is_kept_for_a_workspace_whose_history_is_being_read() {
+    let mut world = World::new();
+    run_a_step(&mut world);
+    save_with(&mut world, "w", &[("a", 6, &[0])]);
+    save_with(&mut world, "small", &[("a", 2, &[1, 1]), ("b", 2, &[1])]);
+    hold_history(&mut world);
+    recover(&mut world);
+    assert_eq!(units_held(&world), [4]);
+    let room =
+        world.coordinator.cx.cluster().tasks.into_iter().take(2).map(|task| 6 - task.used_bytes / UNIT_BYTES);
+    assert_eq!(room.sum::<u64>(), 2);
+    release_history(&mut world);
+    read(&mut world, "w", "a").unwrap();
+    assert_eq!(units_held(&world), [6, 4]);
 }
 
 #[test]
@@ -281,4 +350,30 @@ fn later_variables_that_no_checkpoint_has_make_way_for_one_that_a_fault_brings_b
             later.iter().for_each(|(name, ..)| _ = read(&mut world, "w", name).unwrap());
         }
     }
+}
+
+#[test]
+fn standbys_make_room_too() {
+    let mut world = World::new();
+    for machine in [3, 4] {
+        world.agents.push(Default::default());
+        world.join(machine);
+    }
+    save_with(&mut world, "large", &[("a", 5, &[0]), ("b", 5, &[1]), ("c", 5, &[3])]);
+    save_with(&mut world, "small", &[("a", 1, &[0]), ("b", 1, &[1]), ("c", 1, &[3])]);
+    let id = world.ledger.workspace_named("small").unwrap();
+    (0..3).for_each(|variable| world.ledger.change(&Change::In(id, Edit::Copies(VariableId(variable), 2))));
+    world.elect();
+    world.pass(seconds(10));
+    [3, 4].into_iter().for_each(|machine| world.reboot(machine));
+    world.agents[4].connection = None;
+    world.agents[3].connection = None;
+    recover(&mut world);
+    world.join(3);
+    world.pass(seconds(10));
+    world.join(4);
+    world.pass(seconds(30));
+    assert_eq!(units_held(&world).iter().sum::<u64>(), 18);
+    assert!(world.ledger.copies().all(|shard| shard.holders.len() == shard.wanted as usize));
+    assert!(world.coordinator.cx.shard_bytes().values().all(|&bytes| bytes <= 6 * UNIT_BYTES));
 }

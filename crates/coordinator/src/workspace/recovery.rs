@@ -98,7 +98,12 @@ impl Workspace {
     }
 
     /// Gives new homes to the shards whose holders have all been away for too long.
-    pub(super) fn rehome_shards(&mut self, cx: &mut Context, Rehoming { homes, displaced, loss }: Rehoming) {
+    pub(super) fn rehome_shards(
+        &mut self,
+        cx: &mut Context,
+        Rehoming { homes, displaced, loss, shifts }: Rehoming,
+    ) {
+        self.shards.shift(shifts);
         if !displaced.is_empty() {
             for variable in displaced {
                 let homes = suspended(&cx.metadata(self.id).catalog[&variable].homes);
