@@ -16,7 +16,8 @@ from waiting import eventually
 
 import stepwise as sw
 from harness import folders
-from harness.seaweed import Seaweed
+from harness.seaweed import BUCKET, Seaweed
+from stepwise._local import executable
 
 
 @pytest.fixture(scope="module")
@@ -187,6 +188,19 @@ def test_the_first_step_after_a_save_needs_the_store(tmp_path):
             step.run()
         (tmp_path / "away").rename(tmp_path / "store")
         assert step.run()["count"] == 2
+
+
+def test_a_workspace_in_s3_whose_manifest_is_missing_is_shown(seaweed):
+    store = seaweed.url("orphan")
+    with sw.local(2, 2, store=store) as cluster, cluster.session("night") as session:
+        Trainer(session).run(0, 1)
+        session.save()
+    seaweed.shell(f"fs.rm -r /buckets/{BUCKET}/orphan/manifests")
+    with sw.local(2, 2, store=store) as cluster:
+        status = [executable(), "status", "--connect", cluster.address]
+        eventually(
+            lambda: b"no manifest in 'manifests/night-" in subprocess.run(status, capture_output=True).stdout
+        )
 
 
 def test_a_frozen_s3_server_fails_only_the_save(seaweed):

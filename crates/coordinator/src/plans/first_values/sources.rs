@@ -6,17 +6,21 @@ use stepwise_ledger::catalog::SavedVariable;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::Error;
 
+use crate::context::Context;
+
 /// How many names an error lists.
 const NAMES_SHOWN: usize = 12;
 
 /// Checks that one of `users` may read the checkpoint that a variable starts from, if it starts from one, and that it fits.
-pub(super) fn check_source(
-    ledger: &Ledger,
-    variable: &Variable,
-    users: &[Option<String>],
-) -> Result<(), Error> {
+pub(super) fn check_source(cx: &Context, variable: &Variable, users: &[Option<String>]) -> Result<(), Error> {
     let Some(ImportSource::Checkpoint { workspace, owner, .. }) = source_of(variable) else { return Ok(()) };
+    let ledger = &cx.ledger;
     ledger.check_recovered(workspace).map_err(Error::Unavailable)?;
+    if !cx.fence.is_checked() && ledger.workspace_named(workspace).is_none() {
+        let why =
+            format!("the new leader has yet to look for the workspace '{workspace}' in the checkpoint store");
+        return Err(Error::Unavailable(why));
+    }
     // Rule: access is checked first, since the other errors tell of what the workspace holds.
     if let Some(id) = ledger.workspace_named(workspace) {
         check_access(&ledger.workspaces[&id].metadata, owner.as_deref(), users).map_err(|why| {
