@@ -639,3 +639,16 @@ fn a_save_waits_for_six_rounds_of_requests_after_its_parts() {
     }
     assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
 }
+
+#[test]
+#[should_panic(expected = "known issue: small_saves_crawl_on_a_slow_store")]
+fn a_save_does_not_wait_for_one_read_that_straggles() {
+    let (mut world, mut client) = busy();
+    world.pass(seconds(2));
+    world.holds_call = |call| matches!(call, crate::StoreCall::Get(path) if path.starts_with("fences/"));
+    let call = world.send(&mut client, Request::Save);
+    assert_eq!(world.held_calls.len(), 1);
+    world.holds_call = |_| false;
+    let outcome = world.wait(&client, call);
+    assert!(matches!(outcome, Ok(Reply::Saved(_))), "known issue: small_saves_crawl_on_a_slow_store");
+}
