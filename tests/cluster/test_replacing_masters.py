@@ -28,11 +28,16 @@ class Newcomer:
     def __init__(self, cluster: sw.LocalCluster, port: int, data: Path) -> None:
         self.address = f"127.0.0.2:{port}"
         self._flags = [f"--listen={self.address}", f"--store={cluster.store}", f"--data={data}"]
+        self._log = data.with_suffix(".log")
         self._process: subprocess.Popen | None = None
 
     def start(self, *flags: str) -> None:
         self.stop()
-        self._process = subprocess.Popen([executable(), "master", *self._flags, *flags])
+        with self._log.open("a") as log:
+            self._process = subprocess.Popen([executable(), "master", *self._flags, *flags], stderr=log)
+
+    def log(self) -> str:
+        return self._log.read_text()
 
     def stop(self) -> None:
         if self._process:
@@ -156,3 +161,38 @@ def test_a_master_is_ready_only_while_it_votes(newcomer_to) -> None:
         assert "stepwise_is_voter 0" in new.get("/metrics")[1]
         run_command("masters", f"--connect={cluster.address}", "add", new.address)
         eventually(lambda: new.get("/readyz")[0] == 200 and "stepwise_is_voter 1" in new.get("/metrics")[1])
+
+
+@pytest.mark.parametrize("silent", ["leader", "store"])
+def test_a_master_with_no_peers_takes_no_store_from_a_silent_cluster_unless_told_to(
+    newcomer_to, silent: str
+) -> None:
+    with sw.local(1, 1) as cluster:
+        counter, old, new = Counter(cluster.session()), cluster.leader(), newcomer_to(cluster)
+        counter.run(5)
+        counter.session.save()
+        fences, aside = Path(cluster.store) / "fences", Path(cluster.store) / "aside"
+        claimed = set(os.listdir(fences))
+        os.kill(old.pid, signal.SIGSTOP)
+        if silent == "store":
+            fences.rename(aside)
+            fences.touch()
+        try:
+            new.start()
+            if silent == "store":
+                eventually(lambda: "cannot tell whether" in new.log() or new.get("/healthz")[0])
+                fences.unlink()
+                aside.rename(fences)
+            eventually(lambda: "waits to be added" in new.log() or set(os.listdir(fences)) != claimed)
+            assert set(os.listdir(fences)) == claimed
+        finally:
+            os.kill(old.pid, signal.SIGCONT)
+        eventually(lambda: "stepwise_has_leader 1" in new.get("/metrics")[1])
+        assert "stepwise_is_leader 0" in new.get("/metrics")[1]
+        counter.run(5)
+        counter.session.save()
+
+        kill(cluster, old.name)
+        claimed = set(os.listdir(fences))
+        new.start(f"--peers={new.address}")
+        eventually(lambda: set(os.listdir(fences)) != claimed)

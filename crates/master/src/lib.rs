@@ -125,7 +125,7 @@ async fn open(config: MasterConfig, listener: &mut Listener) -> Result<Arc<Maste
     let node = Node::open(member).await?;
     if peers.is_empty()
         && node.is_new()
-        && let Some(running) = predecessor::find(&store, &address, &security).await
+        && let Some(running) = predecessor::find(&store, &address).await
     {
         node.set_peers(vec![running]);
     }

@@ -3,39 +3,45 @@
 //! A master that has no log and was given no peers would start a cluster of its own, and take the store from any other. But it is
 //! far more likely to be the replacement of a lone master, started with that one's configuration.
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
-use stepwise_checkpoint::Store;
-use stepwise_consensus::admin::Admin;
+use stepwise_checkpoint::{Store, StoreError};
 use stepwise_ledger::format::decode_fence;
 use stepwise_ledger::manifest::{FENCES, fence_path, fence_token};
-use stepwise_transport::Security;
-use tokio::time::timeout;
+use stepwise_protocol::StoreId;
 
-/// How long a new master with no peers waits for the store to say whether another cluster is using it.
-const STORE_PATIENCE: Duration = Duration::from_secs(10);
-/// How often a new master with no peers asks the store's last leader whether it still runs. Each try takes up to a second.
-const TRIES: u32 = 5;
+/// How soon a new master with no peers asks again, if the store has failed to say whether another cluster is using it.
+const STORE_RETRY: Duration = Duration::from_secs(2);
 
-/// The address of the last leader to claim the store, if that is not `own` and a master answers there.
-pub(crate) async fn find(store: &Store, own: &str, security: &Security) -> Option<String> {
-    let leader = timeout(STORE_PATIENCE, last_leader(store)).await.ok()?.filter(|leader| leader != own)?;
-    let admin = Admin { addresses: vec![leader.clone()], security: security.clone() };
-    for _ in 0..TRIES {
-        if admin.members().await.is_ok() {
-            tracing::warn!(
-                "the cluster at {leader} is using this store, so this master waits to be added to it. To take the store over \
-                 instead, start it with --peers {own}"
-            );
-            return Some(leader);
+/// The address of the last leader to claim the store, if that is not `own`.
+///
+/// Rule: silence is no sign that a cluster has stopped, whether it is the leader's or the store's. Only an operator can say so.
+pub(crate) async fn find(store: &Store, own: &str) -> Option<String> {
+    let leader = loop {
+        match last_leader(store).await {
+            Ok(leader) => break leader.filter(|leader| leader != own)?,
+            Err(error) => tracing::warn!(
+                %error,
+                "this master cannot tell whether another cluster is using its store, and waits for that. To take the store \
+                 regardless, start it with --peers {own}"
+            ),
         }
-    }
-    None
+        tokio::time::sleep(STORE_RETRY).await;
+    };
+    tracing::warn!(
+        "the cluster at {leader} was the last to use this store, so this master waits to be added to it. If that cluster is gone \
+         for good, or to take the store over from it, start this one with --peers {own}"
+    );
+    Some(leader)
 }
 
-async fn last_leader(store: &Store) -> Option<String> {
-    let fences = store.list(&format!("{}/", FENCES.trim_end_matches('/'))).await.ok()?;
-    let token = fences.iter().filter_map(|path| fence_token(path)).max()?;
-    let (leader, _) = decode_fence(token, &store.get(&fence_path(token)).await.ok()??).ok()?;
-    Some(leader)
+async fn last_leader(store: &Store) -> Result<Option<String>, StoreError> {
+    // A folder that has never been used is made by this, and cannot be listed until then.
+    store.identify(StoreId(RandomState::new().hash_one(store.location()))).await?;
+    let Some(token) = store.list(FENCES).await?.iter().filter_map(|path| fence_token(path)).max() else {
+        return Ok(None);
+    };
+    let fence = store.get(&fence_path(token)).await?;
+    Ok(fence.and_then(|bytes| decode_fence(token, &bytes).ok()).map(|(leader, _)| leader))
 }

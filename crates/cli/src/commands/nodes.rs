@@ -96,7 +96,7 @@ pub struct Master {
     /// Where clients, agents and other masters connect
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
     listen: String,
-    /// Every master's address, this one's included [default: it is the only one, unless it is new and a running cluster has its store]
+    /// Every master's address, this one's included [default: it is the only one, unless it is new and its store was last used from another address]
     #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
     peers: Vec<String>,
     /// A launcher's word that the masters of its earlier launches are stopped, so that these peers take their place
