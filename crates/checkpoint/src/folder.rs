@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
+use crate::bin::Bin;
 use crate::direct;
 use crate::store::{Created, Fetched, Mode, buffer};
 use crate::stride::Disk;
@@ -147,11 +148,22 @@ impl Folder {
         self.require_root().map(|()| names)
     }
 
-    /// Durable, so that a manifest cannot come back after its parts are gone.
-    pub fn delete(&self, name: &str) -> io::Result<()> {
+    /// Gives a bin that only a store with this file has, or none if this store lacks it.
+    pub fn open_bin(&self, required: &str) -> io::Result<Option<Bin>> {
+        self.require_root()?;
+        // The bin comes first, so that a backup which comes back after the look takes it away.
+        let bin = Bin::new(&self.root);
+        match self.root.join(required).try_exists() {
+            Ok(true) => Ok(Some(bin)),
+            outcome => bin.remove().and(outcome.map(|_| None)),
+        }
+    }
+
+    /// Durable, so that a manifest cannot come back after its parts are gone. Given a bin, it deletes nothing once that has gone.
+    pub fn delete(&self, name: &str, bin: Option<&Bin>) -> io::Result<()> {
         self.require_root()?;
         let path = self.root.join(name);
-        ignoring(fs::remove_file(&path), ErrorKind::NotFound)?;
+        ignoring(bin.map_or_else(|| fs::remove_file(&path), |bin| bin.discard(&path)), ErrorKind::NotFound)?;
         let gone = |folder| ignoring(fs::remove_dir(folder), ErrorKind::NotFound).is_ok();
         let kept = self.folders_above(&path).find(|&folder| !gone(folder)).unwrap_or(&self.root);
         ignoring(File::open(kept).and_then(|folder| folder.sync_all()), ErrorKind::NotFound)

@@ -4,6 +4,7 @@
 //! read by the tasks that hold the shards. *Records*, such as manifests, are opaque bytes that the leader
 //! creates only if absent. A write of either kind is durable once it returns, and never visible half done.
 
+mod bin;
 mod bucket;
 mod direct;
 mod error;

@@ -11,6 +11,7 @@ use stepwise_protocol::{Part, Piece, StoreId};
 use stepwise_tensor::{DType, Tensor};
 use url::Url;
 
+use crate::bin::Bin;
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::format::{
@@ -22,6 +23,8 @@ use crate::{Result, StoreError, identity};
 const MAX_RECORD_BYTES: u64 = 1 << 30;
 /// How many objects one call deletes from the store at a time.
 const DELETES_AT_ONCE: usize = 16;
+/// A bucket is asked again whether it has the manifest that a deletion relies on, after each so many objects.
+const DELETES_A_LOOK: usize = 256;
 /// For this long after a bucket has proved its identity, writes to it begin without asking again.
 const PROOF_LASTS: Duration = Duration::from_secs(5);
 
@@ -251,15 +254,62 @@ impl Store {
     /// Removes those of these parts and records that are there, in any order.
     pub async fn delete(&self, names: Vec<String>) -> Result<()> {
         self.prove_identity_before_writing().await?;
-        let deletions = stream::iter(names).map(|name| async move { self.delete_one(&name).await });
-        deletions.buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
+        self.delete_all(&names, None).await?;
         self.prove_identity().await
     }
 
-    async fn delete_one(&self, name: &str) -> Result<()> {
+    /// The same, unless the store lacks the `manifest` that has made them obsolete, and that the caller has just seen there. The store
+    /// may since have been put back from a backup, which needs them.
+    ///
+    /// A folder loses nothing that comes back with a backup, however late that is. A bucket can only be asked now and then.
+    /// False if the manifest was found missing.
+    pub async fn delete_obsolete(&self, names: Vec<String>, manifest: &str) -> Result<bool> {
+        self.prove_identity_before_writing().await?;
+        let was_there = match &self.backend {
+            Backend::Folder(folder) => self.delete_through_bin(folder, &names, manifest).await?,
+            Backend::Bucket(_) => self.delete_between_looks(&names, manifest).await?,
+        };
+        self.prove_identity().await.map(|()| was_there)
+    }
+
+    async fn delete_through_bin(
+        &self,
+        folder: &Arc<Folder>,
+        names: &[String],
+        manifest: &str,
+    ) -> Result<bool> {
+        let path = parse(manifest)?;
+        let bin = blocking(folder, move |folder| folder.open_bin(path.as_ref())).await;
+        let Some(bin) = bin.map_err(|error| self.unavailable(manifest, error))?.map(Arc::new) else {
+            return Ok(false);
+        };
+        let outcome = self.delete_all(names, Some(&bin)).await;
+        // A later deletion removes one that is left.
+        let _ = blocking(folder, move |_| bin.remove()).await;
+        outcome.map(|()| true)
+    }
+
+    async fn delete_between_looks(&self, names: &[String], manifest: &str) -> Result<bool> {
+        for (position, some) in names.chunks(DELETES_A_LOOK).enumerate() {
+            if position > 0 && !self.list(manifest).await?.iter().any(|name| name == manifest) {
+                return Ok(false);
+            }
+            self.delete_all(some, None).await?;
+        }
+        Ok(true)
+    }
+
+    async fn delete_all(&self, names: &[String], bin: Option<&Arc<Bin>>) -> Result<()> {
+        let deletions = stream::iter(0..names.len()).map(|at| self.delete_one(&names[at], bin.cloned()));
+        deletions.buffer_unordered(DELETES_AT_ONCE).try_collect().await
+    }
+
+    async fn delete_one(&self, name: &str, bin: Option<Arc<Bin>>) -> Result<()> {
         let path = parse(name)?;
         let outcome = match &self.backend {
-            Backend::Folder(folder) => blocking(folder, move |folder| folder.delete(path.as_ref())).await,
+            Backend::Folder(folder) => {
+                blocking(folder, move |folder| folder.delete(path.as_ref(), bin.as_deref())).await
+            }
             Backend::Bucket(bucket) => bucket.delete(&path).await,
         };
         outcome.map_err(|error| self.unavailable(name, error))

@@ -390,3 +390,17 @@ async fn a_peer_that_was_slow_to_take_a_write_has_a_little_longer_to_answer() {
     written.unwrap();
     assert!(failed.unwrap_err().to_string().contains("does not answer"));
 }
+
+#[tokio::test]
+async fn what_a_manifest_has_made_obsolete_goes_only_from_a_folder_that_has_it() {
+    let (root, store) = folder();
+    let part = store.write_part("parts/old", &small_piece()).await.unwrap();
+    let names = || vec![part.path.clone(), "parts/absent".into()];
+    assert!(!store.delete_obsolete(names(), "manifests/new").await.unwrap());
+    store.read_part(&part).await.unwrap();
+
+    assert_eq!(store.create("manifests/new", "").await.unwrap(), Created::New);
+    assert!(store.delete_obsolete(names(), "manifests/new").await.unwrap());
+    let left = fs::read_dir(root.path()).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(Vec::from_iter(left), ["manifests"]);
+}

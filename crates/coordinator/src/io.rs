@@ -94,7 +94,23 @@ pub enum StoreCall {
     /// Names the folders directly under this one, each with its `/`. Some may be empty.
     ListFolders(String),
     /// Removes objects. One that is absent is no error.
-    Delete(Vec<String>),
+    Delete(Deletion),
+}
+
+/// Objects that are no longer needed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Deletion {
+    /// Where they are.
+    pub paths: Vec<String>,
+    /// The manifest that has made them obsolete, if a store without it may need them. They are spared in such a store,
+    /// as far as it can tell: a folder can, but a bucket deletes on no such condition.
+    pub obsoleted_by: Option<String>,
+}
+
+impl From<Vec<String>> for Deletion {
+    fn from(paths: Vec<String>) -> Self {
+        Self { paths, obsoleted_by: None }
+    }
 }
 
 /// What a [`StoreCall`] gave.
@@ -116,6 +132,8 @@ pub enum StoreOutput {
     Listed(Vec<String>),
     /// They are gone.
     Deleted,
+    /// The store lacks the manifest that has made them obsolete, so not all have been deleted.
+    Spared,
 }
 
 impl StoreOutput {

@@ -44,7 +44,7 @@ mod workspace;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub use io::{ConnectionId, Effect, Input, StoreCall, StoreCallId, StoreOutput};
+pub use io::{ConnectionId, Deletion, Effect, Input, StoreCall, StoreCallId, StoreOutput};
 pub use planner::job::{PlanClaim, PlanJob, Planned};
 pub use settings::{Leadership, Settings};
 use stepwise_ledger::Ledger;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stepwise_checkpoint::{Created, Store, StoreError};
-use stepwise_coordinator::{StoreCall, StoreOutput};
+use stepwise_coordinator::{Deletion, StoreCall, StoreOutput};
 
 /// A last resort, for a store that keeps a call for one object barely alive. It gives up on a silent one sooner by itself.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -36,9 +36,16 @@ async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreErr
         }
         StoreCall::List(prefix) => StoreOutput::Listed(store.list(&prefix).await?),
         StoreCall::ListFolders(folder) => StoreOutput::Listed(store.list_folders(&folder).await?),
-        StoreCall::Delete(paths) => {
+        StoreCall::Delete(Deletion { paths, obsoleted_by: None }) => {
             store.delete(paths).await?;
             StoreOutput::Deleted
+        }
+        StoreCall::Delete(Deletion { paths, obsoleted_by: Some(manifest) }) => {
+            if store.delete_obsolete(paths, &manifest).await? {
+                StoreOutput::Deleted
+            } else {
+                StoreOutput::Spared
+            }
         }
     })
 }
@@ -81,7 +88,7 @@ mod tests {
 
         let listing = call_slowly(&store, StoreCall::List("parts".into())).await;
         assert!(matches!(&listing, Ok(StoreOutput::Listed(listed)) if *listed == names), "{listing:?}");
-        let deletion = call_slowly(&store, StoreCall::Delete(names[..40].to_vec())).await;
+        let deletion = call_slowly(&store, StoreCall::Delete(names[..40].to_vec().into())).await;
         assert!(matches!(deletion, Ok(StoreOutput::Deleted)), "{deletion:?}");
     }
 }

@@ -29,7 +29,7 @@ use super::recovery::record_fragments;
 use super::sweep::{Garbage, Sweeps};
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::{Deletion, StoreCall, StoreCallId, StoreOutput};
 
 /// How many of the store's oldest manifests are read for a checkpoint to fall back on. The later ones were written since it went back.
 const MANIFESTS_READ: usize = 8;
@@ -355,7 +355,8 @@ impl Inspector {
         if older.is_empty() {
             self.answer_saves(cx, metadata.serial, None);
         } else {
-            self.deletions.insert(cx.store(Some(self.id), StoreCall::Delete(older)), name.clone());
+            let deletion = Deletion { paths: older, obsoleted_by: Some(name.path()) };
+            self.deletions.insert(cx.store(Some(self.id), StoreCall::Delete(deletion)), name.clone());
         }
         garbage.into_iter().for_each(|garbage| self.sweeps.start(cx, self.id, garbage));
         let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);

@@ -171,6 +171,10 @@ impl Publisher {
         if let Some(setback) = self.inspector.on_answer(cx, call, answer) {
             self.follow_setback(cx, setback);
         }
+        // Either the store has gone back, or a later manifest has overtaken the deletion.
+        if matches!(answer, Ok(StoreOutput::Spared)) {
+            self.follow_setback(cx, Setback { needs_manifest: true, ..Setback::default() });
+        }
         let progress = match &mut self.writing {
             // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
             Some(Writing::History(awaited, ..)) if *awaited == call => {

@@ -13,7 +13,7 @@ use stepwise_protocol::coverage::count_work;
 
 use super::{Progress, StoreResult};
 use crate::context::Context;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::{Deletion, StoreCall, StoreCallId, StoreOutput};
 
 /// What may go from a folder, once a manifest counts and has been shown to be whole.
 ///
@@ -27,6 +27,8 @@ pub(super) struct Garbage {
     /// These paths stay, and so does all that is under these serial numbers.
     needed: FxHashSet<String>,
     being_written: BTreeSet<Serial>,
+    /// For [`Deletion::obsoleted_by`]. A drop that a backup undoes is made again, so a tombstone is never that.
+    obsoleted_by: Option<String>,
 }
 
 /// The sweeps of a workspace that exists.
@@ -47,7 +49,8 @@ pub(super) struct Sweep {
 impl Garbage {
     pub fn manifests_before(newest: &ManifestName) -> Self {
         let folder = manifest::manifests_of(&newest.stem);
-        Self { folder, before: Some(newest.serial), ..Self::default() }
+        let obsoleted_by = (!newest.is_tombstone).then(|| newest.path());
+        Self { folder, before: Some(newest.serial), obsoleted_by, ..Self::default() }
     }
 
     /// No other workspace ever has a dropped one's folder.
@@ -83,6 +86,7 @@ impl Garbage {
             before: Some(metadata.serial),
             needed,
             being_written,
+            obsoleted_by: None,
         }
     }
 
@@ -135,7 +139,8 @@ impl Sweep {
                 if paths.is_empty() {
                     return Progress::Done;
                 }
-                self.call = cx.store(None, StoreCall::Delete(paths));
+                let obsoleted_by = self.garbage.obsoleted_by.clone();
+                self.call = cx.store(None, StoreCall::Delete(Deletion { paths, obsoleted_by }));
                 Progress::Pending
             }
             Ok(_) => Progress::Done,
@@ -179,9 +184,9 @@ impl Sweeps {
             self.confirming.insert(call, (proven.path(), found));
         }
         if let Some((proven_then, found)) = found
-            && (paths.contains(&proven_then) || paths.contains(&proven.path()))
+            && let Some(manifest) = [proven.path(), proven_then].into_iter().find(|it| paths.contains(it))
         {
-            cx.store(Some(id), StoreCall::Delete(found));
+            cx.store(Some(id), StoreCall::Delete(Deletion { paths: found, obsoleted_by: Some(manifest) }));
         }
     }
 }

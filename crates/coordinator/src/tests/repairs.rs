@@ -397,6 +397,27 @@ fn a_first_value_that_is_lost_for_good_holds_up_no_repair_of_the_other_variables
 }
 
 #[test]
+fn no_deletion_from_a_folder_lands_in_a_backup_that_comes_back() {
+    for folder in [MANIFESTS, "/parts/"] {
+        let (mut world, mut client) = busy();
+        world.store_is_folder = true;
+        let (backup, needed) = (world.store.clone(), world.store.clone());
+        let is_next = move |call: &StoreCall| {
+            let StoreCall::Delete(deletion) = call else { return false };
+            deletion.paths.iter().any(|path| path.contains(folder) && needed.contains_key(path))
+        };
+        let has_gone_back = put_back_before(&mut world, backup, is_next);
+        save(&mut world, &mut client);
+        for key in (0..20).take_while(|_| !has_gone_back.get()) {
+            save_steps(&mut world, &mut client, &[&key.to_string()]);
+        }
+        assert!(has_gone_back.get());
+        assert_eq!(recovered_history(&mut world), ["a"], "{folder}");
+    }
+}
+
+/// The store is a bucket.
+#[test]
 #[should_panic(expected = "known issue: deletion_lands_in_a_backup")]
 fn a_deletion_that_is_on_its_way_spares_a_backup_that_comes_back() {
     let (mut world, mut client) = busy();

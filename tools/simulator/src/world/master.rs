@@ -178,9 +178,9 @@ impl Master {
                     Err(why) => Signal::Input(leader_term, Input::Stored(id, Err(why))),
                 })
             }
-            Effect::Store(id, StoreCall::Delete(paths)) => {
+            Effect::Store(id, StoreCall::Delete(deletion)) => {
                 let answer = move |outcome| Signal::Input(leader_term, Input::Stored(id, outcome));
-                env.delete_from_store(self.me, paths, &leading.listings, answer)
+                env.delete_from_store(self.me, deletion.paths, &leading.listings, answer)
             }
             Effect::Store(id, call) => env.call_store(self.me, call, move |outcome| {
                 Signal::Input(leader_term, Input::Stored(id, outcome))

@@ -97,7 +97,10 @@ impl World {
                 let folders: BTreeSet<_> = names.map(|(name, _)| format!("{folder}{name}/")).collect();
                 StoreOutput::Listed(folders.into_iter().collect())
             }
-            StoreCall::Delete(paths) => {
+            StoreCall::Delete(crate::Deletion { paths, obsoleted_by }) => {
+                if self.store_is_folder && obsoleted_by.is_some_and(|it| !self.store.contains_key(&it)) {
+                    return StoreOutput::Spared;
+                }
                 self.store.retain(|path, _| !paths.contains(path));
                 StoreOutput::Deleted
             }

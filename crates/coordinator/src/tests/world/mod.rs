@@ -81,6 +81,8 @@ pub struct World {
     pub store_is_hung: bool,
     /// It can be read and fenced, and takes no manifest.
     pub store_is_full: bool,
+    /// It is a folder, and so honours the condition of a deletion.
+    pub store_is_folder: bool,
     /// It fails every deletion.
     pub refuses_deletions: bool,
     /// The objects whose paths start with this are too large to read.
@@ -181,6 +183,7 @@ impl World {
             store_is_down: false,
             store_is_hung: false,
             store_is_full: false,
+            store_is_folder: false,
             refuses_deletions: false,
             unreadable: None,
             failing: None,

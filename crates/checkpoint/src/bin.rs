@@ -1,0 +1,105 @@
+//! Deletes files from a folder only for as long as it has not been put back from a backup.
+//!
+//! Each file is first moved into a folder with a name that no backup has, and the file system refuses that once this folder has gone.
+
+use std::fs;
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// This ends the name of a bin.
+const ENDING: &str = "deleting";
+/// A bin that has not been used for this long was left by a master that died. Removing one that is in use only ends its deletion.
+const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
+
+/// It has no folder if none could be made. A disk that is full must still take deletions.
+pub(crate) struct Bin(Option<PathBuf>);
+
+impl Bin {
+    /// Makes one at the root of a store, and removes those that were abandoned there.
+    pub fn new(root: &Path) -> Self {
+        let paths = fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.filter(|path| is_abandoned(path)).for_each(|path| _ = fs::remove_dir_all(path));
+        let folder = root.join(random_name()).with_extension(ENDING);
+        Self(fs::create_dir(&folder).is_ok().then_some(folder))
+    }
+
+    /// Deletes a file, unless the bin has gone.
+    pub fn discard(&self, file: &Path) -> io::Result<()> {
+        let Some(folder) = &self.0 else { return fs::remove_file(file) };
+        let moved = folder.join(random_name());
+        match fs::rename(file, &moved) {
+            Ok(()) => fs::remove_file(moved),
+            // The file may be on another disk, or there may be no room for its new name.
+            Err(error) if error.kind() != ErrorKind::NotFound && folder.try_exists()? => {
+                fs::remove_file(file)
+            }
+            Err(_) => Ok(()),
+        }
+    }
+
+    pub fn remove(&self) -> io::Result<()> {
+        self.0.as_ref().filter(|folder| folder.exists()).map_or(Ok(()), fs::remove_dir_all)
+    }
+}
+
+fn random_name() -> String {
+    format!("{:016x}", RandomState::new().hash_one(ENDING))
+}
+
+fn is_abandoned(path: &Path) -> bool {
+    let is_named = |stem: &str| stem.len() == 16 && u64::from_str_radix(stem, 16).is_ok();
+    path.extension().is_some_and(|ending| ending == ENDING)
+        && path.file_stem().and_then(|stem| stem.to_str()).is_some_and(is_named)
+        && fs::metadata(path)
+            .and_then(|it| it.modified())
+            .is_ok_and(|at| at.elapsed().is_ok_and(|age| age > ABANDONED_AFTER))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+    use crate::folder::Folder;
+
+    fn fill(root: &Path, names: &[&str]) {
+        fs::create_dir_all(root).unwrap();
+        names.iter().for_each(|name| fs::write(root.join(name), "").unwrap());
+    }
+
+    #[test]
+    fn a_backup_that_comes_back_after_the_last_look_loses_nothing() {
+        let put_away: [fn(&Path); 2] = [
+            |root| fs::remove_dir_all(root).unwrap(),
+            |root| fs::rename(root, root.with_extension("old")).unwrap(),
+        ];
+        for put_away in put_away {
+            let parent = tempfile::tempdir().unwrap();
+            let root = parent.path().join("store");
+            fill(&root, &["first", "second", "manifest"]);
+            let folder = Folder::new(root.clone());
+            let bin = folder.open_bin("manifest").unwrap().unwrap();
+            folder.delete("first", Some(&bin)).unwrap();
+            assert!(!root.join("first").exists());
+
+            put_away(&root);
+            fill(&root, &["first", "second"]);
+            folder.delete("second", Some(&bin)).unwrap();
+            bin.remove().unwrap();
+            assert!(folder.open_bin("manifest").unwrap().is_none());
+            assert!(root.join("second").exists() && fs::read_dir(&root).unwrap().count() == 2);
+        }
+    }
+
+    #[test]
+    fn a_bin_that_was_abandoned_is_removed_and_one_in_use_is_not() {
+        let root = tempfile::tempdir().unwrap();
+        let [old, young] = [(); 2].map(|()| Bin::new(root.path()).0.unwrap());
+        fill(&old, &["part"]);
+        fs::File::open(&old).unwrap().set_modified(SystemTime::now() - 2 * ABANDONED_AFTER).unwrap();
+        Bin::new(root.path());
+        assert!(!old.exists() && young.exists());
+    }
+}
