@@ -142,19 +142,23 @@ impl Store {
     ///
     /// Values that start on a page, as those of a large [`Tensor::private`] do, reach a folder without a copy.
     pub async fn write_part(&self, name: &str, piece: &Piece) -> Result<Part> {
-        let span =
-            format::span(piece).map_err(|why| StoreError::Invalid(format!("cannot save {name}: {why}")))?;
-        let Encoded { head, values } = format::encode(piece);
-        let bytes = (head.len() + values.bytes().len()) as u64;
-        let (head, values, checksum) = aside(bytes, move || {
-            let checksum = format::checksum(&[&head, values.bytes()]);
-            (head, values, checksum)
-        })
-        .await;
+        let (part, encoded) = encode_part(name, piece).await?;
+        self.put_part(name, encoded).await.map(|()| part)
+    }
+
+    /// Writes a part again, if this piece gives the very bytes that it had. Says whether it does.
+    pub async fn rewrite_part(&self, part: &Part, piece: &Piece) -> Result<bool> {
+        let (candidate, encoded) = encode_part(&part.path, piece).await?;
+        if candidate != *part {
+            return Ok(false);
+        }
+        self.put_part(&part.path, encoded).await.map(|()| true)
+    }
+
+    async fn put_part(&self, name: &str, Encoded { head, values }: Encoded) -> Result<()> {
         parse(name)?;
         self.prove_identity_before_writing().await?;
-        let _ = self.put(name, head, Some(values), Mode::Replace).await?;
-        Ok(Part { path: name.into(), span, bytes, checksum })
+        self.put(name, head, Some(values), Mode::Replace).await.map(drop)
     }
 
     /// Reads a part, and makes sure that it is exactly what was written.
@@ -379,6 +383,16 @@ impl std::fmt::Debug for Store {
 fn parse(name: &str) -> Result<Path> {
     let path = Path::parse(name).ok().filter(|path| !name.is_empty() && path.as_ref() == name);
     path.ok_or_else(|| StoreError::Invalid(format!("{name:?} cannot be a name in a checkpoint store")))
+}
+
+async fn encode_part(name: &str, piece: &Piece) -> Result<(Part, Encoded)> {
+    let span =
+        format::span(piece).map_err(|why| StoreError::Invalid(format!("cannot save {name}: {why}")))?;
+    let encoded = format::encode(piece);
+    let bytes = (encoded.head.len() + encoded.values.bytes().len()) as u64;
+    let (checksum, encoded) =
+        aside(bytes, move || (format::checksum(&[&encoded.head, encoded.values.bytes()]), encoded)).await;
+    Ok((Part { path: name.into(), span, bytes, checksum }, encoded))
 }
 
 fn verify(part: &Part, file: Tensor) -> std::result::Result<Piece, String> {

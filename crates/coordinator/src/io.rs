@@ -85,6 +85,8 @@ pub enum StoreCall {
     Create(String, Vec<u8>),
     /// Durably writes a part, replacing any at the path.
     WritePart(String, Piece),
+    /// Durably writes a part again, only if the piece gives the very bytes that it had. Answered by [`StoreOutput::Created`].
+    RewritePart(Part, Piece),
     /// Reads an object.
     Get(String),
     /// Reads a file of history, and packs it. That takes too long for the coordinator's thread. A file that is absent gives [`StoreOutput::Got`].
@@ -118,7 +120,7 @@ impl From<Vec<String>> for Deletion {
 pub enum StoreOutput {
     /// The identity that the store has.
     Identified(StoreId),
-    /// Whether the object was written: false if there was one already.
+    /// Whether the object was written: false if there was one already, or if the piece was not the part's.
     Created(bool),
     /// The part is durable.
     Written(Part),

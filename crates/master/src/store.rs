@@ -29,6 +29,7 @@ async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreErr
             StoreOutput::Created(store.create(&path, bytes).await? == Created::New)
         }
         StoreCall::WritePart(path, piece) => StoreOutput::Written(store.write_part(&path, &piece).await?),
+        StoreCall::RewritePart(part, piece) => StoreOutput::Created(store.rewrite_part(&part, &piece).await?),
         StoreCall::Get(path) => get(store, &path).await?,
         StoreCall::GetHistory(path) => {
             let file = get(store, &path).await?;

@@ -13,7 +13,7 @@ use super::compiled::Compiled;
 use super::installs::PlanEntry;
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
-use crate::io::ConnectionId;
+use crate::io::{ConnectionId, StoreCallId};
 use crate::outbox::Caller;
 use crate::shards::Shards;
 use crate::sharing::budget::Budget;
@@ -40,6 +40,8 @@ pub(super) struct Compiling {
     caller: Caller,
     compiled: Arc<Compiled>,
     patience: Patience,
+    /// The calls that write lost first values again, from when it is first looked at.
+    rewrites: Option<Vec<StoreCallId>>,
 }
 
 impl Plans {
@@ -95,7 +97,7 @@ impl Plans {
             )));
         }
         let compiled = self.register(cx, session, id, step, placer)?;
-        self.compiles.push(Compiling { caller, compiled, patience: Patience::new(cx.now) });
+        self.compiles.push(Compiling { caller, compiled, patience: Patience::new(cx.now), rewrites: None });
         Ok(())
     }
 
@@ -147,7 +149,9 @@ impl Plans {
             examined_size +=
                 graph.nodes().len() + graph.variables().iter().map(|it| it.shards as usize).sum::<usize>();
             let fingerprint = compiling.compiled.fingerprint;
-            let progress = self.lay_out(cx, shards, budget, fingerprint);
+            let progress = self
+                .rewrite_first_values(cx, shards, &mut compiling)
+                .and_then(|()| self.lay_out(cx, shards, budget, fingerprint));
             waits.extend(progress.clone().err().map(|wait| (compiling.caller, wait)));
             match progress.map_err(|wait| compiling.patience.wait_or_fail(wait, cx)) {
                 Ok(()) => {
@@ -167,6 +171,24 @@ impl Plans {
             }
         }
         waits
+    }
+
+    /// Offers the step's arrays in place of any first values that the store has lost, and passes once that is over.
+    fn rewrite_first_values(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        compiling: &mut Compiling,
+    ) -> Result<(), Wait> {
+        let rewrites = &mut self.first_values.rewrites;
+        let calls = compiling
+            .rewrites
+            .get_or_insert_with(|| rewrites.begin(cx, self.id, shards, &compiling.compiled.step));
+        rewrites.await_calls(cx, calls)?;
+        if !std::mem::take(calls).is_empty() {
+            shards.retry_failed_loads();
+        }
+        Ok(())
     }
 
     fn names_unpublished_variable(&self, cx: &Context, step: &Step) -> bool {

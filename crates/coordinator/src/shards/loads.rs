@@ -268,6 +268,18 @@ impl Shards {
         })
     }
 
+    /// Takes up at once the loads that have found a part damaged.
+    pub fn retry_failed_loads(&mut self) {
+        let failed = self
+            .states
+            .by_copy
+            .iter()
+            .filter(|(_, it)| matches!(it, State::Failed(ChoreError::Damaged(_), _)));
+        for (shard, task) in Vec::from_iter(failed.map(|(&copy, _)| copy)) {
+            self.states.request_load(shard, task);
+        }
+    }
+
     /// Loads a standby again if its load has failed and its home is away. Until it has loaded it cannot take over,
     /// and yet it keeps the shard from being given a new home.
     pub fn reload_failed_standbys(&mut self, cx: &Context) {

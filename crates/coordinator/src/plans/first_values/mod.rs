@@ -3,10 +3,11 @@
 //! A small array or a formula goes in the log. A larger array that the graph carries is written by the leader
 //! (`inline`). A very large one has been sent around the leader (`uploads`). A value from a checkpoint or a file is
 //! copied by tasks (`imports`, from its `sources`). Whichever way it came, the variable then has an initializer and some
-//! parts to lay over it, and nothing else knows the difference.
+//! parts to lay over it, and nothing else knows the difference. If the store loses those, a graph's array can serve for `rewrites`.
 
 mod imports;
 mod inline;
+mod rewrites;
 mod sources;
 mod uploads;
 
@@ -25,6 +26,7 @@ use stepwise_tensor::Tensor;
 
 use self::imports::Imports;
 use self::inline::{InlineValues, LOGGED_BYTES};
+use self::rewrites::Rewrites;
 pub use self::uploads::UploadRequest;
 use self::uploads::Uploads;
 use super::Compiled;
@@ -42,14 +44,15 @@ pub struct FirstValues {
     inline: InlineValues,
     uploads: Uploads,
     imports: Imports,
+    pub(super) rewrites: Rewrites,
     /// Whether some parts have been let go since the last call of [`Self::tidy`].
     has_garbage: bool,
 }
 
 impl FirstValues {
     pub(super) fn new(id: WorkspaceId) -> Self {
-        let (inline, uploads, imports) = Default::default();
-        Self { id, inline, uploads, imports, has_garbage: false }
+        let (inline, uploads, imports, rewrites) = Default::default();
+        Self { id, inline, uploads, imports, rewrites, has_garbage: false }
     }
 
     /// Checks a step that a client has sent to be compiled, and lets its import be tried again if that had failed.
@@ -215,7 +218,7 @@ impl FirstValues {
     }
 
     pub fn awaits_store(&self, call: StoreCallId) -> bool {
-        self.inline.awaits(call) || self.uploads.awaits(call)
+        self.inline.awaits(call) || self.uploads.awaits(call) || self.rewrites.awaits(call)
     }
 
     pub fn on_store_answer(
@@ -226,6 +229,9 @@ impl FirstValues {
     ) {
         if self.uploads.awaits(call) {
             self.uploads.on_store_answer(cx, call, outcome);
+        } else if self.rewrites.awaits(call) {
+            // The manifest that follows shows the store to be whole again, and the garbage has been kept until then.
+            self.has_garbage |= self.rewrites.on_answer(cx, self.id, call, &outcome);
         } else {
             self.inline.heard(call, outcome, cx.now);
         }

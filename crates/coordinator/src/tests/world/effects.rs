@@ -75,6 +75,10 @@ impl World {
                 let Rows::Range(span) = piece.rows else { panic!("an initializer is whole") };
                 StoreOutput::Written(self.write_part(path, span, 1000))
             }
+            StoreCall::RewritePart(part, _) => {
+                self.store.insert(part.path, Vec::new());
+                StoreOutput::Created(true)
+            }
             StoreCall::Get(path) | StoreCall::GetHistory(path)
                 if self.unreadable.is_some_and(|prefix| path.starts_with(prefix)) =>
             {
