@@ -1,11 +1,8 @@
 """Release 0.2 left the padding row of a large table random, and hid that wherever the row was read."""
 
-import contextlib
-
 import numpy as np
 import pytest
 import torch
-from known_issues import expect_fixed, known_issue
 from torch import nn
 
 import stepwise as sw
@@ -29,9 +26,9 @@ def make_table(session, init=None, decay=1.0, name="weight"):
     session.save()
 
 
-def load(init=None, kind=nn.Embedding):
+def load(init=None, kind=nn.Embedding, shape=SHAPE, device="meta"):
     """A model, and the sum of the magnitudes that it gives for a plain id and for the padding."""
-    g, module = sw.Graph(), kind(*SHAPE, padding_idx=3, device="meta")
+    g, module = sw.Graph(), kind(*shape, padding_idx=3, device=device)
     model = sw.torch.load(module, torch.zeros(2, 1, dtype=torch.long), g, init=init and {"weight": init})
     return model, abs(model(g.constant([[2], [3]]))).reshape(2, -1).sum(1)
 
@@ -61,19 +58,41 @@ def test_so_is_one_on_a_cluster(tmp_path):
         assert_refused_until_zeroed(session, *load(), sw.GraphError, tmp_path)
 
 
+@pytest.mark.parametrize("decay", [1.0, 0.9])
 @pytest.mark.parametrize("name", ["weight", "tower/weight"])
-def test_a_warm_start_from_such_a_row_fails_until_it_is_zeroed(old, name, tmp_path):
-    make_table(old, name=name)
+def test_a_warm_start_from_such_a_row_fails_until_it_is_zeroed(old, name, decay, tmp_path):
+    make_table(old, decay=decay, name=name)
     with sw.serial("new") as new:
-        assert_refused_until_zeroed(new, *load(sw.init.from_checkpoint("old", name)), sw.StepFailed, tmp_path)
+        assert_refused_until_zeroed(new, *load(sw.init.from_checkpoint("old", name)), sw.GraphError, tmp_path)
 
 
-@known_issue("torch_warm_start_brings_back_a_decayed_padding_row")
-def test_a_warm_start_from_such_a_row_that_has_decayed_is_right_or_fails(old):
-    make_table(old, decay=0.9)
-    with sw.serial("new") as new, contextlib.suppress(sw.Error):
-        padding = new.compile(load(sw.init.from_checkpoint("old"))[1]).run().value[1]
-        expect_fixed(padding == 0, f"the padding row has a size of {padding}")
+def test_so_does_one_on_a_cluster_whatever_the_new_table_is_like(tmp_path):
+    warm = sw.init.from_checkpoint("old")
+    with sw.local(1, 1) as cluster, cluster.session("old") as old:
+        make_table(old, decay=0.9)
+        for at, changes in enumerate([{}, {"shape": (300_001, 5)}, {"device": "cpu"}]):
+            with cluster.session(f"new-{at}") as new:
+                assert_refused_until_zeroed(new, *load(warm, **changes), sw.GraphError, tmp_path)
+        with cluster.session("orphan") as orphan:
+            model, rows = load(warm)
+            orphan.compile(model.variables["weight"].sum())
+            old.drop_workspace()
+            assert_refused_until_zeroed(orphan, model, rows, sw.GraphError, tmp_path)
+
+
+def test_a_row_that_was_zeroed_before_the_warm_start_is_not_refused(old):
+    make_table(old, decay=0.0)
+    with sw.serial("new") as new:
+        assert new.compile(load(sw.init.from_checkpoint("old"))[1]).run().value[1] == 0
+
+
+def test_a_row_whose_source_is_gone_is_known_by_its_values(old, tmp_path):
+    make_table(old)
+    model, rows = load(sw.init.from_checkpoint("old"))
+    with sw.serial("new") as new:
+        new.compile(model.variables["weight"].sum())
+        old.close()
+        assert_refused_until_zeroed(new, model, rows, sw.StepFailed, tmp_path)
 
 
 def test_a_padding_row_that_the_user_asked_for_is_kept(old):

@@ -85,6 +85,11 @@ impl Initializer {
         !self.is_zero() && !matches!(self, Self::Import(_)) && self != started_as
     }
 
+    /// Whether it is a distribution, and so is small however large its variable is.
+    pub fn is_random(&self) -> bool {
+        matches!(self, Self::Uniform { .. } | Self::Normal { .. })
+    }
+
     /// Whether fresh memory holds it already. Pages that are never written cost nothing.
     pub fn is_zero(&self) -> bool {
         matches!(self, Self::Value(value) if value.shape().is_empty() && value.bytes().iter().all(|&byte| byte == 0))

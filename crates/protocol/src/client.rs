@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stepwise_graph::{GraphError, Step, TaskKind};
+use stepwise_graph::{GraphError, Initializer, Step, TaskKind};
 use stepwise_program::Placer;
 use stepwise_tensor::{Tensor, id};
 
@@ -491,6 +491,8 @@ pub struct Explanation {
     pub modelled_seconds: f64,
     /// In the answer to a compile, the variables that exist and did not start as the step declares.
     pub unused_initializers: Vec<String>,
+    /// In the answer to a compile, for each variable that starts from a checkpoint, the random initializer that the saved one began with.
+    pub source_initializers: BTreeMap<String, Initializer>,
 }
 
 /// Where a step's variables and operations are. Processes are named as their tasks and machines are.

@@ -70,6 +70,8 @@ class Graph:
         """A digest of what each variable was declared to start as."""
         self._older_initializers: dict[str, Callable[..., bool]] = {}
         """For some variables, whether a session has them as an older release declared them, given a step."""
+        self._compile_checks: list[Callable[..., None]] = []
+        """Each may refuse a step, given the session that has compiled it, the step and its explanation."""
         self._losses: set[Tensor] = set()
         """What optimizers have been asked to minimize."""
         self._state_writers = StateWriters(self._nodes)

@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Hashable, ItemsView, Iterator, KeysView, Sequence, ValuesView
-from dataclasses import dataclass
+from collections.abc import Hashable, ItemsView, Iterator, KeysView, Mapping, Sequence, ValuesView
+from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -153,3 +153,5 @@ class Explanation:
     predicted_seconds: float
     modelled_seconds: float = 0.0
     unused_initializers: Sequence[str] = ()
+    source_initializers: Mapping[str, Any] = field(default_factory=dict, hash=False)
+    """For each variable that starts from a checkpoint, the random initializer that the saved one had."""

@@ -195,7 +195,7 @@ class SerialSession(Session):
         with self._turn():
             unused = self._declare(self._open, handle)
         text = f"{count} operations, run one by one in this process"
-        return handle, Explanation(text, count, 1, 1, 0.0, unused_initializers=unused)
+        return handle, Explanation(text, count, 1, 1, 0.0, 0.0, unused, _source_initializers(built.native))
 
     def _placement(self, handle: _Compiled) -> dict[str, Any]:
         variables, operations = handle.step.outline()
@@ -340,6 +340,22 @@ class SerialSession(Session):
             self._drops[name] = self._removals
 
 
+def _find_saved(workspace: str, checkpoint: str | None) -> _Saved | None:
+    session = _sessions.get(workspace)
+    return None if session is None else session._saved.get(checkpoint or session._base or "")
+
+
+def _source_initializers(step: _core.Step) -> dict[str, Any]:
+    """As in `Explanation`."""
+    found = {}
+    for name, _, encoded in step.imports():
+        source = json.loads(encoded).get("Checkpoint")
+        saved = source and _find_saved(source["workspace"], source["checkpoint"])
+        if saved and (init := saved.variables.random_initializer(source["variable"])):
+            found[name] = init
+    return found
+
+
 def _saved_value(
     name: str, origin: str, workspace: str, variable: str, checkpoint: str | None, owner: str | None
 ) -> np.ndarray:
@@ -347,8 +363,7 @@ def _saved_value(
 
     Serial sessions have no users, so any `owner` will do.
     """
-    session = _sessions.get(workspace)
-    saved = None if session is None else session._saved.get(checkpoint or session._base or "")
+    session, saved = _sessions.get(workspace), _find_saved(workspace, checkpoint)
     if session is None or session._interpreter is None:
         why = f"there is no workspace '{workspace}' to start from"
     elif saved is None:

@@ -47,6 +47,8 @@ class Variant:
         self._moved = [data.name for data in datasets if data.position.name in updated]
         self.handle, self.explanation = session._compile(built, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
+        for check in () if built.graph is None else built.graph._compile_checks:
+            check(session, built, self.explanation)
         if unused := [it for it in self.explanation.unused_initializers if not self._expects(session, it)]:
             advice = "To start afresh, use session.drop(name) or another workspace"
             warn_of_unused_initializers(unused, f"the workspace has it already. {advice}")

@@ -219,11 +219,17 @@ class Model:
             self._watch_padding(names[0], default, first)
 
     def _watch_padding(self, name: str, default: Any, first: Any) -> None:
-        from torch.nn import EmbeddingBag
+        from torch.nn import Embedding, EmbeddingBag
 
-        may_be_old = first is default or isinstance(first, sw.init.Import)
-        if may_be_old and getattr(default, "zero_row", None) is not None:
-            table, owner = self.variables[name], self._module.get_submodule(name.rpartition(".")[0])
+        from stepwise.torch._weights import first_distribution
+
+        is_warm = isinstance(first, sw.init.Import)
+        table, owner = self.variables[name], self._module.get_submodule(name.rpartition(".")[0])
+        if is_warm and isinstance(default, np.ndarray) and type(owner) is Embedding:
+            # The source may have been on the meta device, although this table is not.
+            default = first_distribution(self._module, name, self._tracer.weights[name].tensor)
+        if (is_warm or first is default) and getattr(default, "zero_row", None) is not None:
             padding = OldPadding(table, default, first, not isinstance(owner, EmbeddingBag))
             self._old_padding[table.name] = padding
             self.graph._older_initializers[table.name] = padding.explains_initializer
+            self.graph._compile_checks.append(padding.check_warm_start)

@@ -131,6 +131,13 @@ def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Any
     return _distribution(recorder.writes, getattr(owner, "padding_idx", None))
 
 
+def first_distribution(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Any:
+    """What shards would draw the tensor from if it were on the meta device, or None if they would not."""
+    if tensor.numel() <= _MOST_MATERIALIZED:
+        return None
+    return first_value(module, name, tensor.detach().to("meta"))
+
+
 def _scratch(tensor: torch.Tensor) -> torch.Tensor:
     device = "cpu" if tensor.numel() <= _MOST_MATERIALIZED else "meta"
     return torch.zeros(tensor.shape, dtype=tensor.dtype, device=device)

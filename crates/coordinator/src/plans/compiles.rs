@@ -10,6 +10,7 @@ use stepwise_protocol::limits::Limit;
 
 use super::Plans;
 use super::compiled::Compiled;
+use super::first_values::source_initializer;
 use super::installs::PlanEntry;
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
@@ -38,6 +39,7 @@ pub(super) struct SessionSteps {
 #[derive(Debug)]
 pub(super) struct Compiling {
     caller: Caller,
+    user: Option<String>,
     compiled: Arc<Compiled>,
     patience: Patience,
     /// The calls that write lost first values again, from when it is first looked at.
@@ -97,7 +99,8 @@ impl Plans {
             )));
         }
         let compiled = self.register(cx, session, id, step, placer)?;
-        self.compiles.push(Compiling { caller, compiled, patience: Patience::new(cx.now), rewrites: None });
+        let user = self.sessions[&session].user.clone();
+        self.compiles.push(Compiling { caller, user, compiled, patience: Patience::new(cx.now), rewrites: None });
         Ok(())
     }
 
@@ -159,6 +162,7 @@ impl Plans {
                     let _ = self.prepare(cx, shards, budget, fingerprint);
                     let mut explanation = self.entry(fingerprint).explain().expect("it is laid out");
                     explanation.unused_initializers = self.unused_initializers(cx, &compiling.compiled.step);
+                    explanation.source_initializers = self.source_initializers(cx, &compiling);
                     // Rule: the store hears first of a new variable. Its client may then let its first value's source go.
                     if self.names_unpublished_variable(cx, &compiling.compiled.step) {
                         durability.reply_when_published(cx, compiling.caller, Reply::Compiled(explanation));
@@ -211,6 +215,19 @@ impl Plans {
             !(first.first_value.is_some() && is_array) && variable.init.conflicts_with(&first.variable.init)
         };
         step.graph.variables().iter().filter(is_unused).map(|variable| variable.name.clone()).collect()
+    }
+
+    /// How the sources of the step's warm starts began, where that was at random.
+    fn source_initializers(&self, cx: &Context, compiling: &Compiling) -> BTreeMap<String, Initializer> {
+        let began_as = |variable: &Variable| {
+            variable.import()?;
+            // The source may be gone by now. A variable of the same shape has inherited its initializer.
+            let inherited =
+                || Some(&cx.metadata(self.id).variable(&variable.name)?.1.declaration.variable.init);
+            let init = source_initializer(&cx.ledger, variable, &compiling.user).or_else(inherited)?;
+            init.is_random().then(|| (variable.name.clone(), init.clone()))
+        };
+        compiling.compiled.step.graph.variables().iter().filter_map(began_as).collect()
     }
 
     pub fn explain(

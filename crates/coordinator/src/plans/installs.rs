@@ -186,6 +186,7 @@ impl PlanEntry {
             predicted_seconds,
             modelled_seconds: forecast.seconds,
             unused_initializers: Vec::new(),
+            source_initializers: BTreeMap::new(),
         })
     }
 

@@ -104,6 +104,12 @@ impl PyInterpreter {
         plain(py, &self.0.variables().map(describe).collect::<Vec<_>>())
     }
 
+    /// What a variable began with, if it exists and that was a random initializer.
+    fn random_initializer<'py>(&self, py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyAny>> {
+        let found = self.0.variables().find(|variable| variable.name == name && variable.init.is_random());
+        plain(py, &found.map(|variable| &variable.init))
+    }
+
     fn reshard(&mut self, name: &str, shards: u32) -> PyResult<()> {
         self.0.reshard(name, shards).map_err(graph_error)
     }

@@ -27,6 +27,7 @@ use stepwise_tensor::Tensor;
 use self::imports::Imports;
 use self::inline::{InlineValues, LOGGED_BYTES};
 use self::rewrites::Rewrites;
+pub(super) use self::sources::source_initializer;
 pub use self::uploads::UploadRequest;
 use self::uploads::Uploads;
 use super::Compiled;

@@ -1,6 +1,6 @@
 //! Finds the checkpoint that a new variable is to start from.
 
-use stepwise_graph::{Import, ImportSource, Variable};
+use stepwise_graph::{Import, ImportSource, Initializer, Variable};
 use stepwise_ledger::Ledger;
 use stepwise_ledger::catalog::SavedVariable;
 use stepwise_ledger::workspace::Metadata;
@@ -29,6 +29,17 @@ pub(super) fn check_source(cx: &Context, variable: &Variable, users: &[Option<St
         })?;
     }
     find_saved(ledger, variable).map(drop).map_err(|why| Error::Graph(variable.blame(why)))
+}
+
+/// The initializer of the saved variable that a variable starts from, if there is one and `user` may read it.
+pub fn source_initializer<'a>(
+    ledger: &'a Ledger,
+    variable: &Variable,
+    user: &Option<String>,
+) -> Option<&'a Initializer> {
+    let ImportSource::Checkpoint { .. } = source_of(variable)? else { return None };
+    check_source(ledger, variable, std::slice::from_ref(user)).ok()?;
+    Some(&find_saved(ledger, variable).ok()?.1.declaration.variable.init)
 }
 
 /// Rule: values come from another user's workspace only if that user was named, since anyone can make a workspace with a
