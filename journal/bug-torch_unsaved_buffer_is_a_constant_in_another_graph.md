@@ -5,7 +5,12 @@ never passed the flag, read the buffer's first value.
 
 **Cause.** A buffer outside the `state_dict` is taken for a constant unless one of the calls that this model has traced changes it.
 
-**Still open.** No fix has been built. Making all such buffers variables would keep a table of positions from following the code, and would fail a
-warm start from a checkpoint that lacks them. A fix could refuse a step whose workspace has a variable of the constant's name.
+**Fix.** Each such buffer has a scalar variable, `NAME/has_changed`, which a step sets when it changes the buffer. A step that takes the buffer for a
+constant fails once that is set, whichever graph was compiled first, and says to make the buffer persistent or to name it in `init=`. The user's own update
+of such a constant's variable, which had no effect either, is refused. Making all these buffers variables was rejected: a table of positions would no
+longer follow the code, and a warm start would fail from a checkpoint that lacks it.
 
-**Test.** `test_another_graph_reads_the_buffer_that_only_other_arguments_change`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_another_graph_never_reads_the_first_value_of_a_buffer_that_only_other_arguments_change` and
+`test_a_write_to_a_buffer_that_is_taken_for_a_constant_is_refused`, in `tests/with_torch/test_idioms.py`.
+
+**Cost.** One more scalar variable, which each step reads once, for each such buffer that is used.

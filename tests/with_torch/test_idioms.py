@@ -166,19 +166,41 @@ def test_a_module_that_is_loaded_to_evaluate_reads_the_buffer_that_training_chan
         np.testing.assert_allclose(step.run().value, module(torch.ones(5, 4)).detach(), atol=1e-6)
 
 
-@known_issue("torch_unsaved_buffer_is_a_constant_in_another_graph")
-def test_another_graph_reads_the_buffer_that_only_other_arguments_change():
-    class Counting(Around):
-        def forward(self, x, counts=False):
-            return x * (self.state.add_(1) if counts else self.state)
+class Counting(Around):
+    def forward(self, x, counts=False):
+        return x * (self.state.add_(1) if counts else self.state)
 
-    def call(**arguments):
-        model = sw.torch.load(Counting(None, not_persistent), EXAMPLE, sw.Graph())
-        return model(model.graph.constant(np.ones((5, 4))), **arguments)
+
+@pytest.mark.parametrize(
+    "place",
+    [
+        lambda call: call(),
+        lambda call: sw.replicate(call, 2)().sum(),
+        lambda call: sw.cond(sw.asarray(True), call, call),
+    ],
+)
+def test_another_graph_never_reads_the_first_value_of_a_buffer_that_only_other_arguments_change(place):
+    def compile_call(init=None, place=lambda call: call(), **arguments):
+        model = sw.torch.load(Counting(None, not_persistent), EXAMPLE, sw.Graph(), init=init)
+        x = model.graph.constant(np.ones((5, 4)))
+        return session.compile(place(lambda: model(x, **arguments)))
 
     with sw.serial() as session:
-        assert session.compile(call(counts=True)).run().value.all()
-        expect_fixed(session.compile(call()).run().value.all(), "it read the buffer's first value")
+        earlier = compile_call(place=place)
+        assert not earlier.run().value.any()
+        assert compile_call(counts=True).run().value.all()
+        for step in (earlier, compile_call(place=place)):
+            with pytest.raises(sw.StepFailed, match="changed the buffer 'state'.*name it in init="):
+                step.run()
+        assert compile_call({"state": np.zeros(4)}).run().value.all()
+
+
+def test_a_write_to_a_buffer_that_is_taken_for_a_constant_is_refused():
+    state = sw.torch.load(Counting(None, not_persistent), EXAMPLE, sw.Graph()).variables["state"]
+    with sw.serial() as session:
+        for write in (lambda: session.compile(updates=state.add(state)), lambda: session.write(state, 1)):
+            with pytest.raises(sw.GraphError, match="make it persistent"):
+                write()
 
 
 @known_issue("torch_state_in_a_list_is_frozen")

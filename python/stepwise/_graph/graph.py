@@ -72,6 +72,8 @@ class Graph:
         """For some variables, whether a session has them as an older release declared them, given a step."""
         self._compile_checks: list[Callable[..., None]] = []
         """Each may refuse a step, given the session that has compiled it, the step and its explanation."""
+        self._write_checks: list[Callable[[set[str]], None]] = []
+        """Each may refuse a step or a write, given the names of the variables that it would change."""
         self._losses: set[Tensor] = set()
         """What optimizers have been asked to minimize."""
         self._state_writers = StateWriters(self._nodes)

@@ -121,7 +121,9 @@ class Session(ABC):
         megabytes at a time, so it may be a `numpy.memmap`. Of duplicate ids the last wins. The shards need
         room for the new rows beside the old until the step commits. After `OutcomeUnknown`, write again.
         """
-        name = name_of(variable)
+        name, graph = name_of(variable), None if isinstance(variable, str) else variable.graph
+        for check in () if graph is None else graph._write_checks:
+            check({name})
         try:
             info = _find(self.variables(), name)
         except NoSuchVariable:

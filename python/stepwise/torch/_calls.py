@@ -13,6 +13,7 @@ from stepwise._graph.nodes import Scope, ambient, setting, watchers
 from stepwise._graph.origin import graph_error
 from stepwise.torch._program import Program
 from stepwise.torch._rules import Context
+from stepwise.torch._rules.table import checked
 from stepwise.torch._translate import Translated, translate
 
 
@@ -34,6 +35,8 @@ class Calls(Implied):
         self._counter_name, self._seed = f"{prefix}random_counter", seed
         self.old_padding: dict[str, float] = {}
         """As in `Context`."""
+        self._has_changed: dict[str, sw.Variable] = {}
+        """For each buffer that some graph may take for a constant, whether any step has changed it."""
         self._calls: list[tuple[_Call, Translated]] = []
         self._spans: list[range] = []
         self._random: set[int] = set()
@@ -42,6 +45,14 @@ class Calls(Implied):
         self._first_stream = len(graph._implied) << 32
         """Keeps its random numbers apart from those of the graph's other models."""
         graph._implied.append(self)
+
+    def watch_unsaved(self, name: str) -> None:
+        """Has steps record a change of the buffer, and fail if they take it for a constant after one."""
+        with self._graph.place():
+            flag = self._graph.variable(
+                f"{self._variables[name].name}/has_changed", (), "bool", trainable=False
+            )
+        self._has_changed[name] = flag
 
     def add(self, program: Program, inputs: Sequence[sw.Tensor]) -> list[Any]:
         """Adds a forward pass to the graph, and gives its outputs."""
@@ -68,7 +79,8 @@ class Calls(Implied):
         ]
         if is_outlined:
             # No step can run a check that is inside a branch or a loop, unless the results need it.
-            outputs = [_after(translated.checks, x) if isinstance(x, sw.Tensor) else x for x in outputs]
+            checks = [*translated.checks, *self._still_constant(program.folded)]
+            outputs = [_after(checks, x) if isinstance(x, sw.Tensor) else x for x in outputs]
         self._calls.append((call, translated))
         self._spans.append(range(0) if is_outlined else range(first, len(nodes.native)))
         return outputs
@@ -98,12 +110,28 @@ class Calls(Implied):
             effects.append(variable.assign(kept))
             if variable.dtype.kind == "f":
                 effects.append(_gains_no_nan(variable, kept))
+            if (flag := self._has_changed.get(name)) is not None:
+                effects.append(flag.assign(flag | (kept != variable).any()))
+                self._graph._side_effects.add(flag.name)
+        folded = {name for number in used for name in self._calls[number][0].program.folded}
+        effects += self._still_constant(folded)
         if self._random.intersection(used):
             effects.append(self._counter().add(1))
         self._graph._side_effects.update(
             [self._counter_name, *(self._variables[name].name for name in buffers)]
         )
         return effects
+
+    def _still_constant(self, folded: Collection[str]) -> list[sw.Tensor]:
+        checks = []
+        for name in sorted(folded):
+            flag = self._has_changed[name]
+            message = (
+                f"another graph has changed the buffer {name!r}, which this one takes for a constant: make it "
+                f"persistent, or name it in init=. If its first value is meant, drop {flag.name!r}"
+            )
+            checks.append(checked(~flag, message))
+        return checks
 
     def _refuse_if_read(self, translated: Translated, changed: Collection[str]) -> None:
         """A step reads what a buffer was before it, and PyTorch would have read what an earlier call left."""

@@ -37,17 +37,18 @@ class Tracer:
         """`given` names the weights that will not start as the module has them."""
         self._module, self.weights = module, weights_of(module)
         self._exports: list[tuple[Any, list[Spec], Exported]] = []
+        self.unsaved = {
+            name: it
+            for name, it in self.weights.items()
+            if not it.saved_as and not isinstance(it.tensor, torch.nn.Parameter)
+        }
+        """The buffers that are not in the `state_dict`."""
         self._foldable = {
             name
-            for name, (names, tensor, saved_as) in self.weights.items()
-            if not (
-                saved_as
-                or tensor.is_meta
-                or isinstance(tensor, torch.nn.Parameter)
-                or set(names) & set(given)
-            )
+            for name, it in self.unsaved.items()
+            if not it.tensor.is_meta and not set(it.names) & set(given)
         }
-        """The buffers that are taken for constants: they are not saved, and no program changes them."""
+        """Those that may be taken for constants, since no program changes them."""
         self._folded: set[str] = set()
         """Those that calls have taken for constants."""
         self._compared: set[tuple[bool, ...]] = set()
@@ -87,6 +88,10 @@ class Tracer:
         exported = self._find_or_export(arguments, flattener.specs())
         self._folded.update(exported.program.folded)
         return rebuild(exported.results, add(exported.program, flattener.tensors))
+
+    def constants(self) -> set[str]:
+        """The buffers whose variables the example or some call does not read, having their first values."""
+        return self._foldable.intersection([*self._folded, *self.example_program.folded])
 
     def _refuse_synchronized_norms(self) -> None:
         names = [
