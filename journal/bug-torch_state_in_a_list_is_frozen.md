@@ -6,6 +6,12 @@ warning.
 **Cause.** A module is traced once. Changes to its plain attributes are noticed, but not those inside a list or a dict. With real values, the
 comparison with PyTorch over two calls can notice the difference.
 
-**Still open.** Nothing has been tried. The check of attributes could compare deep copies of lists and dicts too, and refuse the module.
+**Fix.** All that the module's attributes and code lead to is noted before a trace, and put back after it: containers, objects, small arrays, generators
+of random numbers, classes, closures and globals. If the forward pass changes any of it, the module is traced again as a second call, and again with each
+counter far ahead. Unless those programs are the first one, it is refused. So a log or a cache still loads, and a counter that changes no result gets the
+warning. A module that draws from Python's or NumPy's global generator is traced under two more seeds, in the same way.
 
-**Test.** `test_a_counter_in_a_list_advances_or_is_noticed`, in `tests/with_torch/test_idioms.py`, is expected to fail.
+**Test.** `tests/with_torch/test_plain_state.py`.
+
+**Cost.** A module that keeps a record or a cache takes three to five times as long to trace. One whose results depend on a counter in a plain attribute
+used to get a warning, and is now refused.

@@ -6,7 +6,6 @@ The examples here are on the meta device, so that the comparison at `load` canno
 import contextlib
 import copy
 import itertools
-import warnings
 
 import numpy as np
 import pytest
@@ -190,7 +189,7 @@ def test_another_graph_never_reads_the_first_value_of_a_buffer_that_only_other_a
         assert not earlier.run().value.any()
         assert compile_call(counts=True).run().value.all()
         for step in (earlier, compile_call(place=place)):
-            with pytest.raises(sw.StepFailed, match="changed the buffer 'state'.*name it in init="):
+            with pytest.raises(sw.StepFailed, match=r"changed the buffer 'state'.*name it in init="):
                 step.run()
         assert compile_call({"state": np.zeros(4)}).run().value.all()
 
@@ -201,22 +200,6 @@ def test_a_write_to_a_buffer_that_is_taken_for_a_constant_is_refused():
         for write in (lambda: session.compile(updates=state.add(state)), lambda: session.write(state, 1)):
             with pytest.raises(sw.GraphError, match="make it persistent"):
                 write()
-
-
-@known_issue("torch_state_in_a_list_is_frozen")
-def test_a_counter_in_a_list_advances_or_is_noticed():
-    def count(self, h):
-        self.calls[0] += 1
-        return h * self.calls[0]
-
-    with warnings.catch_warnings(record=True) as warned, contextlib.suppress(sw.GraphError):
-        warnings.simplefilter("always")
-        model = sw.torch.load(Around(count, lambda it: setattr(it, "calls", [0])), EXAMPLE, sw.Graph())
-        with sw.serial() as session:
-            step = session.compile(model(model.graph.constant(np.ones((5, 4)))))
-            has_advanced = (step.run().value != step.run().value).any()
-        is_noticed = any("calls" in str(warning.message) for warning in warned)
-        expect_fixed(has_advanced or is_noticed, "the counter stood still, in silence")
 
 
 def test_a_state_dict_that_would_lack_what_was_trained_is_refused():

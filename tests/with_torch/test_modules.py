@@ -129,7 +129,7 @@ def test_a_modules_validation_of_its_input_fails_the_step():
             step.run({"x": [4, bad]})
 
 
-def test_state_in_plain_attributes_gets_a_warning_and_the_module_is_left_as_it_was():
+def test_state_in_plain_attributes_is_refused_and_the_module_is_left_as_it_was():
     class Counting(nn.Linear):
         def forward(self, x):
             self.calls, self.total, self.last = self.calls + 1, self.total + x.sum(), x
@@ -138,7 +138,7 @@ def test_state_in_plain_attributes_gets_a_warning_and_the_module_is_left_as_it_w
     module = Counting(2, 2)
     module.calls, module.total, module.last = 0, torch.zeros(()), torch.zeros(())
     before = dict(vars(module))
-    with pytest.warns(UserWarning, match=r"attributes \['calls', 'total'\]"):
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"changes \['calls', 'total'"):
         sw.torch.load(module, torch.ones(2), sw.Graph())
     assert all(value is before[name] for name, value in vars(module).items())
 

@@ -127,8 +127,8 @@ class Calls(Implied):
         for name in sorted(folded):
             flag = self._has_changed[name]
             message = (
-                f"another graph has changed the buffer {name!r}, which this one takes for a constant: make it "
-                f"persistent, or name it in init=. If its first value is meant, drop {flag.name!r}"
+                f"another graph has changed the buffer {name!r}, which this one takes for a constant: make "
+                f"it persistent, or name it in init=. If its first value is meant, drop {flag.name!r}"
             )
             checks.append(checked(~flag, message))
         return checks

@@ -22,11 +22,11 @@ from torch.utils._pytree import tree_leaves
 import stepwise as sw
 from stepwise._graph.nodes import ambient, setting
 from stepwise.torch._arguments import flatten_results, rebuild
+from stepwise.torch._attributes import Attributes
 from stepwise.torch._idioms import plain_attention
 from stepwise.torch._program import Program, Ref
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.random import STEADY_DRAW
-from stepwise.torch._state import Attributes
 from stepwise.torch._translate import translate
 from stepwise.torch._weights import Weight, storage_of, to_array, written_by
 
@@ -99,7 +99,6 @@ class _Comparison:
         self._trained = [name for name, it in self._tensors.items() if it.requires_grad]
         self._buffers = [name for name, it in self._tensors.items() if not isinstance(it, torch.nn.Parameter)]
         self._random = np.random.default_rng(0)
-        self._passes = 2
         types = program.inputs | {node.name: node.result for node in program.nodes}
         self._tensor_outputs = [
             at for at, it in enumerate(program.outputs) if isinstance(it, Ref) and types.get(it.name, True)
@@ -147,11 +146,7 @@ class _Comparison:
                 steady = _Steady()
                 with steady.undoing(), steady:
                     shapes = self._pass_in_pytorch(point, results, 0)
-                    attributes.note_changes()
-                    # There is a warning that plain attributes do not advance.
-                    self._passes = 1 if attributes.changed else self._passes
-                    if self._passes > 1:
-                        self._pass_in_pytorch(point, results, 1)
+                    self._pass_in_pytorch(point, results, 1)
         except Exception as error:
             # An example has always been allowed values that the module cannot take, such as unknown ids.
             raise _Incomparable from error
@@ -193,7 +188,7 @@ class _Comparison:
         self, weights: dict[str, sw.Tensor], inputs: list[sw.Tensor], shapes: Sequence[tuple[int, ...] | None]
     ) -> dict[str, sw.Tensor]:
         fetches: dict[str, sw.Tensor] = {}
-        for turn in range(self._passes):
+        for turn in range(2):
             translated = translate(self._program, inputs, weights, Context(0, _no_draws, is_steady=True))
             outputs = [translated.outputs[at] for at in self._tensor_outputs]
             if not turn:

@@ -15,8 +15,8 @@ from typing import Any, NamedTuple
 import torch
 from torch.export.graph_signature import InputKind
 
-from stepwise._graph.origin import user_line
 from stepwise.torch._arguments import Spec, flatten_results, rebuild
+from stepwise.torch._attributes import Attributes, keeping_values
 from stepwise.torch._convert import (
     PREFIX,
     comparisons_of,
@@ -32,9 +32,10 @@ from stepwise.torch._gradients import (
     mark_stopped_gradients,
 )
 from stepwise.torch._idioms import Idioms, noting_comparisons, plain_attention, symbolic_len
+from stepwise.torch._later_calls import MarkedDraws, Trace, frozen_state, global_draws
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._rules import RULES
-from stepwise.torch._state import Assignments, Attributes, reshaped_buffer
+from stepwise.torch._state import Assignments, reshaped_buffer
 from stepwise.torch._weights import Weight, on_the_processor
 
 # Export leaves these whole, because backends usually have kernels for them. PyTorch can decompose them too.
@@ -74,14 +75,26 @@ def export(
     foldable: Collection[str],
 ) -> Exported:
     """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`."""
-    attributes, problems = Attributes(module), backward_hooks(module)
-    forward = _Forward(module, arguments, attributes, problems)
+
+    def trace(numbers: Mapping[str, int] | None) -> tuple[Trace, list[str]]:
+        return _trace(_Forward(module, arguments, numbers), weights, specs, foldable)
+
+    first, problems = trace(None)
+    trained = [name for name, it in weights.items() if it.tensor.requires_grad and module.training]
+    problems = problems or frozen_state(first, lambda numbers: trace(numbers)[0], trained)
+    return Exported(first.program, first.results, problems)
+
+
+def _trace(
+    forward: _Forward, weights: Mapping[str, Weight], specs: Sequence[Spec], foldable: Collection[str]
+) -> tuple[Trace, list[str]]:
+    module = forward.module
+    attributes = Attributes(module)
     try:
-        with on_the_processor(module), _for_tracing(), plain_attention():
-            decomposed = _decomposed(_Flat(module, forward.run), specs, problems)
+        with keeping_values(attributes.tensors), on_the_processor(module), _for_tracing(), plain_attention():
+            decomposed = _decomposed(_Flat(module, forward.run), specs, forward.problems)
     finally:
         attributes.restore()
-    _warn_of_frozen_state(attributes, decomposed)
     program, refused = to_program(decomposed, weights, foldable)
     count = len(program.outputs) - len(forward.unwritten)
     for name, value in zip(forward.unwritten, program.outputs[count:], strict=True):
@@ -94,53 +107,67 @@ def export(
     program = program._replace(
         outputs=program.outputs[:count], comparisons=comparisons_of(program, forward.compared)
     )
-    return Exported(program, forward.results, [*problems, *refused])
+    trace = Trace(program, forward.results, forward.changes, attributes.has_iterators, forward.has_drawn)
+    return trace, [*forward.problems, *refused]
 
 
 class _Forward:
     """The module's forward pass as a function of flat tensors, and what is learned by tracing it."""
 
     def __init__(
-        self,
-        module: torch.nn.Module,
-        arguments: Mapping[str, Any],
-        attributes: Attributes,
-        problems: list[str],
+        self, module: torch.nn.Module, arguments: Mapping[str, Any], numbers: Mapping[str, int] | None
     ) -> None:
-        self._module, self._arguments, self._attributes, self._problems = (
-            module,
-            arguments,
-            attributes,
-            problems,
-        )
+        """`numbers` is as in `Retrace`."""
+        self.module, self._arguments, self._numbers = module, arguments, numbers
         holders = [it for part in module.modules() for it in (part._parameters, part._buffers)]
         self._places = [
             (id(x), holder, key) for holder in holders for key, x in holder.items() if x is not None
         ]
+        self.problems = backward_hooks(module)
         self.results: Any = None
         self.compared: list[tuple[str, Any, Any]] = []
         self.unwritten: list[str] = []
         """The buffers whose new values follow the outputs, because they have another shape or type."""
+        self.changes: dict[str, tuple[Any, Any]] = {}
+        self.has_drawn = False
 
     def run(self, tensors: Sequence[torch.Tensor]) -> list[Any]:
-        module, assignments = self._module, Assignments(self._module)
-        idioms = Idioms({weight: holder[key] for weight, holder, key in self._places}, self.compared)
+        stand_ins = {weight: holder[key] for weight, holder, key in self._places}
+        earlier = Assignments(self.module)
+        if self._numbers is not None:
+            self._rehearse(tensors, stand_ins)
+            earlier.undo(keeps_caches=True)
+            Attributes(self.module).replace_numbers(self._numbers)
+        assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
+        idioms = Idioms(stand_ins, self.compared)
+        returned = self._call(tensors, idioms)
+        self.changes, self.has_drawn = attributes.changes(), global_draws() != draws
+        outputs: list[Any] = []
+        self.results = flatten_results(returned, outputs)
+        outputs = list(map(idioms.traced, outputs))
+        assignments.write(outputs, self.problems)
+        earlier.undo()
+        self.unwritten = list(assignments.unwritten)
+        return [*outputs, *assignments.unwritten.values()]
+
+    def _rehearse(self, tensors: Sequence[torch.Tensor], stand_ins: Mapping[int, torch.Tensor]) -> None:
+        """Makes an earlier call on copies of the inputs and weights, so only plain state carries over."""
+        copies = {id(x): x.clone() for x in stand_ins.values()}
+        copies |= {weight: copies[id(x)] for weight, x in stand_ins.items()}
+        with MarkedDraws():
+            self._call([x.clone() for x in tensors], Idioms(copies, []))
+
+    def _call(self, tensors: Sequence[torch.Tensor], idioms: Idioms) -> Any:
+        module = self.module
         bound = inspect.BoundArguments(inspect.signature(module.forward), rebuild(self._arguments, tensors))
         with (
             symbolic_len(module),
             noting_comparisons(self.compared),
             inference_as_no_grad(),
-            custom_gradients(lambda: idioms.is_grad_enabled, self._problems),
+            custom_gradients(lambda: idioms.is_grad_enabled, self.problems),
             idioms,
         ):
-            returned = module(*bound.args, **bound.kwargs)
-        self._attributes.note_changes()
-        outputs: list[Any] = []
-        self.results = flatten_results(returned, outputs)
-        outputs = list(map(idioms.traced, outputs))
-        assignments.write(outputs, self._problems)
-        self.unwritten = list(assignments.unwritten)
-        return [*outputs, *assignments.unwritten.values()]
+            return module(*bound.args, **bound.kwargs)
 
 
 def _decomposed(flat: _Flat, specs: Sequence[Spec], problems: list[str]) -> torch.export.ExportedProgram:
@@ -161,19 +188,6 @@ def _decomposed(flat: _Flat, specs: Sequence[Spec], problems: list[str]) -> torc
         return traced.run_decompositions(_decompositions())
     except Exception as error:
         raise UnsupportedModel([*problems, _failure(error)]) from error
-
-
-def _warn_of_frozen_state(attributes: Attributes, exported: torch.export.ExportedProgram) -> None:
-    """A tensor that is replaced without being read first is only a record, and changes no result."""
-    read = {tensor.data_ptr() for tensor in exported.constants.values() if type(tensor) is torch.Tensor}
-    if frozen := [
-        name for name, old in attributes.changed.items() if not torch.is_tensor(old) or old.data_ptr() in read
-    ]:
-        warnings.warn(
-            f"torch.load at {user_line()}: the forward pass changes the attributes {frozen}, but every "
-            "step will see them as they are now. State that has to change must be a buffer",
-            stacklevel=1,
-        )
 
 
 def _rename_outputs(traced: torch.export.ExportedProgram) -> None:

@@ -180,8 +180,8 @@ class Model:
             if self.variables[name].name in written:
                 raise graph_error(
                     "PyTorch module",
-                    f"a change of the buffer {name!r} would have no effect, since it is not persistent and so "
-                    "is taken for a constant: make it persistent, or name it in init=",
+                    f"a change of the buffer {name!r} would have no effect, since it is not persistent and "
+                    "so is taken for a constant: make it persistent, or name it in init=",
                 )
 
     def _declare(

@@ -12,38 +12,9 @@ from torch.fx.experimental.symbolic_shapes import statically_known_true
 from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from stepwise.torch._attributes import Attributes
 from stepwise.torch._program import UnsupportedModel
 from stepwise.torch._weights import storage_of, written_by
-
-
-class Attributes:
-    """The plain attributes of a module's parts, as they were before it was traced."""
-
-    def __init__(self, module: torch.nn.Module) -> None:
-        self._before = [(path, part, dict(vars(part))) for path, part in module.named_modules()]
-        containers = (
-            it for *_, own in self._before for it in own.values() if isinstance(it, list | dict | set)
-        )
-        self._contents = [(container, container.copy()) for container in containers]
-        self.changed: dict[str, Any] = {}
-        """The old value of each number or tensor that the forward pass has replaced."""
-
-    def note_changes(self) -> None:
-        for path, part, before in self._before:
-            for name, old in before.items():
-                new = vars(part).get(name)
-                is_number = isinstance(old, int | float) and isinstance(new, int | float)
-                if (is_number and new != old) or (torch.is_tensor(old) and new is not old):
-                    self.changed[f"{path}.{name}".lstrip(".")] = old
-
-    def restore(self) -> None:
-        """Takes out what tracing has left behind, such as the last attention scores that a layer keeps."""
-        for _, part, before in self._before:
-            vars(part).clear()
-            vars(part).update(before)
-        for container, contents in self._contents:
-            container.clear()
-            (container.extend if isinstance(container, list) else container.update)(contents)
 
 
 class Assignments:
@@ -71,12 +42,23 @@ class Assignments:
                     self.unwritten[name] = new
                 else:
                     problems.append(reshaped_buffer(name))
-            part._buffers.clear()
-            part._buffers.update(before)
+        self.undo()
         if writes:
             outputs[:] = [x.clone() if torch.is_tensor(x) else x for x in outputs]
         for old, new in writes:
             old.copy_(new)
+
+    def undo(self, keeps_caches: bool = False) -> None:
+        """Puts the old buffers back instead. A cache is one that has been given another shape or type."""
+        for _, part, before in self._before:
+            for key in before | part._buffers:
+                old, new = before.get(key), part._buffers.get(key)
+                if keeps_caches and (old is None or new is None or not _is_alike(old, new)):
+                    continue
+                if key in before:
+                    part._buffers[key] = old
+                else:
+                    del part._buffers[key]
 
 
 def _is_alike(old: torch.Tensor, new: torch.Tensor) -> bool:

@@ -1,0 +1,315 @@
+"""What a module keeps in plain Python: its attributes, and all that they and its code lead to."""
+
+from __future__ import annotations
+
+import array
+import collections
+import contextlib
+import functools
+import io
+import operator
+import pickle
+import random
+import sys
+import types
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+
+# What these packages keep for themselves is no state of a module's, and other threads may be using it.
+_OPAQUE = frozenset({*sys.stdlib_module_names, "numpy", "stepwise", "sympy", "torch"}) - {"__main__"}
+_NAMESPACES = ("argparse.Namespace", "types.SimpleNamespace", "collections.UserDict", "collections.UserList")
+# The weights are traced, and a recurrent layer lists them again whenever they are replaced.
+_WEIGHTS = ("_parameters", "_buffers", "_flat_weights", "_flat_weight_refs")
+_SCALARS = (bool, int, float, complex, str, bytes, type(None))
+# A larger array or tensor is taken for a fixed table, and is not copied.
+_MOST_COPIED_BYTES = 16 << 20
+
+
+class _Contents(NamedTuple):
+    keys: Sequence[Any]
+    values: list[Any]
+
+
+class _Holder(NamedTuple):
+    """Anything whose contents can change: a container, an object's attributes, a closure's variable."""
+
+    name: str
+    read: Callable[[], _Contents]
+    write: Callable[[_Contents], object]
+    is_indexed: bool = False
+    """Whether its keys go in brackets, and not after a dot."""
+
+    def name_of(self, key: Any) -> str:
+        if key is None:
+            return self.name
+        return f"{self.name}[{key!r:.40}]" if self.is_indexed else f"{self.name}.{key}".lstrip(".")
+
+
+class Attributes:
+    """The plain state of a module, as it was when this was made."""
+
+    def __init__(self, module: torch.nn.Module) -> None:
+        self._before: list[tuple[_Holder, _Contents]] = []
+        self.tensors: list[torch.Tensor] = []
+        """The tensors that are neither parameters nor buffers."""
+        self.has_iterators = False
+        """Whether it has any iterator, whose state can be neither seen nor put back."""
+        self._seen: dict[Any, Any] = {id(it): it for it in (*module.parameters(), *module.buffers())}
+        self._pending = collections.deque[tuple[str, Any]](module.named_modules())
+        while self._pending:
+            name, value = self._pending.popleft()
+            if id(value) not in self._seen:
+                self._seen[id(value)] = value
+                self._visit(name, value)
+
+    def changes(self) -> dict[str, tuple[Any, Any]]:
+        """The old and the new value of all that has changed, by name. For a container, those are lengths."""
+        changed: dict[str, tuple[Any, Any]] = {}
+        for holder, before in self._before:
+            now = holder.read()
+            if _are_same(before, now) or holder.name.endswith(_WEIGHTS):
+                continue
+            if holder.is_indexed and list(before.keys) != list(now.keys):
+                changed[holder.name] = (len(before.keys), len(now.keys))
+                continue
+            old, new = dict(zip(*before, strict=True)), dict(zip(*now, strict=True))
+            for key in old | new:
+                if not _is_same(old.get(key, self), new.get(key, self)) and key not in _WEIGHTS:
+                    changed[holder.name_of(key)] = (old.get(key), new.get(key))
+        return changed
+
+    def replace_numbers(self, numbers: Mapping[str, int]) -> None:
+        """Gives other values to some numbers, which are named as in `changes`."""
+        for holder, (keys, values) in self._before:
+            if any(name.startswith(holder.name) for name in numbers):
+                replaced = [
+                    type(x)(numbers.get(holder.name_of(key), x)) if type(x) in (int, float) else x
+                    for key, x in zip(keys, values, strict=True)
+                ]
+                if not all(map(_is_same, replaced, values)):
+                    holder.write(_Contents(keys, replaced))
+
+    def restore(self) -> None:
+        """Takes out what tracing has left behind, such as the last attention scores that a layer keeps."""
+        for holder, before in self._before:
+            if not _are_same(before, holder.read()):
+                holder.write(before)
+
+    def _visit(self, name: str, value: Any) -> None:
+        kind = type(value)
+        if issubclass(kind, torch.Tensor):
+            if kind is torch.Tensor and value.is_cpu and value.layout == torch.strided:
+                self.tensors.append(value)
+        elif issubclass(kind, types.FunctionType):
+            self._visit_function(value)
+        elif issubclass(kind, type):
+            for base in filter(_is_users, value.__mro__):
+                self._hold_once(base, _named(base.__name__, base, functools.partial(vars, base)))
+        else:
+            self._follow((name, part) for part in _fixed_parts(value))
+            if (container := _container(name, value)) is not None:
+                self._hold(container)
+            self.has_iterators |= issubclass(kind, Iterator) and not issubclass(kind, io.IOBase)
+            is_namespace = f"{kind.__module__}.{kind.__name__}" in _NAMESPACES
+            if _is_users(kind) or is_namespace or issubclass(kind, torch.nn.Module):
+                self._visit_object(name, value)
+
+    def _visit_object(self, name: str, value: Any) -> None:
+        self._follow([(name, type(value))])
+        if type(value).__dictoffset__:
+            self._hold(_dict(name, vars(value)))
+        slots = {
+            key: it
+            for base in filter(_is_users, type(value).__mro__)
+            if "__slots__" in vars(base)
+            for key, it in vars(base).items()
+            if type(it) is types.MemberDescriptorType
+        }
+        if slots:
+            self._hold(_named(name, value, functools.partial(_filled_slots, value, slots)))
+
+    def _visit_function(self, function: types.FunctionType) -> None:
+        code = function.__code__
+        cells = list(zip(code.co_freevars, function.__closure__ or (), strict=True))
+        if function.__globals__.get("__name__", "").partition(".")[0] in _OPAQUE:
+            # It may be a decorator's wrapper around a function of the user's.
+            self._follow([(code.co_name, vars(function).get("__wrapped__"))])
+            return
+        for name, cell in cells:
+            self._hold_once(cell, _cell(name, cell))
+        self._hold(_dict(code.co_name, vars(function)))
+        self._follow((code.co_name, it) for it in (function.__defaults__, function.__kwdefaults__))
+        names = sorted(_names_in(code))
+        scopes = [
+            function.__globals__,
+            *map(vars, filter(_is_users_file, map(function.__globals__.get, names))),
+        ]
+        for scope in scopes:
+            for name in filter(scope.__contains__, names):
+                self._hold_once((id(scope), name), _global(name, scope))
+
+    def _hold_once(self, place: Any, holder: _Holder) -> None:
+        key = place if type(place) is tuple else (id(place),)
+        if key not in self._seen:
+            self._seen[key] = place
+            self._hold(holder)
+
+    def _hold(self, holder: _Holder) -> None:
+        contents = holder.read()
+        self._before.append((holder, contents))
+        # A vocabulary may have millions of entries, none of which leads anywhere.
+        if not set(map(type, contents.values)).issubset(_SCALARS):
+            self._follow((holder.name_of(key), x) for key, x in zip(*contents, strict=True))
+
+    def _follow(self, named: Iterable[tuple[str, Any]]) -> None:
+        self._pending.extend((name, x) for name, x in named if type(x) not in _SCALARS)
+
+
+@contextlib.contextmanager
+def keeping_values(tensors: Iterable[torch.Tensor]) -> Iterator[None]:
+    """Undoes writes to small tensors. The exporter refuses a write to a constant only after making it."""
+    small = [x for x in tensors if x.nbytes <= _MOST_COPIED_BYTES and not x.is_inference()]
+    copies = [(x, x._version, x.detach().clone()) for x in small]
+    try:
+        yield
+    finally:
+        for x, version, copy in copies:
+            if x._version != version and x.shape == copy.shape:
+                x.data.copy_(copy)
+
+
+def _are_same(a: _Contents, b: _Contents) -> bool:
+    if len(a.keys) != len(b.keys) or not (isinstance(a.keys, range) or all(map(_is_same, a.keys, b.keys))):
+        return False
+    return all(map(operator.is_, a.values, b.values)) or all(map(_is_same, a.values, b.values))
+
+
+def _is_same(a: Any, b: Any) -> bool:
+    return a is b or (type(a) is type(b) and type(a) in _SCALARS and a == b)
+
+
+def _is_users(kind: type) -> bool:
+    return str(kind.__module__).partition(".")[0] not in _OPAQUE
+
+
+def _is_users_file(value: Any) -> bool:
+    return type(value) is types.ModuleType and value.__name__.partition(".")[0] not in _OPAQUE
+
+
+def _names_in(code: types.CodeType) -> set[str]:
+    inner = (it for it in code.co_consts if isinstance(it, types.CodeType))
+    return {name for name in code.co_names if not name.startswith("__")}.union(*map(_names_in, inner))
+
+
+def _fixed_parts(value: Any) -> Iterable[Any]:
+    """What a value that cannot itself change leads to."""
+    kind = type(value)
+    if issubclass(kind, tuple | frozenset):
+        return value
+    if issubclass(kind, types.MethodType):
+        return value.__self__, value.__func__
+    if issubclass(kind, types.BuiltinMethodType | types.MethodWrapperType):
+        return (value.__self__,)
+    if issubclass(kind, staticmethod | classmethod):
+        return (value.__func__,)
+    if issubclass(kind, property):
+        return (value.fget,)
+    if issubclass(kind, functools.partial):
+        return value.func, value.args, value.keywords
+    return (value.bit_generator,) if issubclass(kind, np.random.Generator) else ()
+
+
+def _container(name: str, value: Any) -> _Holder | None:
+    kind = type(value)
+    if issubclass(kind, dict):
+        return _dict(name, value)._replace(is_indexed=True)
+    if issubclass(kind, list | set | collections.deque | bytearray | array.array):
+        return _Holder(name, lambda: _listed(value), lambda it: _refill(value, it.values), is_indexed=True)
+    if issubclass(kind, random.Random | np.random.RandomState | np.random.BitGenerator):
+        if issubclass(kind, random.SystemRandom):
+            return None
+        return _serialized(
+            name, lambda: pickle.dumps(value.__getstate__()), lambda it: value.__setstate__(pickle.loads(it))
+        )
+    if kind is np.ndarray and value.flags.writeable and value.nbytes <= _MOST_COPIED_BYTES:
+        if value.dtype.hasobject:
+            return None
+        return _serialized(
+            name, value.tobytes, lambda it: np.copyto(value, np.ndarray(value.shape, value.dtype, it))
+        )
+    return None
+
+
+def _listed(items: Any) -> _Contents:
+    values = list(items)
+    return _Contents(range(len(values)), values)
+
+
+def _refill(container: Any, values: list[Any]) -> None:
+    if isinstance(container, array.array):
+        del container[:]
+    else:
+        container.clear()
+    (container.update if isinstance(container, set) else container.extend)(values)
+
+
+def _serialized(name: str, read: Callable[[], bytes], write: Callable[[bytes], object]) -> _Holder:
+    return _Holder(name, lambda: _Contents([None], [read()]), lambda it: write(it.values[0]))
+
+
+def _dict(name: str, entries: dict[Any, Any]) -> _Holder:
+    # A subclass's own methods may refuse a change, or compute what they give.
+    kind: Any = collections.OrderedDict if isinstance(entries, collections.OrderedDict) else dict
+
+    def write(contents: _Contents) -> None:
+        kind.clear(entries)
+        for key, value in zip(*contents, strict=True):
+            kind.__setitem__(entries, key, value)
+
+    return _Holder(name, lambda: _Contents(list(kind.keys(entries)), list(kind.values(entries))), write)
+
+
+def _named(name: str, owner: Any, attributes: Callable[[], Mapping[str, Any]]) -> _Holder:
+    """The attributes of a class, or the slots of an object."""
+
+    def read() -> _Contents:
+        # Python keeps caches in a class under special names, and only methods among those are the user's.
+        found = {key: it for key, it in attributes().items() if not key.endswith("__") or callable(it)}
+        return _Contents(list(found), list(found.values()))
+
+    def write(contents: _Contents) -> None:
+        now = dict(zip(*read(), strict=True))
+        for key in now.keys() - set(contents.keys):
+            delattr(owner, key)
+        for key, value in zip(*contents, strict=True):
+            if now.get(key, now) is not value:
+                setattr(owner, key, value)
+
+    return _Holder(name, read, write)
+
+
+def _filled_slots(owner: Any, slots: Mapping[str, Any]) -> dict[str, Any]:
+    filled = {}
+    for key, slot in slots.items():
+        with contextlib.suppress(AttributeError):
+            filled[key] = slot.__get__(owner)
+    return filled
+
+
+def _cell(name: str, cell: types.CellType) -> _Holder:
+    def read() -> _Contents:
+        try:
+            return _Contents([None], [cell.cell_contents])
+        except ValueError:
+            return _Contents([None], [None])
+
+    return _Holder(name, read, lambda it: setattr(cell, "cell_contents", it.values[0]))
+
+
+def _global(name: str, scope: dict[str, Any]) -> _Holder:
+    return _Holder(
+        name, lambda: _Contents([None], [scope.get(name)]), lambda it: scope.update({name: it.values[0]})
+    )

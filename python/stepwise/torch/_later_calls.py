@@ -1,0 +1,176 @@
+"""Finds out whether a module's later calls would differ from its first, which is all that a step repeats.
+
+A forward pass may change plain Python state to no effect, as a log or a cache does. So if it changes any,
+it is traced again as a later call, and the two programs must compute the same.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import hashlib
+import pickle
+import random
+import re
+import warnings
+from collections.abc import Callable, Collection, Iterator, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch.overrides import TorchFunctionMode
+
+from stepwise._graph.origin import user_line
+from stepwise.torch._program import Node, Program, Ref, Type, UnsupportedModel, evaluate
+
+# A counter is tried at this count too, which is past any warm-up and is a multiple of the usual periods.
+_FAR_COUNT = 2**12 * 3**2 * 5**5 * 7
+# Seeds of Python's and NumPy's global generators, whose first draws are near 0 and then near 1.
+_SEEDS = ((31, 9), (2, 4))
+_DRAWS = re.compile(r"rand\w*|(normal|uniform|bernoulli|exponential)_?|multinomial|\w*dropout\w*")
+_MOST_LISTED = 8
+_DRAWN_ONCE = (
+    "it depends on Python's or NumPy's random numbers, which no step would draw again: use torch.rand"
+)
+
+
+class Trace(NamedTuple):
+    """What one traced call computes, and what else it did."""
+
+    program: Program
+    results: Any
+    changes: Mapping[str, tuple[Any, Any]]
+    """As in `Attributes.changes`."""
+    has_iterators: bool
+    has_drawn: bool
+    """Whether it used the global generator of Python or of NumPy."""
+
+
+Retrace = Callable[[Mapping[str, int] | None], Trace]
+"""Traces a second call, before which some numbers are replaced. Given None, it traces a first call."""
+
+
+def frozen_state(first: Trace, retrace: Retrace, trained: Collection[str]) -> list[str]:
+    """The refusal, if what the module computes depends on its plain state. `trained` names weights."""
+
+    def differs(other: Trace) -> bool:
+        return other.results != first.results or _digest(other.program, trained) != _digest(
+            first.program, trained
+        )
+
+    if first.has_drawn:
+        for seeds in _SEEDS:
+            with _seeded(*seeds), contextlib.suppress(UnsupportedModel):
+                if differs(retrace(None)):
+                    return [_DRAWN_ONCE]
+        _warn("draws Python's or NumPy's random numbers, but no step will draw them again. Use torch.rand")
+    if not first.changes and not first.has_iterators:
+        return []
+    try:
+        second = retrace({})
+    except UnsupportedModel:
+        return [_refusal(first.changes)]
+    if differs(second):
+        return [_refusal(first.changes)]
+    advancing = {name: it for name, it in second.changes.items() if all(map(_is_plain, it))}
+    counters = {name: it for name, it in advancing.items() if {*map(type, it)} <= {int, float}}
+    if far := {
+        name: _FAR_COUNT - 1 if new > old else 1 - _FAR_COUNT for name, (old, new) in counters.items()
+    }:
+        # A number that is no count, such as a position in a log, may be unable to take that value.
+        with contextlib.suppress(UnsupportedModel):
+            if differs(retrace(far)):
+                return [_refusal(far)]
+    if advancing:
+        _warn(
+            f"changes the attributes {list(advancing)[:_MOST_LISTED]}, but no step will change them. State "
+            "that has to change must be a buffer"
+        )
+    return []
+
+
+def global_draws() -> bytes:
+    """Changes whenever the global generator of Python or of NumPy is used."""
+    return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)))
+
+
+class MarkedDraws(TorchFunctionMode):
+    """Copies each random tensor, so that one which is kept from an earlier call differs from a fresh one."""
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = function(*args, **(kwargs or {}))
+        is_drawn = torch.is_tensor(result) and _DRAWS.fullmatch(getattr(function, "__name__", ""))
+        return result.clone() if is_drawn else result
+
+
+def _is_plain(value: Any) -> bool:
+    return isinstance(value, int | float | str | bytes | np.generic)
+
+
+def _refusal(names: Collection[str]) -> str:
+    changed = list(names)[:_MOST_LISTED] or "an iterator"
+    return (
+        f"the forward pass changes {changed}, and its later calls differ from the first, which every step "
+        "would repeat: keep such state in a buffer, and choose by it with torch.where"
+    )
+
+
+def _warn(what: str) -> None:
+    warnings.warn(f"torch.load at {user_line()}: the forward pass {what}", stacklevel=1)
+
+
+@contextlib.contextmanager
+def _seeded(python: int, numpy: int) -> Iterator[None]:
+    states = random.getstate(), np.random.get_state(legacy=False)
+    random.seed(python)
+    np.random.seed(numpy)
+    try:
+        yield
+    finally:
+        random.setstate(states[0])
+        np.random.set_state(states[1])
+
+
+def _digest(program: Program, trained: Collection[str]) -> Any:
+    """Equal for programs that compute their results in the same way, whatever their nodes are called.
+
+    An earlier call is given copies of the inputs and the weights, so what is kept from it shows, unless it
+    comes from weights that never change.
+    """
+    digests: dict[str, Any] = {name: f"input {at}" for at, name in enumerate(program.inputs)}
+    digests |= {name: f"weight {target}" for name, target in program.weights.items()}
+    digests |= {name: _hash(x.dtype, x.shape, x.tobytes()) for name, x in program.constants.items()}
+    changing = {*trained, *program.mutations}
+    fixed = {*program.constants, *(name for name, it in program.weights.items() if it not in changing)}
+    types: dict[str, Any] = program.inputs | {node.name: node.result for node in program.nodes}
+    lengths = {n: 2 for ty in program.inputs.values() for n in ty.shape if isinstance(n, str)}
+
+    def resolved(value: Any) -> Any:
+        if isinstance(value, Ref):
+            return digests[value.name]
+        return [resolved(item) for item in value] if isinstance(value, list) else value
+
+    for node in program.nodes:
+        if node.op == "aten.clone.default" and node.args[0].name in fixed:
+            digests[node.name] = resolved(node.args[0])
+            fixed.add(node.name)
+        elif (shape := _shape_taken(node, types)) and all(evaluate(n, lengths) is not None for n in shape[0]):
+            digests[node.name] = _hash(node.op, shape)
+        else:
+            digests[node.name] = _hash(node.op, resolved(node.args))
+    return resolved(program.outputs), {name: resolved(value) for name, value in program.mutations.items()}
+
+
+def _shape_taken(node: Node, types: Mapping[str, Any]) -> tuple[Any, ...] | None:
+    """For a node that uses only the shape of its first argument, the lengths that it uses, and all else."""
+    if node.op == "aten.sym_size.int" and isinstance(ty := types.get(node.args[0].name), Type):
+        return ([ty.shape[node.args[1]]],)
+    if node.op == "aten.full_like.default" and isinstance(node.result, Type) and _is_plain(node.args[1]):
+        return node.result.shape, node.result.dtype, node.args[1]
+    return None
+
+
+def _hash(*parts: Any) -> bytes:
+    digest = hashlib.sha256()
+    for part in parts:
+        digest.update(part if isinstance(part, bytes) else repr(part).encode())
+    return digest.digest()
