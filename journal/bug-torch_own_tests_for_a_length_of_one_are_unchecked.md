@@ -5,8 +5,12 @@ linear `interpolate` to that length with `align_corners` differs.
 
 **Cause.** The exporter takes a varying length to be at least 2, and records nothing where PyTorch's own code relies on that.
 
-**Still open.** A `squeeze` that names its axis now fails the step. Doing the same for a bare `squeeze()` would fail the last batch of the many
-modules that end with one, and that train rightly. A fix must compare the program with one that is traced for a length of 1, by results and not by
-form.
+**Fix.** Each call that the module makes of a PyTorch function is repeated on shapes in which one varying length is 0 or 1. If one gives another shape than
+the exporter said, or interpolates, or makes a copy that is then written to and might have been a view, the module is traced again for that length. Both
+programs then run on made-up weights and inputs, and unless they are seen to agree, a step of that length fails. So the many modules that end with a
+bare `squeeze()` still take a last batch of one row.
 
-**Test.** `test_a_length_of_1_that_pytorch_itself_treats_apart_is_right_or_fails_the_step`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_a_short_length_that_pytorch_itself_treats_apart_fails_the_step_just_if_it_matters`, in `tests/with_torch/test_idioms.py`.
+
+**Cost.** Such a module is traced once or twice more. If the programs cannot be run, because the module refuses every made-up input or uses over 134 million
+weights whole, a step of that length fails although it might have been right.

@@ -3,14 +3,12 @@
 The examples here are on the meta device, so that the comparison at `load` cannot stand in for a translation.
 """
 
-import contextlib
 import copy
 import itertools
 
 import numpy as np
 import pytest
 import torch
-from known_issues import expect_fixed, known_issue
 from torch import nn
 from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint
@@ -478,17 +476,50 @@ def test_a_length_of_0_or_1_fails_the_step_just_if_it_takes_another_branch(funct
             assert step.run({"x": np.ones(length)}).value == function(torch.ones(length))
 
 
-@known_issue("torch_own_tests_for_a_length_of_one_are_unchecked")
+def doubled_through_a_copy(x):
+    kept = x.clone()
+    kept.T.contiguous().mul_(2)
+    return kept
+
+
+def resampled(x):
+    return F.interpolate(x.sum(0)[None, None], len(x), mode="linear", align_corners=True)
+
+
 @pytest.mark.parametrize(
-    "function", [lambda x: x.squeeze().softmax(0).sum(), lambda x: x.sum() / x[:2].size(0)]
+    ("function", "refused"),
+    [
+        (lambda x: x.squeeze().softmax(0).sum(), {1}),
+        (lambda x: x.sum() + x[:2].size(0), {0, 1}),
+        (lambda x: x.sum() + len(x[-1:]), {0}),
+        (doubled_through_a_copy, {1}),
+        (lambda x: F.interpolate(x.sum(0)[None, None], len(x), mode="linear", align_corners=True), {0, 1}),
+        (lambda x: x.sum(1, keepdim=True).squeeze().sigmoid(), set()),
+        (lambda x: x[:, None].squeeze().softmax(-1), set()),
+        (lambda x: (x[:, :1] + torch.randint(9, (len(x), 1)) // 9).squeeze(), set()),
+    ],
 )
-def test_a_length_of_1_that_pytorch_itself_treats_apart_is_right_or_fails_the_step(function):
-    g, row = sw.Graph(), torch.ones(1, 4)
-    model = sw.torch.load(Function(function), torch.ones(3, 4), g)
-    step = sw.serial().compile(model(g.input("x", (None, 4))))
-    with contextlib.suppress(sw.StepFailed):
-        value = step.run({"x": row}).value
-        expect_fixed(np.allclose(value, function(row)), f"it gave {value}")
+def test_a_short_length_that_pytorch_itself_treats_apart_fails_the_step_just_if_it_matters(function, refused):
+    g = sw.Graph()
+    step = sw.serial().compile(sw.torch.load(Function(function), EXAMPLE, g)(g.input("x", (None, 4))))
+    # PyTorch cannot interpolate to nothing.
+    for x in map(torch.randn, [(0, 4), (1, 4), (2, 4)][function is resampled :]):
+        if len(x) in refused:
+            with pytest.raises(sw.StepFailed):
+                step.run({"x": x})
+        else:
+            np.testing.assert_allclose(step.run({"x": x}).value.squeeze(), function(x).squeeze(), atol=1e-5)
+
+
+def test_a_model_with_a_huge_table_that_ends_in_a_bare_squeeze_takes_one_row():
+    class Ranker(nn.Sequential):
+        def forward(self, ids):
+            return super().forward(ids).squeeze()
+
+    g, ids = sw.Graph(), torch.zeros(2, dtype=torch.long)
+    module = Ranker(nn.Embedding(1 << 28, 8, device="meta"), nn.Dropout(0.0), nn.Linear(8, 1))
+    step = sw.serial().compile(sw.torch.load(module, ids, g)(g.input("ids", (None,), "int64")))
+    np.testing.assert_allclose(step.run({"ids": [7]}).value, step.run({"ids": [7, 9]}).value[:1], atol=1e-6)
 
 
 def test_a_step_that_would_put_nan_in_a_buffer_fails_and_can_be_skipped():

@@ -189,6 +189,16 @@ def rebuild(structure: Any, tensors: Sequence[Any]) -> Any:
     return structure
 
 
+def bags_in(structure: Any) -> list[tuple[Slot, ...]]:
+    """The bags of all its jagged tensors."""
+    if isinstance(structure, Jagged):
+        return list(structure.bags)
+    if isinstance(structure, Record):
+        return bags_in(structure.fields)
+    items = list(structure.values()) if isinstance(structure, dict) else structure
+    return [bag for item in items for bag in bags_in(item)] if isinstance(items, list | tuple) else []
+
+
 def _jagged(structure: Jagged, bags: Sequence[Sequence[torch.Tensor]]) -> Any:
     from torchrec import JaggedTensor
 

@@ -201,10 +201,15 @@ def _result(value: Any) -> Any:
         return [_result(item) for item in value]
     if not torch.is_tensor(value):
         return None
-    lengths = (n if isinstance(n, int) else _expression(n.node.expr) for n in value.shape)
+    lengths = (n if isinstance(n, int) else length_of(n) for n in value.shape)
     return Type(
         dtype_name(value.dtype) if value.layout == torch.strided else "a sparse tensor", tuple(lengths)
     )
+
+
+def length_of(length: torch.SymInt | torch.SymFloat) -> Expression:
+    """The exporter's formula for a length that varies."""
+    return _expression(length.node.expr)
 
 
 def _expression(formula: sympy.Basic) -> Expression:
@@ -233,7 +238,7 @@ def comparisons_of(program: Program, compared: Sequence[tuple[str, Any, Any]]) -
     """Those of the module's comparisons that are about the inputs' lengths, as expressions."""
     names = {n: 2 for ty in program.inputs.values() for n in ty.shape if isinstance(n, str)}
     expressions = [
-        (name, *(_expression(it.node.expr) if isinstance(it, torch.SymInt) else it for it in sides))
+        (name, *(length_of(it) if isinstance(it, torch.SymInt) else it for it in sides))
         for name, *sides in compared
     ]
     return [it for it in dict.fromkeys(expressions) if it[1] != it[2] and evaluate(it, names) is not None]

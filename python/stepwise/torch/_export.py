@@ -35,6 +35,7 @@ from stepwise.torch._idioms import Idioms, noting_comparisons, plain_attention, 
 from stepwise.torch._later_calls import MarkedDraws, Trace, frozen_state, global_draws
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._rules import RULES
+from stepwise.torch._short_lengths import NotingCalls, TracedCall
 from stepwise.torch._state import Assignments, reshaped_buffer
 from stepwise.torch._weights import Weight, on_the_processor
 
@@ -53,6 +54,7 @@ class Exported(NamedTuple):
     results: Any
     problems: list[str]
     """Why it cannot be used, apart from nodes that have no translation."""
+    calls: Sequence[TracedCall]
 
 
 class _Flat(torch.nn.Module):
@@ -76,13 +78,14 @@ def export(
 ) -> Exported:
     """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`."""
 
-    def trace(numbers: Mapping[str, int] | None) -> tuple[Trace, list[str]]:
-        return _trace(_Forward(module, arguments, numbers), weights, specs, foldable)
+    def retrace(numbers: Mapping[str, int] | None) -> Trace:
+        return _trace(_Forward(module, arguments, numbers), weights, specs, foldable)[0]
 
-    first, problems = trace(None)
+    forward = _Forward(module, arguments, None)
+    first, problems = _trace(forward, weights, specs, foldable)
     trained = [name for name, it in weights.items() if it.tensor.requires_grad and module.training]
-    problems = problems or frozen_state(first, lambda numbers: trace(numbers)[0], trained)
-    return Exported(first.program, first.results, problems)
+    problems = problems or frozen_state(first, retrace, trained)
+    return Exported(first.program, first.results, problems, forward.calls)
 
 
 def _trace(
@@ -91,7 +94,7 @@ def _trace(
     module = forward.module
     attributes = Attributes(module)
     try:
-        with keeping_values(attributes.tensors), on_the_processor(module), _for_tracing(), plain_attention():
+        with keeping_values(attributes.tensors), on_the_processor(module), for_tracing(), plain_attention():
             decomposed = _decomposed(_Flat(module, forward.run), specs, forward.problems)
     finally:
         attributes.restore()
@@ -130,6 +133,7 @@ class _Forward:
         """The buffers whose new values follow the outputs, because they have another shape or type."""
         self.changes: dict[str, tuple[Any, Any]] = {}
         self.has_drawn = False
+        self.calls: list[TracedCall] = []
 
     def run(self, tensors: Sequence[torch.Tensor]) -> list[Any]:
         stand_ins = {weight: holder[key] for weight, holder, key in self._places}
@@ -140,7 +144,8 @@ class _Forward:
             Attributes(self.module).replace_numbers(self._numbers)
         assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
         idioms = Idioms(stand_ins, self.compared)
-        returned = self._call(tensors, idioms)
+        with NotingCalls(self.calls):
+            returned = self._call(tensors, idioms)
         self.changes, self.has_drawn = attributes.changes(), global_draws() != draws
         outputs: list[Any] = []
         self.results = flatten_results(returned, outputs)
@@ -199,7 +204,7 @@ def _rename_outputs(traced: torch.export.ExportedProgram) -> None:
 
 
 @contextlib.contextmanager
-def _for_tracing() -> Iterator[None]:
+def for_tracing() -> Iterator[None]:
     """Turns gradients on, and the exporter's chatter off. What matters of that is in the error."""
     level = logging.root.manager.disable
     logging.disable(logging.ERROR)

@@ -21,10 +21,11 @@ from stepwise._graph.nodes import ambient, setting
 from stepwise._graph.origin import graph_error
 from stepwise.torch._arguments import Flattener, Spec, bind, rebuild, split_example
 from stepwise.torch._comparison import can_compare, differences
-from stepwise.torch._export import Exported, export
-from stepwise.torch._program import Program, UnsupportedModel
+from stepwise.torch._export import Exported, export, for_tracing
+from stepwise.torch._program import Expression, Program, UnsupportedModel
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.embeddings import TABLE_OPERATIONS
+from stepwise.torch._short_lengths import wrong_lengths
 from stepwise.torch._state import in_mode
 from stepwise.torch._translate import accepts, translate
 from stepwise.torch._weights import dtype_name, to_array, weights_of
@@ -37,6 +38,7 @@ class Tracer:
         """`given` names the weights that will not start as the module has them."""
         self._module, self.weights = module, weights_of(module)
         self._exports: list[tuple[Any, list[Spec], Exported]] = []
+        self._wrong_lengths: dict[tuple[Any, ...], list[Expression]] = {}
         self.unsaved = {
             name: it
             for name, it in self.weights.items()
@@ -87,11 +89,25 @@ class Tracer:
         self._compare_new_mode()
         exported = self._find_or_export(arguments, flattener.specs())
         self._folded.update(exported.program.folded)
-        return rebuild(exported.results, add(exported.program, flattener.tensors))
+        program = self._checking_short_lengths(exported, arguments, flattener.specs())
+        return rebuild(exported.results, add(program, flattener.tensors))
 
     def constants(self) -> set[str]:
         """The buffers whose variables the example or some call does not read, having their first values."""
         return self._foldable.intersection([*self._folded, *self.example_program.folded])
+
+    def _checking_short_lengths(self, exported: Exported, arguments: Any, specs: list[Spec]) -> Program:
+        """The program, made to fail a step for each length of 0 or 1 that it would get wrong."""
+
+        def trace(fixed: list[Spec]) -> Program:
+            return export(self._module, self.weights, arguments, fixed, self._foldable).program
+
+        program, key = exported.program, (id(exported), *specs)
+        if key not in self._wrong_lengths:
+            with for_tracing():
+                found = wrong_lengths(program, exported.calls, arguments, specs, self.weights, trace)
+            self._wrong_lengths[key] = found
+        return program._replace(comparisons=[*program.comparisons, *self._wrong_lengths[key]])
 
     def _refuse_synchronized_norms(self) -> None:
         names = [

@@ -10,6 +10,12 @@ from stepwise._graph import dtypes
 from stepwise.torch._program import OPERATORS, Node, Program, Ref, Type, UnsupportedModel, evaluate, refs_in
 from stepwise.torch._rules import RULES, Call, Context, Unsupported
 
+_OTHER_LENGTHS = (
+    "the module was not traced for inputs of these lengths, for which it computes something else: declare "
+    "the input with the length that it really has, or give its dataset drop_remainder=True. If a length is "
+    "1, give each squeeze an axis that is always 1"
+)
+
 
 class Translated(NamedTuple):
     """What one forward pass has become."""
@@ -107,7 +113,7 @@ class _Translator:
             conditions += [evaluate(it, lengths) == evaluate(it, at_least_two) for it in comparisons]
         for condition in conditions:
             if condition is not None:
-                self._context.require(condition, "the module was not traced for inputs of these lengths")
+                self._context.require(condition, _OTHER_LENGTHS)
 
     def _visit(self, node: Node, position: int) -> Any:
         if node.op not in RULES and node.op not in OPERATORS and node.op != "getitem":

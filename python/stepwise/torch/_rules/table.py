@@ -28,7 +28,7 @@ class Context:
     def __init__(self, seed: int, random_keys: Callable[[], Sequence[Any]], is_steady: bool = False) -> None:
         self.seed, self.random_keys = seed, random_keys
         self.is_steady = is_steady
-        """Whether the common random operations give fixed values, so that PyTorch's can be compared."""
+        """Whether common random operations give fixed values and the rest draw alike, for a comparison."""
         self.old_padding: Mapping[str, float] = {}
         """For some tables by name, how the random padding row would begin if release 0.2 had made them."""
         self.transposes: dict[Tensor, Tensor] = {}
@@ -68,10 +68,8 @@ class Call(NamedTuple):
 
     def random(self, draw: int = 0) -> dict[str, Any]:
         """The `seed` and `counter` of a random operation, which differ by node, by call and by step."""
-        return {
-            "seed": self.context.seed,
-            "counter": [*self.context.random_keys(), self.position << 16 | draw],
-        }
+        position = 0 if self.context.is_steady else self.position
+        return {"seed": self.context.seed, "counter": [*self.context.random_keys(), position << 16 | draw]}
 
 
 RULES: dict[str, Callable[[Call, list[Any]], Any]] = {}

@@ -1,0 +1,243 @@
+"""Finds the lengths of 0 and 1 for which a program is wrong, since the exporter takes each to be at least 2.
+
+PyTorch's own functions rely on that and leave no record. So each call that the module made is repeated on
+short shapes. If one gives another shape, the module is traced for that length, and both programs are run:
+their forms nearly always differ, but their results need not, as when a module ends in `squeeze()`.
+"""
+
+from __future__ import annotations
+
+import contextvars
+import math
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch._subclasses import FakeTensorMode
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
+
+import stepwise as sw
+from stepwise._graph.nodes import ambient, setting
+from stepwise.torch._arguments import Spec, bags_in
+from stepwise.torch._convert import length_of
+from stepwise.torch._program import Expression, Program, UnsupportedModel, evaluate, refs_in
+from stepwise.torch._rules import Context
+from stepwise.torch._rules.embeddings import TABLE_OPERATIONS
+from stepwise.torch._translate import translate
+from stepwise.torch._weights import Weight, dtype_name, storage_of, to_array
+
+# These treat a length of 1 apart in their values, and not in their shapes.
+_SPECIAL_VALUES = ("interpolate", "upsample")
+_COPIES_IF_NEED_BE = ("contiguous", "flatten", "ravel", "reshape", "reshape_as")
+_LOOKUPS = (*TABLE_OPERATIONS, "aten.index.Tensor", "aten.index_select.default", "aten.sym_size.int")
+# Programs are not run if the weights that they use whole have more elements than this.
+_MOST_ELEMENTS = 1 << 27
+# How far two results may be apart, as a share of the largest element.
+_TOLERANCE = 1e-4
+# The least float, the least integer and the greatest integer of each made-up input. A module may refuse some.
+_TRIALS = ((-1, 1, 3), (0, 0, 1), (-1, 1, 1), (0, 1, 1), (-1, 0, 0), (0, 0, 0))
+
+
+class _Shaped(NamedTuple):
+    """Stands for a tensor."""
+
+    dtype: torch.dtype
+    shape: tuple[Any, ...]
+
+
+class TracedCall(NamedTuple):
+    """A call of one of PyTorch's functions in which some length varies."""
+
+    function: Any
+    arguments: Any
+    shapes: list[tuple[Any, ...]]
+    """Those of its results."""
+    lengths: list[torch.SymInt]
+    """All that vary in its arguments."""
+    copy: torch.Tensor | None
+    """Its result, if that is a copy which would be a view if an axis had a length of 1."""
+
+
+class NotingCalls(TorchFunctionMode):
+    """Adds to `calls` each that the module makes."""
+
+    def __init__(self, calls: list[TracedCall]) -> None:
+        super().__init__()
+        self._calls = calls
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        lengths: list[Any] = []
+
+        def described(x: Any) -> Any:
+            is_dense = torch.is_tensor(x) and not x.is_nested
+            lengths.extend(n for n in (x.shape if is_dense else [x]) if isinstance(n, torch.SymInt))
+            return _Shaped(x.dtype, tuple(x.shape)) if is_dense else x
+
+        with torch._C.DisableTorchFunction():
+            arguments = _map(described, (args, kwargs or {}))
+        result = function(*args, **(kwargs or {}))
+        with torch._C.DisableTorchFunction():
+            if lengths and (shapes := _shapes_in(result)):
+                may_be_view = getattr(function, "__name__", "") in _COPIES_IF_NEED_BE
+                is_copy = may_be_view and args and storage_of(result) != storage_of(args[0])
+                self._calls.append(
+                    TracedCall(function, arguments, shapes, lengths, result if is_copy else None)
+                )
+        return result
+
+
+def wrong_lengths(
+    program: Program,
+    calls: Sequence[TracedCall],
+    arguments: Any,
+    specs: Sequence[Spec],
+    weights: Mapping[str, Weight],
+    trace: Callable[[list[Spec]], Program],
+) -> list[Expression]:
+    """A comparison for each short length that must fail a step. `trace` exports for fixed shapes."""
+    usual: dict[str, int] = {}
+    varying = set()
+    for ty, spec in zip(program.inputs.values(), specs, strict=True):
+        named = [it for it in zip(ty.shape, spec.shape, spec.varies, strict=True) if isinstance(it[0], str)]
+        usual |= {name: length for name, length, _ in named}
+        varying |= {name for name, _, varies in named if varies}
+    wrong = []
+    for name in sorted(varying):
+        affected = [it for it in calls if any(name in map(str, n.node.expr.free_symbols) for n in it.lengths)]
+        for lengths in (usual | {name: 0}, usual | {name: 1}):
+            if not any(_is_misjudged(call, lengths) for call in affected):
+                continue
+            short = _fixed_specs(program, specs, lengths)
+            try:
+                exact = trace(short)
+            except UnsupportedModel:
+                # PyTorch itself raises for this length, so there is no answer to differ from.
+                continue
+            if not contextvars.Context().run(_agree, program, exact, arguments, short, weights):
+                wrong.append(("eq", name, lengths[name]))
+    return wrong
+
+
+def _fixed_specs(program: Program, specs: Sequence[Spec], lengths: Mapping[str, int]) -> list[Spec]:
+    fixed = []
+    for ty, spec in zip(program.inputs.values(), specs, strict=True):
+        values = (evaluate(expression, lengths) for expression in ty.shape)
+        shape = tuple(usual if n is None else max(n, 0) for n, usual in zip(values, spec.shape, strict=True))
+        fixed.append(Spec(spec.dtype, shape, (False,) * len(shape)))
+    return fixed
+
+
+def _is_misjudged(call: TracedCall, lengths: Mapping[str, int]) -> bool:
+    """Whether the exporter's account of a call may be untrue for these lengths."""
+
+    def made(x: Any) -> Any:
+        if isinstance(x, _Shaped):
+            return torch.empty([made(n) for n in x.shape], dtype=x.dtype, device="cpu")
+        if not isinstance(x, torch.SymInt | torch.SymFloat):
+            return x
+        # A length that depends on the data may be anything.
+        return evaluate(length_of(x), {str(it): 2 for it in x.node.expr.free_symbols} | dict(lengths))
+
+    is_written = call.copy is not None and call.copy._version > 0
+    if is_written or getattr(call.function, "__name__", "").startswith(_SPECIAL_VALUES):
+        return True
+    try:
+        with FakeTensorMode():
+            args, kwargs = _map(made, call.arguments)
+            return _shapes_in(call.function(*args, **kwargs)) != _map(made, call.shapes)
+    except Exception:
+        # PyTorch has no answer, or one whose shape depends on the data and is left to the step.
+        return False
+
+
+def _map(function: Callable[[Any], Any], value: Any) -> Any:
+    if isinstance(value, list | tuple) and not isinstance(value, _Shaped):
+        return (list if isinstance(value, list) else tuple)(_map(function, item) for item in value)
+    if isinstance(value, dict):
+        return {key: _map(function, item) for key, item in value.items()}
+    if isinstance(value, slice):
+        return slice(*map(function, (value.start, value.stop, value.step)))
+    return function(value)
+
+
+def _shapes_in(result: Any) -> list[tuple[Any, ...]]:
+    return [tuple(x.shape) for x in tree_leaves(result) if torch.is_tensor(x) and not x.is_nested]
+
+
+def _agree(
+    general: Program, exact: Program, arguments: Any, specs: Sequence[Spec], weights: Mapping[str, Weight]
+) -> bool:
+    """Whether two programs are seen to give the same numbers, for made-up weights and inputs."""
+    whole = _used_whole(general) | _used_whole(exact)
+    if sum(weights[name].tensor.numel() for name in whole) > _MOST_ELEMENTS:
+        return False
+    g, used = sw.Graph(), sorted({*general.weights.values(), *exact.weights.values()})
+    variables = {name: _made_up_weight(g, name, weights[name].tensor) for name in used}
+    outcomes = []
+    with setting(ambient, g._nodes), sw.serial("a comparison of short lengths") as session:
+
+        def compiled(program: Program, shapes: Sequence[Sequence[int | None]]) -> Any:
+            side = "exact" if program is exact else "general"
+            pairs = enumerate(zip(shapes, specs, strict=True))
+            inputs = [g.input(f"{side} {at}", shape, spec.dtype) for at, (shape, spec) in pairs]
+            outputs, buffers, _ = translate(program, inputs, variables, Context(0, list, is_steady=True))
+            step = session.compile([*map(sw.asarray, outputs), *(buffers[it] for it in sorted(buffers))])
+            return lambda arrays: step.run(dict(zip(inputs, arrays, strict=True))).value
+
+        try:
+            run_exact = compiled(exact, [spec.shape for spec in specs])
+            free = [[n if isinstance(n, int) else None for n in ty.shape] for ty in general.inputs.values()]
+            run_general = compiled(general, free)
+            for arrays in _made_up_inputs(arguments, specs):
+                try:
+                    expected = run_exact(arrays)
+                except sw.StepFailed:
+                    continue
+                actual = run_general(arrays)
+                outcomes.append(len(actual) == len(expected) and all(map(_is_close, actual, expected)))
+        except sw.Error:
+            return False
+    return bool(outcomes) and all(outcomes)
+
+
+def _used_whole(program: Program) -> set[str]:
+    arguments = [node.args[1:] if node.op in _LOOKUPS else node.args for node in program.nodes]
+    used = refs_in([arguments, program.outputs])
+    return {program.weights[name] for name in used if name in program.weights}
+
+
+def _made_up_weight(g: sw.Graph, name: str, tensor: torch.Tensor) -> sw.Variable:
+    """Parameters are random, since first values such as zeroes would hide a difference."""
+    init: Any = 0
+    if not tensor.is_meta and not isinstance(tensor, torch.nn.Parameter):
+        init = to_array(tensor)
+    elif tensor.is_floating_point() and tensor.ndim > 1:
+        init = sw.init.normal(std=1 / math.sqrt(max(1, tensor.shape[1:].numel())))
+    elif tensor.is_floating_point():
+        init = sw.init.uniform(0.1, 0.9)
+    return g.variable(name, tuple(tensor.shape), dtype_name(tensor.dtype), init)
+
+
+def _made_up_inputs(arguments: Any, specs: Sequence[Spec]) -> Iterator[list[np.ndarray]]:
+    random = np.random.default_rng(0)
+    for least_float, least, greatest in _TRIALS:
+        arrays = []
+        for dtype, shape, _ in specs:
+            if np.dtype(dtype).kind == "f":
+                arrays.append(random.uniform(least_float, 1, shape).astype(dtype))
+            else:
+                arrays.append(np.asarray(random.integers(least, greatest + 1, shape), dtype))
+        for values, lengths, *_ in bags_in(arguments):
+            counts = arrays[lengths.position]
+            counts[...] = 0
+            counts[:1] = len(arrays[values.position])
+        yield arrays
+
+
+def _is_close(actual: np.ndarray, expected: np.ndarray) -> bool:
+    """Axes of length 1 are ignored, as a step's results cannot change their number of axes."""
+    actual, expected = (np.squeeze(x).astype(np.float64) for x in (actual, expected))
+    tolerance = _TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=0) + 1e-7
+    return actual.shape == expected.shape and np.allclose(actual, expected, 0, tolerance, equal_nan=True)
