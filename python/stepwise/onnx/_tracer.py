@@ -16,6 +16,7 @@ from stepwise._graph.origin import graph_error
 from stepwise.onnx._folding import Folder
 from stepwise.onnx._rules import RULES
 from stepwise.onnx._support import EXPANDED, is_standard, opset_of
+from stepwise.onnx._ties import as_in_pytorch
 from stepwise.onnx._training import is_detach, padding_of
 from stepwise.onnx._values import Lacking, Value, Varies, as_tensor
 
@@ -97,6 +98,9 @@ class Scope:
         ):
             outputs = self._apply(node, inputs, attributes)
             if isinstance(outputs[0], sw.Tensor):
+                if self.tracer.model.producer_name == "pytorch" and outputs[0].dtype.kind == "f":
+                    decoded = {name: _decode(value) for name, value in attributes.items()}
+                    outputs[0] = as_in_pytorch(node, inputs, decoded, outputs[0])
                 outputs[0] = self._with_gradient_stopped(node, inputs, outputs[0])
         else:
             raise Undefined(f"the operation {node.op_type}")

@@ -26,7 +26,7 @@ _CALL = "pkg.torch.onnx.fx_node"
 _STACK = "pkg.torch.onnx.stack_trace"
 # The exporter traces a block again, so its calls come from generated code and not from the model's.
 _IN_A_BLOCK = 'File "<eval_with_key>'
-_EMBEDDING = re.compile(r"target=torch\.ops\.aten\.embedding\.default\]\(args = \((.*)\), kwargs")
+_ATEN_CALL = re.compile(r"target=torch\.ops\.aten\.([\w.]+)\]\(args = \((.*)\), kwargs")
 _STATISTICS = ("running_mean", "running_var", "num_batches_tracked")
 _UNOPTIMIZED = "export it with optimize=False"
 
@@ -45,8 +45,14 @@ def padding_of(node: NodeProto, given: Mapping[str, int]) -> int | None:
 
 
 def _embedding_arguments(node: NodeProto) -> list[str]:
-    call = _EMBEDDING.search(note(node, _CALL))
-    return [] if call is None else call[1].split(", ")
+    function, arguments = call_of(node)
+    return arguments if function == "embedding.default" else []
+
+
+def call_of(node: NodeProto) -> tuple[str, list[str]]:
+    """The ATen operation that a node came from and its arguments as text, or empty ones if it has no note."""
+    call = _ATEN_CALL.search(note(node, _CALL))
+    return ("", []) if call is None else (call[1], call[2].split(", "))
 
 
 def dangers(proto: ModelProto, arrays: Mapping[str, np.ndarray], frozen_batch_norm: bool) -> list[str]:
@@ -66,7 +72,24 @@ def dangers(proto: ModelProto, arrays: Mapping[str, np.ndarray], frozen_batch_no
         found.append(f"the exporter has dropped a detach: {_UNOPTIMIZED}")
     if any(_embedding_arguments(node)[3:4] == ["True"] for node in nodes):
         found.append("an embedding has scale_grad_by_freq, which ONNX cannot express")
-    return found
+    return [*found, *_dropped_arguments(nodes)]
+
+
+def _dropped_arguments(nodes: list[NodeProto]) -> list[str]:
+    """The calls that the exporter has written as though they had other arguments."""
+    found = set()
+    for node in nodes:
+        function, arguments = call_of(node)
+        is_smoothed = function == "cross_entropy_loss.default" and any(map(float, arguments[5:6]))
+        if node.op_type == "SoftmaxCrossEntropyLoss" and is_smoothed:
+            found.add("the exporter has dropped label_smoothing: compute that loss outside the model")
+        is_plain = all(it.name != "reduction" or it.s == b"none" for it in node.attribute)
+        is_mean = function == "scatter_reduce.two" and arguments[4:5] == ["mean"]
+        if node.op_type == "ScatterElements" and is_mean and is_plain:
+            found.add(
+                "the exporter has dropped the mean of a scatter_reduce: divide a sum by a count instead"
+            )
+    return sorted(found)
 
 
 def removals(proto: ModelProto, lists_weights: bool, without_detach: bool) -> list[str]:

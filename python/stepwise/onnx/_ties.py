@@ -1,0 +1,80 @@
+"""PyTorch's gradients at ties and at bounds, for the files that it wrote. ONNX defines only the values."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from onnx import NodeProto
+
+import stepwise as sw
+from stepwise.onnx._rules import RULES
+from stepwise.onnx._training import call_of
+from stepwise.onnx._values import as_ints, as_scalar, as_tensor
+
+Tensor = sw.Tensor
+
+# The exporter makes a tensor of each bound that was a number.
+_TENSOR_BOUND = re.compile(r"%(?!scalar_tensor_default)")
+
+
+def as_in_pytorch(
+    node: NodeProto, inputs: list[Any], attributes: Mapping[str, Any], output: Tensor
+) -> Tensor:
+    """The node's output, with the gradient of the call that it came from."""
+    (function, arguments), kind = call_of(node), node.op_type
+    is_clamp = function.startswith("clamp")
+    has_tensor_bound = is_clamp and any(map(_TENSOR_BOUND.match, arguments[1:]))
+    if kind in ("Max", "Min") and len(inputs) == 2:
+        extreme = sw.maximum if kind == "Max" else sw.minimum
+        return _bounded(extreme, inputs[0], inputs[1], shares=has_tensor_bound or not is_clamp)
+    if kind == "Clip" and not attributes:
+        x, (low, high) = inputs[0], map(as_scalar, [*inputs, None, None][1:3])
+        return _bounded(sw.minimum, _bounded(sw.maximum, x, low, has_tensor_bound), high, has_tensor_bound)
+    if kind == "Clip":
+        return _inside(inputs[0], attributes.get("min"), attributes.get("max"))
+    if kind == "HardSigmoid":
+        return _inside(attributes.get("alpha", 0.2) * inputs[0] + attributes.get("beta", 0.5), 0, 1)
+    if kind == "HardSwish":
+        return inputs[0] * _inside(inputs[0] / 6 + 0.5, 0, 1)
+    if kind == "PRelu":
+        x, slope = map(as_tensor, inputs)
+        return sw.where(x > 0, x, x * slope)
+    if kind in ("ReduceMax", "ReduceMin") and function in ("max.dim", "min.dim") and inputs[0].ndim:
+        (axis,) = attributes.get("axes") or as_ints(inputs[1])
+        first = (sw.argmax if kind == "ReduceMax" else sw.argmin)(inputs[0], axis, keepdims=True)
+        picked = sw.take_along_axis(inputs[0], first, axis)
+        return picked if attributes.get("keepdims", 1) else sw.squeeze(picked, axis)
+    if kind == "ScatterElements" and attributes.get("reduction") in ("max", "min"):
+        return _shared_among_winners(*map(as_tensor, inputs), output=output, axis=attributes.get("axis", 0))
+    return output
+
+
+def _bounded(extreme: Callable[..., Tensor], x: Any, bound: Any, shares: bool) -> Tensor:
+    """At a tie the bound takes the gradient, or half of it."""
+    if bound is None:
+        return x
+    if not shares:
+        return extreme(bound, x)
+    return sw.where(sw.equal(x, bound), 0.5 * x + 0.5 * bound, extreme(x, bound))
+
+
+def _inside(x: Tensor, low: float | None, high: float | None) -> Tensor:
+    return _bounded(sw.minimum, _bounded(sw.maximum, x, low, False), high, False)
+
+
+def _shared_among_winners(*operands: Tensor, output: Tensor, axis: int) -> Tensor:
+    (x, ids, updates), best = operands, sw.stop_gradient(output)
+
+    def summed(kept: Tensor, added: Tensor) -> Tensor:
+        return RULES["ScatterElements"]([kept, ids, added], {"axis": axis, "reduction": "add"})
+
+    def change(winners: Tensor, values: Tensor) -> Tensor:
+        """Zero, with the gradient of the winning values."""
+        finite = sw.where(winners & sw.isfinite(values), values, 0)
+        return finite - sw.stop_gradient(finite)
+
+    stays, wins = x == best, updates == RULES["GatherElements"]([best, ids], {"axis": axis})
+    counts = summed(stays.astype(x.dtype), wins.astype(x.dtype))
+    return best + summed(change(stays, x), change(wins, updates)) / sw.maximum(counts, 1)
