@@ -6,7 +6,7 @@ linear `interpolate` to that length with `align_corners` differs.
 **Cause.** The exporter takes a varying length to be at least 2, and records nothing where PyTorch's own code relies on that.
 
 **Fix.** Each call that the module makes of a PyTorch function is repeated on shapes in which one varying length is 0 or 1. If one gives another shape than
-the exporter said, or interpolates, or makes a copy that is then written to and might have been a view, the module is traced again for that length. Both
+the exporter said, or aligns corners, or makes a copy that is then written to and might have been a view, the module is traced again for that length. Both
 programs then run on made-up weights and inputs, and unless they are seen to agree, a step of that length fails. So the many modules that end with a
 bare `squeeze()` still take a last batch of one row.
 

@@ -91,11 +91,14 @@ def test_an_example_that_is_all_ties_and_rounding_is_not_refused(rows, value):
     load(nn.Sequential(nn.EmbeddingBag(9, 8, padding_idx=0), *layers), torch.full((rows, 3), value))
 
 
-@pytest.mark.parametrize(
-    "draw", [lambda h: torch.randint(9, h.shape), lambda _: random.random(), lambda _: np.random.rand()]
-)
-def test_draws_that_cannot_be_repeated_are_not_taken_for_a_difference(draw):
-    load(Around(lambda _, h: h * draw(h)))
+def test_draws_that_cannot_be_repeated_are_not_taken_for_a_difference():
+    load(Around(lambda _, h: h * torch.randint(9, h.shape)))
+
+
+@pytest.mark.parametrize("draw", [random.random, np.random.rand])
+def test_draws_that_no_step_would_repeat_are_refused_as_such(draw):
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"use torch\.rand"):
+        load(Around(lambda _, h: h * draw()))
 
 
 @pytest.mark.parametrize(

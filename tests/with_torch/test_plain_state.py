@@ -3,6 +3,7 @@
 import collections
 import itertools
 import random
+import threading
 import types
 
 import numpy as np
@@ -21,6 +22,9 @@ class Schedule:
 
     def __init__(self):
         self.calls = 0
+
+    def scale(self, h):
+        return count_globally(None, h)
 
 
 def keeping(make, middle):
@@ -95,6 +99,8 @@ STATEFUL = {
         lambda: ({"a": [types.SimpleNamespace(calls=0)]},),
         lambda it, h: count_attribute(it[0]["a"][0], h),
     ),
+    "locked": (lambda: types.SimpleNamespace(calls=0, lock=threading.Lock()), count_attribute),
+    "method": (Schedule, lambda it, h: it.scale(h)),
     "slots": (Schedule, count_attribute),
     "class": (lambda: type("Shared", (), {"calls": 0})(), lambda it, h: count_attribute(type(it), h)),
     "global": (list, count_globally),
@@ -114,7 +120,7 @@ STATEFUL = {
 
 @pytest.mark.parametrize("name", STATEFUL)
 def test_state_that_changes_a_result_is_refused(name):
-    assert_refused(keeping(*STATEFUL[name]), "buffer|use torch.rand")
+    assert_refused(keeping(*STATEFUL[name]), "later calls differ|use torch.rand|register it as buffer")
 
 
 @pytest.mark.parametrize("name", ["list", "dict", "array", "set", "nested", "memory", "in place"])
@@ -183,3 +189,18 @@ def test_a_record_beside_dropout_and_running_statistics_is_accepted():
 
     layers = nn.Sequential(nn.BatchNorm1d(4), nn.Dropout())
     sw.torch.load(Around(middle, lambda self: self.add_module("layers", layers)), EXAMPLE, sw.Graph())
+
+
+def test_what_another_thread_does_meanwhile_is_not_undone():
+    loader = types.SimpleNamespace(lock=threading.Lock(), batches=[])
+    threads = itertools.count()
+
+    def middle(self, h):
+        thread = threading.Thread(target=loader.batches.append, args=[next(threads)])
+        thread.start()
+        thread.join()
+        return h
+
+    with pytest.warns(UserWarning, match="batches"):
+        sw.torch.load(Around(middle), EXAMPLE, sw.Graph())
+    assert loader.batches == list(range(next(threads)))

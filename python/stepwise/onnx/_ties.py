@@ -30,7 +30,7 @@ def as_in_pytorch(
         extreme = sw.maximum if kind == "Max" else sw.minimum
         return _bounded(extreme, inputs[0], inputs[1], shares=has_tensor_bound or not is_clamp)
     if kind == "Clip" and not attributes:
-        x, (low, high) = inputs[0], map(as_scalar, [*inputs, None, None][1:3])
+        x, low, high = [inputs[0], *map(as_scalar, inputs[1:]), None, None][:3]
         return _bounded(sw.minimum, _bounded(sw.maximum, x, low, has_tensor_bound), high, has_tensor_bound)
     if kind == "Clip":
         return _inside(inputs[0], attributes.get("min"), attributes.get("max"))

@@ -23,6 +23,8 @@ _OPAQUE = frozenset({*sys.stdlib_module_names, "numpy", "stepwise", "sympy", "to
 _NAMESPACES = ("argparse.Namespace", "types.SimpleNamespace", "collections.UserDict", "collections.UserList")
 # The weights are traced, and a recurrent layer lists them again whenever they are replaced.
 _WEIGHTS = ("_parameters", "_buffers", "_flat_weights", "_flat_weight_refs")
+# An object that has anything from these packages is probably shared with another thread.
+_CONCURRENT = ("_queue", "_thread", "asyncio", "concurrent", "multiprocessing", "queue", "threading")
 _SCALARS = (bool, int, float, complex, str, bytes, type(None))
 # A larger array or tensor is taken for a fixed table, and is not copied.
 _MOST_COPIED_BYTES = 16 << 20
@@ -59,11 +61,16 @@ class Attributes:
         """Whether it has any iterator, whose state can be neither seen nor put back."""
         self._seen: dict[Any, Any] = {id(it): it for it in (*module.parameters(), *module.buffers())}
         self._pending = collections.deque[tuple[str, Any]](module.named_modules())
-        while self._pending:
-            name, value = self._pending.popleft()
-            if id(value) not in self._seen:
-                self._seen[id(value)] = value
-                self._visit(name, value)
+        self._used_names = {"forward", "train", "eval"}
+        self._unused_methods = collections.defaultdict[str, list[Any]](list)
+        """The methods that no code which has been reached mentions, by name."""
+        self._shared: list[tuple[str, Any]] = []
+        self._walk()
+        self._own = list(self._before)
+        """Those that may be written. The others are only watched, as other threads may be changing them."""
+        while self._shared:
+            self._visit_object(*self._shared.pop())
+            self._walk()
 
     def changes(self) -> dict[str, tuple[Any, Any]]:
         """The old and the new value of all that has changed, by name. For a container, those are lengths."""
@@ -83,7 +90,7 @@ class Attributes:
 
     def replace_numbers(self, numbers: Mapping[str, int]) -> None:
         """Gives other values to some numbers, which are named as in `changes`."""
-        for holder, (keys, values) in self._before:
+        for holder, (keys, values) in self._own:
             if any(name.startswith(holder.name) for name in numbers):
                 replaced = [
                     type(x)(numbers.get(holder.name_of(key), x)) if type(x) in (int, float) else x
@@ -94,9 +101,16 @@ class Attributes:
 
     def restore(self) -> None:
         """Takes out what tracing has left behind, such as the last attention scores that a layer keeps."""
-        for holder, before in self._before:
+        for holder, before in self._own:
             if not _are_same(before, holder.read()):
                 holder.write(before)
+
+    def _walk(self) -> None:
+        while self._pending:
+            name, value = self._pending.popleft()
+            if id(value) not in self._seen:
+                self._seen[id(value)] = value
+                self._visit(name, value)
 
     def _visit(self, name: str, value: Any) -> None:
         kind = type(value)
@@ -106,16 +120,33 @@ class Attributes:
         elif issubclass(kind, types.FunctionType):
             self._visit_function(value)
         elif issubclass(kind, type):
-            for base in filter(_is_users, value.__mro__):
-                self._hold_once(base, _named(base.__name__, base, functools.partial(vars, base)))
+            self._visit_class(value)
         else:
             self._follow((name, part) for part in _fixed_parts(value))
             if (container := _container(name, value)) is not None:
                 self._hold(container)
             self.has_iterators |= issubclass(kind, Iterator) and not issubclass(kind, io.IOBase)
             is_namespace = f"{kind.__module__}.{kind.__name__}" in _NAMESPACES
-            if _is_users(kind) or is_namespace or issubclass(kind, torch.nn.Module):
+            if issubclass(kind, torch.nn.Module):
                 self._visit_object(name, value)
+            elif (_is_users(kind) or is_namespace) and _is_shared(value):
+                self._shared.append((name, value))
+            elif _is_users(kind) or is_namespace:
+                self._visit_object(name, value)
+
+    def _visit_class(self, kind: type) -> None:
+        if not _is_users(kind):
+            return
+        self._follow((base.__name__, base) for base in kind.__mro__)
+        holder = _named(kind.__name__, kind, functools.partial(vars, kind))
+        contents = holder.read()
+        self._before.append((holder, contents))
+        for key, value in zip(*contents, strict=True):
+            is_implicit = key.endswith("__") and key != "__init__"
+            if type(value) is not types.FunctionType or is_implicit or key in self._used_names:
+                self._follow([(holder.name_of(key), value)])
+            else:
+                self._unused_methods[key].append(value)
 
     def _visit_object(self, name: str, value: Any) -> None:
         self._follow([(name, type(value))])
@@ -139,10 +170,12 @@ class Attributes:
             self._follow([(code.co_name, vars(function).get("__wrapped__"))])
             return
         for name, cell in cells:
-            self._hold_once(cell, _cell(name, cell))
+            self._hold_once((id(cell), name), _cell(name, cell))
         self._hold(_dict(code.co_name, vars(function)))
         self._follow((code.co_name, it) for it in (function.__defaults__, function.__kwdefaults__))
         names = sorted(_names_in(code))
+        self._used_names.update(names)
+        self._follow((name, method) for name in names for method in self._unused_methods.pop(name, ()))
         scopes = [
             function.__globals__,
             *map(vars, filter(_is_users_file, map(function.__globals__.get, names))),
@@ -151,10 +184,9 @@ class Attributes:
             for name in filter(scope.__contains__, names):
                 self._hold_once((id(scope), name), _global(name, scope))
 
-    def _hold_once(self, place: Any, holder: _Holder) -> None:
-        key = place if type(place) is tuple else (id(place),)
-        if key not in self._seen:
-            self._seen[key] = place
+    def _hold_once(self, place: tuple[int, str], holder: _Holder) -> None:
+        if place not in self._seen:
+            self._seen[place] = holder
             self._hold(holder)
 
     def _hold(self, holder: _Holder) -> None:
@@ -195,13 +227,18 @@ def _is_users(kind: type) -> bool:
     return str(kind.__module__).partition(".")[0] not in _OPAQUE
 
 
+def _is_shared(value: Any) -> bool:
+    attributes = vars(value).values() if type(value).__dictoffset__ else ()
+    return any(str(kind.__module__).partition(".")[0] in _CONCURRENT for kind in set(map(type, attributes)))
+
+
 def _is_users_file(value: Any) -> bool:
     return type(value) is types.ModuleType and value.__name__.partition(".")[0] not in _OPAQUE
 
 
 def _names_in(code: types.CodeType) -> set[str]:
     inner = (it for it in code.co_consts if isinstance(it, types.CodeType))
-    return {name for name in code.co_names if not name.startswith("__")}.union(*map(_names_in, inner))
+    return {name for name in code.co_names if not name.endswith("__")}.union(*map(_names_in, inner))
 
 
 def _fixed_parts(value: Any) -> Iterable[Any]:

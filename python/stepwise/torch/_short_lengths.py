@@ -28,8 +28,6 @@ from stepwise.torch._rules.embeddings import TABLE_OPERATIONS
 from stepwise.torch._translate import translate
 from stepwise.torch._weights import Weight, dtype_name, storage_of, to_array
 
-# These treat a length of 1 apart in their values, and not in their shapes.
-_SPECIAL_VALUES = ("interpolate", "upsample")
 _COPIES_IF_NEED_BE = ("contiguous", "flatten", "ravel", "reshape", "reshape_as")
 _LOOKUPS = (*TABLE_OPERATIONS, "aten.index.Tensor", "aten.index_select.default", "aten.sym_size.int")
 # Programs are not run if the weights that they use whole have more elements than this.
@@ -141,7 +139,8 @@ def _is_misjudged(call: TracedCall, lengths: Mapping[str, int]) -> bool:
         return evaluate(length_of(x), {str(it): 2 for it in x.node.expr.free_symbols} | dict(lengths))
 
     is_written = call.copy is not None and call.copy._version > 0
-    if is_written or getattr(call.function, "__name__", "").startswith(_SPECIAL_VALUES):
+    # Aligning corners treats a length of 1 apart in its values, and not in its shape.
+    if (is_written or call.arguments[1].get("align_corners")) and 1 in lengths.values():
         return True
     try:
         with FakeTensorMode():
