@@ -476,6 +476,10 @@ def test_a_length_of_0_or_1_fails_the_step_just_if_it_takes_another_branch(funct
             assert step.run({"x": np.ones(length)}).value == function(torch.ones(length))
 
 
+def test_a_length_that_varies_is_an_int():
+    assert_trains_as_in_pytorch(lambda: Around(lambda _, h: h / (len(h) if isinstance(len(h), int) else 1)))
+
+
 def doubled_through_a_copy(x):
     kept = x.clone()
     kept.T.contiguous().mul_(2)

@@ -31,7 +31,7 @@ from stepwise.torch._gradients import (
     inference_as_no_grad,
     mark_stopped_gradients,
 )
-from stepwise.torch._idioms import Idioms, noting_comparisons, plain_attention, symbolic_len
+from stepwise.torch._idioms import Idioms, lengths_as_ints, noting_comparisons, plain_attention
 from stepwise.torch._later_calls import MarkedDraws, Trace, frozen_state, global_draws
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._rules import RULES
@@ -166,7 +166,7 @@ class _Forward:
         module = self.module
         bound = inspect.BoundArguments(inspect.signature(module.forward), rebuild(self._arguments, tensors))
         with (
-            symbolic_len(module),
+            lengths_as_ints(module),
             noting_comparisons(self.compared),
             inference_as_no_grad(),
             custom_gradients(lambda: idioms.is_grad_enabled, self.problems),

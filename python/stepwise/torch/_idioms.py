@@ -185,18 +185,27 @@ def _is_said_to_be_causal(_mask: Any, is_causal: bool | None = None, _size: Any 
 
 
 @contextlib.contextmanager
-def symbolic_len(module: torch.nn.Module) -> Iterator[None]:
-    """Makes `len(x)` mean `x.size(0)` in the module's source files. Python's would fix the batch's size."""
+def lengths_as_ints(module: torch.nn.Module) -> Iterator[None]:
+    """Makes `len(x)` mean `x.size(0)` in the module's source files, and makes a length that varies an `int`.
+
+    Python's `len` would fix the batch's size, and its `isinstance` would take another branch.
+    """
     homes = {sys.modules.get(kind.__module__) for part in module.modules() for kind in type(part).__mro__}
     with contextlib.ExitStack() as stack:
-        for home in homes:
-            if (
-                home
-                and home.__name__.partition(".")[0] not in ("torch", "builtins")
-                and "len" not in vars(home)
-            ):
-                stack.enter_context(mock.patch.object(home, "len", _length, create=True))
+        for home in filter(None, homes):
+            if home.__name__.partition(".")[0] in ("torch", "builtins"):
+                continue
+            builtins: dict[str, Any] = {"len": _length}
+            # Code that knows of such lengths means to tell them from numbers.
+            if not any("SymInt" in line for line in linecache.getlines(vars(home).get("__file__") or "")):
+                builtins["isinstance"] = _is_instance
+            for name in builtins.keys() - vars(home).keys():
+                stack.enter_context(mock.patch.object(home, name, builtins[name], create=True))
         yield
+
+
+def _is_instance(value: Any, kinds: Any) -> bool:
+    return isinstance(value, kinds) or (isinstance(value, torch.SymInt) and isinstance(0, kinds))
 
 
 def _length(value: Any) -> Any:
