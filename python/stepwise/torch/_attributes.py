@@ -11,6 +11,7 @@ import operator
 import pickle
 import random
 import sys
+import threading
 import types
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -117,6 +118,8 @@ class Attributes:
         if issubclass(kind, torch.Tensor):
             if kind is torch.Tensor and value.is_cpu and value.layout == torch.strided:
                 self.tensors.append(value)
+        elif issubclass(kind, threading.Thread):
+            return
         elif issubclass(kind, types.FunctionType):
             self._visit_function(value)
         elif issubclass(kind, type):
