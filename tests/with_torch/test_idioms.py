@@ -497,7 +497,7 @@ def resampled(x):
         (lambda x: x.sum() + x[:2].size(0), {0, 1}),
         (lambda x: x.sum() + len(x[-1:]), {0}),
         (doubled_through_a_copy, {1}),
-        (lambda x: F.interpolate(x.sum(0)[None, None], len(x), mode="linear", align_corners=True), {0, 1}),
+        (resampled, {1}),
         (lambda x: x.sum(1, keepdim=True).squeeze().sigmoid(), set()),
         (lambda x: x[:, None].squeeze().softmax(-1), set()),
         (lambda x: (x[:, :1] + torch.randint(9, (len(x), 1)) // 9).squeeze(), set()),
