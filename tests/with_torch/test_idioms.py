@@ -515,6 +515,30 @@ def test_a_short_length_that_pytorch_itself_treats_apart_fails_the_step_just_if_
             np.testing.assert_allclose(step.run({"x": x}).value.squeeze(), function(x).squeeze(), atol=1e-5)
 
 
+@pytest.mark.parametrize(
+    ("function", "is_refused"),
+    [
+        (lambda x: x[x[:, 0] > 0].squeeze().softmax(0).sum(), True),
+        (lambda x: x[(x[:, 0] > 0).nonzero().squeeze()].mean(0).sum(), True),
+        (lambda x: x[x[:, 0] > 0].squeeze(0).sum(0).square().sum(), True),
+        (lambda x: x[(x[:, 0] > 2).nonzero().squeeze()].sum(), False),
+        (lambda x: F.mse_loss(x[mask := x[:, 0] > 0][:, :1].squeeze(), x[mask][:, 1]), False),
+        (lambda x: x[(x[:, 0] > 0).nonzero().squeeze(1)].mean(0).sum(), False),
+    ],
+)
+@pytest.mark.filterwarnings("ignore:Using a target size")
+def test_a_squeeze_of_one_selected_row_fails_the_step_just_if_it_matters(function, is_refused):
+    g, x = sw.Graph(), -torch.rand(5, 4)
+    step = sw.serial().compile(sw.torch.load(Function(function), EXAMPLE, g)(g.input("x", (None, 4))))
+    for selected in (2, 1):
+        x[:2, 0] = torch.tensor([3.0, 4.0 if selected == 2 else -1.0])
+        if is_refused and selected == 1:
+            with pytest.raises(sw.StepFailed, match="an axis that is always 1"):
+                step.run({"x": x})
+        else:
+            np.testing.assert_allclose(step.run({"x": x}).value, function(x), atol=1e-5)
+
+
 def test_a_model_with_a_huge_table_that_ends_in_a_bare_squeeze_takes_one_row():
     class Ranker(nn.Sequential):
         def forward(self, ids):

@@ -35,7 +35,8 @@ from stepwise.torch._idioms import Idioms, lengths_as_ints, noting_comparisons, 
 from stepwise.torch._later_calls import MarkedDraws, Trace, frozen_state, global_draws
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._rules import RULES
-from stepwise.torch._short_lengths import NotingCalls, TracedCall
+from stepwise.torch._selections import SqueezedSelections, Squeezes
+from stepwise.torch._short_lengths import NotingCalls, TracedCall, agree
 from stepwise.torch._state import Assignments, reshaped_buffer
 from stepwise.torch._weights import Weight, on_the_processor
 
@@ -81,11 +82,27 @@ def export(
     def retrace(numbers: Mapping[str, int] | None) -> Trace:
         return _trace(_Forward(module, arguments, numbers), weights, specs, foldable)[0]
 
+    def squeezed(treatment: Squeezes) -> Program:
+        return _trace(_Forward(module, arguments, None, treatment), weights, specs, foldable)[0].program
+
+    def is_right_for_one_row() -> bool:
+        try:
+            exact = squeezed(Squeezes.ONE_ROW_DROPPED)
+        except UnsupportedModel:
+            # PyTorch itself raises then, so there is no answer to differ from.
+            return True
+        with contextlib.suppress(UnsupportedModel):
+            return agree(squeezed(Squeezes.ONE_ROW_KEPT), exact, arguments, specs, weights)
+        return False
+
     forward = _Forward(module, arguments, None)
     first, problems = _trace(forward, weights, specs, foldable)
     trained = [name for name, it in weights.items() if it.tensor.requires_grad and module.training]
     problems = problems or frozen_state(first, retrace, trained)
-    return Exported(first.program, first.results, problems, forward.calls)
+    program = first.program
+    if forward.selections.has_any and not problems and not is_right_for_one_row():
+        program = squeezed(Squeezes.CHECKED)
+    return Exported(program, first.results, problems, forward.calls)
 
 
 def _trace(
@@ -118,7 +135,11 @@ class _Forward:
     """The module's forward pass as a function of flat tensors, and what is learned by tracing it."""
 
     def __init__(
-        self, module: torch.nn.Module, arguments: Mapping[str, Any], numbers: Mapping[str, int] | None
+        self,
+        module: torch.nn.Module,
+        arguments: Mapping[str, Any],
+        numbers: Mapping[str, int] | None,
+        squeezes: Squeezes = Squeezes.AS_WRITTEN,
     ) -> None:
         """`numbers` is as in `Retrace`."""
         self.module, self._arguments, self._numbers = module, arguments, numbers
@@ -134,6 +155,7 @@ class _Forward:
         self.changes: dict[str, tuple[Any, Any]] = {}
         self.has_drawn = False
         self.calls: list[TracedCall] = []
+        self.selections = SqueezedSelections(squeezes)
 
     def run(self, tensors: Sequence[torch.Tensor]) -> list[Any]:
         stand_ins = {weight: holder[key] for weight, holder, key in self._places}
@@ -144,7 +166,7 @@ class _Forward:
             Attributes(self.module).replace_numbers(self._numbers)
         assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
         idioms = Idioms(stand_ins, self.compared)
-        with NotingCalls(self.calls):
+        with NotingCalls(self.calls), self.selections:
             returned = self._call(tensors, idioms)
         self.changes, self.has_drawn = attributes.changes(), global_draws() != draws
         outputs: list[Any] = []

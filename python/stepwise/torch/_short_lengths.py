@@ -113,7 +113,7 @@ def wrong_lengths(
             except UnsupportedModel:
                 # PyTorch itself raises for this length, so there is no answer to differ from.
                 continue
-            if not contextvars.Context().run(_agree, program, exact, arguments, short, weights):
+            if not agree(program, exact, arguments, short, weights):
                 wrong.append(("eq", name, lengths[name]))
     return wrong
 
@@ -165,10 +165,17 @@ def _shapes_in(result: Any) -> list[tuple[Any, ...]]:
     return [tuple(x.shape) for x in tree_leaves(result) if torch.is_tensor(x) and not x.is_nested]
 
 
-def _agree(
+def agree(
     general: Program, exact: Program, arguments: Any, specs: Sequence[Spec], weights: Mapping[str, Weight]
 ) -> bool:
     """Whether two programs are seen to give the same numbers, for made-up weights and inputs."""
+    # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
+    return contextvars.Context().run(_agree, general, exact, arguments, specs, weights)
+
+
+def _agree(
+    general: Program, exact: Program, arguments: Any, specs: Sequence[Spec], weights: Mapping[str, Weight]
+) -> bool:
     whole = _used_whole(general) | _used_whole(exact)
     if sum(weights[name].tensor.numel() for name in whole) > _MOST_ELEMENTS:
         return False
