@@ -1,6 +1,7 @@
 """A module whose results depend on state in plain Python is refused. Logs and caches go on working."""
 
 import collections
+import functools
 import itertools
 import random
 import threading
@@ -79,6 +80,21 @@ def remember(kept, h):
     return h - kept[0]
 
 
+def once_full(kept, h):
+    kept.append(h.detach().mean(0))
+    return h if len(kept) < 50 else h - kept[0]
+
+
+def warm_up_by_a_tensor(kept, h):
+    kept[0] = kept[0] + 1
+    return torch.where(kept[0] < 50, h, h.relu())
+
+
+def delay(kept, h):
+    oldest, kept[0], kept[1] = kept[0], kept[1], h.detach().mean(0)
+    return h + oldest
+
+
 def draw_once(kept, h):
     if not kept:
         kept.append(torch.randn(4))
@@ -110,6 +126,10 @@ STATEFUL = {
     "random": (list, lambda _, h: h if random.random() < 0.9 else h.relu()),
     "numpy's random": (list, lambda _, h: h * np.random.beta(1, 1)),
     "warm-up": (lambda: [0], warm_up),
+    "warm-up by NumPy": (lambda: [np.int64(0)], warm_up),
+    "warm-up by a tensor": (lambda: [torch.zeros(())], warm_up_by_a_tensor),
+    "full memory": (list, once_full),
+    "delay": (lambda: [0, 0], delay),
     "period": (lambda: [0], now_and_then),
     "tensor": (lambda: [torch.zeros(4)], average),
     "memory": (lambda: collections.deque(maxlen=3), remember),
@@ -156,6 +176,16 @@ def cache_a_table(self, h):
     return h * self.tables["cos"] * self.tables["ones"]
 
 
+@functools.lru_cache
+def cosines(count):
+    return torch.arange(count).cos()
+
+
+def memoize_a_table(self, h):
+    self.last = h
+    return h * cosines(h.size(1))
+
+
 def keep_a_record(self, h):
     self.state = 0.5 * self.state + h.detach().mean(0)
     self.previous.add_(1)
@@ -171,7 +201,7 @@ def grow_a_buffer(self, h):
 
 
 @pytest.mark.filterwarnings("error:torch.load")
-@pytest.mark.parametrize("middle", [cache_a_table, keep_a_record, grow_a_buffer])
+@pytest.mark.parametrize("middle", [cache_a_table, memoize_a_table, keep_a_record, grow_a_buffer])
 def test_a_cache_or_a_record_trains_as_in_pytorch(middle):
     assert_trains_as_in_pytorch(lambda: Around(middle))
 

@@ -6,6 +6,7 @@ import array
 import collections
 import contextlib
 import functools
+import gc
 import io
 import operator
 import pickle
@@ -18,6 +19,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from torch._subclasses.fake_tensor import is_fake
+from torch.utils._pytree import tree_leaves
 
 # What these packages keep for themselves is no state of a module's, and other threads may be using it.
 _OPAQUE = frozenset({*sys.stdlib_module_names, "numpy", "stepwise", "sympy", "torch"}) - {"__main__"}
@@ -29,6 +32,11 @@ _CONCURRENT = ("_queue", "_thread", "asyncio", "concurrent", "multiprocessing", 
 _SCALARS = (bool, int, float, complex, str, bytes, type(None))
 # A larger array or tensor is taken for a fixed table, and is not copied.
 _MOST_COPIED_BYTES = 16 << 20
+# A count that is past any warm-up and is a multiple of the usual periods, and the length of a full memory.
+_FAR_COUNT, _FAR_LENGTH = 2**12 * 3**2 * 5**5 * 7, 1024
+
+Changes = Mapping[str, tuple[Any, Any]]
+"""The old and the new value of all that has changed, by name. For a container, those are its lengths."""
 
 
 class _Contents(NamedTuple):
@@ -65,6 +73,7 @@ class Attributes:
         self._used_names = {"forward", "train", "eval"}
         self._unused_methods = collections.defaultdict[str, list[Any]](list)
         """The methods that no code which has been reached mentions, by name."""
+        self._memoized: list[Any] = []
         self._shared: list[tuple[str, Any]] = []
         self._walk()
         self._own = list(self._before)
@@ -73,8 +82,7 @@ class Attributes:
             self._visit_object(*self._shared.pop())
             self._walk()
 
-    def changes(self) -> dict[str, tuple[Any, Any]]:
-        """The old and the new value of all that has changed, by name. For a container, those are lengths."""
+    def changes(self) -> Changes:
         changed: dict[str, tuple[Any, Any]] = {}
         for holder, before in self._before:
             now = holder.read()
@@ -89,22 +97,31 @@ class Attributes:
                     changed[holder.name_of(key)] = (old.get(key), new.get(key))
         return changed
 
-    def replace_numbers(self, numbers: Mapping[str, int]) -> None:
-        """Gives other values to some numbers, which are named as in `changes`."""
+    def advance(self, changes: Changes) -> None:
+        """Makes what has changed in these ways look as it might after many more calls."""
         for holder, (keys, values) in self._own:
-            if any(name.startswith(holder.name) for name in numbers):
-                replaced = [
-                    type(x)(numbers.get(holder.name_of(key), x)) if type(x) in (int, float) else x
-                    for key, x in zip(keys, values, strict=True)
-                ]
-                if not all(map(_is_same, replaced, values)):
-                    holder.write(_Contents(keys, replaced))
+            if not any(name.startswith(holder.name) for name in changes):
+                continue
+            if isinstance(keys, range) and _has_grown(*changes.get(holder.name, (0, 0))):
+                padded = values + values[-1:] * (_FAR_LENGTH - len(values))
+                holder.write(_listed(padded))
+                continue
+            later = [
+                _much_later(x, *changes[name]) if (name := holder.name_of(key)) in changes else x
+                for key, x in zip(keys, values, strict=True)
+            ]
+            if not all(map(_is_same, later, values)):
+                holder.write(_Contents(keys, later))
 
     def restore(self) -> None:
         """Takes out what tracing has left behind, such as the last attention scores that a layer keeps."""
         for holder, before in self._own:
             if not _are_same(before, holder.read()):
                 holder.write(before)
+        for function in self._memoized:
+            # Its results can be seen in no other way, and a traced one would spoil every later call.
+            if any(map(is_fake, filter(torch.is_tensor, tree_leaves(gc.get_referents(function))))):
+                function.cache_clear()
 
     def _walk(self) -> None:
         while self._pending:
@@ -118,6 +135,8 @@ class Attributes:
         if issubclass(kind, torch.Tensor):
             if kind is torch.Tensor and value.is_cpu and value.layout == torch.strided:
                 self.tensors.append(value)
+        elif kind is functools._lru_cache_wrapper:
+            self._memoized.append(value)
         elif issubclass(kind, threading.Thread):
             return
         elif issubclass(kind, types.FunctionType):
@@ -214,6 +233,23 @@ def keeping_values(tensors: Iterable[torch.Tensor]) -> Iterator[None]:
         for x, version, copy in copies:
             if x._version != version and x.shape == copy.shape:
                 x.data.copy_(copy)
+
+
+def _has_grown(old: Any, new: Any) -> bool:
+    """Whether a container has, given its two lengths, or itself and the list that has replaced it."""
+    old, new = (len(x) if type(x) is list else x for x in (old, new))
+    return type(old) is type(new) is int and new > old
+
+
+def _much_later(value: Any, old: Any, new: Any) -> Any:
+    """A tensor becomes one that the exporter cannot compute with in advance, so that any use of it shows."""
+    if torch.is_tensor(value):
+        return value + torch.rand(()).to(value.dtype)
+    if torch.is_tensor(new):
+        return torch.rand(())
+    if all(isinstance(x, int | float | np.number) and not isinstance(x, bool) for x in (value, old, new)):
+        return type(value)(_FAR_COUNT - 1 if new > old else 1 - _FAR_COUNT)
+    return value
 
 
 def _are_same(a: _Contents, b: _Contents) -> bool:

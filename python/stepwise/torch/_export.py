@@ -16,7 +16,7 @@ import torch
 from torch.export.graph_signature import InputKind
 
 from stepwise.torch._arguments import Spec, flatten_results, rebuild
-from stepwise.torch._attributes import Attributes, keeping_values
+from stepwise.torch._attributes import Attributes, Changes, keeping_values
 from stepwise.torch._convert import (
     PREFIX,
     comparisons_of,
@@ -79,8 +79,8 @@ def export(
 ) -> Exported:
     """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`."""
 
-    def retrace(numbers: Mapping[str, int] | None) -> Trace:
-        return _trace(_Forward(module, arguments, numbers), weights, specs, foldable)[0]
+    def retrace(advanced: Changes | None) -> Trace:
+        return _trace(_Forward(module, arguments, advanced), weights, specs, foldable)[0]
 
     def squeezed(treatment: Squeezes) -> Program:
         return _trace(_Forward(module, arguments, None, treatment), weights, specs, foldable)[0].program
@@ -138,11 +138,11 @@ class _Forward:
         self,
         module: torch.nn.Module,
         arguments: Mapping[str, Any],
-        numbers: Mapping[str, int] | None,
+        advanced: Changes | None,
         squeezes: Squeezes = Squeezes.AS_WRITTEN,
     ) -> None:
-        """`numbers` is as in `Retrace`."""
-        self.module, self._arguments, self._numbers = module, arguments, numbers
+        """`advanced` is as in `Retrace`."""
+        self.module, self._arguments, self._advanced = module, arguments, advanced
         holders = [it for part in module.modules() for it in (part._parameters, part._buffers)]
         self._places = [
             (id(x), holder, key) for holder in holders for key, x in holder.items() if x is not None
@@ -152,7 +152,7 @@ class _Forward:
         self.compared: list[tuple[str, Any, Any]] = []
         self.unwritten: list[str] = []
         """The buffers whose new values follow the outputs, because they have another shape or type."""
-        self.changes: dict[str, tuple[Any, Any]] = {}
+        self.changes: Changes = {}
         self.has_drawn = False
         self.calls: list[TracedCall] = []
         self.selections = SqueezedSelections(squeezes)
@@ -160,10 +160,10 @@ class _Forward:
     def run(self, tensors: Sequence[torch.Tensor]) -> list[Any]:
         stand_ins = {weight: holder[key] for weight, holder, key in self._places}
         earlier = Assignments(self.module)
-        if self._numbers is not None:
+        if self._advanced is not None:
             self._rehearse(tensors, stand_ins)
             earlier.undo(keeps_caches=True)
-            Attributes(self.module).replace_numbers(self._numbers)
+            Attributes(self.module).advance(self._advanced)
         assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
         idioms = Idioms(stand_ins, self.compared)
         with NotingCalls(self.calls), self.selections:

@@ -20,10 +20,9 @@ import torch
 from torch.overrides import TorchFunctionMode
 
 from stepwise._graph.origin import user_line
+from stepwise.torch._attributes import Changes
 from stepwise.torch._program import Node, Program, Ref, Type, UnsupportedModel, evaluate
 
-# A counter is tried at this count too, which is past any warm-up and is a multiple of the usual periods.
-_FAR_COUNT = 2**12 * 3**2 * 5**5 * 7
 # Seeds of Python's and NumPy's global generators, whose first draws are near 0 and then near 1.
 _SEEDS = ((31, 9), (2, 4))
 _DRAWS = re.compile(r"rand\w*|(normal|uniform|bernoulli|exponential)_?|multinomial|\w*dropout\w*")
@@ -38,15 +37,14 @@ class Trace(NamedTuple):
 
     program: Program
     results: Any
-    changes: Mapping[str, tuple[Any, Any]]
-    """As in `Attributes.changes`."""
+    changes: Changes
     has_iterators: bool
     has_drawn: bool
     """Whether it used the global generator of Python or of NumPy."""
 
 
-Retrace = Callable[[Mapping[str, int] | None], Trace]
-"""Traces a second call, before which some numbers are replaced. Given None, it traces a first call."""
+Retrace = Callable[[Changes | None], Trace]
+"""Traces a second call, before which what has these changes is moved far ahead. Given None, a first call."""
 
 
 def frozen_state(first: Trace, retrace: Retrace, trained: Collection[str]) -> list[str]:
@@ -71,18 +69,15 @@ def frozen_state(first: Trace, retrace: Retrace, trained: Collection[str]) -> li
         return [_refusal(first.changes)]
     if differs(second):
         return [_refusal(first.changes)]
-    advancing = {name: it for name, it in second.changes.items() if all(map(_is_plain, it))}
-    counters = {name: it for name, it in advancing.items() if {*map(type, it)} <= {int, float}}
-    if far := {
-        name: _FAR_COUNT - 1 if new > old else 1 - _FAR_COUNT for name, (old, new) in counters.items()
-    }:
-        # A number that is no count, such as a position in a log, may be unable to take that value.
+    if second.changes:
+        # A number that is no count, such as a position in a log, may be unable to go far ahead.
         with contextlib.suppress(UnsupportedModel):
-            if differs(retrace(far)):
-                return [_refusal(far)]
+            if differs(retrace(second.changes)):
+                return [_refusal(second.changes)]
+    advancing = [name for name, it in second.changes.items() if all(map(_is_plain, it))]
     if advancing:
         _warn(
-            f"changes the attributes {list(advancing)[:_MOST_LISTED]}, but no step will change them. State "
+            f"changes the attributes {advancing[:_MOST_LISTED]}, but no step will change them. State "
             "that has to change must be a buffer"
         )
     return []
