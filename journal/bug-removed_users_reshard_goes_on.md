@@ -5,7 +5,7 @@ next step failed with `GraphError`, since its variable had another count of shar
 
 **Cause.** A reshard outlasts its session, and ending a user's access only closed her sessions.
 
-**Fix.** A reshard names its user, and is given up if she has been removed or revoked, whether or not she is still connected. A save or a move that
-has begun may still finish, since neither changes a variable.
+**Fix.** A reshard names its user, and is given up if she has been removed or revoked, whether or not she is still connected. So is
+[the rest of her work](bug-removed_users_work_is_finished.md).
 
 **Test.** `no_reshard_is_finished_for_a_user_whose_access_has_ended`, in the coordinator's `tests/access.rs`.

@@ -407,7 +407,7 @@ impl Plans {
     }
 
     /// Stops the planner if no session, compile or step holds what it is working on any more.
-    pub(super) fn cancel_unwanted_planning(&mut self, cx: &mut Context) {
+    pub fn cancel_unwanted_planning(&mut self, cx: &mut Context) {
         let entries = &self.entries;
         let is_unwanted = |planning: &mut Planning| match planning.compiled.original() {
             // Steps hold the original, and not its variant.

@@ -40,6 +40,8 @@ pub(super) struct Moves {
 #[derive(Debug)]
 struct Waiting {
     caller: Caller,
+    /// The user who asked for it, since it outlasts the session that did.
+    user: Option<String>,
     shards: Vec<(ShardId, TaskId)>,
     /// Each shard's home when the move was asked for.
     homes: Vec<Option<TaskId>>,
@@ -79,7 +81,13 @@ impl Moves {
 }
 
 impl Shards {
-    pub fn begin_move(&mut self, cx: &Context, caller: Caller, request: &Move) -> Result<(), Error> {
+    pub fn begin_move(
+        &mut self,
+        cx: &Context,
+        caller: Caller,
+        user: Option<&str>,
+        request: &Move,
+    ) -> Result<(), Error> {
         Limit::Shards.check(request.shards.len() as u64, cx.limit_in(self.id, Limit::Shards))?;
         let metadata = cx.metadata(self.id);
         let held: usize = metadata.catalog.values().map(|entry| entry.homes.len()).sum();
@@ -114,12 +122,27 @@ impl Shards {
         self.moves.destinations.extend(shards.iter().copied());
         self.moves.waiting.push(Waiting {
             caller,
+            user: user.map(Into::into),
             shards,
             homes,
             lost_room: None,
             patience: Patience::new(cx.now),
         });
         Ok(())
+    }
+
+    /// Gives up the moves of each user who `is_out`, apart from what others have asked for too.
+    pub fn withdraw_moves(&mut self, cx: &mut Context, is_out: impl Fn(&Context, &str) -> bool) {
+        let is_withdrawn = |waiting: &mut Waiting| waiting.user.as_ref().is_some_and(|user| is_out(cx, user));
+        let withdrawn = self.moves.waiting.extract_if(.., is_withdrawn);
+        let mut unwanted: BTreeSet<_> = withdrawn.flat_map(|waiting| waiting.shards).collect();
+        if unwanted.is_empty() {
+            return;
+        }
+        self.moves.waiting.iter().flat_map(|waiting| &waiting.shards).for_each(|it| _ = unwanted.remove(it));
+        self.moves.destinations.retain(|&shard, &mut to| !unwanted.contains(&(shard, to)));
+        unwanted.into_iter().for_each(|(shard, to)| self.streams.cancel_if_to(shard, to));
+        self.drop_failed_streams(cx);
     }
 
     /// Moves copies out of another workspace's way, unless they are going elsewhere already.

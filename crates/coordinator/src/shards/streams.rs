@@ -91,6 +91,13 @@ impl Streams {
         }
     }
 
+    /// Gives up a shard's stream if it goes to this task.
+    pub fn cancel_if_to(&mut self, shard: ShardId, to: TaskId) {
+        if let Some(stream) = self.open.get_mut(&shard).filter(|stream| stream.to == to) {
+            stream.failure = Some(ChoreError::Gone);
+        }
+    }
+
     pub fn awaits(&self, chore: ChoreId) -> bool {
         self.open.values().any(|stream| stream.pass == Some(chore))
     }

@@ -24,7 +24,7 @@ use self::chore_batches::{ChoreBatchId, ChoreBatches};
 use self::reads::Reads;
 pub use self::reads::describe_variables;
 use self::repairs::RepairTimer;
-pub use self::save_queue::{Purpose, Reshard};
+pub use self::save_queue::Purpose;
 use self::save_queue::{Save, Saves, Stage};
 pub use self::saves::WrittenReshard;
 use self::scrub::Scrubber;
@@ -119,8 +119,8 @@ impl Snapshots {
         self.saves.callers().chain(self.scrubber.callers()).chain(self.reads.callers())
     }
 
-    pub fn request_scrub(&mut self, caller: Caller, now: Duration) {
-        self.scrubber.request(caller, now);
+    pub fn request_scrub(&mut self, caller: Caller, user: Option<&str>, now: Duration) {
+        self.scrubber.request(caller, user, now);
     }
 
     /// Those who wait for a save.

@@ -29,21 +29,18 @@ pub enum Purpose {
     /// It goes on in stages until every row has been rewritten densely by a save that is newer than this.
     Full(Serial),
     /// It rewrites everything, and so rests on no older save.
-    Reshard(Reshard),
-}
-
-#[derive(Debug)]
-pub struct Reshard {
-    /// How many shards each named variable is to have.
-    pub counts: Vec<(String, u32)>,
-    /// Who asked for it. It outlasts the session that did.
-    pub user: Option<String>,
+    /// Each named variable is then to have so many shards.
+    Reshard(Vec<(String, u32)>),
 }
 
 #[derive(Debug)]
 pub(super) struct Save {
     /// There is none if the store was away for too long, or if an earlier leader began the save.
     pub caller: Option<(SessionId, Caller)>,
+    /// The user who asked for it, since it may outlast the session that did.
+    pub user: Option<String>,
+    /// Whether an earlier leader began it, so that nobody knows who asked for it.
+    pub is_inherited: bool,
     pub purpose: Purpose,
     pub cut: Cut,
     /// Whether shards may forget each row of the cut as soon as they have copied it.
@@ -100,6 +97,8 @@ impl Save {
     pub fn new(caller: Option<(SessionId, Caller)>, purpose: Purpose, cut: Cut, now: Duration) -> Self {
         Self {
             caller,
+            user: None,
+            is_inherited: false,
             spends_its_cut: !matches!(purpose, Purpose::Reshard(_)),
             purpose,
             cut,
@@ -120,6 +119,7 @@ impl Saves {
     pub fn new(saving: &Saving, now: Duration) -> Self {
         let inherited = saving.under_way().map(|(serial, cut)| Save {
             stage: Stage::Inherited(*serial),
+            is_inherited: true,
             ..Save::new(None, Purpose::Checkpoint, Cut::clone(cut), now)
         });
         let (queue, store) = (inherited.into_iter().collect(), StoreWatch::new(now));
@@ -208,10 +208,9 @@ impl Snapshots {
             .is_some()
     }
 
-    /// The user who asked for the first save, if that is a reshard's.
-    pub fn resharding_user(&self) -> Option<&str> {
-        let Purpose::Reshard(reshard) = &self.saves.queue.front()?.purpose else { return None };
-        reshard.user.as_deref()
+    /// Whether the first save is a reshard's, and has been written.
+    pub fn is_resharding(&self) -> bool {
+        matches!(self.saves.queue.front(), Some(Save { stage: Stage::Checked(_), .. }))
     }
 
     /// The serial number that names the parts of the save under way.

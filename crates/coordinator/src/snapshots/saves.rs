@@ -71,7 +71,7 @@ impl Snapshots {
         &mut self,
         cx: &mut Context,
         session: SessionId,
-        caller: Caller,
+        (caller, user): (Caller, Option<&str>),
         purpose: Purpose,
         present: &[Ticket],
     ) -> Result<(), Error> {
@@ -83,7 +83,8 @@ impl Snapshots {
             self.saves.store = StoreWatch::new(cx.now);
         }
         let cut = Cut::of(cx.state(self.id), present.to_vec());
-        self.saves.queue.push_back(Save::new(Some((session, caller)), purpose, cut, cx.now));
+        let save = Save::new(Some((session, caller)), purpose, cut, cx.now);
+        self.saves.queue.push_back(Save { user: user.map(Into::into), ..save });
         Ok(())
     }
 
@@ -92,13 +93,13 @@ impl Snapshots {
         &mut self,
         cx: &mut Context,
         session: SessionId,
-        caller: Caller,
+        (caller, user): (Caller, Option<&str>),
         present: &[Ticket],
     ) -> Result<(), Error> {
         let state = cx.state(self.id);
         let unfinished = state.saving.full_since();
         let since = unfinished.unwrap_or(state.metadata.serial);
-        self.save(cx, session, caller, Purpose::Full(since), present)?;
+        self.save(cx, session, (caller, user), Purpose::Full(since), present)?;
         if unfinished.is_none() {
             cx.edit(self.id, Edit::Saving(SavingEdit::Full(Some(since))));
         }
@@ -207,10 +208,10 @@ impl Snapshots {
                 keep_dropped_variables(cx.state(self.id), &mut written)
             }
             Purpose::Checkpoint => {}
-            Purpose::Reshard(reshard) => {
+            Purpose::Reshard(counts) => {
                 return Conclusion::Reshard(WrittenReshard {
                     written: Arc::new(written),
-                    counts: reshard.counts.clone(),
+                    counts: counts.clone(),
                 });
             }
             &Purpose::Full(since) => {
@@ -425,7 +426,9 @@ impl Snapshots {
             _ => (self.saves.queue.len(), Cut::of(cx.state(self.id), present.to_vec())),
         };
         let next = Save::new(save.caller, save.purpose, cut, cx.now);
-        self.saves.queue.insert(position, Save { earlier_bytes: save.earlier_bytes, ..next });
+        self.saves
+            .queue
+            .insert(position, Save { user: save.user, earlier_bytes: save.earlier_bytes, ..next });
     }
 
     /// Has the shards drop their work. Whatever they wrote goes with the next sweep.
@@ -481,6 +484,27 @@ impl Snapshots {
             self.move_saves_to_the_present(cx, durability, present);
         }
         self.saves.queue.iter_mut().for_each(|save| _ = save.cut.versions.remove(&variable));
+    }
+
+    /// Gives up the saves and scrubs of each user who `is_out`.
+    pub fn withdraw_requests(
+        &mut self,
+        cx: &mut Context,
+        durability: &mut WorkspaceDurability,
+        is_out: impl Fn(&Context, &str) -> bool,
+    ) {
+        self.scrubber.forget_callers(|user| is_out(cx, user));
+        let is_withdrawn =
+            |cx: &Context, save: &Save| save.user.as_ref().is_some_and(|user| is_out(cx, user));
+        while let Some(at) = self.saves.queue.iter().position(|save| is_withdrawn(cx, save)) {
+            let save = self.saves.queue.remove(at).expect("it was just found");
+            self.abandon_stage(cx, durability, save.stage);
+        }
+    }
+
+    /// Gives up the save that an earlier leader began, which may be anybody's. Whoever still wants it asks again.
+    pub fn withdraw_inherited_save(&mut self, cx: &mut Context, durability: &mut WorkspaceDurability) {
+        self.drop_unawaited_saves(cx, durability, |save| save.is_inherited);
     }
 
     fn drop_unawaited_saves(

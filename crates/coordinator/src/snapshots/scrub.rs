@@ -46,8 +46,8 @@ const GATHER: Duration = Duration::from_secs(1);
 pub(super) struct Scrubber {
     workspace: WorkspaceId,
     pass: Option<Pass>,
-    /// Those who wait for a pass that has not begun, and since when.
-    callers: Vec<(Caller, Duration)>,
+    /// Those who wait for a pass that has not begun.
+    callers: Vec<Waiting>,
     /// When the background's next read is due.
     due_at: Duration,
     /// What has been found since the last record, and when that was. Each damaged part is kept with its variable's id.
@@ -57,8 +57,15 @@ pub(super) struct Scrubber {
 }
 
 #[derive(Debug)]
+struct Waiting {
+    caller: Caller,
+    user: Option<String>,
+    asked_at: Duration,
+}
+
+#[derive(Debug)]
 struct Pass {
-    callers: Vec<(Caller, Duration)>,
+    callers: Vec<Waiting>,
     /// The last of each is next.
     unread_parts: Vec<(VariableId, Part)>,
     unread_history: Vec<String>,
@@ -81,12 +88,22 @@ impl Scrubber {
     }
 
     /// The caller is answered after a whole pass that begins no sooner than now.
-    pub fn request(&mut self, caller: Caller, now: Duration) {
-        self.callers.push((caller, now));
+    pub fn request(&mut self, caller: Caller, user: Option<&str>, now: Duration) {
+        self.callers.push(Waiting { caller, user: user.map(Into::into), asked_at: now });
+    }
+
+    /// A pass that nobody waits for goes on in the background.
+    pub fn forget_callers(&mut self, is_out: impl Fn(&str) -> bool) {
+        for callers in self.pass.iter_mut().map(|pass| &mut pass.callers).chain([&mut self.callers]) {
+            callers.retain(|waiting| !waiting.user.as_deref().is_some_and(&is_out));
+        }
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
-        self.callers.iter().chain(self.pass.iter().flat_map(|pass| &pass.callers)).map(|&(caller, _)| caller)
+        self.callers
+            .iter()
+            .chain(self.pass.iter().flat_map(|pass| &pass.callers))
+            .map(|waiting| waiting.caller)
     }
 
     pub fn awaits(&self, chore: ChoreId) -> bool {
@@ -119,7 +136,7 @@ impl Scrubber {
         if !callers.is_empty() || unsaved_for >= MANIFEST_AGE {
             durability.note_change();
         }
-        for (caller, _) in callers {
+        for Waiting { caller, .. } in callers {
             let damaged = cx.state(self.workspace).saving.damaged().values().cloned().collect();
             cx.out.reply(caller, Ok(Reply::Scrubbed(damaged)));
         }
@@ -231,7 +248,8 @@ impl Scrubber {
         let Some((since, why)) = pass.store.outage() else { return };
         let (now, patience) = (cx.now, cx.settings.patience);
         for callers in [&mut pass.callers, &mut self.callers] {
-            for (caller, _) in callers.extract_if(.., |(_, asked_at)| now - since.max(*asked_at) >= patience)
+            for Waiting { caller, .. } in
+                callers.extract_if(.., |it| now - since.max(it.asked_at) >= patience)
             {
                 cx.out
                     .refuse(caller, Error::Checkpoint(format!("the checkpoints cannot be read back: {why}")));

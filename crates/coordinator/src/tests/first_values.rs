@@ -13,7 +13,7 @@ use super::fence::lose_log;
 use super::sharing::client_of;
 use super::world::{Client, PARAMETER, World, adding, seconds, step};
 
-fn starting_from(source: ImportSource) -> Request {
+pub fn starting_from(source: ImportSource) -> Request {
     let mut step: Step = adding("new", Tensor::scalar(0i64), 4);
     let import = Import { source, rest: Initializer::Value(Tensor::scalar(0i64)) };
     step.graph.set_initializer(VariableRef(0), Initializer::Import(Box::new(import))).unwrap();

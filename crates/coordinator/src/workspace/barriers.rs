@@ -12,7 +12,7 @@ use super::Workspace;
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::sharing::budget::{USER_NAME_BYTES, record_bytes_of_users};
-use crate::snapshots::{Purpose, Reshard, describe_variables};
+use crate::snapshots::{Purpose, describe_variables};
 use crate::steps::Barrier;
 
 /// The most committed steps that one answer to a request for history lists.
@@ -98,11 +98,12 @@ impl Workspace {
             Request::Save => return self.save(cx, session, caller, Purpose::Checkpoint),
             Request::SaveFull => {
                 self.steps.check_losses(cx, session)?;
-                self.snapshots.save_in_full(cx, session, caller, &self.steps.pins_of_present(cx))?;
+                let user = self.steps.user_of(session);
+                self.snapshots.save_in_full(cx, session, (caller, user), &self.steps.pins_of_present(cx))?;
                 return Ok(None);
             }
             Request::Scrub => {
-                self.snapshots.request_scrub(caller, cx.now);
+                self.snapshots.request_scrub(caller, self.steps.user_of(session), cx.now);
                 return Ok(None);
             }
             Request::Restore(checkpoint) => return self.restore(cx, session, caller, &checkpoint, &[]),
@@ -137,7 +138,8 @@ impl Workspace {
 
     fn save(&mut self, cx: &mut Context, session: SessionId, caller: Caller, purpose: Purpose) -> Outcome {
         self.steps.check_losses(cx, session)?;
-        self.snapshots.save(cx, session, caller, purpose, &self.steps.pins_of_present(cx))?;
+        let user = self.steps.user_of(session);
+        self.snapshots.save(cx, session, (caller, user), purpose, &self.steps.pins_of_present(cx))?;
         Ok(None)
     }
 
@@ -151,8 +153,7 @@ impl Workspace {
     ) -> Outcome {
         self.steps.check_losses(cx, session)?;
         if self.shards.check_reshard(cx, &counts)? {
-            let user = self.steps.user_of(session).map(Into::into);
-            return self.save(cx, session, caller, Purpose::Reshard(Reshard { counts, user }));
+            return self.save(cx, session, caller, Purpose::Reshard(counts));
         }
         self.durability.reply_when_published(cx, caller, Reply::Done);
         Ok(None)
@@ -248,11 +249,15 @@ impl Workspace {
         if added > 0 {
             self.budget().check_records(cx, record_bytes_of_users(added))?;
         }
-        let (kept, before) = (BTreeSet::from_iter(&users), &cx.metadata(self.id).shared);
-        let has_removed = before.iter().any(|user| !kept.contains(user));
+        let metadata = cx.metadata(self.id);
+        let kept = BTreeSet::from_iter(users.iter().chain(&metadata.owner));
+        let removed: BTreeSet<_> =
+            metadata.shared.iter().filter(|user| !kept.contains(user)).cloned().collect();
         cx.edit(self.id, Edit::Share(users));
-        if has_removed {
+        if !removed.is_empty() {
             self.end_unshared_sessions(cx);
+            self.withdraw_work(cx, |_, user| removed.contains(user));
+            self.snapshots.withdraw_inherited_save(cx, &mut self.durability);
         }
         self.durability.reply_when_published(cx, caller, Reply::Done);
         Ok(None)
@@ -269,6 +274,9 @@ impl Workspace {
         if has_slots {
             self.end_epoch(cx);
         }
+        self.plans.cancel_unwanted_planning(cx);
+        let is_open = |session| self.steps.connection_of(session).is_some();
+        self.plans.first_values_mut().suspend_orphaned_uploads(cx, is_open);
         // A trace needs no session, so it may be anybody's.
         if let Some(caller) = self.monitor.abandon_clients_trace() {
             cx.out

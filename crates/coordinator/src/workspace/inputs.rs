@@ -142,7 +142,10 @@ impl Workspace {
                 cx.out.reply_after_log(caller, Ok(Reply::Done));
             }
             Request::Trace(steps) => access.and_then(|()| self.trace(cx, caller, steps))?,
-            Request::Move(request) => access.and_then(|()| self.shards.begin_move(cx, caller, &request))?,
+            Request::Move(request) => {
+                access?;
+                self.shards.begin_move(cx, caller, self.steps.user_of(session), &request)?;
+            }
             // A save that is sent again keeps its place and its work. Not if an earlier call is being made again too,
             // since the save would miss what that does.
             Request::Save | Request::SaveFull | Request::Reshard(_)

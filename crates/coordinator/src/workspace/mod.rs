@@ -106,6 +106,7 @@ impl Workspace {
     pub fn advance(&mut self, cx: &mut Context) -> Option<Caller> {
         self.resolve_doubt(cx);
         self.end_broken_epoch(cx);
+        self.withdraw_work(cx, |cx, user| cx.check_standing(Some(user)).is_err());
         self.advance_shards(cx);
         let budget = self.budget();
         let waits = self.plans.advance_compiles(cx, &mut self.shards, &mut self.durability, budget);
@@ -185,7 +186,6 @@ impl Workspace {
 
     fn advance_snapshots(&mut self, cx: &mut Context) {
         self.snapshots.advance_reads(cx, &mut self.shards);
-        self.give_up_reshards_without_access(cx);
         while self.snapshots.has_saves()
             && let present = self.steps.pins_of_present(cx)
             && let Some(reshard) = self.snapshots.advance_saves(
@@ -210,16 +210,12 @@ impl Workspace {
         }
     }
 
-    /// A reshard would stop the other users' steps from compiling, so none is finished for a user whose access has ended.
-    fn give_up_reshards_without_access(&mut self, cx: &mut Context) {
-        while let user @ Some(_) = self.snapshots.resharding_user()
-            && (!cx.metadata(self.id).admits(user) || cx.check_standing(user).is_err())
-        {
-            if self.shards.dismiss_successors(cx) {
-                self.end_epoch(cx);
-            }
-            let denied = Error::Denied("the user who asked for the reshard no longer has access".into());
-            self.snapshots.finish_first_save(cx, &mut self.durability, Err(denied));
+    /// Gives up the saves, reshards, scrubs and moves of each user who `is_out`. Those outlast their sessions.
+    fn withdraw_work(&mut self, cx: &mut Context, is_out: impl Fn(&Context, &str) -> bool) {
+        self.shards.withdraw_moves(cx, &is_out);
+        self.snapshots.withdraw_requests(cx, &mut self.durability, &is_out);
+        if !self.snapshots.is_resharding() && self.shards.dismiss_successors(cx) {
+            self.end_epoch(cx);
         }
     }
 

@@ -50,6 +50,9 @@ struct Job {
     /// What each variable will be declared with, and the positions of its ranges. Their parts are laid over that initializer.
     variables: BTreeMap<String, (Initializer, Range<usize>)>,
     ranges: Vec<RangeCopy>,
+    /// The workspaces whose checkpoints it reads, and the users by whose right it does.
+    sources: BTreeSet<WorkspaceId>,
+    users: BTreeSet<Option<String>>,
     /// The size of all their rows.
     bytes: u64,
     /// How many of them are done.
@@ -105,12 +108,13 @@ impl Imports {
         cx: &mut Context,
         (workspace, step): (WorkspaceId, Fingerprint),
         variables: &[(Variable, &Homes)],
+        users: &[Option<String>],
     ) {
         self.cancel(cx, workspace, step);
         cx.edit(workspace, Edit::Serial);
         let serial = cx.metadata(workspace).serial;
         let folder = format!("{}{serial}/", initializers_of(&cx.metadata(workspace).folder));
-        let mut job = Job::new(serial, cx.now);
+        let mut job = Job::new(serial, users.iter().cloned().collect(), cx.now);
         variables.iter().for_each(|(variable, homes)| job.add(cx, &folder, variable, homes));
         log_in!(info, cx.state(workspace), variables = variables.len(), "copying first values");
         self.jobs.insert(step, job);
@@ -125,6 +129,7 @@ impl Imports {
     ) -> Result<(), Wait> {
         let Some(job) = self.jobs.get_mut(&step) else { return Ok(()) };
         job.wanted_at = cx.now;
+        job.check_access(cx);
         if let Some(why) = job.trouble.as_ref().filter(|_| cx.now - job.progress_at >= cx.settings.patience) {
             let error = Error::Unavailable(format!("a first value could not be copied: {why}"));
             job.failure.get_or_insert((error, cx.now));
@@ -136,6 +141,11 @@ impl Imports {
             self.chores.insert(chore, (step, index));
         }
         if job.is_done() { Ok(()) } else { Err(Wait::Busy) }
+    }
+
+    /// Fails a step's copy if a workspace that it reads is no longer shared with its users. Says whether that is so.
+    pub fn has_lost_access(&mut self, cx: &Context, step: Fingerprint) -> bool {
+        self.jobs.get_mut(&step).is_some_and(|job| !job.check_access(cx))
     }
 
     /// What to put in the catalog for a variable, if its copy is complete.
@@ -270,12 +280,14 @@ impl Imports {
 }
 
 impl Job {
-    fn new(serial: Serial, now: Duration) -> Self {
-        let (variables, ranges, queued, resting, paused, running, stamps) = Default::default();
+    fn new(serial: Serial, users: BTreeSet<Option<String>>, now: Duration) -> Self {
+        let (variables, ranges, sources, queued, resting, paused, running, stamps) = Default::default();
         Self {
             serial,
             variables,
             ranges,
+            sources,
+            users,
             bytes: 0,
             done: 0,
             queued,
@@ -323,8 +335,20 @@ impl Job {
         self.variables.insert(variable.name.clone(), (init.clone(), first..self.ranges.len()));
         if let Some((metadata, saved)) = saved {
             let parts = saved.parts_for(saved.rows()).into_iter().map(|part| part.path.clone()).collect();
+            self.sources.extend(cx.ledger.workspace_named(&metadata.name));
             cx.leases.take(self.serial, metadata.folder.clone(), parts);
         }
+    }
+
+    /// Says whether it may go on reading its sources, and fails it if not. One that has been dropped is still read.
+    fn check_access(&mut self, cx: &Context) -> bool {
+        let mut sources = self.sources.iter().filter_map(|id| cx.ledger.workspaces.get(id));
+        let may_read = sources.all(|it| self.users.iter().any(|user| it.metadata.admits(user.as_deref())));
+        if !may_read {
+            let why = "a first value comes from a workspace that is no longer shared with you";
+            self.failure.get_or_insert((Error::Denied(why.into()), cx.now));
+        }
+        may_read
     }
 
     fn is_done(&self) -> bool {

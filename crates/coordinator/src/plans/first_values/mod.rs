@@ -109,6 +109,9 @@ impl FirstValues {
         users: &[Option<String>],
     ) -> bool {
         let (step, mut sources, mut is_ready) = (compiled.fingerprint, Vec::new(), true);
+        if self.imports.has_lost_access(cx, step) {
+            return false;
+        }
         let planned: BTreeMap<_, _> = planned.iter().map(|&it| (&it.0.variable.name, it)).collect();
         // A workspace plans one step at a time, so no other has created a variable since these were declared.
         let is_forgotten = |(index, declared): (usize, &Variable)| {
@@ -136,7 +139,7 @@ impl FirstValues {
             self.imports.cancel(cx, self.id, step);
         } else if sources.iter().all(|(variable, _)| sources::check_source(cx, variable, users).is_ok()) {
             // They are all copied together, so that those from one workspace come from one checkpoint.
-            self.imports.begin(cx, (self.id, step), &sources);
+            self.imports.begin(cx, (self.id, step), &sources, users);
         } else {
             self.imports.cancel(cx, self.id, step);
         }
@@ -169,6 +172,11 @@ impl FirstValues {
     pub fn end_upload(&mut self, cx: &mut Context, id: UploadId) {
         self.uploads.end(cx, self.id, id);
         self.has_garbage = true;
+    }
+
+    /// Has agents take no more pieces for the sessions that are not open.
+    pub fn suspend_orphaned_uploads(&mut self, cx: &mut Context, is_open: impl Fn(SessionId) -> bool) {
+        self.uploads.suspend_orphans(cx, self.id, is_open);
     }
 
     /// Lets go of what nobody wants any more. Says whether that has left garbage in the store.

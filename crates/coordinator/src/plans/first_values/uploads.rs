@@ -40,6 +40,8 @@ pub struct Uploads {
     granted: BTreeMap<UploadId, BTreeSet<MachineId>>,
     /// Since when each has been without its session.
     orphaned: BTreeMap<UploadId, Duration>,
+    /// Those of which every agent has been told that the lease is over.
+    suspended: BTreeSet<UploadId>,
     /// Turns the choice of agents, so that a client which asks again is given others.
     requests: usize,
     /// Who waits for each piece that the leader itself is writing, and what that cost its upload.
@@ -119,6 +121,7 @@ impl Uploads {
         machines.truncate(AGENTS);
         machines.iter().for_each(|&machine| cx.command(machine, Command::GrantUpload(grant.clone())));
         self.granted.entry(id).or_default().extend(&machines);
+        self.suspended.remove(&id);
         let address = |machine: &MachineId| cx.members.machines[machine.index()].upload_address.clone();
         Ok(UploadTargets { folder: grant.folder, addresses: machines.iter().map(address).collect() })
     }
@@ -181,6 +184,7 @@ impl Uploads {
             cx.edit(workspace, Edit::EndUpload(id));
         }
         self.orphaned.remove(&id);
+        self.suspended.remove(&id);
         self.relay_budgets.remove(&id);
         for machine in self.granted.remove(&id).into_iter().flatten() {
             cx.command(machine, Command::RevokeUpload(id));
@@ -205,15 +209,33 @@ impl Uploads {
                 newly_orphaned.push(id);
             }
         }
-        for id in newly_orphaned {
-            self.orphaned.insert(id, cx.now);
-            let expired = grant_of(cx, workspace, id, Duration::ZERO);
-            for &machine in self.granted.get(&id).into_iter().flatten() {
-                cx.command(machine, Command::GrantUpload(expired.clone()));
-            }
-        }
+        newly_orphaned.into_iter().for_each(|id| self.end_leases(cx, workspace, id));
         abandoned.iter().for_each(|&id| self.end(cx, workspace, id));
         !abandoned.is_empty()
+    }
+
+    /// Ends the leases of those whose sessions are not open. Any agent may have one from an earlier leader.
+    pub fn suspend_orphans(
+        &mut self,
+        cx: &mut Context,
+        workspace: WorkspaceId,
+        is_open: impl Fn(SessionId) -> bool,
+    ) {
+        let orphans = cx.state(workspace).uploads.iter().filter(|(_, upload)| !is_open(upload.session));
+        let orphans: Vec<_> = orphans.map(|(&id, _)| id).filter(|id| !self.suspended.contains(id)).collect();
+        for id in orphans {
+            self.granted.entry(id).or_default().extend(cx.members.by_connection.values());
+            self.end_leases(cx, workspace, id);
+            self.suspended.insert(id);
+        }
+    }
+
+    fn end_leases(&mut self, cx: &mut Context, workspace: WorkspaceId, id: UploadId) {
+        self.orphaned.entry(id).or_insert(cx.now);
+        let expired = grant_of(cx, workspace, id, Duration::ZERO);
+        for &machine in self.granted.get(&id).into_iter().flatten() {
+            cx.command(machine, Command::GrantUpload(expired.clone()));
+        }
     }
 
     /// Gives those who were waiting.

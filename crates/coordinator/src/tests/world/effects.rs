@@ -152,6 +152,7 @@ impl World {
                 self.queue_report(machine, Report::Witnessed(workspace, change_count));
             }
             Command::Remember(memo) => self.agents[machine].memo = Some(memo),
+            Command::GrantUpload(grant) => _ = self.agents[machine].leases.insert(grant.id, grant.lease),
             Command::Ping => self.queue_report(machine, Report::Alive),
             Command::ForgetWorkspace(workspace) => {
                 self.agents[machine].change_counts.remove(&workspace);

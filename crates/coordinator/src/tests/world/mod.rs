@@ -18,6 +18,7 @@ use stepwise_protocol::control::{
 };
 use stepwise_protocol::stalls::{Headway, Waiter};
 use stepwise_protocol::step::Launch;
+use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{
     ChangeCount, ClusterId, Generation, Incarnation, Part, Rows, ShardId, StepNumber, Term, Version,
     WorkspaceId,
@@ -49,6 +50,8 @@ pub struct Agent {
     pub is_slow_to_enter: bool,
     /// What it has seen of its own halts.
     pub downtime: Downtime,
+    /// The last lease that it was given for each upload.
+    pub leases: BTreeMap<UploadId, Duration>,
     pub slow_link: Option<SlowLink>,
     /// Those of its newest plan.
     pub peers: Vec<MachineId>,
