@@ -49,6 +49,7 @@ pub use planner::job::{PlanClaim, PlanJob, Planned};
 pub use settings::{Leadership, Settings};
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
+use stepwise_ledger::manifest::without_file_names;
 use stepwise_protocol::{ClusterId, StoreId, WorkspaceId};
 
 use self::cluster::members::Machine;
@@ -239,7 +240,9 @@ impl Coordinator {
             if let (Err(error), None) = (&outcome, &self.cx.store_error) {
                 tracing::warn!(error, "the checkpoint store failed");
             }
-            self.cx.store_error = self.cx.fence.error().or_else(|| outcome.as_ref().err().cloned());
+            // Every user may hear of it.
+            self.cx.store_error =
+                self.cx.fence.error().or_else(|| outcome.as_ref().err().map(|why| without_file_names(why)));
         }
         match self.cx.store_calls.remove(&call).flatten() {
             Some(id) => self.visit(id, |workspace, cx| workspace.on_store_answer(cx, call, outcome)),

@@ -95,7 +95,7 @@ pub struct VitalsReport {
     pub masters: Vec<String>,
     /// What the checkpoint store last said, if it is failing.
     pub store_error: Option<String>,
-    /// Why each workspace that the store has, and that cannot be recovered, cannot. Nobody can tell whose they are.
+    /// Why each workspace that the store has, and that cannot be recovered, cannot. Nobody can tell whose they are, so a user is told only which.
     pub unrecoverable: Vec<String>,
     /// The workspaces that the caller may open once their histories have been read from the store.
     pub recovering: Vec<String>,

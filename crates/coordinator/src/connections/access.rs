@@ -36,6 +36,16 @@ impl Access {
     }
 }
 
+/// Why the workspace with this stem cannot be recovered. Nobody can tell whose it is, so a user learns no more than its name.
+pub(crate) fn describe_damage(stem: &str, reason: &str, user: Option<&str>) -> String {
+    match user {
+        None => reason.into(),
+        Some(_) => format!(
+            "a file of '{stem}' is missing or damaged, and an operator's `stepwise status` says which"
+        ),
+    }
+}
+
 impl Coordinator {
     /// The highest priority among each connected user's sessions.
     pub fn priorities(&self) -> BTreeMap<&str, Priority> {

@@ -11,7 +11,7 @@ use stepwise_protocol::client::{Allowance, CallId, Error, Open, Reply, Request, 
 use stepwise_protocol::stalls::{Headway, Work};
 
 use crate::Coordinator;
-use crate::connections::access::Access;
+use crate::connections::access::{Access, describe_damage};
 use crate::io::{ConnectionId, Effect};
 use crate::outbox::Caller;
 use crate::settings::NAME_BYTES;
@@ -305,7 +305,8 @@ impl Coordinator {
         let (ledger, name) = (&self.cx.ledger, open.workspace.clone());
         let stem = stem_of_name(&name);
         // Earlier versions of the format had longer stems.
-        if let Some((_, reason)) = ledger.damaged.iter().find(|(other, _)| other.starts_with(&stem)) {
+        if let Some((stem, reason)) = ledger.damaged.iter().find(|(other, _)| other.starts_with(&stem)) {
+            let reason = describe_damage(stem, reason, user.as_deref());
             return Err(Error::Checkpoint(format!("the workspace '{name}' cannot be recovered: {reason}")));
         }
         if open.generation.is_some() {

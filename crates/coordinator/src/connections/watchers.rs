@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use stepwise_ledger::manifest::without_file_names;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::watch::{VitalsReport, Watch};
 
 use crate::Coordinator;
+use crate::connections::access::describe_damage;
 use crate::durability::describe_orphan;
 use crate::outbox::Caller;
 
@@ -41,17 +43,19 @@ impl Coordinator {
         let open = self.workspaces.iter().filter(|&(&id, _)| self.cx.metadata(id).admits(user));
         // The leader may reach a store that the tasks do not.
         let save_failure = open.clone().find_map(|(_, workspace)| workspace.snapshots().store_failure());
-        let store_error = self.cx.store_error.clone().or(save_failure.map(Into::into));
+        let store_error = self.cx.store_error.clone().or(save_failure.map(without_file_names));
         let workspaces = open.zip(self.workspace_statuses(user));
         let slow = self.cx.machines().filter(|&(id, _)| self.cx.health.straggler(id).is_some());
-        let orphans = self.cx.ledger.orphaned.values().map(|folder| describe_orphan(folder));
+        let damaged = self.cx.ledger.damaged.iter().map(|(stem, why)| describe_damage(stem, why, user));
+        let orphans = self.cx.ledger.orphaned.iter();
+        let orphans = orphans.map(|(stem, folder)| describe_damage(stem, &describe_orphan(folder), user));
         VitalsReport {
             term: self.cx.leadership.term,
             leader: self.cx.leadership.address.clone(),
             masters: self.cx.leadership.masters.clone(),
             slow_machines: slow.map(|(_, entry)| entry.name.clone()).collect(),
             store_error: store_error.or_else(|| self.cx.damage_to_allowances()),
-            unrecoverable: self.cx.ledger.damaged.values().cloned().chain(orphans).collect(),
+            unrecoverable: damaged.chain(orphans).collect(),
             recovering: self
                 .durability
                 .recovering()

@@ -4,15 +4,15 @@ use stepwise_graph::ImportSource;
 use stepwise_ledger::Ledger;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{Allowance, CompiledId, Error, Move, Open, Reply, Request, Subject};
-use stepwise_protocol::control::Chore;
+use stepwise_protocol::control::{Chore, ChoreError, Report};
 use stepwise_protocol::limits::Limit;
 use stepwise_protocol::upload::UploadId;
-use stepwise_protocol::watch::Watch;
+use stepwise_protocol::watch::{VitalsReport, Watch};
 
 use super::first_values::starting_from;
 use super::sharing::{adding_to, client_of, reading_v};
 use super::world::{Client, Outcome, World, seconds};
-use crate::Input;
+use crate::{Input, StoreCallId};
 
 fn share(world: &mut World, owner: &mut Client, users: &[&str]) {
     world.call(owner, Request::Share(users.iter().map(|&user| user.into()).collect())).unwrap();
@@ -446,4 +446,48 @@ fn no_variable_is_made_for_a_user_who_was_removed_while_it_was_planned() {
     world.release_plans();
     world.pass(seconds(1));
     assert!(world.ledger.workspaces.values().all(|state| state.metadata.variable("new").is_none()));
+}
+
+fn vitals_for(world: &mut World, user: Option<&str>) -> VitalsReport {
+    let Ok(Reply::VitalsReport(report)) = call_as(world, user, Request::Watch(Watch::VitalsReport, None))
+    else {
+        panic!()
+    };
+    report
+}
+
+#[test]
+fn no_user_learns_the_steps_of_a_workspace_that_cannot_be_recovered() {
+    let (mut world, mut ada, _) = shared_workspace();
+    world.call(&mut ada, Request::Save).unwrap();
+    let (path, bytes) = world.store.iter_mut().find(|(path, _)| path.contains("/history/")).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    let steps = path.rsplit('.').next().unwrap().to_owned();
+    lose_log_and_agents(&mut world);
+    for user in [None, Some("eve")] {
+        let [reason] = vitals_for(&mut world, user).unrecoverable.try_into().unwrap();
+        let Err(Error::Checkpoint(refusal)) = open_as(&mut world, user, None) else { panic!() };
+        assert_eq!([reason.contains(&steps), refusal.contains(&steps)], [user.is_none(); 2]);
+        assert!(reason.contains("w-"));
+    }
+}
+
+#[test]
+fn no_user_learns_the_steps_or_rows_of_a_workspace_from_a_failing_store() {
+    let (mut world, mut ada, _) = shared_workspace();
+    world.saves = Some(Vec::new());
+    world.send(&mut ada, Request::Save);
+    let (machine, order) = world.saves.as_mut().unwrap().remove(0);
+    let why = "/store/workspaces/w/parts/1-5/0-123456: it is full";
+    world.report(machine, Report::Chore(order.id, Err(ChoreError::Store(why.into()))));
+    // The dashboard shows everyone what the operators are told.
+    let shown = vitals_for(&mut world, None).store_error.unwrap();
+    assert!(shown.ends_with("/store/workspaces/w/parts/*: it is full"), "{shown}");
+
+    world
+        .input(Input::Stored(StoreCallId(u64::MAX), Err("'workspaces/w/history/1-5.1-77' is locked".into())));
+    assert_eq!(
+        vitals_for(&mut world, Some("eve")).store_error.unwrap(),
+        "'workspaces/w/history/*' is locked"
+    );
 }

@@ -1,0 +1,10 @@
+# Errors of the store showed other users' figures
+
+**How it showed.** Every user's status gave the reason why each workspace could not be recovered, and what a failing store had last said. Both name files, and the name of a file of history has
+its first and last step. SECURITY.md keeps a workspace's figures from those who may not open it.
+
+**Cause.** The texts were written for operators. Nobody can tell whose an unrecoverable workspace is, so they went to everyone.
+
+**Fix.** A user is told only which workspace cannot be recovered, since names are no secret. The store's last error names a workspace's folder and not the file. The leader's log has both in full.
+
+**Test.** `no_user_learns_the_steps_of_a_workspace_that_cannot_be_recovered` and `no_user_learns_the_steps_or_rows_of_a_workspace_from_a_failing_store`, in the coordinator's `tests/access.rs`.
