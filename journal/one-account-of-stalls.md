@@ -34,6 +34,6 @@ The family `relapses` has one fault strike one place for ten minutes, among seve
 
 About 3,800 seeds of it were run as the account was finished, and seven failed. One was the family's own mistake, and four led to fixes. The other two were these:
 
-- In 9002199 there is no fault, but [drops keep restarting a long step](bug-drops_of_its_own_variable_wear_a_long_step_out.md), which commits after 47 s. That bug is open.
+- In 9002199 there is no fault, but [drops keep restarting a long step](bug-drops_of_its_own_variable_wear_a_long_step_out.md), which commits after 47 s. That has since been fixed.
 - In 21037 the simulated loop was wrong. A step was blamed for its task's crashes, its caller was told so, and four later steps committed. The loop had started over after a failed save, and 18 s after that
   error it submitted the step again, as a new call. So the cluster kept the order of submission. The loop now leaves out such a step, as it does one that it has cancelled, and the judge is unchanged.

@@ -6,19 +6,17 @@
 //!
 //! That step may never end. Its *protection* therefore lasts only twice as long as its longest attempt, and aborted slots are
 //! then cleared at once for as long as they were kept waiting. No fault ever waits for it. The end of the epoch that follows
-//! the drop of a variable is put off in the same way.
+//! the drop of a variable is put off in the same way, and so is the drop itself if the step uses that variable.
 
 use std::time::Duration;
 
 use stepwise_protocol::VariableId;
 use stepwise_protocol::client::Request;
-use stepwise_protocol::stalls::LONG_ATTEMPT;
 
 use super::Steps;
 use super::order::Slot;
 use super::sessions::{PendingRequest, RequestKind};
 use crate::context::Context;
-use crate::outbox::Caller;
 use crate::wait::Patience;
 
 /// A step that has been restarted this often is protected.
@@ -87,19 +85,17 @@ impl Steps {
         self.aborted_slots.has_dropped = true;
     }
 
-    /// Withdraws the attempts that use a variable which has been dropped, and gives each one's caller and when it was launched.
-    pub fn withdraw_users_of(&mut self, variable: VariableId, now: Duration) -> Vec<(Caller, Duration)> {
-        let mut users = Vec::new();
-        for Slot { pending, attempt } in &mut self.order.slots {
-            if let Some(attempt) = attempt.as_mut().filter(|it| it.route.variables.contains(&variable))
-                && !pending.is_aborted_slot()
-            {
-                attempt.is_withdrawn = true;
-                self.aborted_slots.note_left(now);
-                users.push((pending.caller, attempt.launched));
-            }
+    /// Withdraws the attempts that use a variable which has been dropped.
+    pub fn withdraw_users_of(&mut self, variable: VariableId, now: Duration) {
+        for slot in self.order.slots.iter_mut().filter(|slot| slot.is_live_user_of(variable)) {
+            let (step, attempt) =
+                slot.pending.step().zip(slot.attempt.as_mut()).expect("it is a running step");
+            attempt.is_withdrawn = true;
+            // The drop may have waited for all of the step's protection.
+            let protected_since = attempt.launched.max(self.aborted_slots.rested_at).min(now);
+            self.aborted_slots
+                .note_left(protected_since.max(now.saturating_sub(step.restart_costs.protection())));
         }
-        users
     }
 
     /// Takes the step out of a slot, so that its attempt can never commit.
@@ -125,14 +121,14 @@ impl Steps {
             || (since.is_some() || has_dropped) && !ahead.any(|slot| is_protected(slot, cx.now))
     }
 
-    /// Whether the drop of a variable should wait for a protected step. If a running step uses the variable, the epoch may end
-    /// with the drop. Saves wait for drops, so that is put off only for steps that were launched before it and have not run for long.
-    pub fn must_delay_drop(&self, variable: VariableId, now: Duration) -> bool {
-        let is_drop = |slot: &Slot| matches!(slot.pending.barrier(), Some(Request::DropVariable(_)));
-        let is_short =
-            |slot: &&Slot| slot.attempt.as_ref().is_some_and(|it| now - it.launched < LONG_ATTEMPT);
-        let ahead = self.order.slots.iter().take_while(|slot| !is_drop(slot));
-        ahead.filter(is_short).any(|slot| is_protected(slot, now)) && self.is_using(variable)
+    /// Whether a drop should wait for the first protected step that was launched before it. That is so if the step uses the variable, or is
+    /// behind one that does, since the epoch would end with the drop.
+    pub fn must_delay_drop(&self, drop: &Request, variable: VariableId, now: Duration) -> bool {
+        let mut ahead = self.order.slots.iter().take_while(|slot| slot.pending.barrier() != Some(drop));
+        let first = ahead.position(|slot| !slot.is_withdrawn() && is_protected(slot, now));
+        now >= self.aborted_slots.rested_at
+            && first
+                .is_some_and(|at| self.order.slots.range(..=at).any(|slot| slot.is_live_user_of(variable)))
     }
 }
 

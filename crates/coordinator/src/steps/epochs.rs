@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stepwise_protocol::VariableId;
 use stepwise_protocol::stalls::LONG_ATTEMPT;
 
 use super::Steps;
@@ -50,13 +49,6 @@ impl Steps {
             let is_first_attempt = step.restart_costs.is_first_attempt();
             sessions.insert(pending.session).then_some((pending.caller, attempt.launched, is_first_attempt))
         })
-    }
-
-    /// Whether a step that may yet commit is using a variable.
-    pub fn is_using(&self, variable: VariableId) -> bool {
-        let live = self.order.slots.iter().filter(|slot| !slot.pending.is_aborted_slot());
-        live.filter_map(|slot| slot.attempt.as_ref())
-            .any(|attempt| attempt.route.variables.contains(&variable))
     }
 
     /// Takes back what is in the order. The caller records the end of the epoch.

@@ -321,6 +321,13 @@ impl Slot {
         self.attempt.as_ref().is_some_and(|attempt| attempt.is_withdrawn)
     }
 
+    /// Whether it has an attempt that uses a variable, and may yet commit.
+    pub fn is_live_user_of(&self, variable: VariableId) -> bool {
+        let is_user =
+            |attempt: &Attempt| !attempt.is_withdrawn && attempt.route.variables.contains(&variable);
+        !self.pending.is_aborted_slot() && self.attempt.as_ref().is_some_and(is_user)
+    }
+
     /// Whether it is a reader that needs no number before a writer takes one: it has a reserved number, or will never commit.
     fn is_out_of_the_way(&self) -> bool {
         let attempt = self.attempt.as_ref();

@@ -256,7 +256,6 @@ fn a_long_step_finishes_beside_drops_of_a_variable_that_another_step_is_using() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: drops_of_its_own_variable_wear_a_long_step_out")]
 fn a_long_step_finishes_beside_drops_of_its_own_variable() {
     let (mut world, mut client) = started();
     let mut dropper = world.client("dropper");
@@ -269,8 +268,51 @@ fn a_long_step_finishes_beside_drops_of_its_own_variable() {
             launched = world.now;
         }
         let has_failed = matches!(world.reply(&client, call), Some(Err(Error::Unavailable(_))));
-        assert!(!has_failed, "known issue: drops_of_its_own_variable_wear_a_long_step_out");
+        assert!(!has_failed, "the step is worn out");
         assert!(world.now < seconds(600), "it has no outcome");
+    }
+}
+
+/// Restarts a client's step twice by drops of "v", each time after 20 seconds. It is then protected for 40.
+fn protect(world: &mut World, client: &mut Client, dropper: &mut Client) -> (CallId, Launch) {
+    let call = world.submit(client, "long");
+    for _ in 0..2 {
+        world.pass(seconds(20));
+        world.take_launches();
+        world.call(dropper, Request::DropVariable("v".into())).unwrap();
+    }
+    world.pass(seconds(2));
+    (call, world.take_launches().remove(0))
+}
+
+#[test]
+fn saves_pass_a_drop_that_waits_for_a_step_and_do_not_starve_it() {
+    let (mut world, mut client) = started();
+    let (mut dropper, mut saver) = (world.client("dropper"), world.client("saver"));
+    let (call, launch) = protect(&mut world, &mut client, &mut dropper);
+    let drop = world.send(&mut dropper, Request::DropVariable("v".into()));
+    world.pass(seconds(20));
+    assert!(matches!(world.call(&mut saver, Request::Save), Ok(Reply::Saved(_))));
+    assert_eq!(world.reply(&dropper, drop), None);
+
+    world.stage(&launch);
+    assert!(world.wait(&client, call).is_ok());
+    assert_eq!(world.wait(&dropper, drop), Ok(Reply::Done));
+}
+
+#[test]
+fn drops_wait_for_a_step_that_never_ends_no_longer_than_they_then_pass_it() {
+    let (mut world, mut client) = started();
+    let mut dropper = world.client("dropper");
+    protect(&mut world, &mut client, &mut dropper);
+    let drop = world.send(&mut dropper, Request::DropVariable("v".into()));
+    world.pass(seconds(45));
+    assert_eq!(world.reply(&dropper, drop), Some(Ok(Reply::Done)));
+    for _ in 0..10 {
+        world.pass(seconds(2));
+        let drop = world.send(&mut dropper, Request::DropVariable("v".into()));
+        world.pass(seconds(1));
+        assert_eq!(world.reply(&dropper, drop), Some(Ok(Reply::Done)));
     }
 }
 
@@ -530,8 +572,8 @@ fn a_commit_ahead_of_a_step_does_not_excuse_the_silence_of_its_own_shard() {
 }
 
 #[test]
-fn drops_of_its_own_variable_let_a_short_step_finish_and_wear_a_long_one_out() {
-    for (length, finishes) in [(seconds(8), true), (seconds(60), false)] {
+fn drops_of_its_own_variable_one_after_another_let_a_step_finish() {
+    for length in [seconds(8), seconds(60)] {
         let (mut world, mut client) = started();
         let mut dropper = world.client("dropper");
         let (call, began) = (world.submit(&mut client, "a"), world.now);
@@ -550,7 +592,7 @@ fn drops_of_its_own_variable_let_a_short_step_finish_and_wear_a_long_one_out() {
                 break outcome;
             }
         };
-        assert_eq!(outcome.is_ok(), finishes, "{outcome:?}");
+        assert!(outcome.is_ok(), "{outcome:?}");
     }
 }
 

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_protocol::client::{Error, Reply, Request, SessionId};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::stalls::LONG_ATTEMPT;
 use stepwise_protocol::{Generation, StepNumber, VariableId};
 
 use super::Workspace;
@@ -30,20 +29,34 @@ type Outcome = Result<Option<Reply>, Error>;
 impl Workspace {
     /// A variable cannot be dropped from under a save, nor the workspace from under the answers to its steps.
     ///
-    /// Rule: no save begins while a variable's drop is waiting, or saves that overlap would starve it.
+    /// Rule: no save begins while a variable's drop is waiting, or saves that overlap would starve it. They do pass one that
+    /// waits for a step.
     pub(super) fn can_perform(&self, cx: &Context, request: &Request) -> bool {
         match request {
             _ if !cx.may_work(self.id) => false,
-            Request::DropVariable(name) => !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| {
-                self.snapshots.is_saving(id) || self.steps.must_delay_drop(id, cx.now)
-            }),
-            Request::Save | Request::SaveFull | Request::Reshard(_) => {
-                !self.steps.is_barrier_waiting(|request| matches!(request, Request::DropVariable(_)))
+            _ if self.is_drop_behind_step(cx, request) => false,
+            Request::DropVariable(name) => {
+                !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| self.snapshots.is_saving(id))
             }
+            Request::Save | Request::SaveFull | Request::Reshard(_) => !self.is_drop_due(cx),
             Request::DropWorkspace => self.durability.is_all_told(cx),
             request if is_restore(request) => self.durability.is_restore_checked(),
             _ => true,
         }
+    }
+
+    /// Whether the drop of a variable is waiting for nothing but saves.
+    pub(super) fn is_drop_due(&self, cx: &Context) -> bool {
+        self.steps.is_barrier_waiting(|it| {
+            matches!(it, Request::DropVariable(_)) && !self.is_drop_behind_step(cx, it)
+        })
+    }
+
+    fn is_drop_behind_step(&self, cx: &Context, request: &Request) -> bool {
+        let Request::DropVariable(name) = request else { return false };
+        cx.metadata(self.id)
+            .variable(name)
+            .is_some_and(|(id, _)| self.steps.must_delay_drop(request, id, cx.now))
     }
 
     /// Rule: a restore gives up the live shards only for a checkpoint that the store has just been seen to hold.
@@ -227,12 +240,7 @@ impl Workspace {
 
     /// Tasks let a dropped variable go when they enter the next epoch. That waits for a protected step that does not use it.
     fn end_epoch_after_drop(&mut self, cx: &mut Context, variable: VariableId) {
-        for (caller, launched) in self.steps.withdraw_users_of(variable, cx.now) {
-            // The drop has waited for any step that could finish soon.
-            if cx.now - launched >= LONG_ATTEMPT {
-                self.accounts.note_undone(caller, launched, cx.now);
-            }
-        }
+        self.steps.withdraw_users_of(variable, cx.now);
         self.steps.note_dropped_variable();
         if self.steps.must_clear_aborted_slots(cx) {
             self.end_epoch_for_free(cx);

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_protocol::client::{CallId, Request, STEADY};
+use stepwise_protocol::client::{CallId, STEADY};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
 use stepwise_protocol::stalls::{EVERY_CALL, Work};
 
@@ -118,8 +118,7 @@ impl Workspace {
             || self.durability.is_checking_for_restore()
             || self.plans.first_values().bytes_under_way() > 0;
         let holds_all = self.steps.is_reading_upload()
-            || self.snapshots.save_callers().next().is_some()
-                && self.steps.is_barrier_waiting(|request| matches!(request, Request::DropVariable(_)));
+            || self.snapshots.save_callers().next().is_some() && self.is_drop_due(cx);
         let sessions = (holds_all || is_preparing).then(|| self.steps.connections()).into_iter().flatten();
         let held = sessions
             .filter(|&(_, is_running)| holds_all || !is_running)
