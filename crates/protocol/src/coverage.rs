@@ -99,6 +99,8 @@ pub enum Probe {
     SuspectWasLeft,
     /// Such a suspect went on after all.
     SuspicionWasWrong,
+    /// An epoch went on after the loss of a machine that held shards, since no running step needed it.
+    EpochOutlivedHolder,
     /// A task was suspected, while its machine went on answering.
     TaskWasSuspected,
     /// A slow machine's shard made its standby its home.

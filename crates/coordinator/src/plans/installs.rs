@@ -298,7 +298,8 @@ impl Plans {
         self.retired.extend(installation.map(|installation| installation.route));
     }
 
-    pub fn note_epoch_ended(&mut self) {
+    /// Has each plan's machines and shards looked at again before its next launch.
+    pub fn check_readiness_again(&mut self) {
         let installations = self.entries.values_mut().filter_map(|entry| entry.installation.as_mut());
         installations.for_each(|installation| installation.ready = false);
     }

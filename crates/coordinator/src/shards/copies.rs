@@ -68,6 +68,8 @@ pub struct Needs<'a> {
     pub would_notice: &'a dyn Fn(Duration) -> bool,
     /// Whether a save or a read needs the shards as of an earlier ticket than this.
     pub is_pinned_before: &'a dyn Fn(Ticket) -> bool,
+    /// Whether a running step has been restarted again and again.
+    pub has_harried_step: bool,
 }
 
 impl Shards {
@@ -106,7 +108,7 @@ impl Shards {
         self.forget_hopeless_destinations(cx);
         self.copies.displaced.retain(|shard, _| cx.metadata(self.id).catalog.contains_key(&shard.variable));
         if cx.members.assembled && cx.quiet() >= QUIET && self.streams.can_open(cx.now) {
-            self.open_needed_streams(cx);
+            self.open_needed_streams(cx, needs);
         }
         let mut changes = self.reinstatements(cx);
         for (shard, entry) in shards(cx.metadata(self.id)).filter(|(at, it)| it.holders(at.index).count() > 1)
@@ -129,9 +131,13 @@ impl Shards {
             shards = changes.len(),
             "changing shards' holders"
         );
+        let is_failover = changes.iter().all(|(shard, holders)| {
+            let before = cx.metadata(self.id).catalog[&shard.variable].holders(shard.index);
+            before.filter(|task| cx.members.connection(task.machine).is_some()).eq(holders.iter().copied())
+        });
         changes.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
         self.note_new_holders(cx.now);
-        Some(Interruption::NewHolders)
+        Some(if is_failover { Interruption::FewerHolders } else { Interruption::NewHolders })
     }
 
     /// New holders for the shards that have a lagging copy which has missed no step.
@@ -269,7 +275,7 @@ impl Shards {
     }
 
     /// Opens a stream for each shard that has too few copies, has them all in one zone, or is to go where it has none.
-    fn open_needed_streams(&mut self, cx: &mut Context) {
+    fn open_needed_streams(&mut self, cx: &mut Context, needs: &Needs) {
         let (state, metadata, has_zones) = (cx.state(self.id), cx.metadata(self.id), cx.has_zones());
         let (mut streams, mut short, mut in_one_zone) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (shard, entry) in shards(metadata) {
@@ -313,7 +319,10 @@ impl Shards {
         if !short.is_empty() {
             let homes: BTreeSet<_> = metadata.catalog.values().flat_map(|entry| &entry.homes).collect();
             let missing_copies: Vec<_> = short.iter().map(|&shard| missing_copy(metadata, shard)).collect();
-            let tasks = place_copies(&missing_copies, &cx.leaving_room(cx.hosts(), self.id, 0));
+            let mut hosts = cx.leaving_room(cx.hosts(), self.id, 0);
+            // A copy on a flapping machine restarts the running steps as it comes, and again as it goes.
+            hosts.tasks.retain(|task| !needs.has_harried_step || cx.is_good_host(task.id));
+            let tasks = place_copies(&missing_copies, &hosts);
             for ((shard, missing_copy), task) in short.into_iter().zip(&missing_copies).zip(tasks) {
                 let Some(task) = task else { continue };
                 let is_apart = cx.zone(task.machine) != cx.zone(missing_copy.holders[0].machine);

@@ -88,6 +88,13 @@ impl Shards {
         machines.into_iter().for_each(|machine| self.enter(cx, machine));
     }
 
+    /// Has a lost machine's copies confirmed again when it is back, within this epoch. False if a reshard's new shards may have gone with it.
+    pub fn await_return(&mut self, machine: MachineId) -> bool {
+        let copies = self.states.by_copy.iter_mut().filter(|((_, task), _)| task.machine == machine);
+        copies.filter(|(_, state)| **state == State::Held).for_each(|(_, state)| *state = State::Unknown);
+        self.successors.is_none()
+    }
+
     /// Notes that a machine has entered the present epoch.
     pub fn note_entered(&mut self, machine: MachineId) {
         self.entered.entry(machine).and_modify(|answered| *answered = true);
@@ -115,7 +122,7 @@ impl Shards {
         }
         let has_failed_over = !failovers.is_empty();
         if has_failed_over {
-            // No step that uses these shards is running, since they were never confirmed in this epoch.
+            // No step that uses these copies is running, since they have not been confirmed since the task was asked.
             failovers.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
             self.note_new_holders(cx.now);
             // The ledger now has them as lagging, and this is all that the task will say of them in this epoch.

@@ -66,6 +66,8 @@ pub struct Shards {
 pub enum Interruption {
     /// The ledger has other holders for some shards.
     NewHolders,
+    /// The same, but only because machines that are not connected have lost theirs. No task has to be told, so running steps may go on.
+    FewerHolders,
     /// The ledger has cut or joined some shards.
     NewCuts,
     /// New copies have waited too long for the running steps to stop writing.

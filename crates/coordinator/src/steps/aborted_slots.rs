@@ -57,12 +57,16 @@ impl RestartCosts {
         self.restarted_at
     }
 
+    pub fn is_harried(&self) -> bool {
+        self.restarts >= RESTARTS_TO_PROTECT
+    }
+
     pub fn has_head_start(&self, now: Duration) -> bool {
-        self.restarts >= RESTARTS_TO_PROTECT && now - self.restarted_at < HEAD_START
+        self.is_harried() && now - self.restarted_at < HEAD_START
     }
 
     fn protection(&self) -> Duration {
-        if self.restarts >= RESTARTS_TO_PROTECT { 2 * self.longest_attempt } else { Duration::ZERO }
+        if self.is_harried() { 2 * self.longest_attempt } else { Duration::ZERO }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use stepwise_program::MachineId;
 use stepwise_protocol::stalls::LONG_ATTEMPT;
 
 use super::Steps;
@@ -30,6 +31,27 @@ impl Steps {
         if let Fault::TaskCrashed(task) = fault {
             self.crashes.note_crash(task, self.is_hit_by(fault), is_shared);
         }
+    }
+
+    /// Whether there are attempts in the order, and none of them needs a machine. A variable's first write needs all of its shards.
+    pub fn run_without(&self, cx: &Context, machine: MachineId) -> bool {
+        let is_first_write_there = |id: &_| {
+            let entry = cx.metadata(self.id).catalog.get(id).filter(|entry| entry.is_pristine());
+            entry.is_some_and(|entry| entry.holdings().any(|(_, task)| task.machine == machine))
+        };
+        let needs_it = |Attempt { route, .. }: &Attempt| {
+            route.has(machine) || route.writes.iter().any(is_first_write_there)
+        };
+        self.is_any_running() && !self.order.attempts().any(needs_it)
+    }
+
+    /// Whether a running step has been restarted again and again.
+    pub fn has_harried_step(&self) -> bool {
+        self.order
+            .slots
+            .iter()
+            .filter_map(|slot| slot.pending.step())
+            .any(|step| step.restart_costs.is_harried())
     }
 
     /// Has the epoch end before any other step commits or is launched.

@@ -120,6 +120,10 @@ impl Steps {
         self.order.attempts().next().map_or(Duration::ZERO, |attempt| now - attempt.launched)
     }
 
+    pub fn is_any_running(&self) -> bool {
+        self.order.running > 0
+    }
+
     /// Whether any running step writes anything.
     pub fn has_writers(&self) -> bool {
         self.order.attempts().any(|attempt| !attempt.route.writes.is_empty())

@@ -12,7 +12,7 @@ use stepwise_protocol::step::{Failure, Launch};
 use stepwise_tensor::Tensor;
 
 use super::sharing::{adding_to, client_of, reading, reading_v};
-use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, adding, number, seconds};
+use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, adding, adding_with_copies, number, seconds};
 
 /// A world in which "v" has been written, and launches are held.
 fn started() -> (World, Client) {
@@ -222,7 +222,6 @@ fn long_step_under(world: &mut World, client: &mut Client, mut trouble: impl FnM
 }
 
 #[test]
-#[should_panic(expected = "known issue: flapping_machine_restarts_steps_that_do_not_use_it")]
 fn a_long_step_finishes_beside_a_flapping_machine_that_it_does_not_use() {
     let (mut world, mut near, _) = apart();
     assert!(long_step_under(&mut world, &mut near, |world| freeze(world, 1, 3000)).is_ok());
@@ -232,8 +231,69 @@ fn a_long_step_finishes_beside_a_flapping_machine_that_it_does_not_use() {
         world.disconnect(1);
         world.join(1);
     });
-    assert!(matches!(outcome, Ok(_) | Err(Error::Unavailable(_))), "{outcome:?}");
-    assert!(outcome.is_ok(), "known issue: flapping_machine_restarts_steps_that_do_not_use_it");
+    assert!(outcome.is_ok(), "{outcome:?}");
+}
+
+#[test]
+fn a_long_step_finishes_beside_a_flapping_standby_that_it_does_not_use() {
+    for (away_seconds, has_spare) in [(0, false), (2, false), (5, false), (2, true), (5, true)] {
+        let mut world = World::new();
+        if !has_spare {
+            world.disconnect(COMPUTE);
+        }
+        let mut near = world.client("near");
+        let mut far = client_of(&mut world, "w", None, adding_with_copies("far", Tensor::scalar(0i64), 4, 2));
+        gather(&mut world, &mut near, "v", PARAMETER);
+        world.run(&mut near, "first").unwrap();
+        world.run(&mut far, "first").unwrap();
+        world.take_launches();
+        let (call, began, mut attempt) = (world.submit(&mut near, "long"), world.now, None);
+        for second in 1.. {
+            assert!(world.now - began < seconds(600), "it has no outcome");
+            world.pass(seconds(1));
+            if second % 15 == 0 {
+                world.disconnect(1);
+            }
+            if second >= 15 && second % 15 == away_seconds {
+                world.join(1);
+            }
+            attempt = world.take_launches().pop().map(|launch| (launch, world.now)).or(attempt);
+            assert_eq!(world.reply(&near, call), None, "away for {away_seconds} s");
+            if let Some((launch, _)) = attempt.take_if(|(_, at)| world.now - *at >= seconds(60)) {
+                world.stage(&launch);
+                break;
+            }
+        }
+        assert!(world.wait(&near, call).is_ok());
+    }
+}
+
+#[test]
+fn a_machine_that_comes_back_within_an_epoch_is_asked_for_its_shards_again() {
+    for is_empty in [false, true] {
+        let (mut world, mut near, mut far) = apart();
+        world.submit(&mut near, "long");
+        let epoch = world.take_launches()[0].key.epoch;
+        world.disconnect(1);
+        let call = world.submit(&mut far, "second");
+        world.pass(seconds(1));
+        if is_empty {
+            world.reboot(1);
+        }
+        world.join(1);
+        world.pass(seconds(3));
+        let launches = world.take_launches();
+        assert_eq!(
+            launches.iter().filter(|launch| launch.key.epoch == epoch).count(),
+            usize::from(!is_empty)
+        );
+        launches.iter().for_each(|launch| world.stage(launch));
+        let outcome = world.wait(&far, call);
+        assert!(
+            if is_empty { matches!(outcome, Err(Error::StepsLost(_))) } else { outcome.is_ok() },
+            "{outcome:?}"
+        );
+    }
 }
 
 #[test]

@@ -168,6 +168,7 @@ impl Workspace {
             are_steps_waiting_on: &|suspect| self.steps.are_waiting_on(suspect),
             would_notice: &|lag| self.plans.would_notice(lag),
             is_pinned_before: &|ticket| self.snapshots.pins().any(|pin| pin < ticket),
+            has_harried_step: self.steps.has_harried_step(),
         };
         let interruption = self.shards.review_copies(cx, &needs);
         self.interrupt_for_shards(cx, interruption);

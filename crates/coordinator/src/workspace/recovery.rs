@@ -25,12 +25,24 @@ impl Workspace {
             self.accounts.note_fault(cx.now);
         }
         // What held no shard and ran no step takes nothing with it. So of many such losses, only the first costs an epoch.
-        if self.shards.note_fault(cx, fault) {
+        if self.shards.note_fault(cx, fault) && !self.go_on_without(cx, fault) {
             self.steps.break_epoch();
         }
         self.steps.note_fault(fault, is_shared);
         self.snapshots.note_fault(cx, fault);
         self.plans.note_fault(cx, fault);
+    }
+
+    /// Keeps the epoch after the loss of a machine that holds shards, if steps are running and none of them needs it. Says whether it has.
+    ///
+    /// Rule: a machine enters an epoch again only if all that it has staged in that epoch has committed.
+    fn go_on_without(&mut self, cx: &Context, fault: Fault) -> bool {
+        let Fault::MachineLost(machine) = fault else { return false };
+        let can_go_on = self.steps.run_without(cx, machine) && self.shards.await_return(machine);
+        if Probe::EpochOutlivedHolder.hit_if(can_go_on) {
+            self.plans.check_readiness_again();
+        }
+        can_go_on
     }
 
     /// Whether steps are waiting for something that has been silent for this long, and could go on without it.
@@ -81,7 +93,7 @@ impl Workspace {
 
     fn abort_steps(&mut self, cx: &mut Context) {
         self.steps.abort(cx);
-        self.plans.note_epoch_ended();
+        self.plans.check_readiness_again();
     }
 
     /// Ends the epoch for the shards, if they have asked.
@@ -90,8 +102,11 @@ impl Workspace {
         if interruption != Interruption::SlowWriters {
             self.plans.check_variables(cx);
         }
-        self.end_epoch(cx);
-        if interruption == Interruption::NewHolders {
+        // A step that needed one of those machines was taken back when it was lost.
+        if interruption != Interruption::FewerHolders || !self.steps.is_any_running() {
+            self.end_epoch(cx);
+        }
+        if matches!(interruption, Interruption::NewHolders | Interruption::FewerHolders) {
             // In the same record, or a new copy's zone could count as safe while both witnesses are in the other.
             self.appoint_witnesses(cx);
         }
