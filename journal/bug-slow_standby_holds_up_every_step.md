@@ -7,10 +7,10 @@ and a dead standby costs a second.
 0.5 s of unbroken silence.
 
 **Fix.** A standby on a straggler that lags by 200 ms or more is replaced, as one on an evacuated machine is: a new copy is streamed to a parameter
-machine that is as safe and not as slow, and only then is the old one dropped. With no such machine [the bug
-remains](bug-slow_standby_with_no_replacement_holds_up_steps.md).
+machine that is as safe and not as slow, and only then is the old one dropped. With no such machine [it is left
+behind](bug-slow_standby_with_no_replacement_holds_up_steps.md).
 
 **Test.** `a_standby_that_is_very_slow_is_replaced_before_it_is_dropped`, in the coordinator's `tests/remedies.rs`.
 
 **Cost.** A slow spell can now cost the making of new copies. The same sixteen steps took 16 s in one run, and 56 s in another on a
-heavily loaded machine, which the program that first showed the bug still counts against it. Steps wait for the slow copy until its replacement is whole.
+heavily loaded machine, while steps waited for the slow copy until its replacement was whole. They now wait for 5 s.

@@ -38,7 +38,10 @@ impl Context {
 
     pub fn can_host(&self, task: TaskId) -> bool {
         let is_cut = self.members.cut_from(task.machine).next().is_some();
-        self.outage(task).is_none() && !self.is_draining(task.machine) && !is_cut
+        self.outage(task).is_none()
+            && !self.is_draining(task.machine)
+            && !is_cut
+            && self.health.stutter(task.machine).is_none()
     }
 }
 

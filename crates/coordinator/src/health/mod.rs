@@ -4,7 +4,7 @@
 //! it, is *suspected*. It keeps its connection, its chores and its copies, and the suspicion ends with its answer, so a false
 //! alarm costs only a change of plan. A task that its agent has found halted is suspected by the same rule. A machine that answers late, whose tasks stall or work slowly, or that has too many `outages`, is judged by
 //! the policy in `stragglers`, and a link between workers by the same measures in `links`. Where the remedy could do harm, the
-//! pace of the steps has the last word (`trials`).
+//! pace of the steps has the last word (`trials`). Steps go on without the copies on a machine that hardly runs (`stutters`).
 
 mod congestion;
 mod links;
@@ -12,6 +12,7 @@ mod outages;
 mod penalty;
 mod pings;
 mod stragglers;
+mod stutters;
 mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,8 @@ use self::outages::Outages;
 use self::pings::Pings;
 use self::stragglers::Stragglers;
 pub(super) use self::stragglers::{Finding, Symptom, outliers};
+pub(super) use self::stutters::Stutter;
+use self::stutters::Stutters;
 use self::trials::{Confidence, Evidence, Subject, Trials};
 pub(super) use self::trials::{MOST_LAGS_A_STEP, PaceSample};
 use crate::cluster::faults::Suspect;
@@ -58,6 +61,7 @@ pub(super) struct Health {
     congestion: Congestion,
     outages: Outages,
     stragglers: Stragglers,
+    stutters: Stutters,
     links: Links,
     trials: Trials,
     /// What traces have shown since the last review.
@@ -122,6 +126,11 @@ impl Health {
         })
     }
 
+    /// Whether a machine runs so seldom that it is of no more use than a frozen one, and how well that is known.
+    pub fn stutter(&self, machine: MachineId) -> Option<Stutter> {
+        self.stutters.get(machine)
+    }
+
     /// Grows whenever a machine becomes a straggler.
     pub fn verdicts(&self) -> u64 {
         self.stragglers.verdicts()
@@ -158,6 +167,19 @@ impl Health {
                 Evidence { subject: Subject::Machine(machine), lag, confidence }
             },
         )
+    }
+
+    fn sign_of_stutter(&self, &Finding { machine, symptom, lag }: &Finding) -> Option<(MachineId, Stutter)> {
+        let has_slowed_down = || {
+            self.trials.has_slowed_steps(Subject::Machine(machine))
+                && self.pings.has_been_within(machine, lag / 2)
+        };
+        match symptom {
+            _ if lag < CRAWLING_LAG => None,
+            Symptom::StalledTasks => Some((machine, Stutter::Certain)),
+            Symptom::LateAnswers if has_slowed_down() => Some((machine, Stutter::Likely)),
+            _ => None,
+        }
     }
 
     fn note_false_alarm(&mut self, now: Duration) {
@@ -435,7 +457,9 @@ impl Context {
         findings.append(&mut health.traced);
         let stalled = findings.iter().map(|finding| finding.machine).collect();
         findings.extend(outliers(Symptom::LateAnswers, ping_lags));
+        let signs = findings.iter().filter_map(|finding| health.sign_of_stutter(finding)).collect();
         let has_taken_back = health.stragglers.review(findings, connected.len(), now);
+        health.stutters.review(signs, |machine| health.stragglers.get(machine).is_some(), now);
         self.find_slow_links();
         let late: Vec<_> = self.health.late_machines(&stalled).chain(self.health.links.slow()).collect();
         self.health.trials.review(&late, now);

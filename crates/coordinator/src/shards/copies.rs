@@ -19,7 +19,7 @@ use super::{Interruption, Shards};
 use crate::cluster::faults::Suspect;
 use crate::cluster::members::Outage;
 use crate::context::Context;
-use crate::health::Finding;
+use crate::health::{Finding, Stutter};
 
 /// A new standby follows those of the variables that were made within this many of its own. A search of all, for each of thousands
 /// of shards, would hold up the leader.
@@ -64,6 +64,8 @@ impl Copies {
 pub struct Needs<'a> {
     /// Whether steps are pending, and none that is running uses this machine or task.
     pub are_steps_waiting_on: &'a dyn Fn(Suspect) -> bool,
+    /// Whether a running step uses this machine or task.
+    pub is_in_use: &'a dyn Fn(Suspect) -> bool,
     /// Whether a machine that lags by this much would slow some step noticeably.
     pub would_notice: &'a dyn Fn(Duration) -> bool,
     /// Whether a save or a read needs the shards as of an earlier ticket than this.
@@ -194,16 +196,43 @@ impl Shards {
         holders: &[TaskId],
     ) -> Option<Vec<TaskId>> {
         let sound = holders.iter().filter(|&&task| self.is_sound(cx, shard, task));
-        let best = sound.map(|task| task.machine).min_by_key(|&machine| cx.is_stranded(machine))?;
+        let best = sound
+            .map(|task| task.machine)
+            .min_by_key(|&machine| (cx.is_stranded(machine), cx.health.stutter(machine)))?;
         let is_cut_off = |machine| {
             (cx.is_stranded(machine) && !cx.is_stranded(best))
                 || (cx.members.is_cut(machine, best) && !has_relay(cx, machine, best))
         };
         let is_dead = |task: TaskId| {
-            is_cut_off(task.machine) || has_lapsed(cx, needs, task) || self.states.has_failed(shard, task)
+            is_cut_off(task.machine)
+                || has_lapsed(cx, needs, task)
+                || self.states.has_failed(shard, task)
+                || self.holds_steps_up(cx, needs, shard, task, best)
         };
         let left: Vec<_> = holders.iter().copied().filter(|&task| !is_dead(task)).collect();
         (left.len() < holders.len()).then_some(left)
+    }
+
+    /// Whether steps are waiting for a copy on a machine that stutters, though the one on `best` would do.
+    fn holds_steps_up(
+        &self,
+        cx: &Context,
+        needs: &Needs,
+        shard: ShardId,
+        task: TaskId,
+        best: MachineId,
+    ) -> bool {
+        let is_dispensable = match cx.health.stutter(task.machine) {
+            None => false,
+            // The link to another zone may be thin, and a copy there is worth the wait.
+            Some(Stutter::Likely) => cx.zone(task.machine) == cx.zone(best),
+            Some(Stutter::Certain) => true,
+        };
+        let suspect = Suspect::Task(task);
+        is_dispensable
+            && cx.health.stutter(best).is_none()
+            && ((needs.is_in_use)(suspect)
+                || !self.states.is_held(shard, task) && (needs.are_steps_waiting_on)(suspect))
     }
 
     /// The holders as they should be once a new copy is in place: with the right one at home, and none to spare.

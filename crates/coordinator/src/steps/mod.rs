@@ -150,7 +150,12 @@ impl Steps {
 
     /// Whether steps are pending, and none that is running uses this machine or task.
     pub fn are_waiting_on(&self, suspect: Suspect) -> bool {
-        self.pending_steps > 0 && !self.order.attempts().any(|attempt| attempt.route.depends_on(suspect))
+        self.pending_steps > 0 && !self.are_using(suspect)
+    }
+
+    /// Whether a running step uses this machine or task.
+    pub fn are_using(&self, suspect: Suspect) -> bool {
+        self.order.attempts().any(|attempt| attempt.route.depends_on(suspect))
     }
 
     /// Whether a session has any step or barrier in the order.

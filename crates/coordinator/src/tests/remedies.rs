@@ -259,12 +259,61 @@ fn a_standby_that_is_very_slow_is_replaced_before_it_is_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: slow_standby_with_no_replacement_holds_up_steps")]
 fn steps_go_on_without_a_very_slow_standby_that_no_machine_can_replace() {
     let mut job = Job::new(2, 2);
     job.run_calmly(64, 150);
     (0..50).for_each(|_| job.step_with_stalls(1200, &[PARAMETER], 400));
     assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-0"]);
     let is_waited_for = job.machines_with_copies().contains(&PARAMETER);
-    assert!(!is_waited_for, "known issue: slow_standby_with_no_replacement_holds_up_steps");
+    assert!(!is_waited_for);
+}
+
+#[test]
+fn a_copy_that_was_left_behind_for_being_slow_is_taken_back_when_its_machine_recovers() {
+    let mut job = Job::new(2, 2);
+    job.world.disconnect(COMPUTE);
+    job.run_calmly(8, 150);
+    job.world.agents[1].task_lag = millis(400);
+    job.run_calmly(80, 150);
+    assert_eq!(job.places(), [[PARAMETER]; 2]);
+    job.world.agents[1].task_lag = millis(0);
+    job.run_calmly(120, 150);
+    assert_eq!(job.machines_with_copies(), [PARAMETER, 1].into());
+}
+
+#[test]
+fn a_standby_that_is_far_away_or_in_another_zone_is_left_behind_only_if_its_tasks_stall() {
+    for is_labelled in [false, true] {
+        let mut job = Job::new(2, 2);
+        job.world.agents[PARAMETER].zone = if is_labelled { "far" } else { "" };
+        job.world.disconnect(PARAMETER);
+        job.world.join(PARAMETER);
+        if is_labelled {
+            job.world.pass(seconds(5));
+            job.run_calmly(64, 150);
+        }
+        // From now on it is never prompt.
+        let late_step = |job: &mut Job| {
+            job.steps += 1;
+            let (world, key) = (&mut job.world, job.steps.to_string());
+            let call = world.submit(&mut job.client, &key);
+            for _ in 0..3 {
+                world.agents[PARAMETER].stalled = Some(Vec::new());
+                world.pass(millis(400));
+                world.wake(PARAMETER);
+            }
+            while world.reply(&job.client, call).is_none() {
+                world.take_launches().iter().for_each(|launch| world.stage(launch));
+                world.agents[PARAMETER].stalled = Some(Vec::new());
+                world.pass(millis(400));
+                world.wake(PARAMETER);
+            }
+        };
+        (0..50).for_each(|_| late_step(&mut job));
+        assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-0"]);
+        assert!(job.machines_with_copies().contains(&PARAMETER), "labelled: {is_labelled}");
+        job.world.agents[PARAMETER].task_lag = millis(400);
+        (0..10).for_each(|_| late_step(&mut job));
+        assert!(!job.machines_with_copies().contains(&PARAMETER));
+    }
 }

@@ -166,6 +166,7 @@ impl Workspace {
         self.interrupt_for_shards(cx, interruption);
         let needs = Needs {
             are_steps_waiting_on: &|suspect| self.steps.are_waiting_on(suspect),
+            is_in_use: &|suspect| self.steps.are_using(suspect),
             would_notice: &|lag| self.plans.would_notice(lag),
             is_pinned_before: &|ticket| self.snapshots.pins().any(|pin| pin < ticket),
             has_harried_step: self.steps.has_harried_step(),

@@ -38,6 +38,7 @@ pub type StoreHook = Box<dyn FnMut(&StoreCall, &mut BTreeMap<String, Vec<u8>>)>;
 #[derive(Default)]
 pub struct Agent {
     pub connection: Option<ConnectionId>,
+    pub zone: &'static str,
     pub is_silent: bool,
     pub is_deaf: bool,
     /// While it is stalled, its reports wait here.
@@ -52,6 +53,7 @@ pub struct Agent {
     pub downtime: Downtime,
     /// The last lease that it was given for each upload.
     pub leases: BTreeMap<UploadId, Duration>,
+    pub task_lag: Duration,
     pub slow_link: Option<SlowLink>,
     /// Those of its newest plan.
     pub peers: Vec<MachineId>,
@@ -512,6 +514,7 @@ impl World {
         Health {
             tasks: vec![task],
             is_halting: self.agents[machine].downtime.is_mostly_down(),
+            task_lag: self.agents[machine].task_lag,
             slow_link: self.agents[machine].slow_link,
             unreachable: self.agents[machine].unreachable.clone(),
             ..Health::default()
@@ -532,7 +535,7 @@ impl World {
             address: String::new(),
             upload_address: format!("machine-{machine}:1"),
             spare: false,
-            zone: String::new(),
+            zone: self.agents[machine].zone.into(),
             tasks: vec![TaskSpec {
                 name: format!("task-{machine}"),
                 kind,
