@@ -3,10 +3,14 @@
 **How it showed.** [A graph that froze a leader](bug-one_graph_freezes_the_masters.md) was sent to the next, and froze that one too. Every such request
 that is known has been mended, but any other would do the same, until its client gives up.
 
-**Cause.** A session sends each unanswered call to every new leader, and a new leader knows nothing of what the last one was doing.
+**Cause.** A session sends each unanswered call to every new leader, and a new leader knew nothing of what the last one was doing.
 
-**Still open.** To have a session give up a call after two leaders was rejected: it would fail honest calls in a run of elections, and would not bind a
-hostile client. The fix left to try is for a master to tell the others whose request it was handling when it stuck or panicked, so that they refuse it.
+**Fix.** A client cannot be the one to give up: that would fail honest calls in a run of elections, and bind no hostile one. So the coordinator shows whom it is working for: a user, or
+a workspace that has no owner. If it panics, or has spent a second of processor time on them in a turn that has not ended, its keepalives name them to the other masters. The next leader
+puts that *strike* in the log before it lets anyone in. One strike may be chance, and is forgotten once a leader has lasted an hour. Two bar their subject until an operator sets its allowance.
+A leader that is killed, paused or starved blames nobody. [A process that dies at once](bug-request_that_kills_a_master_at_once_is_not_traced.md) cannot either.
 
-**Test.** `a_request_on_which_two_leaders_have_stopped_is_not_sent_to_the_last`, in `crates/client/tests/session.rs`, is expected to fail. A fix in the
-masters will need a test there in its place.
+**Test.** `a_request_on_which_two_leaders_have_stuck_is_refused_by_the_last` and the two tests after it, in `crates/master/src/tests.rs`, which take the place of a test of the client. The last two of the
+coordinator's `tests/access.rs` cover users and pardons.
+
+**Cost.** The log has two new changes, and keepalives carry a note. A bug that panics twice in an hour in one user's work now stops that user's jobs, where it cost two changes of leader.

@@ -576,21 +576,6 @@ fn a_read_that_keeps_starting_again_has_one_patience_for_all_its_attempts() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one_request_can_stop_each_leader_in_turn")]
-fn a_request_on_which_two_leaders_have_stopped_is_not_sent_to_the_last() {
-    let mut world = World::new();
-    let call = world.call(Request::Variables);
-    let was_sent = |world: &World| world.seen.iter().any(|seen| seen.1 == call);
-    for next in ["b", "c"] {
-        assert!(was_sent(&world));
-        world.frozen.push(std::mem::replace(&mut world.leader, next));
-        world.seen.clear();
-        world.pass(3);
-    }
-    assert!(!was_sent(&world), "known issue: one_request_can_stop_each_leader_in_turn");
-}
-
-#[test]
 fn a_readers_own_pause_is_not_charged_to_its_next_attempt() {
     let mut world = World::new();
     let pin = world.call(Request::Pin);

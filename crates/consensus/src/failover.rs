@@ -48,6 +48,7 @@ enum Contact {
 pub(crate) async fn watch_leader<M: Machine>(
     incarnation: &Incarnation<M>,
     security: &Security,
+    note: &watch::Sender<Vec<u8>>,
 ) -> Infallible {
     loop {
         sleep(CHECK).await;
@@ -58,7 +59,7 @@ pub(crate) async fn watch_leader<M: Machine>(
         let Some(member_slot) = metrics.membership_config.get_node(&leader) else { continue };
         let (tell, contact) = watch::channel(Contact::Awaited);
         tokio::select! {
-            never = hear_keepalives(leader, &member_slot.address, security, &tell) => match never {},
+            never = hear_keepalives(leader, &member_slot.address, security, &tell, note) => match never {},
             () = follow(incarnation, leader, &member_slot.address, contact) => {}
         }
     }
@@ -73,11 +74,13 @@ pub(crate) fn silence(metrics: &Metrics) -> Option<Duration> {
 pub(crate) async fn send_keepalives(
     mut sender: Sender<Result<Reply, String>>,
     mut receiver: Receiver<Request>,
+    note: watch::Receiver<Vec<u8>>,
 ) {
     let (_is_wanted, unwanted) = mpsc::channel::<()>();
     let send = move || {
+        let keepalive = || Ok(Reply::Alive(note.borrow().clone()));
         // A socket with room is written to at once, with no help from the runtime.
-        while matches!(sender.send(&Ok(Reply::Done)).now_or_never(), Some(Ok(())))
+        while matches!(sender.send(&keepalive()).now_or_never(), Some(Ok(())))
             && unwanted.recv_timeout(KEEPALIVE) == Err(RecvTimeoutError::Timeout)
         {}
     };
@@ -91,13 +94,15 @@ async fn hear_keepalives(
     address: &str,
     security: &Security,
     tell: &watch::Sender<Contact>,
+    note: &watch::Sender<Vec<u8>>,
 ) -> Infallible {
     loop {
         let hear = async {
             let connection = connect(address, Service::Raft, security).await?;
             let (mut sender, mut receiver) = connection.split::<Request, Result<Reply, String>>();
             sender.send(&Request::Keepalives(leader)).await?;
-            while receiver.recv().await?.is_ok() {
+            while let Ok(Reply::Alive(heard)) = receiver.recv().await? {
+                note.send_replace(heard);
                 tell.send_replace(Contact::Alive);
             }
             Ok::<_, stepwise_transport::Error>(())

@@ -43,6 +43,8 @@ pub struct Node<M: Machine> {
     peers: watch::Sender<Vec<String>>,
     /// The leader that it last found while it waited.
     pub(crate) found_leader: watch::Sender<Option<String>>,
+    /// See [`Self::note`].
+    pub(crate) note: watch::Sender<Vec<u8>>,
 }
 
 #[derive(Clone)]
@@ -79,6 +81,7 @@ impl<M: Machine> Node<M> {
             changing: Mutex::new(()),
             peers,
             found_leader,
+            note: watch::Sender::default(),
         }))
     }
 
@@ -134,6 +137,16 @@ impl<M: Machine> Node<M> {
             leads(&metrics) || failover::silence(&metrics).is_some_and(|it| it < 2 * failover::LEAST_SILENCE);
         let leader = metrics.current_leader.filter(|_| is_heard)?;
         Some(metrics.membership_config.get_node(&leader)?.address.clone())
+    }
+
+    /// Leaves a few bytes for the next leader. They go with each keepalive, and so need neither the log nor this thread.
+    pub fn set_note(&self, note: Vec<u8>) {
+        self.note.send_replace(note);
+    }
+
+    /// The last note that this member has set, or has heard from a leader.
+    pub fn note(&self) -> Vec<u8> {
+        self.note.borrow().clone()
     }
 
     /// Has another member take the lead, if this one has it and any other can.

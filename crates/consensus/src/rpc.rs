@@ -61,7 +61,11 @@ pub(crate) enum Reply {
     Transferred(TransferLeaderResponse<Types>),
     PeerStatus(PeerStatus),
     Admitted(Group),
-    Resumed { log_kept: bool },
+    Resumed {
+        log_kept: bool,
+    },
+    /// A keepalive, with its sender's note.
+    Alive(Vec<u8>),
 }
 
 /// The start of a group.

@@ -14,7 +14,7 @@ pub(crate) async fn serve<M: Machine>(node: &Node<M>, connection: Connection) {
     while let Ok(request) = receiver.recv().await {
         if matches!(request, Request::Keepalives(id) if node.incarnation().is_ok_and(|incarnation| incarnation.id == id))
         {
-            return failover::send_keepalives(sender, receiver).await;
+            return failover::send_keepalives(sender, receiver, node.note.subscribe()).await;
         }
         let reply = answer(node, request, &mut chunks).await.map_err(|error| error.to_string());
         if sender.send(&reply).await.is_err() {

@@ -2,7 +2,7 @@
 
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::{Applied, Record};
-use stepwise_protocol::client::{CallId, Error, Reply, Request};
+use stepwise_protocol::client::{CallId, Error, Reply, Request, Subject};
 use stepwise_protocol::control::{Command, Report};
 use stepwise_protocol::{Part, Piece, StoreId};
 use stepwise_tensor::id;
@@ -47,6 +47,8 @@ pub enum Input {
     Stored(StoreCallId, Result<StoreOutput, String>),
     /// The masters' addresses changed.
     Masters(Vec<String>),
+    /// The last leader stopped while it was working for this user or workspace. The number names that occasion. This comes before any client.
+    Strike(Subject, u64),
     /// Time passed. Due every [`TICK`](crate::TICK).
     Tick,
 }

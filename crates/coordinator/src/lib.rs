@@ -47,13 +47,15 @@ use std::time::Duration;
 pub use io::{ConnectionId, Deletion, Effect, Input, StoreCall, StoreCallId, StoreOutput};
 pub use planner::job::{PlanClaim, PlanJob, Planned};
 pub use settings::{Leadership, Settings};
+pub use sharing::strikes::Payer;
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
 use stepwise_ledger::manifest::without_file_names;
+use stepwise_protocol::client::Subject;
 use stepwise_protocol::{ClusterId, StoreId, WorkspaceId};
 
 use self::cluster::members::Machine;
-use self::connections::clients::Client;
+use self::connections::clients::{Binding, Client};
 use self::context::Context;
 use self::durability::ClusterDurability;
 use self::outbox::Caller;
@@ -80,6 +82,7 @@ pub struct Coordinator {
     opening: BTreeSet<ConnectionId>,
     durability: ClusterDurability,
     home_finder: HomeFinder,
+    payer: Payer,
     /// The driver's time at the last input.
     last_input: Duration,
 }
@@ -110,14 +113,21 @@ impl Coordinator {
             opening: BTreeSet::new(),
             durability,
             home_finder: HomeFinder::default(),
+            payer: Payer::default(),
             last_input: now,
         };
         coordinator.tick();
         coordinator
     }
 
+    /// Has it show from now on whom it is working for.
+    pub fn show_payer_in(&mut self, payer: Payer) {
+        self.payer = payer;
+    }
+
     /// Takes in one event.
     pub fn handle(&mut self, now: Duration, input: Input) {
+        self.payer.set(self.payer_for(&input));
         let gap = now.saturating_sub(self.last_input);
         self.cx.now += gap.min(LONGEST_GAP);
         if gap >= 2 * TICK {
@@ -155,6 +165,7 @@ impl Coordinator {
             }
             Input::Stored(call, outcome) => self.stored(call, outcome),
             Input::Masters(masters) => self.announce_masters(masters),
+            Input::Strike(subject, occasion) => self.cx.note_strike(subject, occasion),
             Input::Tick => self.tick(),
         }
     }
@@ -166,6 +177,7 @@ impl Coordinator {
             self.advance_workspaces();
             self.open_sessions();
             self.advance_workspaces();
+            self.payer.set(None);
             self.durability.advance_audit(&mut self.cx);
         }
         let effects = self.cx.out.take(self.cx.now);
@@ -192,9 +204,23 @@ impl Coordinator {
         self.workspaces.values().any(|workspace| workspace.steps().pending_steps() > 0)
     }
 
+    fn payer_for(&self, input: &Input) -> Option<Subject> {
+        let of_workspace = |id| self.workspaces.contains_key(id).then(|| self.cx.payer_of(*id));
+        match input {
+            Input::Request(connection, ..) => match self.clients.get(connection)? {
+                Client { user: Some(user), .. } => Some(Subject::User(user.clone())),
+                Client { binding: Binding::Session(id, _), .. } => of_workspace(id),
+                _ => None,
+            },
+            Input::Planned(planned) => of_workspace(&planned.workspace),
+            _ => None,
+        }
+    }
+
     fn advance_workspaces(&mut self) {
         while let Some(id) = self.dirty.pop_first().or_else(|| self.cx.precedence.call_next(self.cx.now)) {
             let Some(workspace) = self.workspaces.get_mut(&id) else { continue };
+            self.payer.set(Some(self.cx.payer_of(id)));
             let dropped_by = workspace.advance(&mut self.cx);
             workspace.take_unshared().into_iter().for_each(|connection| self.shut_out(connection, id));
             if let Some(caller) = dropped_by {
@@ -226,8 +252,11 @@ impl Coordinator {
         let mut rehomings =
             self.home_finder.find_new_homes(&mut self.cx, self.durability.recovering(), is_proven, is_saving);
         for (id, workspace) in &mut self.workspaces {
+            self.payer.set(Some(self.cx.payer_of(*id)));
             workspace.tick(&mut self.cx, rehomings.remove(id).unwrap_or_default());
         }
+        self.payer.set(None);
+        self.cx.forget_old_strikes();
         self.count_usage();
         self.expel_clients();
         self.dirty.extend(self.workspaces.keys());

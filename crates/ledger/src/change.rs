@@ -110,6 +110,10 @@ pub enum Change {
     AllowancesStored(Serial),
     /// The allowances under this serial number are damaged, and the log never had them. With none, that is over.
     AllowancesDamaged(Option<Serial>),
+    /// A leader stopped while it was working for this user or workspace. The number tells that occasion from any other.
+    Strike(Subject, u64),
+    /// The strikes against a user or a workspace no longer count.
+    Pardon(Subject),
     /// A decision about one workspace.
     In(WorkspaceId, Edit),
     /// The store has gone back, and holds this outline's checkpoint whole. That takes the incoming fragments, and is kept again.

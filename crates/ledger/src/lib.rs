@@ -26,7 +26,7 @@ pub mod shard_versions;
 pub mod variable_drops;
 pub mod workspace;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,6 +86,8 @@ pub struct Ledger {
     pub allowances_stored: Option<Serial>,
     /// The store's newest allowances, if they are damaged and the log never had them. Nobody then knows who is revoked.
     pub damaged_allowances: Option<Serial>,
+    /// The occasions on which a leader stopped while it was working for each user, or workspace that has no owner.
+    pub strikes: BTreeMap<Subject, BTreeSet<u64>>,
     /// The folders of dropped workspaces that the store may still hold, each with its tombstone once it has one.
     pub dropped: BTreeMap<String, Option<Serial>>,
     /// The last workspaces to be given tombstones. A backup of the store could bring them back.
@@ -272,6 +274,7 @@ impl Ledger {
             allowances: old.allowances,
             allowances_stored: old.allowances_stored,
             damaged_allowances: old.damaged_allowances,
+            strikes: old.strikes,
             past_drops: old.past_drops,
             ..Self::default()
         }
@@ -387,6 +390,10 @@ impl Ledger {
             Change::Allow(subject, allowance) => {
                 drop(self.allowances.insert(subject.clone(), allowance.clone()))
             }
+            Change::Strike(subject, occasion) => {
+                _ = self.strikes.entry(subject.clone()).or_default().insert(*occasion)
+            }
+            Change::Pardon(subject) => _ = self.strikes.remove(subject),
             Change::In(id, edit) => {
                 let state = self.workspaces.get_mut(id).expect("only a workspace that exists is edited");
                 if let Edit::Serial = edit {

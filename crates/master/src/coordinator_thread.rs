@@ -4,16 +4,19 @@
 //! however long a turn takes, and the master gives up the lead only once the thread seems to be stuck.
 
 use std::convert::Infallible;
+use std::os::unix::thread::JoinHandleExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stepwise_consensus::Node;
+use stepwise_coordinator::Payer;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use crate::strikes::{TurnCosts, Verdict};
 use crate::{Replicated, STACK_BYTES, runtime};
 
 /// How often Raft's thread looks for a sign of life from the coordinator's.
@@ -28,6 +31,9 @@ const MOST_CHECKS_UNTIL_STUCK: u32 = 3000;
 pub(crate) struct CoordinatorThread {
     runtime: Handle,
     has_moved: Arc<AtomicBool>,
+    /// Whom the coordinator is working for.
+    pub payer: Payer,
+    thread: std::thread::JoinHandle<Infallible>,
 }
 
 /// Judges a thread by whether it has moved between one check and the next.
@@ -39,17 +45,17 @@ struct Watch {
 impl CoordinatorThread {
     pub fn start() -> std::io::Result<Self> {
         let runtime = runtime()?;
-        let this = Self { runtime: runtime.handle().clone(), has_moved: Arc::default() };
-        let has_moved = this.has_moved.clone();
+        let (handle, has_moved) = (runtime.handle().clone(), Arc::<AtomicBool>::default());
+        let sign_of_life = has_moved.clone();
         let idle = async move {
             loop {
-                has_moved.store(true, Relaxed);
+                sign_of_life.store(true, Relaxed);
                 sleep(CHECK).await;
             }
         };
         let thread = std::thread::Builder::new().name("coordinator".into()).stack_size(STACK_BYTES);
-        thread.spawn(move || runtime.block_on(idle))?;
-        Ok(this)
+        let thread = thread.spawn(move || runtime.block_on(idle))?;
+        Ok(Self { runtime: handle, has_moved, payer: Payer::default(), thread })
     }
 
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
@@ -61,12 +67,35 @@ impl CoordinatorThread {
         self.has_moved.store(true, Relaxed);
     }
 
+    /// Has the next leader told whom the coordinator was working for when it panicked.
+    pub fn blame_payer(&self, node: &Node<Replicated>) {
+        self.payer.get().into_iter().for_each(|payer| Verdict::Name(payer).publish(node));
+    }
+
+    /// The processor time that the thread has taken.
+    #[allow(unsafe_code)]
+    fn cpu_time(&self) -> Duration {
+        let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+        // SAFETY: the handle keeps the thread's id valid, and each call writes only to its last parameter.
+        unsafe {
+            if libc::pthread_getcpuclockid(self.thread.as_pthread_t() as libc::pthread_t, &raw mut clock) == 0
+            {
+                libc::clock_gettime(clock, &raw mut time);
+            }
+        }
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
     /// Passes the lead on whenever this master has it while the thread is stuck. The master goes on voting.
     pub async fn watch(&self, node: &Node<Replicated>) -> Infallible {
-        let mut watch = Watch::new();
+        let (mut watch, mut costs) = (Watch::new(), TurnCosts::default());
         loop {
             sleep(CHECK).await;
-            if watch.is_stuck(self.has_moved.swap(false, Relaxed)) {
+            let has_moved = self.has_moved.swap(false, Relaxed);
+            if let Some(verdict) = costs.check(has_moved, self.payer.get(), self.cpu_time()) {
+                verdict.publish(node);
+            }
+            if watch.is_stuck(has_moved) {
                 node.give_up_the_lead().await;
             }
         }

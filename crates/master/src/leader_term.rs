@@ -21,12 +21,12 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use crate::audit::Audit;
-use crate::coordinator_thread::CoordinatorThread;
 use crate::link::{
     Arrival, Outbox, {self},
 };
 use crate::planners::Planners;
 use crate::shares::{Share, Shares};
+use crate::strikes::{self, Verdict};
 use crate::{Master, Replicated, store};
 
 /// Links wait once this many inputs do.
@@ -55,7 +55,7 @@ pub(crate) async fn run(master: Arc<Master>, leadership: Leadership<Replicated>)
     let arrivals = master.acceptor.open();
     let (inputs, inbox) = mpsc::channel(INPUTS);
     let Break(reason) =
-        LeaderTerm::new(master.clone(), leadership, inputs).serve(&master.thread, arrivals, inbox).await;
+        LeaderTerm::new(master.clone(), leadership, inputs).serve(&master, arrivals, inbox).await;
     reason
 }
 
@@ -92,10 +92,12 @@ impl LeaderTerm {
 
     async fn serve(
         mut self,
-        thread: &CoordinatorThread,
+        master: &Master,
         mut arrivals: mpsc::Receiver<Connection>,
         mut inbox: mpsc::Receiver<Arrival>,
     ) -> ControlFlow<End, std::convert::Infallible> {
+        self.coordinator.show_payer_in(master.thread.payer.clone());
+        self.record_strike(master).await?;
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut batch = Vec::new();
@@ -106,7 +108,7 @@ impl LeaderTerm {
             self.coordinator.effects().into_iter().try_for_each(|effect| self.perform(effect))?;
             let each = began.elapsed() / senders.len().max(1) as u32;
             senders.drain(..).flatten().for_each(|share| share.charge(each));
-            thread.note_turn();
+            master.thread.note_turn();
             tokio::select! {
                 _ = inbox.recv_many(&mut batch, INPUTS) => {
                     senders.extend(batch.drain(..).map(|arrival| self.take(arrival)));
@@ -115,6 +117,22 @@ impl LeaderTerm {
                 Some(connection) = arrivals.recv() => self.admit(connection),
                 _ = ticks.tick() => self.tick(),
                 Some(Err(_)) = self.tasks.join_next() => Break("a job panicked, and its answer will never come")?,
+            }
+        }
+    }
+
+    /// Rule: a strike is in the log before anyone is let in, or the request that earned it could stop this leader too and leave no trace.
+    async fn record_strike(&mut self, master: &Master) -> ControlFlow<End> {
+        let Some(strike) = strikes::inherited(&master.node) else { return Continue(()) };
+        self.handle(strike);
+        self.coordinator.effects().into_iter().try_for_each(|effect| self.perform(effect))?;
+        loop {
+            let event = self.leadership.next().await;
+            let is_recorded = matches!(event, Event::Applied(_));
+            self.follow(event)?;
+            if is_recorded {
+                Verdict::Withdraw.publish(&master.node);
+                return Continue(());
             }
         }
     }
@@ -156,6 +174,8 @@ impl LeaderTerm {
             _ => true,
         };
         if is_wanted {
+            #[cfg(test)]
+            let _poison = crate::tests::Poison::of(&input);
             self.coordinator.handle(self.began.elapsed(), input);
         }
     }

@@ -20,6 +20,7 @@ mod planners;
 mod predecessor;
 mod shares;
 mod store;
+mod strikes;
 #[cfg(test)]
 mod tests;
 
@@ -176,8 +177,12 @@ async fn lead(master: Arc<Master>) -> Infallible {
         // A task of its own, so that a panic in the coordinator costs what a change of leader does.
         match tokio::spawn(leader_term::run(master.clone(), leadership)).await {
             Ok(reason) => tracing::warn!(term, reason, "no longer leading"),
-            Err(error) => tracing::error!(term, %error, "the coordinator failed"),
+            Err(error) => {
+                tracing::error!(term, %error, "the coordinator failed");
+                master.thread.blame_payer(&master.node);
+            }
         }
+        master.thread.payer.set(None);
         tokio::time::sleep(PAUSE_BETWEEN_LEADER_TERMS).await;
     }
 }

@@ -1,13 +1,21 @@
 //! Three masters in this process, whose coordinators the tests hold up.
 
+use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
 
 use stepwise_consensus::admin::{Admin, Role};
-use stepwise_transport::Security;
+use stepwise_coordinator::Input;
+use stepwise_protocol::client::{self, CallId, Open, Reply, Request, SessionId};
+use stepwise_transport::{Security, connect};
 use tempfile::TempDir;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::*;
+
+/// How long a client waits for one answer before it looks for the leader again.
+const PATIENCE: Duration = Duration::from_secs(12);
 
 struct Masters {
     all: Vec<Arc<Master>>,
@@ -99,4 +107,98 @@ async fn stuck_coordinators_pass_the_lead_on_and_their_masters_go_on_voting() {
     holds.clear();
     let _hold = hold_up(healthy).await;
     masters.leader(|master| master.address != healthy.address).await;
+}
+
+/// Stands for a bug that some request sets off, as the coordinator ends its handling of it.
+pub(crate) enum Poison {
+    Panic,
+    Spin,
+}
+
+/// While this is set, a coordinator that has been poisoned goes on spinning.
+static IS_SPINNING: AtomicBool = AtomicBool::new(true);
+
+impl Poison {
+    pub fn of(input: &Input) -> Option<Self> {
+        match input {
+            Input::Request(_, _, Request::DropVariable(name)) if name == "panic" => Some(Self::Panic),
+            Input::Request(_, _, Request::DropVariable(name)) if name == "spin" => Some(Self::Spin),
+            _ => None,
+        }
+    }
+}
+
+impl Drop for Poison {
+    fn drop(&mut self) {
+        assert!(matches!(self, Self::Spin), "poisoned");
+        while IS_SPINNING.load(Relaxed) {
+            std::hint::spin_loop();
+        }
+    }
+}
+
+/// Opens a session at a master, and makes one call. Gives the first error or the last answer, or none if the connection ends or stays silent.
+async fn call(master: &Master, workspace: &str, request: Request) -> Option<Result<Reply, client::Error>> {
+    let open = Open {
+        workspace: workspace.into(),
+        owner: None,
+        run: "run".into(),
+        is_named: false,
+        session: SessionId(RandomState::new().hash_one(0)),
+        attempt: 1,
+        generation: None,
+        seen: Default::default(),
+        identity: None,
+    };
+    let connection = connect(&master.address, Service::Client, &Security::Plain).await.ok()?;
+    let (mut sender, mut receiver) = connection.split::<(CallId, Request), link::Answer>();
+    sender.send(&(CallId(1), Request::Open(open))).await.ok()?;
+    if let (_, Err(error)) = timeout(PATIENCE, receiver.recv()).await.ok()?.ok()? {
+        return Some(Err(error));
+    }
+    sender.send(&(CallId(2), request)).await.ok()?;
+    Some(timeout(PATIENCE, receiver.recv()).await.ok()?.ok()?.1)
+}
+
+/// Makes a call at each leader in turn, as a client that never gives up would, until it is answered or denied.
+async fn insist(masters: &Masters, workspace: &str, request: Request) -> Result<Reply, client::Error> {
+    let began = Instant::now();
+    loop {
+        assert!(began.elapsed() < Duration::from_secs(300), "no leader answers");
+        let leader = masters.leader(|_| true).await;
+        if let Some(outcome @ (Ok(_) | Err(client::Error::Denied(_)))) =
+            call(&leader, workspace, request.clone()).await
+        {
+            return outcome;
+        }
+    }
+}
+
+async fn assert_is_barred_alone(poison: &str) {
+    let masters = Masters::start().await;
+    let refusal = insist(&masters, "hostile", Request::DropVariable(poison.into())).await;
+    assert!(matches!(refusal, Err(client::Error::Denied(why)) if why.contains("'hostile'")));
+    insist(&masters, "honest", Request::Variables).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_request_on_which_two_leaders_have_stuck_is_refused_by_the_last() {
+    assert_is_barred_alone("spin").await;
+    IS_SPINNING.store(false, Relaxed);
+}
+
+#[tokio::test]
+async fn a_request_on_which_two_leaders_have_panicked_is_refused_by_the_next() {
+    assert_is_barred_alone("panic").await;
+}
+
+#[tokio::test]
+async fn a_run_of_elections_bars_nobody() {
+    let masters = Masters::start().await;
+    for _ in 0..4 {
+        insist(&masters, "honest", Request::Variables).await.unwrap();
+        let leader = masters.leader(|_| true).await;
+        tokio::join!(call(&leader, "honest", Request::Variables), leader.node.give_up_the_lead());
+    }
+    insist(&masters, "honest", Request::Variables).await.unwrap();
 }

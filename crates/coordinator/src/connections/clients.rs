@@ -192,6 +192,9 @@ impl Coordinator {
             else {
                 continue;
             };
+            self.payer.set(Some(
+                user.clone().map_or_else(|| Subject::Workspace(open.workspace.clone()), Subject::User),
+            ));
             let binding = match self.open(caller, &open, user, self.cx.now - arrived) {
                 Ok(Some(id)) => Binding::Session(id, open.session),
                 Ok(None) => {
@@ -234,6 +237,9 @@ impl Coordinator {
         }
         // After old disks, the revocation is known before the workspace has the new manifest that is awaited below.
         cx.check_standing(user.as_deref())?;
+        if user.is_none() {
+            cx.check_not_barred(&Subject::Workspace(open.workspace.clone()))?;
+        }
         let id = match named {
             Some(id) => id,
             None => {
@@ -248,6 +254,7 @@ impl Coordinator {
             return Err(Error::Denied(format!("the workspace '{}' is not shared with you", open.workspace)));
         }
         self.check_owner(caller.connection, id, open)?;
+        self.cx.check_not_barred(&self.cx.payer_of(id))?;
         if !self.cx.metadata(id).runs.contains_key(&open.run) && open.keeps_run() {
             self.workspaces[&id].budget().check_records(&self.cx, 0)?;
         }

@@ -36,6 +36,7 @@ impl Context {
         if is_too_long || (is_one_more && self.ledger.allowances.len() >= ALLOWANCES) {
             return Err(Error::Invalid("the name is too long, or there are too many allowances".into()));
         }
+        self.pardon(&subject);
         self.record(Change::Allow(subject, allowance));
         Ok(())
     }
@@ -133,10 +134,13 @@ impl Context {
         ))
     }
 
-    /// Checks that a user is known not to have been revoked.
+    /// Checks that a user is known not to have been revoked or barred.
     pub fn check_standing(&self, user: Option<&str>) -> Result<(), Error> {
         if let Some(why) = user.and_then(|_| self.damage_to_allowances()) {
             return Err(Error::Denied(why));
+        }
+        if let Some(user) = user.filter(|_| !self.ledger.strikes.is_empty()) {
+            self.check_not_barred(&Subject::User(user.into()))?;
         }
         match user.filter(|_| self.allowances_of(user).any(|allowance| allowance.is_revoked)) {
             Some(user) => Err(Error::Denied(format!("the user '{user}' has been revoked"))),

@@ -7,5 +7,6 @@ pub mod allowances;
 pub mod budget;
 pub mod lone_turn;
 pub mod precedence;
+pub mod strikes;
 pub mod tenants;
 pub mod upkeep;

@@ -1,9 +1,11 @@
 //! Who is let into a workspace, and what becomes of a user's calls when that ends.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use stepwise_graph::ImportSource;
 use stepwise_ledger::Ledger;
 use stepwise_program::Placer;
-use stepwise_protocol::client::{Allowance, CompiledId, Error, Move, Open, Reply, Request, Subject};
+use stepwise_protocol::client::{Allowance, CallId, CompiledId, Error, Move, Open, Reply, Request, Subject};
 use stepwise_protocol::control::{Chore, ChoreError, Report};
 use stepwise_protocol::limits::Limit;
 use stepwise_protocol::upload::UploadId;
@@ -11,8 +13,8 @@ use stepwise_protocol::watch::{VitalsReport, Watch};
 
 use super::first_values::starting_from;
 use super::sharing::{adding_to, client_of, reading_v};
-use super::world::{Client, Outcome, World, seconds};
-use crate::{Input, StoreCallId};
+use super::world::{Client, Outcome, World, seconds, step};
+use crate::{Input, Payer, StoreCallId};
 
 fn share(world: &mut World, owner: &mut Client, users: &[&str]) {
     world.call(owner, Request::Share(users.iter().map(|&user| user.into()).collect())).unwrap();
@@ -490,4 +492,53 @@ fn no_user_learns_the_steps_or_rows_of_a_workspace_from_a_failing_store() {
         vitals_for(&mut world, Some("eve")).store_error.unwrap(),
         "'workspaces/w/history/*' is locked"
     );
+}
+
+fn strike(world: &mut World, subject: &Subject, occasion: u64) {
+    world.elect();
+    world.input(Input::Strike(subject.clone(), occasion));
+}
+
+#[test]
+fn a_user_who_has_stopped_two_leaders_is_barred_until_an_operator_acts() {
+    let (mut world, ..) = shared_workspace();
+    let ada = Subject::User("ada".into());
+    strike(&mut world, &ada, 1);
+    strike(&mut world, &ada, 1);
+    assert!(!is_denied(&mut world, "ada"), "that was one occasion");
+    strike(&mut world, &ada, 2);
+    world.elect();
+    world.pass(seconds(3601));
+    assert!(is_denied(&mut world, "ada") && is_denied(&mut world, "mallory"));
+    assert!(matches!(call_as(&mut world, Some("ada"), Request::Status), Err(Error::Denied(_))));
+    client_of(&mut world, "own", Some("mallory"), adding_to("v"));
+
+    call_as(&mut world, None, Request::Allow(ada.clone(), Allowance::default())).unwrap();
+    strike(&mut world, &ada, 3);
+    world.pass(seconds(3601));
+    strike(&mut world, &ada, 4);
+    assert!(!is_denied(&mut world, "ada"));
+}
+
+#[test]
+fn the_work_of_a_request_that_had_to_wait_is_shown_as_its_workspaces_owners() {
+    let (mut world, _, mut mallory) = shared_workspace();
+    let payer = Payer::default();
+    world.coordinator.show_payer_in(payer.clone());
+    world.coordinator.handle(world.now, Input::Request(mallory.connection, CallId(100), Request::Pin));
+    assert_eq!(payer.get(), Some(Subject::User("mallory".into())));
+    world.call(&mut mallory, Request::Variables).unwrap();
+    assert_eq!(payer.get(), None);
+
+    // A step is launched after its arrival. This one's launch panics, as its variable has vanished.
+    world
+        .coordinator
+        .cx
+        .ledger
+        .workspaces
+        .values_mut()
+        .for_each(|state| state.metadata.catalog = Default::default());
+    world.coordinator.handle(world.now, Input::Request(mallory.connection, CallId(102), step("a", 1, 0)));
+    assert!(catch_unwind(AssertUnwindSafe(|| world.coordinator.effects())).is_err());
+    assert_eq!(payer.get(), Some(Subject::User("ada".into())));
 }
