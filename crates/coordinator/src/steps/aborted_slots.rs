@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use stepwise_protocol::VariableId;
 use stepwise_protocol::client::Request;
+use stepwise_protocol::stalls::LONG_ATTEMPT;
 
 use super::Steps;
 use super::order::Slot;
@@ -95,10 +96,10 @@ impl Steps {
             let (step, attempt) =
                 slot.pending.step().zip(slot.attempt.as_mut()).expect("it is a running step");
             attempt.is_withdrawn = true;
-            // The drop may have waited for all of the step's protection.
-            let protected_since = attempt.launched.max(self.aborted_slots.rested_at).min(now);
-            self.aborted_slots
-                .note_left(protected_since.max(now.saturating_sub(step.restart_costs.protection())));
+            // The drop may have waited for the step's protection. Beyond a short attempt, that earns a rest.
+            let began = (attempt.launched + LONG_ATTEMPT).max(self.aborted_slots.rested_at);
+            let waited = now.min(attempt.launched + step.restart_costs.protection()).saturating_sub(began);
+            self.aborted_slots.note_left(now - waited);
         }
     }
 
@@ -125,14 +126,24 @@ impl Steps {
             || (since.is_some() || has_dropped) && !ahead.any(|slot| is_protected(slot, cx.now))
     }
 
-    /// Whether a drop should wait for the first protected step that was launched before it. That is so if the step uses the variable, or is
-    /// behind one that does, since the epoch would end with the drop.
+    /// Whether a drop should wait for a step that was launched before it, because the epoch would end with the drop.
+    ///
+    /// It always leaves a harried step time for a short attempt. A longer one it leaves only to the first protected step, if that uses the
+    /// variable or is behind one that does.
     pub fn must_delay_drop(&self, drop: &Request, variable: VariableId, now: Duration) -> bool {
-        let mut ahead = self.order.slots.iter().take_while(|slot| slot.pending.barrier() != Some(drop));
-        let first = ahead.position(|slot| !slot.is_withdrawn() && is_protected(slot, now));
-        now >= self.aborted_slots.rested_at
-            && first
-                .is_some_and(|at| self.order.slots.range(..=at).any(|slot| slot.is_live_user_of(variable)))
+        let slots = &self.order.slots;
+        let Some(first_user) = slots.iter().position(|slot| slot.is_live_user_of(variable)) else {
+            return false;
+        };
+        let ahead = || slots.iter().take_while(|slot| slot.pending.barrier() != Some(drop));
+        let is_short_and_harried = |slot: &Slot| {
+            let attempt = slot.pending.step().zip(slot.attempt.as_ref()).filter(|_| !slot.is_withdrawn());
+            attempt
+                .is_some_and(|(step, it)| step.restart_costs.is_harried() && now - it.launched < LONG_ATTEMPT)
+        };
+        let first_protected = ahead().position(|slot| !slot.is_withdrawn() && is_protected(slot, now));
+        ahead().any(is_short_and_harried)
+            || now >= self.aborted_slots.rested_at && first_protected >= Some(first_user)
     }
 }
 

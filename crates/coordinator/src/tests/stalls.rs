@@ -361,17 +361,17 @@ fn saves_pass_a_drop_that_waits_for_a_step_and_do_not_starve_it() {
 }
 
 #[test]
-fn drops_wait_for_a_step_that_never_ends_no_longer_than_they_then_pass_it() {
+fn a_drop_that_has_waited_in_vain_for_a_step_is_followed_by_shorter_waits() {
     let (mut world, mut client) = started();
     let mut dropper = world.client("dropper");
     protect(&mut world, &mut client, &mut dropper);
     let drop = world.send(&mut dropper, Request::DropVariable("v".into()));
     world.pass(seconds(45));
     assert_eq!(world.reply(&dropper, drop), Some(Ok(Reply::Done)));
-    for _ in 0..10 {
-        world.pass(seconds(2));
-        let drop = world.send(&mut dropper, Request::DropVariable("v".into()));
+    for _ in 0..2 {
         world.pass(seconds(1));
+        let drop = world.send(&mut dropper, Request::DropVariable("v".into()));
+        world.pass(seconds(12));
         assert_eq!(world.reply(&dropper, drop), Some(Ok(Reply::Done)));
     }
 }
