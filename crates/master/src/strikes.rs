@@ -14,6 +14,8 @@ use crate::Replicated;
 
 /// A turn's payer is named once it has had this much processor time. No honest turn should need nearly so much.
 const SUSPICIOUS: Duration = Duration::from_secs(1);
+/// On a busy machine the lead could pass on before that. So after this many checks, which is half that time, a tenth as much will do.
+const CHECKS_OF_A_LONG_TURN: u32 = 50;
 
 /// What to do with the note.
 #[derive(Debug, PartialEq)]
@@ -28,6 +30,7 @@ pub(crate) struct TurnCosts {
     costs: Vec<(Subject, Duration)>,
     /// The thread's processor time at the last check.
     spent: Duration,
+    checks: u32,
     has_named: bool,
 }
 
@@ -37,13 +40,16 @@ impl TurnCosts {
         let cost = spent.saturating_sub(std::mem::replace(&mut self.spent, spent));
         if has_moved {
             self.costs.clear();
+            self.checks = 0;
             return std::mem::take(&mut self.has_named).then_some(Verdict::Withdraw);
         }
+        self.checks = self.checks.saturating_add(1);
         let payer = payer.filter(|_| !self.has_named)?;
         let before = self.costs.extract_if(.., |(other, _)| *other == payer).next();
         let cost = cost + before.map_or(Duration::ZERO, |(_, cost)| cost);
         self.costs.push((payer.clone(), cost));
-        self.has_named = cost >= SUSPICIOUS;
+        self.has_named =
+            cost >= if self.checks < CHECKS_OF_A_LONG_TURN { SUSPICIOUS } else { SUSPICIOUS / 10 };
         self.has_named.then_some(Verdict::Name(payer))
     }
 }
@@ -80,6 +86,7 @@ mod tests {
     fn a_turn_is_blamed_for_its_processor_time_and_not_for_its_length() {
         assert_eq!(verdicts(1000, 0), []);
         assert_eq!(verdicts(1000, 100), [Verdict::Name(Subject::User("mallory".into()))]);
+        assert_eq!(verdicts(CHECKS_OF_A_LONG_TURN, 5).len(), 1, "a twentieth of a core is enough");
     }
 
     #[test]
