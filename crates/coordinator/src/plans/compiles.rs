@@ -100,7 +100,13 @@ impl Plans {
         }
         let compiled = self.register(cx, session, id, step, placer)?;
         let user = self.sessions[&session].user.clone();
-        self.compiles.push(Compiling { caller, user, compiled, patience: Patience::new(cx.now), rewrites: None });
+        self.compiles.push(Compiling {
+            caller,
+            user,
+            compiled,
+            patience: Patience::new(cx.now),
+            rewrites: None,
+        });
         Ok(())
     }
 
@@ -224,7 +230,7 @@ impl Plans {
             // The source may be gone by now. A variable of the same shape has inherited its initializer.
             let inherited =
                 || Some(&cx.metadata(self.id).variable(&variable.name)?.1.declaration.variable.init);
-            let init = source_initializer(&cx.ledger, variable, &compiling.user).or_else(inherited)?;
+            let init = source_initializer(cx, variable, &compiling.user).or_else(inherited)?;
             init.is_random().then(|| (variable.name.clone(), init.clone()))
         };
         compiling.compiled.step.graph.variables().iter().filter_map(began_as).collect()

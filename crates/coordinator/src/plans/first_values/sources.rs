@@ -33,13 +33,13 @@ pub(super) fn check_source(cx: &Context, variable: &Variable, users: &[Option<St
 
 /// The initializer of the saved variable that a variable starts from, if there is one and `user` may read it.
 pub fn source_initializer<'a>(
-    ledger: &'a Ledger,
+    cx: &'a Context,
     variable: &Variable,
     user: &Option<String>,
 ) -> Option<&'a Initializer> {
     let ImportSource::Checkpoint { .. } = source_of(variable)? else { return None };
-    check_source(ledger, variable, std::slice::from_ref(user)).ok()?;
-    Some(&find_saved(ledger, variable).ok()?.1.declaration.variable.init)
+    check_source(cx, variable, std::slice::from_ref(user)).ok()?;
+    Some(&find_saved(&cx.ledger, variable).ok()?.1.declaration.variable.init)
 }
 
 /// Rule: values come from another user's workspace only if that user was named, since anyone can make a workspace with a
