@@ -55,8 +55,27 @@ def with_a_sum(table, ids):
     return sw.replicate(lambda ids: table[ids] * 0 + sw.all_sum(table[ids].sum()) / 2, 2)(ids)
 
 
+def waiting(first, second):
+    def tower(table, ids):
+        with table.graph.after(first(table, ids)):
+            return second(table, ids)
+
+    return tower
+
+
+def gathering(table, ids):
+    return sw.replicate(table.gather, 2)(ids)
+
+
+def indexed(table, ids):
+    return sw.replicate(lambda ids: table[ids + sw.replica_index() * 0], 2)(ids)
+
+
 TOWERS = {
-    "plain": lambda table, ids: sw.replicate(table.gather, 2)(ids),
+    "plain": gathering,
+    "after_a_lookup": waiting(sw.Variable.gather, gathering),
+    "after_replicas": waiting(gathering, gathering),
+    "index_after_a_lookup": waiting(sw.Variable.gather, indexed),
     "made_ids": lambda table, ids: sw.replicate(table.gather, 2)(sw.check(ids >= 0, "padding", ids)),
     "made_rows": lambda table, ids: sw.replicate(sw.identity, 2)(table[ids]),
     "chained": lambda table, ids: sw.replicate(sw.abs, 3)(sw.replicate(table.gather, 2)(ids)),

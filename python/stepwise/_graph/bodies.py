@@ -74,7 +74,7 @@ def emit_cond(pred: Tensor, results: list[list[Tensor]], watcher: Watcher) -> li
     before_loop: set[int] = set()
     cues: dict[int, Tensor] = {}
     if crossings and _varies_in_loop(nodes, pred):
-        operands = [operand for work in crossings.values() for operand in work.operands]
+        operands = [operand for work in crossings.values() for operand in (*work.operands, *work.awaited)]
         before_loop = {*crossings, *region.outside_work(operands, with_crossings=True)}
         for at in (at for at in (0, 1) if not before_loop.isdisjoint(sides[at])):
             cues[at], pred = rehearsals.cue(nodes, pred, when=at == 0)
@@ -165,7 +165,10 @@ class _Crossing(NamedTuple):
     node: int
     op: str
     operands: list[Tensor]
+    awaited: list[Tensor]
+    """The tensors of the branch that it has control edges from."""
     after: list[int]
+    """The nodes that its other control edges are from."""
     origin: str
 
 
@@ -202,9 +205,17 @@ class _Region:
             for node, op, inputs, after, origin in found:
                 if node not in work:
                     operands = [self._tensor(value) for value in inputs]
-                    work[node] = _Crossing(node, op, operands, after, origin)
-                    results += operands
+                    awaited = [self._tensor((source, 0)) for source in after if self._is_computed(source)]
+                    others = [source for source in after if not self._is_computed(source)]
+                    work[node] = _Crossing(node, op, operands, awaited, others, origin)
+                    results += operands + awaited
         return work
+
+    def _is_computed(self, node: int) -> bool:
+        """Whether the branch made this node, and it is not an update."""
+        assert self._branch is not None, "only a branch has crossings"
+        first, end, older = self._branch
+        return first <= node < end and node not in older and bool(self.nodes.native.describe(node)[2])
 
     def do_outside(self, work: _Lookup | _Crossing, guard: Tensor, is_needed: list[bool]) -> None:
         """Does it for the bodies. `is_needed` is for a guard that holds, and for one that does not."""
@@ -214,7 +225,8 @@ class _Region:
 
         if isinstance(work, _Crossing):
             pairs = zip(work.operands, self.blanks(work), strict=True)
-            self.cross_again(work, [guarded(operand, blank) for operand, blank in pairs])
+            operands = [guarded(operand, blank) for operand, blank in pairs]
+            self.cross_again(work, operands, [guarded(x, _blank(x)) for x in work.awaited])
         else:
             distinct, positions = sw.unique(guarded(work.ids, _blank(work.ids)), return_inverse=True)
             self.fetch(work, sw.repeat(distinct, sw.where(guard, *map(int, is_needed)), 0), positions)
@@ -233,10 +245,10 @@ class _Region:
                 return [_blank(first, ids), _blank(last, (*ids, *self._tensor((crossing.node, 1)).shape[1:]))]
         return [_blank(first)]
 
-    def cross_again(self, crossing: _Crossing, operands: list[Tensor]) -> None:
-        """Repeats a crossing on these operands. Bodies will use that in its place."""
+    def cross_again(self, crossing: _Crossing, operands: list[Tensor], awaited: list[Tensor]) -> None:
+        """Repeats a crossing on these tensors. Bodies will use that in its place."""
         inputs = [self.nodes.value(x) for x in operands]
-        with self.nodes.scoped(after=tuple(crossing.after)):
+        with self.nodes.scoped(after=(*crossing.after, *(self.nodes.value(x)[0] for x in awaited))):
             self._crossed[crossing.node] = self.nodes.add(crossing.op, inputs, crossing.origin)[0]
 
     def fetch(self, lookup: _Lookup, ids: Tensor, positions: Tensor) -> None:

@@ -19,7 +19,7 @@ from stepwise._graph.origin import graph_error, user_line
 from stepwise._graph.tensor import Tensor, emit
 from stepwise._graph.update import effect_nodes, flatten_effects, require_conditions
 from stepwise._graph.variable import Variable
-from stepwise._ops.base import constant
+from stepwise._ops.base import constant, pure
 from stepwise.init import Import, Initializer
 
 CARRIED_BYTES = 16 << 20
@@ -224,6 +224,9 @@ class Graph:
         effects = flatten_effects(sources, "after")
         if watchers.get():
             require_conditions(effects, "after")
+            # A branch guards the results of replicas only where one of its operations takes them as inputs.
+            with self._scoped():
+                effects = [pure("identity", x) if isinstance(x, Tensor) else x for x in effects]
         waits = tuple(node for effect in effects for node in effect_nodes(self._nodes, effect))
         with self._scoped(after=(self._nodes.scope or Scope()).after + waits):
             yield

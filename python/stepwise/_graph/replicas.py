@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 from stepwise._graph import dtypes, trees
 from stepwise._graph.arguments import as_int
-from stepwise._graph.nodes import encode, setting
+from stepwise._graph.nodes import ambient, encode, setting, watchers
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit
 from stepwise._graph.update import Update
@@ -115,7 +115,13 @@ def _required(operation: str) -> int:
 
 
 def _index(replicas: int) -> Tensor:
-    return emit(encode({"ReplicaIndex": {"replicas": replicas}}))
+    op, nodes = encode({"ReplicaIndex": {"replicas": replicas}}), ambient.get()
+    if nodes is None or not watchers.get() or not (nodes.scope and nodes.scope.after):
+        return emit(op)
+    # A branch takes the index from outside, where it must not wait for anything of the branch's.
+    with nodes.scoped(after=()):
+        index = emit(op)
+    return pure("identity", index)
 
 
 def lift(x: Tensor, replicas: int | None) -> Tensor:
