@@ -405,6 +405,40 @@ def test_a_loop_does_not_put_its_dataset_back_behind_batches_that_have_run_meanw
     assert (step.session.read("seen") == 2).all()
 
 
+@pytest.mark.parametrize("how", ["step", "fit"])
+@pytest.mark.parametrize("restorer", ["itself", "an operator", "its successor"])
+def test_claims_that_a_restore_brings_back_do_not_stop_a_runs_only_session(cluster, folder, restorer, how):
+    def restore(checkpoint):
+        session.acknowledge((operator if restorer == "an operator" else session).restore(checkpoint))
+
+    with cluster.session(folder.name) as operator, contextlib.ExitStack() as stack:
+        session = stack.enter_context(cluster.session(folder.name, run="night"))
+        step, data = counting(session, write(folder, id=np.arange(ROWS)))
+        early = sw.fit(step, data, steps=5, name="first").checkpoint
+        data.restart(session)
+        late = sw.fit(step, data, steps=3, name="second").checkpoint
+        if restorer == "its successor":
+            session.close()
+            step, data = counting(
+                session := stack.enter_context(cluster.session(folder.name, "night")), folder
+            )
+        restore(early)
+        sw.fit(step, data, steps=1, name="trial", save_every=None, final_save=False)
+        restore(late)
+        sw.fit(step, data, name="third") if how == "fit" else [step.run() for _ in range(17)]
+        assert np.bincount(session.read("seen")).tolist() == [0, 150, 50]
+
+
+def test_a_step_takes_no_rows_after_a_claim_that_has_the_number_of_one_that_was_undone(twins):
+    (step, data), (other, others) = twins
+    checkpoint = step.session.save()
+    data.restart(step.session)
+    step.session.acknowledge(other.session.restore(checkpoint))
+    others.restart(other.session)
+    with pytest.raises(sw.InvalidRequest, match="has taken over"):
+        step.run()
+
+
 def test_programs_that_run_side_by_side_make_each_pass_once(cluster, folder):
     write(folder, id=np.arange(ROWS))
 

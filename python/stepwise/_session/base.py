@@ -17,7 +17,7 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
-from stepwise._session import export, write
+from stepwise._session import claims, export, write
 from stepwise._session.budgets import staged
 from stepwise._session.built import BuiltStep
 from stepwise._session.notes import Notes
@@ -190,7 +190,7 @@ class Session(ABC):
             loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id, counts)
             self._notes.tell_listeners([loss])
         try:
-            self.acknowledge(loss)
+            self._accept([loss], is_asked_for=True)
         except Error:
             # It has happened, so this must not raise. The next call is told of the loss instead.
             return loss
@@ -233,6 +233,7 @@ class Session(ABC):
 
         self._with_snapshot(export_from)
 
+    @staged
     def acknowledge(self, error: StepsLost | Loss) -> None:
         """Accepts the losses that `error` tells of, so that the session and its run can go on.
 
@@ -242,12 +243,28 @@ class Session(ABC):
         for loss in losses:
             if not self._owns(loss):
                 raise InvalidRequest(f"the loss is not this workspace's, but another's: {loss.workspace!r}")
-        self._notes.tell_listeners(losses)
-        self._acknowledge(error.generation)
-        for loss in losses:
-            if loss.generation > self._notes.acknowledged:
-                self._notes.drops.difference_update(loss.undone_drops)
-        self._notes.acknowledged = max(self._notes.acknowledged, error.generation)
+        self._accept(losses, is_asked_for=False)
+
+    def _accept(self, losses: list[Loss], is_asked_for: bool) -> None:
+        notes, generation = self._notes, max((loss.generation for loss in losses), default=0)
+        notes.tell_listeners(losses)
+        self._acknowledge(generation)
+        news = [loss for loss in losses if loss.generation > notes.acknowledged]
+        notes.drops.difference_update(name for loss in news for name in loss.undone_drops)
+        notes.acknowledged = max(notes.acknowledged, generation)
+        if news and notes.claims:
+            # The loss has been accepted, so this must not raise.
+            with contextlib.suppress(Error):
+                self._review_claims(is_asked_for)
+
+    def _review_claims(self, is_asked_for: bool) -> None:
+        """Goes by the claims that a rollback has left, but for any that has overtaken the session."""
+        notes, history = self._notes, self.history()
+        for name, known in list(notes.claims.items()):
+            newest = notes.newest_claims[name] = max(notes.newest_claims.get(name, 0), known.step)
+            last = claims.last_in(history, self.run, name)
+            if notes.claims[name] == known and (is_asked_for or last.step <= newest):
+                notes.claims[name] = last
 
     @abstractmethod
     def history(self) -> list[Commit]:

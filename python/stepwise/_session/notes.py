@@ -32,6 +32,8 @@ class Notes:
     """How often the program has restarted each dataset."""
     claims: dict[str, Claim] = field(default_factory=dict)
     """For each dataset, the claim that its steps go by."""
+    newest_claims: dict[str, int] = field(default_factory=dict)
+    """For each dataset, the step of the newest claim that its steps went by before any loss."""
     loops: set[str] = field(default_factory=set)
     """The prefixes of the loops that have caught up with all that earlier sessions did under them."""
     acknowledging: threading.RLock = field(default_factory=threading.RLock)
