@@ -352,10 +352,40 @@ def test_a_paused_program_goes_on_once_its_successor_has_put_the_dataset_back(tw
 def test_a_program_that_was_paused_after_a_restart_takes_no_rows_of_its_successors(twins):
     paused, successor = twins
     sw.fit(*successor)
-    for go_on in (paused[0].run, lambda: sw.fit(*paused)):
+    for go_on in (paused[0].run, lambda: sw.fit(*paused)) * 2:
         with pytest.raises(sw.InvalidRequest, match="has taken over"):
             go_on()
     assert (paused[0].session.read("seen") == 1).all()
+
+
+def test_a_paused_program_does_not_take_its_files_for_new_after_its_successor_has_read_older_ones(
+    cluster, folder
+):
+    def night(session, name, *stops):
+        step, data = counting(session, folder / name, name)
+        for stop in stops:
+            sw.fit(step, data, steps=stop, name=f"{name}-{stop}")
+        return step, data
+
+    write(folder / "monday", id=np.arange(ROWS))
+    write(folder / "tuesday", id=np.arange(ROWS), clicked=np.ones(ROWS))
+    with cluster.session(folder.name, run="night") as twin, cluster.session(folder.name, run="night") as new:
+        night(twin, "monday", None)
+        paused = night(twin, "tuesday", 4)
+        night(new, "monday", None)
+        for _ in range(2):
+            with pytest.raises(sw.InvalidRequest, match="has taken over"):
+                sw.fit(*paused, name="tuesday-None")
+        night(new, "tuesday", 4, None)
+        assert (new.read("tuesday") == 1).all()
+
+
+def test_new_files_begin_at_their_first_batch_whichever_session_moved_the_old_ones(twins, folder):
+    paused, successor = twins
+    first_pass(*successor)
+    session = paused[0].session
+    sw.fit(*counting(session, write(folder / "_new", id=np.arange(ROWS), clicked=np.ones(ROWS)), "new"))
+    assert (session.read("new") == 1).all()
 
 
 def test_a_restart_that_was_paused_does_not_move_the_dataset_under_a_loop(cluster, twins, monkeypatch):
@@ -382,6 +412,44 @@ def test_a_restart_that_was_paused_does_not_move_the_dataset_under_a_loop(cluste
         moved.set()
         training.join()
     assert step.session.read("seen").max() == 2
+
+
+@pytest.fixture
+def half_restarted(cluster, folder):
+    """A program that has claimed its dataset to restart it, and the step and the dataset of its successor."""
+    write(folder, id=np.arange(ROWS))
+    with cluster.session(folder.name, run="night") as twin, cluster.session(folder.name, run="night") as new:
+        step, data = counting(twin, folder)
+        sw.fit(step, data, steps=5, name="warm-up")
+        data._claim(twin, moves=True)
+        yield (twin, data), counting(new, folder)
+
+
+def test_a_loop_notices_a_restart_that_lands_just_before_its_claim(half_restarted, monkeypatch):
+    (twin, twins_data), (step, data) = half_restarted
+    claim = data._claim
+
+    def move_first(*arguments, **options):
+        found = f"5-{twins_data._pass().order % 2**64:x}"
+        twins_data._record(twin, 0, f"night/{twins_data._move_label()}-{found}-0")
+        claim(*arguments, **options)
+
+    monkeypatch.setattr(data, "_claim", move_first)
+    with pytest.raises(sw.InvalidRequest, match="has taken over"):
+        sw.fit(step, data, name="rest")
+
+
+def test_a_loop_does_not_take_its_own_unconfirmed_claim_for_anothers(half_restarted, monkeypatch):
+    _, (step, data) = half_restarted
+    run = step.session._run
+
+    def lose_the_answer(handle, key, *arguments):
+        monkeypatch.undo()
+        run(handle, key, *arguments)
+        raise sw.OutcomeUnknown("the answer was lost", key)
+
+    monkeypatch.setattr(step.session, "_run", lose_the_answer)
+    assert sw.fit(step, data, name="rest").retries == 1 and (step.session.read("seen") == 1).all()
 
 
 def test_a_loop_does_not_put_its_dataset_back_behind_batches_that_have_run_meanwhile(

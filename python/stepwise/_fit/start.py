@@ -148,34 +148,57 @@ class Start:
         known, last_batch = self._session._notes.claims, self._last_batch_in(history)
         before, self._claims = dict(known), self._claims_in(history)
         known.update(self._claims)
+        claimed = [data for data in self._step._datasets() if data.name in self._claims]
+        displacing = {data.name: self._displacing(data, before[data.name], history) for data in claimed}
         try:
             if not last_batch:
+                # If one of them took the position out of these files, they are not new.
+                for data in (data for data in claimed if any(displacing[data.name])):
+                    raise self._displaced(data)
                 self._begin_datasets(history)
             elif self._is_rerun and last_batch <= self._last_batch:
                 self._resume_datasets(last_batch, [key for step, key in history if step > last_batch])
+            for data in (data for data in claimed if known[data.name] == self._claims[data.name]):
+                if displacing[data.name]:
+                    raise self._displaced(data)
+                self._follow_claim(data, known[data.name], history)
         except BaseException:
-            # The next attempt must still find that the claims are another session's.
+            # The next attempt, or call, must still find that the claims are another session's.
             known.update({name: before[name] for name in before if known[name] == self._claims.get(name)})
             raise
-        for dataset in self._step._datasets():
-            if (last := self._claims.get(dataset.name)) is not None and last == known[dataset.name]:
-                is_news = last.step > before[dataset.name].step
-                self._follow_claim(dataset, last, is_news, [it for it in history if it.step > last.step])
         self._claims = {name: known[name] for name in self._claims}
 
-    def _follow_claim(self, dataset: Dataset, last: claims.Claim, is_news: bool, later: list[Commit]) -> None:
-        """Goes by the last claim on a dataset that the loop has not moved, unless that is in its way."""
-        moves = [key for _, key in later if dataset._moved_from(key)]
-        is_in_place = self._last_batch_in(later) or any(key.startswith(self._prefix) for key in moves)
-        if is_news and not is_in_place:
-            self._session._notes.loops.discard(self._prefix)
-            raise Displaced(
-                f"another session of the run has taken over {dataset!r} from the loop '{self._prefix}'. Stop "
-                "this program, or stop the other and run this one again"
-            )
-        if last.number % 2 and not moves:
-            # Its session may only be paused, and about to move the dataset.
+    def _displacing(self, dataset: Dataset, known: claims.Claim, history: list[Commit]) -> list[bool]:
+        """For each move under a claim after the `known`, whether it found the position in the loop's order.
+
+        There are none if the last has put the dataset where the loop needs it.
+        """
+        later = [commit for commit in history if commit.step > known.step]
+        first = claims.first_step_in(later, self._session.run, dataset.name)
+        moves = {it: found[1] for it in later if it.step > first and (found := dataset._moved_from(it.key))}
+        last = max(moves, default=None)
+        if last is None or last.key.startswith(self._prefix) or self._last_batch_in(later) > last.step:
+            return []
+        return list(moves.values())
+
+    def _follow_claim(self, dataset: Dataset, last: claims.Claim, history: list[Commit]) -> None:
+        """Stops the move that the last claim was made for, if it is still to come."""
+
+        def has_moved(history: list[Commit]) -> bool:
+            return any(step > last.step and dataset._moved_from(key) for step, key in history)
+
+        if last.number % 2 and not has_moved(history):
+            # Its session may only be paused, and may move the dataset before the next claim has committed.
             dataset._claim(self._session, moves=False)
+            if has_moved(self._session.history()):
+                raise self._displaced(dataset)
+
+    def _displaced(self, dataset: Dataset) -> Displaced:
+        self._session._notes.loops.discard(self._prefix)
+        return Displaced(
+            f"another session of the run has taken over {dataset!r} from the loop '{self._prefix}'. Stop "
+            "this program, or stop the other and run this one again"
+        )
 
     def is_overtaken(self, history: list[Commit]) -> bool:
         """Whether a dataset has been claimed since the loop last put them in position."""

@@ -8,6 +8,7 @@ session goes by, and the leader refuses it if the run has made that claim or a l
 from __future__ import annotations
 
 import hashlib
+import math
 import re
 from typing import NamedTuple
 
@@ -40,6 +41,12 @@ def last_in(history: list[Commit], run: str, dataset: str) -> Claim:
     stem = _stem(run, dataset)
     claims = (Claim(step, int(key[-10:])) for step, key in reversed(history) if key.startswith(stem))
     return next(claims, Claim())
+
+
+def first_step_in(history: list[Commit], run: str, dataset: str) -> float:
+    """The step of the first claim, or infinity."""
+    stem = _stem(run, dataset)
+    return next((step for step, key in history if key.startswith(stem)), math.inf)
 
 
 def _stem(run: str, dataset: str) -> str:
