@@ -24,9 +24,14 @@ pub(super) fn processor_nanos(pid: u32) -> u64 {
 
 /// The time that the calling thread has run or waited for a core, unless the system does not tell.
 pub(super) fn runnable_time_of_this_thread() -> Option<Duration> {
-    let waited = read_to_string("/proc/thread-self/schedstat").ok()?.split(' ').nth(1)?.parse().ok()?;
+    let waited = waited_nanos(&read_to_string("/proc/thread-self/schedstat").ok()?)?;
     let ran: Duration = clock_gettime(ClockId::ThreadCPUTime).try_into().ok()?;
     Some(ran + Duration::from_nanos(waited))
+}
+
+/// The wait for a core in a thread's `schedstat`. A kernel that keeps no such figures gives only zeroes.
+fn waited_nanos(figures: &str) -> Option<u64> {
+    Some(figures.trim_end()).filter(|&it| it != "0 0 0")?.split(' ').nth(1)?.parse().ok()
 }
 
 /// How often this process's main thread has left a core, unless it is runnable or the system does not tell.
@@ -69,5 +74,13 @@ mod tests {
         let found = (was_runnable, activity(busy.id()));
         busy.kill().and_then(|()| busy.wait()).unwrap();
         assert_eq!(found, (true, Activity::Halted));
+    }
+
+    #[test]
+    fn a_kernel_that_keeps_no_figures_does_not_say_that_a_thread_never_waits() {
+        assert_eq!(
+            ["856406 2247958 3\n", "5 0 1\n", "0 0 0\n"].map(waited_nanos),
+            [Some(2247958), Some(0), None]
+        );
     }
 }

@@ -21,6 +21,10 @@ const SHORTEST_SILENCE: Duration = Duration::from_millis(150);
 const LONG_SILENCE: Duration = Duration::from_millis(500);
 /// What a link brings counts as the time that it would take at this rate, so one that carries bulk in bursts is not mostly down.
 const SLOW_BYTES_A_SECOND: f64 = 128e3;
+/// Two pings are equally late if they differ by less than this.
+const PING_JITTER: Duration = Duration::from_millis(50);
+/// Once this many pings in a row have been as late as the one before, that lateness is no silence.
+const STEADY_PINGS: u32 = 3;
 
 /// By how much something's recent time down has exceeded its time up.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,12 +69,31 @@ pub struct LinkSilences {
     downtime: Downtime,
     /// The ticks since the link last brought anything.
     quiet_ticks: u32,
+    /// How late the last ping was, and how many in a row have been as late as the one before.
+    last_ping: (Duration, u32),
+    /// How late every frame seems to be, because one end's clock has slipped or the way has become longer.
+    usual_lateness: Duration,
 }
 
 impl LinkSilences {
     /// Counts one of the agent's ticks.
     pub fn tick(&mut self) {
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);
+    }
+
+    /// Takes in how late a frame is, and gives the time for which the link held it up. A link that brings its pings at their own pace
+    /// holds nothing up, however late they all seem.
+    pub fn note_frame(&mut self, late: Duration, is_ping: bool) -> Duration {
+        self.usual_lateness = self.usual_lateness.min(late);
+        if is_ping {
+            let (last, steady) = self.last_ping;
+            let steady = if late.abs_diff(last) < PING_JITTER { steady.saturating_add(1) } else { 0 };
+            self.last_ping = (late, steady);
+            if steady >= STEADY_PINGS {
+                self.usual_lateness = late;
+            }
+        }
+        late - self.usual_lateness
     }
 
     /// Notes that the link has brought these bytes, which were `late`. Gives the length of the silence that this ends, if it counts.
@@ -142,5 +165,24 @@ mod tests {
         assert_eq!(counted(5, 3, 100, 300), Duration::ZERO, "it mostly works");
         assert_eq!(counted(0, 20, 100, 0), Duration::ZERO, "nothing had been sent");
         assert_eq!(counted(0, 1, 100, 9000), Duration::ZERO, "it is slow, and never silent");
+    }
+
+    #[test]
+    fn pings_that_all_seem_late_are_no_silence_and_hide_none() {
+        for slip in [300, 1000, 60_000] {
+            let mut link = LinkSilences::default();
+            let mut ping_after = |ticks: u32, late: u64| {
+                (0..ticks).for_each(|_| link.tick());
+                let held_up = link.note_frame(millis(slip + late), true);
+                link.note_read(20, held_up).unwrap_or_default()
+            };
+            let counted: Duration = (0..100).map(|ping| ping_after(5, ping % 3 * 10)).sum();
+            assert!(counted <= millis(2000), "{slip}: {counted:?}");
+            for _ in 0..10 {
+                let burst =
+                    [(20, 1500), (0, 1000), (0, 500), (0, 0)].map(|(ticks, late)| ping_after(ticks, late));
+                assert_eq!(burst.iter().sum::<Duration>(), millis(1500));
+            }
+        }
     }
 }

@@ -408,15 +408,18 @@ impl<M: Payload> Mesh<M> {
             let mut from = link.peer.filter(|_| link.greeted);
             self.stalled.extend(from.filter(|_| was_stalled && link.ticks_since_read == 0));
             let now = lateness::stamp(self.origin, Instant::now());
-            let lateness = |packet: &Packet<M>| match *packet {
-                Packet::Message(sent, _) | Packet::Ping(sent) => link.lateness.measure(sent, now),
-                Packet::Hello(_) => Duration::ZERO,
-            };
-            let latest = packets.iter().map(lateness).max().filter(|&late| late >= SHORTEST_DELAY);
+            let (mut latest, mut held_up) = (Duration::ZERO, Duration::ZERO);
+            for packet in &packets {
+                let (&Packet::Message(sent, _) | &Packet::Ping(sent)) = packet else { continue };
+                let late = link.lateness.measure(sent, now);
+                latest = latest.max(late);
+                held_up = held_up.max(link.silences.note_frame(late, matches!(packet, Packet::Ping(_))));
+            }
+            let latest = Some(latest).filter(|&late| late >= SHORTEST_DELAY);
             self.delays.extend(from.zip(latest).map(|(peer, late)| LinkDelay::Arrival(peer, late)));
             if let bytes @ 1.. = self.traffic.received - received {
                 let was_mid_frame = std::mem::replace(&mut link.is_mid_frame, packets.is_empty());
-                let late = if was_mid_frame { Duration::MAX } else { latest.unwrap_or_default() };
+                let late = if was_mid_frame { Duration::MAX } else { held_up };
                 if let Some((peer, silence)) = from.zip(link.silences.note_read(bytes, late)) {
                     *self.silences.entry(peer).or_default() += silence;
                 }
