@@ -637,3 +637,35 @@ fn the_stalls_of_one_stage_of_a_call_count_against_the_next() {
         assert_eq!(world.outcomes.contains_key(&step), fails);
     }
 }
+
+#[test]
+fn a_reader_that_is_slow_to_start_again_does_not_do_so_for_ever() {
+    let mut world = World::new();
+    let budget = world.session.open_budget(world.now);
+    let stage = |world: &mut World, request| {
+        let call = world.call(request);
+        world.session.charge_to(world.now, budget, call);
+        call
+    };
+    for resets in 0.. {
+        assert!(resets <= 10, "it starts again for ever");
+        let pin = stage(&mut world, Request::Pin);
+        world.pass(1);
+        if let Some(outcome) = world.outcomes.get(&pin) {
+            assert!(resets > 3 && matches!(outcome, Err(Error::Unavailable(_))), "{resets}: {outcome:?}");
+            break;
+        }
+        world.answer(pin, Ok(Reply::Pinned(SnapshotId(7), vec![])));
+        let Ok(Reply::Pinned(snapshot, _)) = world.outcomes[&pin] else { panic!() };
+        let read = stage(&mut world, Request::Read(snapshot, "v".into(), Rows::Range(0..1)));
+        world.pass(60);
+        world.reset_link();
+        // An export deletes what it has written so far.
+        world.pass(5);
+        world.session.unpin(snapshot);
+        if world.outcomes[&read] != Err(Error::NotLeader(None)) {
+            assert!(resets > 3 && matches!(world.outcomes[&read], Err(Error::Unavailable(_))), "{resets}");
+            break;
+        }
+    }
+}

@@ -184,6 +184,13 @@ impl Calls {
         self.last
     }
 
+    /// Takes a pin for a further attempt at a read that began earlier.
+    pub(super) fn note_restart(&mut self, pin: CallId, began: Duration) {
+        if let Some(call) = self.pending.get_mut(&pin) {
+            (call.began, call.is_restart) = (call.began.min(began), true);
+        }
+    }
+
     pub(super) fn add_step(
         &mut self,
         now: Duration,

@@ -146,9 +146,14 @@ impl Session {
         self.stages.open(now)
     }
 
-    /// Makes a call that has just been made one of those stages.
+    /// Makes a call that has just been made one of those stages. A second pin among them starts a read again, however late it comes.
     pub fn charge_to(&mut self, now: Duration, budget: BudgetId, call: CallId) {
         self.stages.join(budget, call, now);
+        if matches!(self.calls.request(call), Some(Request::Pin))
+            && let Some(began) = self.stages.note_pin(budget, now)
+        {
+            self.calls.note_restart(call, began);
+        }
     }
 
     /// Notes that a stage which is no call here, such as an upload, has been stalled for this long until now.

@@ -47,6 +47,8 @@ pub(super) struct Stages {
     opened: u64,
     budgets: BTreeMap<BudgetId, Spent>,
     calls: BTreeMap<CallId, Stage>,
+    /// When each budget's first snapshot was asked for.
+    pinned_at: BTreeMap<BudgetId, Duration>,
 }
 
 impl Stages {
@@ -59,6 +61,7 @@ impl Stages {
     /// Its calls that are still unanswered go on with accounts of their own.
     pub fn close(&mut self, budget: BudgetId) {
         self.budgets.remove(&budget);
+        self.pinned_at.remove(&budget);
         self.calls.retain(|_, stage| stage.budget != budget);
     }
 
@@ -70,6 +73,15 @@ impl Stages {
         if let Some(spent) = self.budgets.get(&budget) {
             self.calls.insert(call, Stage { budget, began: now, earlier: spent.clone() });
         }
+    }
+
+    /// Notes that a stage asks for a snapshot. If an earlier one did, the read is starting again, and this gives when it first began.
+    pub fn note_pin(&mut self, budget: BudgetId, now: Duration) -> Option<Duration> {
+        let first = self.pinned_at.get(&budget).copied();
+        if self.budgets.contains_key(&budget) {
+            self.pinned_at.insert(budget, first.unwrap_or(now));
+        }
+        first
     }
 
     pub fn is_empty(&self) -> bool {
