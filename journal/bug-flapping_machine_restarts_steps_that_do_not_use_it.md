@@ -10,6 +10,8 @@ on that machine, was restarted each time, and then got `Unavailable`. Freezes of
 When it is back it enters the same epoch again, as a machine with no shard always did, and must confirm its copies before they are used. The epoch still ends during a reshard, or
 a first write to a variable that has a shard there. Shards fail over from it within the epoch too. A copy that comes back does end the epoch, so a flapping machine gets no new copy while a step that has been restarted twice is running.
 
+[A step that waited for its turn](bug-flapping_machine_fails_a_step_that_waits_its_turn.md) needed more.
+
 **Test.** `a_long_step_finishes_beside_a_flapping_machine_that_it_does_not_use` and the two tests after it, in the coordinator's `tests/stalls.rs`.
 
 **Cost.** If only a flapping machine could take a shard's second copy, the shard goes without one until such a step ends.

@@ -235,6 +235,30 @@ fn a_long_step_finishes_beside_a_flapping_machine_that_it_does_not_use() {
 }
 
 #[test]
+fn a_step_waits_behind_long_ones_beside_a_flapping_machine_that_none_of_them_uses() {
+    let (mut world, ..) = apart();
+    world.pass(seconds(20));
+    let mut running = Vec::new();
+    let (waiting, call) = loop {
+        let mut client = world.client(&format!("run-{}", running.len()));
+        let call = world.submit(&mut client, "long");
+        match world.take_launches().pop() {
+            Some(launch) => running.push(launch),
+            None => break (client, call),
+        }
+    };
+    for _ in 0..4 {
+        world.pass(seconds(14));
+        world.disconnect(1);
+        world.join(1);
+        assert_eq!((world.take_launches().len(), world.reply(&waiting, call)), (0, None));
+    }
+    world.launches = None;
+    running.iter().for_each(|launch| world.stage(launch));
+    assert!(world.wait(&waiting, call).is_ok());
+}
+
+#[test]
 fn a_long_step_finishes_beside_a_flapping_standby_that_it_does_not_use() {
     for (away_seconds, has_spare) in [(0, false), (2, false), (5, false), (2, true), (5, true)] {
         let mut world = World::new();

@@ -35,6 +35,8 @@ pub(super) struct Accounts {
     by_connection: BTreeMap<ConnectionId, Account>,
     /// When the workspace last met a fault. The start of the term counts as one.
     fault_at: Duration,
+    /// When a fault last ended its epoch. Only such a fault holds up a step that is waiting for its turn.
+    interrupted_at: Duration,
     queues_checked_at: Duration,
 }
 
@@ -75,6 +77,11 @@ impl Account {
 impl Accounts {
     pub fn note_fault(&mut self, now: Duration) {
         self.fault_at = now;
+    }
+
+    /// Notes a fault that has ended the epoch.
+    pub fn note_interruption(&mut self, now: Duration) {
+        (self.fault_at, self.interrupted_at) = (now, now);
     }
 
     pub fn note_commit(&mut self, caller: Caller, now: Duration) {
@@ -145,6 +152,13 @@ impl Accounts {
         }
     }
 
+    /// A fault that the running steps have outlasted adds nothing to a wait behind them.
+    fn note_wait_for_turn(&mut self, caller: Caller, now: Duration) {
+        if now - self.interrupted_at < STEADY || now - self.fault_at >= STEADY {
+            self.note_wait_for_recovery(caller, now);
+        }
+    }
+
     pub fn store_stalls_of(&mut self, connection: ConnectionId) -> &mut Stalls {
         &mut self.by_connection.entry(connection).or_default().store_stalls
     }
@@ -199,7 +213,7 @@ impl Workspace {
             self.accounts.note_silence_of_step(stall, cx.now);
         }
         if !self.shards.is_filling(cx, None) {
-            self.steps.held_back().for_each(|caller| self.accounts.note_wait_for_recovery(caller, cx.now));
+            self.steps.held_back().for_each(|caller| self.accounts.note_wait_for_turn(caller, cx.now));
         }
         let mut stalled = self.snapshots.stalled_chores(cx, &self.shards);
         stalled.extend(self.shards.stalled_moves(cx));

@@ -69,7 +69,7 @@ impl Workspace {
         if !self.steps.is_epoch_broken() {
             return;
         }
-        self.accounts.note_fault(cx.now);
+        self.accounts.note_interruption(cx.now);
         if let Some(error) = self.steps.charge_crash(cx) {
             self.monitor.note_failure(&error);
         }
