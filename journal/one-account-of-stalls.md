@@ -37,3 +37,10 @@ About 3,800 seeds of it were run as the account was finished, and seven failed. 
 - In 9002199 there is no fault, but [drops keep restarting a long step](bug-drops_of_its_own_variable_wear_a_long_step_out.md), which commits after 47 s. That has since been fixed.
 - In 21037 the simulated loop was wrong. A step was blamed for its task's crashes, its caller was told so, and four later steps committed. The loop had started over after a failed save, and 18 s after that
   error it submitted the step again, as a new call. So the cluster kept the order of submission. The loop now leaves out such a step, as it does one that it has cancelled, and the judge is unchanged.
+
+Later seeds showed four mistakes in the simulator's other judges. The judge of time is as it was in 0.2.
+
+- In 880001952 a step's own plan ran on the faulty machine. The judge of causes missed that, because a peer had relayed the launch.
+- In 880000391 a workspace's first compile failed because the only parameter machine kept crashing. The judge took it to need only machines that already held a shard.
+- In 880001927 a read that had started again ran out. The judge looked for a fault only during its last pin.
+- In 880001406 a client read `scratch.replaced-1`, which a rollback had kept. No judge models the scratch variable, so clients now skip it under that name too.

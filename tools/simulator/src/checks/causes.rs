@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use stepwise_protocol::client::Loss;
+use stepwise_graph::TaskKind;
+use stepwise_protocol::client::{Error, Loss};
 
 use crate::faults::{Fault, Harm, Injury, Strike};
 use crate::history::{Ask, Call};
@@ -18,6 +19,8 @@ const AFTERMATH: Duration = Duration::from_secs(5);
 const RECOVERY: Duration = Duration::from_secs(15);
 /// The grace counts from a machine's last word, which may have come this long before its fault.
 const LAST_WORD: Duration = Duration::from_secs(1);
+/// A pin that comes this soon after an interrupted read is that read's next attempt.
+const AT_ONCE: Duration = Duration::from_secs(2);
 
 pub struct Causes<'a> {
     pub faults: Vec<Fault>,
@@ -71,13 +74,18 @@ impl<'a> Causes<'a> {
         let is_ahead =
             |it: &&Call| it.session == call.session && it.began <= call.began && !it.precedes(call);
         let queue: Vec<_> = history.iter().filter(is_ahead).collect();
-        let holdings = reliance.holdings(&call.workspace, time).into_iter();
-        let holders = holdings.filter(|it| queue.iter().any(|call| uses(call, &it.variable)));
+        let holdings = reliance.holdings(&call.workspace, time);
+        // A workspace's first variables need a parameter task before any holds them.
+        let needs_a_home = holdings.is_empty() && matches!(call.ask, Ask::Compile(_));
+        let holders = holdings.into_iter().filter(|it| queue.iter().any(|call| uses(call, &it.variable)));
         let names: BTreeSet<_> = holders.map(|it| it.machine.as_str()).collect();
         let mut nodes = reliance.workers(&call.workspace, &(time.start.saturating_sub(AFTERMATH)..time.end));
         nodes.extend(self.world.nodes(|role| match role {
             Role::Master => true,
-            Role::Machine(spec) => names.contains(spec.name.as_str()),
+            Role::Machine(spec) => {
+                names.contains(spec.name.as_str())
+                    || needs_a_home && spec.tasks.iter().any(|task| task.kind == TaskKind::Parameter)
+            }
             Role::Client(script) => script.run == call.run,
         }));
         nodes
@@ -149,6 +157,15 @@ fn spell_at<'a>(
 fn first_of_series<'a>(history: &'a [Call], call: &'a Call) -> &'a Call {
     match call.ask {
         Ask::Read { pin, .. } => &history[pin],
+        // A read that is told to start again, and does so at once, keeps its account.
+        Ask::Pin => {
+            let is_interrupted = |it: &&Call| {
+                matches!((&it.ask, it.error()), (Ask::Read { .. }, Some(Error::NotLeader(_))))
+                    && it.session == call.session
+                    && it.ended.is_some_and(|at| (at..at + AT_ONCE).contains(&call.began))
+            };
+            history.iter().find(is_interrupted).map_or(call, |read| first_of_series(history, read))
+        }
         Ask::UploadPiece(id, _) | Ask::EndUpload(id) => {
             history.iter().find(|it| matches!(it.ask, Ask::Upload(other) if other == id)).unwrap_or(call)
         }
@@ -158,8 +175,6 @@ fn first_of_series<'a>(history: &'a [Call], call: &'a Call) -> &'a Call {
 
 #[cfg(test)]
 mod tests {
-    use stepwise_protocol::client::Error;
-
     use super::*;
     use crate::faults::Nemesis;
     use crate::random::Random;

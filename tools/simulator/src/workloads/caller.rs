@@ -276,7 +276,10 @@ impl Caller {
     pub async fn read(&self, pin: CallIndex, whole: bool) -> Result<(), Error> {
         let Reply::Pinned(snapshot, variables) = self.wait(pin).await? else { unreachable!("it was a pin") };
         let (mut random, mut outcome) = (self.random(), Ok(()));
-        for VariableInfo { name, shape, .. } in variables.into_iter().filter(|info| info.name != SCRATCH) {
+        // A rollback may keep a later scratch variable under a longer name.
+        for VariableInfo { name, shape, .. } in
+            variables.into_iter().filter(|it| !it.name.starts_with(SCRATCH))
+        {
             let count = shape.first().copied().unwrap_or(1);
             let rows = match whole || random.chance(0.7) {
                 true => (0..count as i64).collect(),

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use stepwise_protocol::control::Command;
+use stepwise_worker::PeerMessage;
 
 use super::env::{Event, ProcessId};
 use super::signal::{Message, Signal};
@@ -136,6 +137,9 @@ impl Env {
         self.hash(&(from.0, &message));
         if let Message::Command(command) = &message {
             self.reliance.note_command(self.now(), self.log.ledger(), self.network.peer(from), command);
+        } else if let Message::Peer(PeerMessage::Launch(launch)) = &message {
+            let (machine, workspace) = (self.network.peer(from), launch.key.workspace);
+            self.reliance.note_order(self.now(), self.log.ledger(), machine, workspace);
         }
         let end = &mut self.network.ends[from.other().0];
         if end.severed {

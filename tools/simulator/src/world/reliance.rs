@@ -7,7 +7,7 @@ use std::time::Duration;
 use stepwise_ledger::Ledger;
 use stepwise_protocol::client::Loss;
 use stepwise_protocol::control::Command;
-use stepwise_protocol::{Generation, StepNumber};
+use stepwise_protocol::{Generation, StepNumber, WorkspaceId};
 
 use super::Node;
 
@@ -67,6 +67,11 @@ impl Reliance {
             Command::Witness(workspace, _) => *workspace,
             _ => return,
         };
+        self.note_order(now, ledger, machine, workspace);
+    }
+
+    /// Notes that a machine is sent some of a workspace's work, by the leader or by a peer.
+    pub fn note_order(&mut self, now: Duration, ledger: &Ledger, machine: Node, workspace: WorkspaceId) {
         if let Some(state) = ledger.workspaces.get(&workspace) {
             self.orders.entry(state.metadata.name.clone()).or_default().push((now, machine));
         }
