@@ -131,6 +131,11 @@ impl Health {
         self.stutters.get(machine)
     }
 
+    /// Whether a machine has shown a sign of that just now. It may have only begun to stutter, and one that has recovered shows none.
+    pub fn is_stuttering(&self, machine: MachineId, now: Duration) -> bool {
+        self.stutters.has_fresh_sign(machine, now)
+    }
+
     /// Grows whenever a machine becomes a straggler.
     pub fn verdicts(&self) -> u64 {
         self.stragglers.verdicts()
@@ -170,8 +175,10 @@ impl Health {
     }
 
     fn sign_of_stutter(&self, &Finding { machine, symptom, lag }: &Finding) -> Option<(MachineId, Stutter)> {
+        // If steps were slower for its hand-over, it is late because they fill its link.
         let has_slowed_down = || {
             self.trials.has_slowed_steps(Subject::Machine(machine))
+                && !self.trials.has_rejected_remedy(Subject::Machine(machine))
                 && self.pings.has_been_within(machine, lag / 2)
         };
         match symptom {

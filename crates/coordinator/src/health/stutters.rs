@@ -45,6 +45,11 @@ impl Stutters {
         self.0.get(&machine).filter(|spell| spell.has_lasted()).map(|spell| spell.stutter)
     }
 
+    /// Whether a machine has shown a sign just now, for however short a time.
+    pub fn has_fresh_sign(&self, machine: MachineId, now: Duration) -> bool {
+        self.0.get(&machine).is_some_and(|spell| now - spell.last_seen < LONGEST_PAUSE)
+    }
+
     /// Takes in the signs that there are now.
     pub fn review(
         &mut self,

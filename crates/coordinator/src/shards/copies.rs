@@ -198,7 +198,7 @@ impl Shards {
         let sound = holders.iter().filter(|&&task| self.is_sound(cx, shard, task));
         let best = sound
             .map(|task| task.machine)
-            .min_by_key(|&machine| (cx.is_stranded(machine), cx.health.stutter(machine)))?;
+            .min_by_key(|&machine| (cx.is_stranded(machine), cx.health.is_stuttering(machine, cx.now)))?;
         let is_cut_off = |machine| {
             (cx.is_stranded(machine) && !cx.is_stranded(best))
                 || (cx.members.is_cut(machine, best) && !has_relay(cx, machine, best))
@@ -230,7 +230,8 @@ impl Shards {
         };
         let suspect = Suspect::Task(task);
         is_dispensable
-            && cx.health.stutter(best).is_none()
+            && cx.health.is_stuttering(task.machine, cx.now)
+            && !cx.health.is_stuttering(best, cx.now)
             && ((needs.is_in_use)(suspect)
                 || !self.states.is_held(shard, task) && (needs.are_steps_waiting_on)(suspect))
     }

@@ -317,3 +317,47 @@ fn a_standby_that_is_far_away_or_in_another_zone_is_left_behind_only_if_its_task
         assert!(!job.machines_with_copies().contains(&PARAMETER));
     }
 }
+
+#[test]
+fn a_home_that_is_late_only_because_the_steps_fill_its_link_keeps_its_copies() {
+    let mut job = Job::new(2, 2);
+    job.run_calmly(64, 150);
+    for _ in 0..600 {
+        if job.is_home(PARAMETER) {
+            job.step_with_stalls(800, &[PARAMETER], 400);
+        } else {
+            job.step(1200, &[]);
+        }
+        let has_copies = job.places().iter().all(|holders| holders.contains(&PARAMETER));
+        assert!(has_copies, "{:?}", job.places());
+    }
+}
+
+#[test]
+fn a_machine_that_has_stopped_stuttering_keeps_its_copies() {
+    let mut job = Job::new(2, 2);
+    job.world.disconnect(COMPUTE);
+    job.run_calmly(8, 150);
+    job.world.agents[1].task_lag = millis(400);
+    job.run_calmly(10, 150);
+    job.world.pass(seconds(6));
+    job.world.agents[1].task_lag = millis(0);
+    job.world.pass(seconds(3));
+    assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-1"]);
+    job.run_calmly(8, 150);
+    assert!(job.places().iter().all(|holders| holders.len() == 2), "{:?}", job.places());
+}
+
+#[test]
+fn a_copy_is_not_left_behind_for_one_whose_machine_has_begun_to_stutter_too() {
+    let mut job = Job::new(4, 2);
+    job.world.holds_copies = true;
+    job.run_calmly(8, 150);
+    for machine in job.places().remove(0) {
+        job.world.agents[machine].task_lag = millis(400);
+        job.run_calmly(10, 150);
+    }
+    job.run_calmly(80, 150);
+    assert_eq!(avoided(&mut job.world, &mut job.client).len(), 2);
+    assert_eq!(job.places()[0].len(), 2);
+}
