@@ -33,15 +33,15 @@ impl Context {
     /// Whether a task can take a copy, and there is no reason to prefer another.
     pub fn is_good_host(&self, task: TaskId) -> bool {
         self.can_host(task)
+            && self.health.stutter(task.machine).is_none()
             && self.health.straggler(task.machine).is_none_or(|it| it.symptom != Symptom::Flapping)
     }
 
     pub fn can_host(&self, task: TaskId) -> bool {
         let is_cut = self.members.cut_from(task.machine).next().is_some();
-        self.outage(task).is_none()
-            && !self.is_draining(task.machine)
-            && !is_cut
-            && self.health.stutter(task.machine).is_none()
+        let hardly_runs =
+            self.health.stutter(task.machine).is_some() && self.health.is_stuttering(task.machine, self.now);
+        self.outage(task).is_none() && !self.is_draining(task.machine) && !is_cut && !hardly_runs
     }
 }
 

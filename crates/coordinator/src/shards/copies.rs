@@ -352,6 +352,8 @@ impl Shards {
             let mut hosts = cx.leaving_room(cx.hosts(), self.id, 0);
             // A copy on a flapping machine restarts the running steps as it comes, and again as it goes.
             hosts.tasks.retain(|task| !needs.has_harried_step || cx.is_good_host(task.id));
+            // A machine may have stopped stuttering only because steps no longer use it.
+            hosts.tasks.retain(|task| cx.health.stutter(task.id.machine).is_none());
             let tasks = place_copies(&missing_copies, &hosts);
             for ((shard, missing_copy), task) in short.into_iter().zip(&missing_copies).zip(tasks) {
                 let Some(task) = task else { continue };

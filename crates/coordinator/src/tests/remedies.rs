@@ -8,6 +8,7 @@ use stepwise_protocol::control::{Health, Report, SlowLink};
 use stepwise_protocol::coverage::{Probe, take_hits};
 
 use super::health::{avoided, holders, millis, training_in};
+use super::stalls::gather;
 use super::world::{Agent, COMPUTE, Client, PARAMETER, World, seconds};
 
 /// Steps that take as long as the test says, on a cluster with two or more parameter machines.
@@ -360,4 +361,16 @@ fn a_copy_is_not_left_behind_for_one_whose_machine_has_begun_to_stutter_too() {
     job.run_calmly(80, 150);
     assert_eq!(avoided(&mut job.world, &mut job.client).len(), 2);
     assert_eq!(job.places()[0].len(), 2);
+}
+
+#[test]
+fn a_shard_can_be_moved_to_a_machine_that_has_stopped_stuttering() {
+    let mut job = Job::new(2, 1);
+    job.run_calmly(8, 150);
+    job.world.agents[1].task_lag = millis(400);
+    job.run_calmly(50, 150);
+    job.world.agents[1].task_lag = millis(0);
+    job.world.pass(seconds(3));
+    assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-1"]);
+    gather(&mut job.world, &mut job.client, "v", 1);
 }

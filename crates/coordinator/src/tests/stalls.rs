@@ -50,7 +50,7 @@ fn answer_under(world: &mut World, client: &Client, call: CallId, trouble: impl 
 }
 
 /// Puts both shards of a variable on one machine.
-fn gather(world: &mut World, client: &mut Client, name: &str, machine: usize) {
+pub(super) fn gather(world: &mut World, client: &mut Client, name: &str, machine: usize) {
     let (shards, to) = (vec![(name.into(), 0), (name.into(), 1)], Some(format!("task-{machine}")));
     assert_eq!(world.call(client, Request::Move(Move { shards, to })), Ok(Reply::Done));
 }
