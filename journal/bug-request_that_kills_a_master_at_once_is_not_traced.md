@@ -1,11 +1,14 @@
 # A request that kills a master at once is not traced to its user
 
 **How it showed.** By reading. [A leader names whom it is working for](bug-one_request_can_stop_each_leader_in_turn.md) once a turn has taken a second, or has panicked. A process that
-dies sooner, as of a stack overflow or one vast allocation, names nobody. Nor does one that dies in the planner or in decoding. No request is known that does either.
+dies sooner, as of a stack overflow or one vast allocation, named nobody. Nor did one that died in the planner or in decoding. No request is known that does either.
 
 **Cause.** To the other masters, such a death is the same as a kill.
 
-**Still open.** A leader could name each user before it handles their request, but a kill would then blame whoever was being served, and a run of elections would bar honest users.
-A handler for the signal of an abort could name the payer, though not when the kernel kills the process for its memory. That has not been tried.
+**Fix.** A stack overflow and a refused allocation both end in an abort. On the coordinator's thread or a planner's, a handler for its signal waits while Raft's thread names that thread's payer, and the keepalives
+carry the name to the others. That puts off such a death by about 0.4 s.
 
-**Test.** `a_turn_that_kills_the_process_within_a_second_has_been_blamed`, in `crates/master/src/strikes.rs`, is expected to fail.
+**Still open.** The kernel's kill for memory runs no handler, so it blames nobody unless it comes in a turn that has already taken a second. Decoding has no payer. A leader could name each user before it handles their
+request, and wait for the others to hear. That would cost a round trip for each request, and any kill would blame whoever was being served.
+
+**Test.** `a_leader_that_aborts_names_whom_it_was_working_for`, in `crates/master/src/tests.rs`. `a_turn_for_which_the_kernel_kills_the_process_within_a_second_has_been_blamed`, in `crates/master/src/strikes.rs`, is expected to fail.

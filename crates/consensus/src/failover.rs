@@ -5,6 +5,7 @@
 //! connection is refused, the follower stops honouring the leader's lease and stands for election. It uses a pre-vote, so nothing
 //! changes unless most members have found the same. No read relies on the lease, so this is safe.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -19,7 +20,7 @@ use tokio::time::sleep;
 
 use crate::Machine;
 use crate::incarnation::Incarnation;
-use crate::raft::{IncarnationId, Metrics};
+use crate::raft::{IncarnationId, Metrics, random_id};
 use crate::rpc::{Reply, Request};
 
 /// How often a follower checks that the leader's keepalives are still arriving.
@@ -45,10 +46,21 @@ enum Contact {
     Refused,
 }
 
+/// What goes to and fro with the keepalives.
+#[derive(Default)]
+pub(crate) struct Notes {
+    /// See [`Node::note`](crate::Node::note).
+    pub note: watch::Sender<Vec<u8>>,
+    /// See [`Node::set_report`](crate::Node::set_report).
+    pub report: watch::Sender<Option<u64>>,
+    /// The last on each connection.
+    pub followers_reports: watch::Sender<BTreeMap<u64, u64>>,
+}
+
 pub(crate) async fn watch_leader<M: Machine>(
     incarnation: &Incarnation<M>,
     security: &Security,
-    note: &watch::Sender<Vec<u8>>,
+    notes: &Notes,
 ) -> Infallible {
     loop {
         sleep(CHECK).await;
@@ -59,7 +71,7 @@ pub(crate) async fn watch_leader<M: Machine>(
         let Some(member_slot) = metrics.membership_config.get_node(&leader) else { continue };
         let (tell, contact) = watch::channel(Contact::Awaited);
         tokio::select! {
-            never = hear_keepalives(leader, &member_slot.address, security, &tell, note) => match never {},
+            never = hear_keepalives(leader, &member_slot.address, security, &tell, notes) => match never {},
             () = follow(incarnation, leader, &member_slot.address, contact) => {}
         }
     }
@@ -74,8 +86,9 @@ pub(crate) fn silence(metrics: &Metrics) -> Option<Duration> {
 pub(crate) async fn send_keepalives(
     mut sender: Sender<Result<Reply, String>>,
     mut receiver: Receiver<Request>,
-    note: watch::Receiver<Vec<u8>>,
+    notes: &Notes,
 ) {
+    let (note, connection) = (notes.note.subscribe(), random_id());
     let (_is_wanted, unwanted) = mpsc::channel::<()>();
     let send = move || {
         let keepalive = || Ok(Reply::Alive(note.borrow().clone()));
@@ -85,7 +98,16 @@ pub(crate) async fn send_keepalives(
         {}
     };
     if std::thread::Builder::new().name("keepalives".into()).spawn(send).is_ok() {
-        let _ = receiver.recv().await;
+        let stand = |report: Option<u64>| {
+            notes.followers_reports.send_modify(|reports| {
+                reports.remove(&connection);
+                reports.extend(report.map(|report| (connection, report)));
+            })
+        };
+        while let Ok(Request::Report(report)) = receiver.recv().await {
+            stand(report);
+        }
+        stand(None);
     }
 }
 
@@ -94,16 +116,21 @@ async fn hear_keepalives(
     address: &str,
     security: &Security,
     tell: &watch::Sender<Contact>,
-    note: &watch::Sender<Vec<u8>>,
+    notes: &Notes,
 ) -> Infallible {
     loop {
         let hear = async {
             let connection = connect(address, Service::Raft, security).await?;
             let (mut sender, mut receiver) = connection.split::<Request, Result<Reply, String>>();
             sender.send(&Request::Keepalives(leader)).await?;
+            let mut reported = None;
             while let Ok(Reply::Alive(heard)) = receiver.recv().await? {
-                note.send_replace(heard);
+                notes.note.send_replace(heard);
                 tell.send_replace(Contact::Alive);
+                let report = *notes.report.borrow();
+                if std::mem::replace(&mut reported, report) != report {
+                    sender.send(&Request::Report(report)).await?;
+                }
             }
             Ok::<_, stepwise_transport::Error>(())
         };

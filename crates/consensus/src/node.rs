@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -43,8 +44,7 @@ pub struct Node<M: Machine> {
     peers: watch::Sender<Vec<String>>,
     /// The leader that it last found while it waited.
     pub(crate) found_leader: watch::Sender<Option<String>>,
-    /// See [`Self::note`].
-    pub(crate) note: watch::Sender<Vec<u8>>,
+    pub(crate) notes: failover::Notes,
 }
 
 #[derive(Clone)]
@@ -81,7 +81,7 @@ impl<M: Machine> Node<M> {
             changing: Mutex::new(()),
             peers,
             found_leader,
-            note: watch::Sender::default(),
+            notes: failover::Notes::default(),
         }))
     }
 
@@ -141,12 +141,22 @@ impl<M: Machine> Node<M> {
 
     /// Leaves a few bytes for the next leader. They go with each keepalive, and so need neither the log nor this thread.
     pub fn set_note(&self, note: Vec<u8>) {
-        self.note.send_replace(note);
+        self.notes.note.send_replace(note);
     }
 
     /// The last note that this member has set, or has heard from a leader.
     pub fn note(&self) -> Vec<u8> {
-        self.note.borrow().clone()
+        self.notes.note.borrow().clone()
+    }
+
+    /// Has a number shown to whichever member leads, until it is replaced or this process ends.
+    pub fn set_report(&self, report: Option<u64>) {
+        self.notes.report.send_replace(report);
+    }
+
+    /// What the members that follow this one are reporting.
+    pub fn reports(&self) -> BTreeSet<u64> {
+        self.notes.followers_reports.borrow().values().copied().collect()
     }
 
     /// Has another member take the lead, if this one has it and any other can.

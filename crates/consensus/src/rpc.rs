@@ -38,8 +38,10 @@ pub(crate) enum Request {
     RemoveMemberSlot(String),
     /// The operator's word: go on with the masters that are there. Answered by [`Reply::Resumed`].
     Resume,
-    /// Asks this incarnation to reply again and again, for as long as its process runs. No other request may follow.
+    /// Asks this incarnation to reply again and again, for as long as its process runs. Only reports may follow.
     Keepalives(IncarnationId),
+    /// Has no answer, and stands until the next or until the keepalives end.
+    Report(Option<u64>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -173,7 +175,7 @@ impl Request {
     /// TCP's backoff would wake the old.
     fn patience(&self) -> Duration {
         Duration::from_secs(match self {
-            Self::PeerStatus | Self::Keepalives(_) => 1,
+            Self::PeerStatus | Self::Keepalives(_) | Self::Report(_) => 1,
             Self::Raft(_, _, RaftCall::Install(..)) | Self::Found(..) | Self::Resume => 120,
             Self::Chunk(..) | Self::AddMemberSlot(_) | Self::RemoveMemberSlot(_) | Self::Retire(_) => 20,
             Self::Raft(..) | Self::Join(..) => 3,

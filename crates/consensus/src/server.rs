@@ -14,7 +14,7 @@ pub(crate) async fn serve<M: Machine>(node: &Node<M>, connection: Connection) {
     while let Ok(request) = receiver.recv().await {
         if matches!(request, Request::Keepalives(id) if node.incarnation().is_ok_and(|incarnation| incarnation.id == id))
         {
-            return failover::send_keepalives(sender, receiver, node.note.subscribe()).await;
+            return failover::send_keepalives(sender, receiver, &node.notes).await;
         }
         let reply = answer(node, request, &mut chunks).await.map_err(|error| error.to_string());
         if sender.send(&reply).await.is_err() {
@@ -33,6 +33,7 @@ async fn answer<M: Machine>(node: &Node<M>, request: Request, chunks: &mut Vec<u
             return answer_raft(&incarnation.raft, call, std::mem::take(chunks).into()).await;
         }
         Request::Keepalives(_) => return Err(Error::refused("that incarnation has ended")),
+        Request::Report(_) => return Err(Error::refused("a report follows a request for keepalives")),
         Request::PeerStatus => return Ok(Reply::PeerStatus(node.peer_status())),
         Request::Join(id, address) => {
             return member_slots::admit(&*node.incarnation()?, id, address).await.map(Reply::Admitted);

@@ -73,6 +73,8 @@ pub(super) struct Context {
     pub pinning: BTreeSet<WorkspaceId>,
     /// The tasks of each installed plan that reads a dataset. They may keep its windows between steps.
     pub data_readers: BTreeMap<PlanId, Vec<TaskId>>,
+    /// The occasions of the strikes whose masters are still stuck.
+    pub still_stuck: BTreeSet<u64>,
     /// The change counts that are not yet durable, each with its record's position.
     raised: VecDeque<(u64, WorkspaceId, ChangeCount)>,
     last_id: u64,
@@ -108,6 +110,7 @@ impl Context {
             demand: Demand::default(),
             incoming: BTreeMap::new(),
             plans_installed: 0,
+            still_stuck: BTreeSet::new(),
             isolated: BTreeMap::new(),
             lone_turns: BTreeMap::new(),
             pinning: BTreeSet::new(),

@@ -1,5 +1,7 @@
 //! What goes into a [`Coordinator`](crate::Coordinator), and what comes out.
 
+use std::collections::BTreeSet;
+
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::{Applied, Record};
 use stepwise_protocol::client::{CallId, Error, Reply, Request, Subject};
@@ -49,6 +51,8 @@ pub enum Input {
     Masters(Vec<String>),
     /// The last leader stopped while it was working for this user or workspace. The number names that occasion. This comes before any client.
     Strike(Subject, u64),
+    /// The occasions of the strikes whose masters are still stuck.
+    StillStuck(BTreeSet<u64>),
     /// Time passed. Due every [`TICK`](crate::TICK).
     Tick,
 }

@@ -16,8 +16,8 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::strikes::{TurnCosts, Verdict};
-use crate::{Replicated, STACK_BYTES, runtime};
+use crate::strikes::{self, Accusation, TurnCosts};
+use crate::{Replicated, STACK_BYTES, aborts, runtime};
 
 /// How often Raft's thread looks for a sign of life from the coordinator's.
 const CHECK: Duration = Duration::from_millis(100);
@@ -54,8 +54,10 @@ impl CoordinatorThread {
             }
         };
         let thread = std::thread::Builder::new().name("coordinator".into()).stack_size(STACK_BYTES);
-        let thread = thread.spawn(move || runtime.block_on(idle))?;
-        Ok(Self { runtime: handle, has_moved, payer: Payer::default(), thread })
+        let payer = Payer::default();
+        let charged = payer.clone();
+        let thread = thread.spawn(move || aborts::charging(charged, || runtime.block_on(idle)))?;
+        Ok(Self { runtime: handle, has_moved, payer, thread })
     }
 
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
@@ -69,7 +71,7 @@ impl CoordinatorThread {
 
     /// Has the next leader told whom the coordinator was working for when it panicked.
     pub fn blame_payer(&self, node: &Node<Replicated>) {
-        self.payer.get().into_iter().for_each(|payer| Verdict::Name(payer).publish(node));
+        self.payer.get().inspect(|payer| strikes::name(node, payer));
     }
 
     /// The processor time that the thread has taken.
@@ -88,12 +90,13 @@ impl CoordinatorThread {
 
     /// Passes the lead on whenever this master has it while the thread is stuck. The master goes on voting.
     pub async fn watch(&self, node: &Node<Replicated>) -> Infallible {
-        let (mut watch, mut costs) = (Watch::new(), TurnCosts::default());
+        let (mut watch, mut costs, mut accusation) =
+            (Watch::new(), TurnCosts::default(), Accusation::default());
         loop {
             sleep(CHECK).await;
             let has_moved = self.has_moved.swap(false, Relaxed);
-            if let Some(verdict) = costs.check(has_moved, self.payer.get(), self.cpu_time()) {
-                verdict.publish(node);
+            if !aborts::name_payer(node) {
+                accusation.update(node, has_moved, costs.check(has_moved, self.payer.get(), self.cpu_time()));
             }
             if watch.is_stuck(has_moved) {
                 node.give_up_the_lead().await;

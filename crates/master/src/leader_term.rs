@@ -26,8 +26,7 @@ use crate::link::{
 };
 use crate::planners::Planners;
 use crate::shares::{Share, Shares};
-use crate::strikes::{self, Verdict};
-use crate::{Master, Replicated, store};
+use crate::{Master, Replicated, store, strikes};
 
 /// Links wait once this many inputs do.
 const INPUTS: usize = 256;
@@ -115,7 +114,7 @@ impl LeaderTerm {
                 }
                 event = self.leadership.next() => self.follow(event)?,
                 Some(connection) = arrivals.recv() => self.admit(connection),
-                _ = ticks.tick() => self.tick(),
+                _ = ticks.tick() => self.tick(master),
                 Some(Err(_)) = self.tasks.join_next() => Break("a job panicked, and its answer will never come")?,
             }
         }
@@ -131,13 +130,14 @@ impl LeaderTerm {
             let is_recorded = matches!(event, Event::Applied(_));
             self.follow(event)?;
             if is_recorded {
-                Verdict::Withdraw.publish(&master.node);
+                strikes::withdraw(&master.node);
                 return Continue(());
             }
         }
     }
 
-    fn tick(&mut self) {
+    fn tick(&mut self, master: &Master) {
+        self.handle(Input::StillStuck(master.node.reports()));
         self.handle(Input::Tick);
         self.shares.review(&self.coordinator);
         self.planners.start_due();

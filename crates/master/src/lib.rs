@@ -10,6 +10,7 @@
 //!                                    └ leading ─▶ link ⇄ term ⇄ Coordinator
 //! ```
 
+mod aborts;
 mod acceptor;
 mod audit;
 mod config;

@@ -6,10 +6,12 @@
 use std::cmp::Reverse;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use stepwise_coordinator::{PlanClaim, PlanJob, Planned};
+use stepwise_coordinator::{Payer, PlanClaim, PlanJob, Planned};
 use stepwise_protocol::client::Priority;
 use stepwise_tensor::cancel::CancelToken;
 use tokio::sync::oneshot;
+
+use crate::aborts;
 
 /// What one user's running jobs may take together, unless there is only one.
 const BYTES_A_USER: u64 = 1 << 30;
@@ -71,7 +73,9 @@ impl Planners {
                     }
                 }
                 let began = std::time::Instant::now();
-                let planned = token.run(|| job.run());
+                let payer = Payer::default();
+                payer.set(Some(job.payer()));
+                let planned = aborts::charging(payer, || token.run(|| job.run()));
                 tracing::debug!(took = ?began.elapsed(), ?claim, cancelled = planned.is_none(), "planned");
                 this.queue().running.retain(|(other, ..)| *other != number);
                 planned.into_iter().zip([sender]).for_each(|(planned, sender)| drop(sender.send(planned)));

@@ -1,7 +1,7 @@
-//! Tells the next leader whom this one was working for when it stopped.
+//! Tells the next leader whom this one was working for when it stopped, and whether it is still stuck.
 //!
 //! A turn may end in the death of the process, so its payer is named while it is still going on, in the note that goes with Raft's keepalives.
-//! The note is withdrawn if the turn ends. Only processor time counts, so a leader that is paused, starved or killed blames nobody.
+//! The note is withdrawn once the thread works for anyone else. Only processor time counts, so a leader that is paused, starved or killed blames nobody.
 
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
@@ -17,13 +17,6 @@ const SUSPICIOUS: Duration = Duration::from_secs(1);
 /// On a busy machine the lead could pass on before that. So after this many checks, which is half that time, a tenth as much will do.
 const CHECKS_OF_A_LONG_TURN: u32 = 50;
 
-/// What to do with the note.
-#[derive(Debug, PartialEq)]
-pub(crate) enum Verdict {
-    Name(Subject),
-    Withdraw,
-}
-
 /// Adds up the processor time that each payer has had of the coordinator's present turn.
 #[derive(Default)]
 pub(crate) struct TurnCosts {
@@ -31,38 +24,65 @@ pub(crate) struct TurnCosts {
     /// The thread's processor time at the last check.
     spent: Duration,
     checks: u32,
-    has_named: bool,
+}
+
+/// What this master is saying of a turn that has not ended.
+#[derive(Default)]
+pub(crate) struct Accusation {
+    subject: Option<Subject>,
+    /// A turn has one, whoever is named.
+    occasion: Option<u64>,
 }
 
 impl TurnCosts {
-    /// Makes one check. The time since the last is charged to the `payer`, unless a turn has ended in it.
-    pub fn check(&mut self, has_moved: bool, payer: Option<Subject>, spent: Duration) -> Option<Verdict> {
+    /// Makes one check, and gives the `payer` if it is to be named. It is charged the time since the last check, unless a turn has ended in that.
+    pub fn check(&mut self, has_moved: bool, payer: Option<Subject>, spent: Duration) -> Option<Subject> {
         let cost = spent.saturating_sub(std::mem::replace(&mut self.spent, spent));
         if has_moved {
             self.costs.clear();
             self.checks = 0;
-            return std::mem::take(&mut self.has_named).then_some(Verdict::Withdraw);
+            return None;
         }
         self.checks = self.checks.saturating_add(1);
-        let payer = payer.filter(|_| !self.has_named)?;
+        let payer = payer?;
         let before = self.costs.extract_if(.., |(other, _)| *other == payer).next();
         let cost = cost + before.map_or(Duration::ZERO, |(_, cost)| cost);
         self.costs.push((payer.clone(), cost));
-        self.has_named =
-            cost >= if self.checks < CHECKS_OF_A_LONG_TURN { SUSPICIOUS } else { SUSPICIOUS / 10 };
-        self.has_named.then_some(Verdict::Name(payer))
+        let most = if self.checks < CHECKS_OF_A_LONG_TURN { SUSPICIOUS } else { SUSPICIOUS / 10 };
+        (cost >= most).then_some(payer)
     }
 }
 
-impl Verdict {
-    pub fn publish(self, node: &Node<Replicated>) {
-        node.set_note(match self {
-            Self::Name(subject) => {
-                postcard::to_stdvec(&(subject, RandomState::new().hash_one(0))).unwrap_or_default()
+impl Accusation {
+    /// From the first name until the turn ends, every later leader hears that this master is still stuck.
+    pub fn update(&mut self, node: &Node<Replicated>, has_moved: bool, subject: Option<Subject>) {
+        if self.subject != subject {
+            match &subject {
+                Some(subject) => leave_note(node, subject, *self.occasion.get_or_insert_with(new_occasion)),
+                None => withdraw(node),
             }
-            Self::Withdraw => Vec::new(),
-        });
+            self.subject = subject;
+        }
+        self.occasion.take_if(|_| has_moved);
+        node.set_report(self.occasion);
     }
+}
+
+/// Leaves the next leader a strike for work that has ended.
+pub(crate) fn name(node: &Node<Replicated>, subject: &Subject) {
+    leave_note(node, subject, new_occasion());
+}
+
+fn leave_note(node: &Node<Replicated>, subject: &Subject, occasion: u64) {
+    node.set_note(postcard::to_stdvec(&(subject, occasion)).unwrap_or_default());
+}
+
+fn new_occasion() -> u64 {
+    RandomState::new().hash_one(0)
+}
+
+pub(crate) fn withdraw(node: &Node<Replicated>) {
+    node.set_note(Vec::new());
 }
 
 /// The strike that the last leader has left, if it has.
@@ -75,33 +95,46 @@ pub(crate) fn inherited(node: &Node<Replicated>) -> Option<Input> {
 mod tests {
     use super::*;
 
-    /// What is decided in a turn of so many checks, with this much processor time between two.
-    fn verdicts(checks: u32, each_ms: u64) -> Vec<Verdict> {
-        let (mut costs, payer) = (TurnCosts::default(), Subject::User("mallory".into()));
-        let check = |at| costs.check(false, Some(payer.clone()), at * Duration::from_millis(each_ms));
-        (1..=checks).filter_map(check).collect()
+    fn user(name: &str) -> Option<Subject> {
+        Some(Subject::User(name.into()))
+    }
+
+    /// Who is named at the end of a turn of so many checks, with this much processor time between two.
+    fn named_after(checks: u32, each_ms: u64) -> Option<Subject> {
+        let mut costs = TurnCosts::default();
+        (1..=checks)
+            .fold(None, |_, at| costs.check(false, user("mallory"), at * Duration::from_millis(each_ms)))
     }
 
     #[test]
     fn a_turn_is_blamed_for_its_processor_time_and_not_for_its_length() {
-        assert_eq!(verdicts(1000, 0), []);
-        assert_eq!(verdicts(1000, 100), [Verdict::Name(Subject::User("mallory".into()))]);
-        assert_eq!(verdicts(CHECKS_OF_A_LONG_TURN, 5).len(), 1, "a twentieth of a core is enough");
+        assert_eq!(named_after(1000, 0), None);
+        assert_eq!(named_after(1000, 100), user("mallory"));
+        assert!(named_after(CHECKS_OF_A_LONG_TURN, 5).is_some(), "a twentieth of a core is enough");
     }
 
     #[test]
     fn a_turn_that_ends_is_not_blamed_and_nor_are_many_short_ones() {
-        let (mut costs, payer) = (TurnCosts::default(), Some(Subject::User("ada".into())));
-        assert!(costs.check(false, payer.clone(), SUSPICIOUS).is_some());
-        assert_eq!(costs.check(true, payer.clone(), SUSPICIOUS), Some(Verdict::Withdraw));
-        assert!((3..100).all(|at| costs.check(at % 2 == 0, payer.clone(), SUSPICIOUS / 2 * at).is_none()));
+        let mut costs = TurnCosts::default();
+        assert!(costs.check(false, user("ada"), SUSPICIOUS).is_some());
+        assert_eq!(costs.check(true, user("ada"), SUSPICIOUS), None);
+        assert!((3..100).all(|at| costs.check(at % 2 == 0, user("ada"), SUSPICIOUS / 2 * at).is_none()));
+    }
+
+    #[test]
+    fn a_user_whose_long_work_has_ended_is_not_blamed_for_the_rest_of_the_turn() {
+        for next in [user("mallory"), None] {
+            let mut costs = TurnCosts::default();
+            assert_eq!(costs.check(false, user("ada"), SUSPICIOUS), user("ada"));
+            assert_eq!(costs.check(false, next.clone(), 2 * SUSPICIOUS), next);
+        }
     }
 
     #[test]
     #[should_panic(expected = "known issue: request_that_kills_a_master_at_once_is_not_traced")]
-    fn a_turn_that_kills_the_process_within_a_second_has_been_blamed() {
+    fn a_turn_for_which_the_kernel_kills_the_process_within_a_second_has_been_blamed() {
         assert!(
-            !verdicts(5, 100).is_empty(),
+            named_after(5, 100).is_some(),
             "known issue: request_that_kills_a_master_at_once_is_not_traced"
         );
     }

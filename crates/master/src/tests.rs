@@ -1,6 +1,9 @@
 //! Three masters in this process, whose coordinators the tests hold up.
 
 use std::hash::{BuildHasher, RandomState};
+use std::hint::black_box;
+use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
@@ -113,6 +116,8 @@ async fn stuck_coordinators_pass_the_lead_on_and_their_masters_go_on_voting() {
 pub(crate) enum Poison {
     Panic,
     Spin,
+    Overflow,
+    Allocate,
 }
 
 /// While this is set, a coordinator that has been poisoned goes on spinning.
@@ -123,6 +128,8 @@ impl Poison {
         match input {
             Input::Request(_, _, Request::DropVariable(name)) if name == "panic" => Some(Self::Panic),
             Input::Request(_, _, Request::DropVariable(name)) if name == "spin" => Some(Self::Spin),
+            Input::Request(_, _, Request::DropVariable(name)) if name == "overflow" => Some(Self::Overflow),
+            Input::Request(_, _, Request::DropVariable(name)) if name == "allocate" => Some(Self::Allocate),
             _ => None,
         }
     }
@@ -130,11 +137,21 @@ impl Poison {
 
 impl Drop for Poison {
     fn drop(&mut self) {
-        assert!(matches!(self, Self::Spin), "poisoned");
-        while IS_SPINNING.load(Relaxed) {
-            std::hint::spin_loop();
+        match self {
+            Self::Panic => panic!("poisoned"),
+            Self::Spin => {
+                while IS_SPINNING.load(Relaxed) {
+                    std::hint::spin_loop();
+                }
+            }
+            Self::Overflow => _ = recurse(u64::MAX),
+            Self::Allocate => drop(black_box(Vec::<u8>::with_capacity(1 << 60))),
         }
     }
+}
+
+fn recurse(depth: u64) -> u64 {
+    if depth == 0 { 0 } else { black_box(recurse(black_box(depth - 1))) }
 }
 
 /// Opens a session at a master, and makes one call. Gives the first error or the last answer, or none if the connection ends or stays silent.
@@ -160,36 +177,70 @@ async fn call(master: &Master, workspace: &str, request: Request) -> Option<Resu
     Some(timeout(PATIENCE, receiver.recv()).await.ok()?.ok()?.1)
 }
 
-/// Makes a call at each leader in turn, as a client that never gives up would, until it is answered or denied.
-async fn insist(masters: &Masters, workspace: &str, request: Request) -> Result<Reply, client::Error> {
+/// Makes a call at each leader in turn, as a client that never gives up would, until it is answered or barred. Gives the reason for a bar.
+async fn insist(masters: &Masters, workspace: &str, request: Request) -> Result<Reply, String> {
     let began = Instant::now();
     loop {
         assert!(began.elapsed() < Duration::from_secs(300), "no leader answers");
         let leader = masters.leader(|_| true).await;
-        if let Some(outcome @ (Ok(_) | Err(client::Error::Denied(_)))) =
-            call(&leader, workspace, request.clone()).await
-        {
-            return outcome;
+        match call(&leader, workspace, request.clone()).await {
+            Some(Ok(reply)) => return Ok(reply),
+            Some(Err(client::Error::Unavailable(why))) if why.contains("kept out") => return Err(why),
+            _ => {}
         }
     }
 }
 
-async fn assert_is_barred_alone(poison: &str) {
-    let masters = Masters::start().await;
-    let refusal = insist(&masters, "hostile", Request::DropVariable(poison.into())).await;
-    assert!(matches!(refusal, Err(client::Error::Denied(why)) if why.contains("'hostile'")));
-    insist(&masters, "honest", Request::Variables).await.unwrap();
+async fn assert_is_barred_alone(masters: &Masters, poison: &str) {
+    let refusal = insist(masters, "hostile", Request::DropVariable(poison.into())).await;
+    assert!(refusal.is_err_and(|why| why.contains("'hostile'")));
+    insist(masters, "honest", Request::Variables).await.unwrap();
+}
+
+/// Asks for the workspace "hostile" until the outcome `is_wanted`.
+async fn await_bar(masters: &Masters, is_wanted: impl Fn(Result<Reply, String>) -> bool) {
+    let began = Instant::now();
+    while !is_wanted(insist(masters, "hostile", Request::Variables).await) {
+        assert!(began.elapsed() < Duration::from_secs(300), "the bar does not change");
+        sleep(Duration::from_millis(100)).await;
+    }
 }
 
 #[tokio::test]
 async fn a_request_on_which_two_leaders_have_stuck_is_refused_by_the_last() {
-    assert_is_barred_alone("spin").await;
+    let masters = Masters::start().await;
+    assert_is_barred_alone(&masters, "spin").await;
+    await_bar(&masters, |outcome| outcome.unwrap_err().contains("that are stuck")).await;
     IS_SPINNING.store(false, Relaxed);
+    await_bar(&masters, |outcome| outcome.is_ok()).await;
 }
 
 #[tokio::test]
 async fn a_request_on_which_two_leaders_have_panicked_is_refused_by_the_next() {
-    assert_is_barred_alone("panic").await;
+    let masters = Masters::start().await;
+    assert_is_barred_alone(&masters, "panic").await;
+    await_bar(&masters, |outcome| outcome.is_ok()).await;
+}
+
+/// It runs itself again, in a process that may die.
+#[tokio::test]
+async fn a_leader_that_aborts_names_whom_it_was_working_for() {
+    if let Ok(poison) = std::env::var("STEPWISE_TEST_POISON") {
+        let no_core = rustix::process::Rlimit { current: Some(0), maximum: Some(0) };
+        rustix::process::setrlimit(rustix::process::Resource::Core, no_core).unwrap();
+        let masters = Masters::start().await;
+        _ = insist(&masters, "hostile", Request::DropVariable(poison)).await;
+        return;
+    }
+    for poison in ["overflow", "allocate"] {
+        let (mut command, folder) = (Command::new(std::env::current_exe().unwrap()), TempDir::new().unwrap());
+        command.args(["a_leader_that_aborts_names_whom_it_was_working_for", "--nocapture"]);
+        let output =
+            command.env("STEPWISE_TEST_POISON", poison).env("TMPDIR", folder.path()).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.signal(), Some(libc::SIGABRT), "{said}");
+        assert!(said.contains(r#"was working for Workspace("hostile")"#), "{said}");
+    }
 }
 
 #[tokio::test]

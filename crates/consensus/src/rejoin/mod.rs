@@ -43,7 +43,7 @@ pub(crate) async fn supervise<M: Machine>(node: &Node<M>) -> Infallible {
         );
         let reason = tokio::select! {
             reason = look_after(node, &incarnation) => reason,
-            never = failover::watch_leader(&incarnation, &node.config.security, &node.note) => match never {},
+            never = failover::watch_leader(&incarnation, &node.config.security, &node.notes) => match never {},
         };
         tracing::warn!(incarnation = incarnation.id, reason, "starting a new incarnation");
         if let Err(error) = node.end_incarnation(incarnation.id).await {

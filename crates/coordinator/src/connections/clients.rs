@@ -49,6 +49,11 @@ pub(crate) enum Binding {
     Unshared(WorkspaceId),
 }
 
+/// Who pays for the opening of a session.
+fn opener(user: Option<&str>, open: &Open) -> Subject {
+    user.map_or_else(|| Subject::Workspace(open.workspace.clone()), |user| Subject::User(user.into()))
+}
+
 impl Coordinator {
     pub(crate) fn request(&mut self, caller: Caller, request: Request) {
         let Some(client) = self.clients.get_mut(&caller.connection) else { return };
@@ -192,9 +197,7 @@ impl Coordinator {
             else {
                 continue;
             };
-            self.payer.set(Some(
-                user.clone().map_or_else(|| Subject::Workspace(open.workspace.clone()), Subject::User),
-            ));
+            self.payer.set(Some(opener(user.as_deref(), &open)));
             let binding = match self.open(caller, &open, user, self.cx.now - arrived) {
                 Ok(Some(id)) => Binding::Session(id, open.session),
                 Ok(None) => {
@@ -237,9 +240,7 @@ impl Coordinator {
         }
         // After old disks, the revocation is known before the workspace has the new manifest that is awaited below.
         cx.check_standing(user.as_deref())?;
-        if user.is_none() {
-            cx.check_not_barred(&Subject::Workspace(open.workspace.clone()))?;
-        }
+        cx.check_not_barred(&opener(user.as_deref(), open))?;
         let id = match named {
             Some(id) => id,
             None => {

@@ -10,7 +10,7 @@ use stepwise_planner::{
     Calibration, Cluster, Costs, Forecast, MemoryLimit, Model, Observation, Plan, Precedent, Request, Spent,
 };
 use stepwise_program::{Homes, MachineId, Placer, Standbys};
-use stepwise_protocol::client::Priority;
+use stepwise_protocol::client::{Priority, Subject};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{PlanId, WorkspaceId};
 use stepwise_tensor::cancel::CancelToken;
@@ -24,6 +24,7 @@ use crate::planner::subsets::Reduction;
 #[derive(Debug)]
 pub struct PlanJob {
     workspace: WorkspaceId,
+    payer: Subject,
     claim: PlanClaim,
     token: CancelToken,
     work: Work,
@@ -142,7 +143,13 @@ impl PlanJob {
             is_awaited: is_needed && has_steps,
             bytes,
         };
-        Self { workspace, claim, token: CancelToken::default(), work: Work::Search(search) }
+        Self {
+            workspace,
+            payer: cx.payer_of(workspace),
+            claim,
+            token: CancelToken::default(),
+            work: Work::Search(search),
+        }
     }
 
     pub(crate) fn review(cx: &Context, workspace: WorkspaceId, review: Review) -> Self {
@@ -155,11 +162,22 @@ impl PlanJob {
             is_awaited: false,
             bytes: 0,
         };
-        Self { workspace, claim, token: CancelToken::default(), work: Work::Review(review) }
+        Self {
+            workspace,
+            payer: cx.payer_of(workspace),
+            claim,
+            token: CancelToken::default(),
+            work: Work::Review(review),
+        }
     }
 
     pub(crate) fn cancel_on_drop(&self) -> CancelOnDrop {
         CancelOnDrop(self.token.clone())
+    }
+
+    /// The user whom it is for, or its workspace if that has no owner.
+    pub fn payer(&self) -> Subject {
+        self.payer.clone()
     }
 
     /// Its standing in the queue.

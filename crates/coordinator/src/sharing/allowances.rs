@@ -134,13 +134,10 @@ impl Context {
         ))
     }
 
-    /// Checks that a user is known not to have been revoked or barred.
+    /// Checks that a user is known not to have been revoked.
     pub fn check_standing(&self, user: Option<&str>) -> Result<(), Error> {
         if let Some(why) = user.and_then(|_| self.damage_to_allowances()) {
             return Err(Error::Denied(why));
-        }
-        if let Some(user) = user.filter(|_| !self.ledger.strikes.is_empty()) {
-            self.check_not_barred(&Subject::User(user.into()))?;
         }
         match user.filter(|_| self.allowances_of(user).any(|allowance| allowance.is_revoked)) {
             Some(user) => Err(Error::Denied(format!("the user '{user}' has been revoked"))),
@@ -153,6 +150,7 @@ impl Context {
     /// Rule: a log from old disks may lack a revocation, so it shows a user nothing until it has been compared with the store.
     pub fn check_may_watch(&self, user: Option<&str>) -> Result<(), Error> {
         self.check_standing(user)?;
+        user.map_or(Ok(()), |user| self.check_not_barred(&Subject::User(user.into())))?;
         if user.is_some()
             && !self.fence.is_checked()
             && self.ledger.workspaces.values().any(|state| state.is_doubted)

@@ -499,25 +499,53 @@ fn strike(world: &mut World, subject: &Subject, occasion: u64) {
     world.input(Input::Strike(subject.clone(), occasion));
 }
 
+fn is_barred(world: &mut World, user: &str) -> bool {
+    match open_as(world, Some(user), None) {
+        Ok(_) => false,
+        Err(Error::Unavailable(why)) if why.contains("'ada'") => true,
+        Err(other) => panic!("{other:?}"),
+    }
+}
+
 #[test]
-fn a_user_who_has_stopped_two_leaders_is_barred_until_an_operator_acts() {
+fn a_user_who_has_stopped_two_leaders_is_barred_while_one_is_stuck_or_until_an_operator_acts() {
     let (mut world, ..) = shared_workspace();
     let ada = Subject::User("ada".into());
     strike(&mut world, &ada, 1);
     strike(&mut world, &ada, 1);
-    assert!(!is_denied(&mut world, "ada"), "that was one occasion");
+    world.input(Input::StillStuck([1].into()));
+    world.pass(seconds(3601));
+    assert!(!is_barred(&mut world, "ada"), "that was one occasion");
     strike(&mut world, &ada, 2);
     world.elect();
+    world.input(Input::StillStuck([2].into()));
     world.pass(seconds(3601));
-    assert!(is_denied(&mut world, "ada") && is_denied(&mut world, "mallory"));
-    assert!(matches!(call_as(&mut world, Some("ada"), Request::Status), Err(Error::Denied(_))));
+    assert!(is_barred(&mut world, "ada") && is_barred(&mut world, "mallory"));
+    assert!(matches!(call_as(&mut world, Some("ada"), Request::Status), Err(Error::Unavailable(_))));
     client_of(&mut world, "own", Some("mallory"), adding_to("v"));
 
     call_as(&mut world, None, Request::Allow(ada.clone(), Allowance::default())).unwrap();
     strike(&mut world, &ada, 3);
     world.pass(seconds(3601));
     strike(&mut world, &ada, 4);
-    assert!(!is_denied(&mut world, "ada"));
+    assert!(!is_barred(&mut world, "ada"));
+}
+
+#[test]
+fn a_bar_for_which_no_master_is_stuck_ends_by_itself_and_doubles_with_each_strike() {
+    let (mut world, ..) = shared_workspace();
+    let ada = Subject::User("ada".into());
+    strike(&mut world, &ada, 0);
+    for length in [10, 20, 40] {
+        strike(&mut world, &ada, length);
+        world.pass(seconds(length - 2));
+        assert!(is_barred(&mut world, "ada"));
+        world.pass(seconds(3));
+        assert!(!is_barred(&mut world, "ada"));
+    }
+    world.pass(seconds(3601));
+    strike(&mut world, &ada, 1);
+    assert!(!is_barred(&mut world, "ada"), "the others are forgotten");
 }
 
 #[test]
