@@ -149,8 +149,17 @@ def test_a_retry_whose_variant_cannot_be_compiled_is_not_told_that_it_was_not_ap
         assert session.read("total") == 1
 
 
-def test_a_step_that_is_run_again_does_not_use_a_variable_that_was_made_after_it(cluster):
-    with cluster.session("successor") as session:
+def test_a_restore_keeps_a_variable_that_its_checkpoint_lacks_at_its_first_value(session):
+    checkpoint = session.save()
+    session.compile(updates=sw.Graph().variable("late", (), "int64", init=100).add(1)).run()
+    reader = session.compile(sw.Graph().variable("late", (), "int64"))
+    assert session.restore(checkpoint).undone_drops == []
+    assert reader.run().value == 100
+
+
+@pytest.mark.parametrize("kind", ["serial", "cluster"])
+def test_a_step_that_is_run_again_does_not_use_a_variable_that_was_made_after_it(cluster, kind):
+    with sw.serial() if kind == "serial" else cluster.session("successor") as session:
         g = sw.Graph()
         session.read(total := g.variable("total", (), "int64"))
         checkpoint = session.save()

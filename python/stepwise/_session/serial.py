@@ -49,13 +49,24 @@ class _Saved(NamedTuple):
     checkpoint: Checkpoint
     variables: _core.Interpreter
     keys: dict[str, _Done]
-    drops: dict[str, int]
+    ids: dict[str, int]
+
+
+class _Drop(NamedTuple):
+    """Of a variable that a step had used."""
+
+    name: str
+    id: int
+    after: int
+    """The last step that stood then."""
 
 
 @dataclasses.dataclass
 class _Compiled:
     step: _core.Step
     held_arrays: dict[str, np.ndarray]
+    used: frozenset[str]
+    """The variables that it reads or updates."""
     removals: int = -1
     """How often the session had dropped or restored when the step's variables were last known to exist."""
 
@@ -86,8 +97,11 @@ class SerialSession(Session):
         self._saves = itertools.count(1)
         self._saved: dict[str, _Saved] = {}
         self._losses: list[Loss] = []
-        # For each name, its last drop that stands. That tells a variable from an earlier one of its name.
-        self._drops: dict[str, int] = {}
+        # A later variable of a name has a higher id. `_identified` gives them out.
+        self._ids: dict[str, int] = {}
+        self._new_ids = itertools.count()
+        self._used: set[str] = set()
+        self._drops: list[_Drop] = []
         self._base: str | None = None
         self._removals = 0
         _sessions[workspace] = self
@@ -97,7 +111,7 @@ class SerialSession(Session):
         with self._turn():
             checkpoint = Checkpoint(f"serial-{next(self._saves)}", self._head(), size)
             self._saved[checkpoint.id] = _Saved(
-                checkpoint, self._open.copy(), dict(self._keys), dict(self._drops)
+                checkpoint, self._open.copy(), dict(self._keys), dict(self._identified())
             )
             self._saved = dict(list(self._saved.items())[-CHECKPOINTS_KEPT:])
             self._base = checkpoint.id
@@ -191,7 +205,8 @@ class SerialSession(Session):
         return next(reversed(self._keys.values())).step if self._keys else 0
 
     def _compile(self, built: BuiltStep, placer: str) -> tuple[_Compiled, Explanation]:
-        handle, count = _Compiled(built.native, built.held_arrays), len(built.native)
+        used = frozenset([*built.native.read_variables(), *built.native.updated_variables()])
+        handle, count = _Compiled(built.native, built.held_arrays, used), len(built.native)
         with self._turn():
             unused = self._declare(self._open, handle)
         text = f"{count} operations, run one by one in this process"
@@ -247,6 +262,7 @@ class SerialSession(Session):
                 interpreter.run(handle.step, feeds, stop, record, fetches)
             finally:
                 if key in self._keys:
+                    self._used |= handle.used
                     self._keep(done.step, fetches)
             return done.step, fetches
 
@@ -312,32 +328,52 @@ class SerialSession(Session):
             interpreter = self._open
             if checkpoint_id not in self._saved:
                 raise CheckpointError(f"there is no checkpoint {checkpoint_id!r}, or it is no longer kept")
-            checkpoint, variables, keys, drops = self._saved[checkpoint_id]
-            now = {info.name: info for info in _variables(_resharded(interpreter, counts or {}))}
+            checkpoint, variables, keys, ids = self._saved[checkpoint_id]
+            resharded = _resharded(interpreter, counts or {})
+            now, present = {info.name: info for info in _variables(resharded)}, self._identified()
             undone = {key: done.step for key, done in self._keys.items() if keys.get(key) is not done}
             reason = f"checkpoint {checkpoint.id} was restored"
             steps, to_redo = list(undone.values()), [key for key in undone if key not in keys]
             loss = Loss(len(self._losses) + 1, checkpoint.step, steps, list(undone), True, reason, to_redo)
             loss = dataclasses.replace(loss, workspace=self.workspace, folder=self._folder())
-            names = [info.name for info in _variables(variables)]
-            loss.undone_drops.extend(name for name in names if self._drops.get(name, 0) != drops.get(name, 0))
-            self._drops.update({name: drops.get(name, 0) for name in names})
+            returning = [name for name in sorted(ids) if present.get(name) != ids[name]]
+            freed = self._freed_names(set(steps), present) - set(ids)
+            loss.undone_drops.extend([*returning, *sorted(freed)])
+            kept, restored = set(present) - set(ids) - freed, variables.copy()
+            restored.declare_as_in(resharded, kept)
             self._losses.append(loss)
             self._highest_undone = max(self._highest_undone, self._head())
-            restored = variables.copy()
             for info in _variables(restored):
                 if info.name in now and now[info.name].shape == info.shape:
                     restored.reshard(info.name, len(now[info.name].homes))
             self._interpreter, self._keys = restored, dict(keys)
+            self._ids, self._used = ids | {name: present[name] for name in kept}, self._used - freed
+            self._used.update(returning)
             self._base, self._removals = checkpoint_id, self._removals + 1
             return loss
+
+    def _freed_names(self, undone: set[int], present: dict[str, int]) -> set[str]:
+        """The names under which these steps may have used a variable that has since been dropped."""
+        return {
+            it.name for it in self._drops if it.after in undone and present.get(it.name, math.inf) > it.id
+        }
+
+    def _identified(self) -> dict[str, int]:
+        """The id of each variable that exists."""
+        names = (info.name for info in _variables(self._open))
+        self._ids = {name: self._ids[name] if name in self._ids else next(self._new_ids) for name in names}
+        return self._ids
 
     def _drop(self, name: str) -> None:
         with self._turn(changes=True):
             self._removals += 1
-            if not self._open.drop_variable(name):
+            if name not in self._identified():
                 raise NoSuchVariable(f"the workspace has no variable {name!r}")
-            self._drops[name] = self._removals
+            drop = _Drop(name, self._ids.pop(name), self._head())
+            self._open.drop_variable(name)
+            if name in self._used:
+                self._used.remove(name)
+                self._drops.append(drop)
 
 
 def _find_saved(workspace: str, checkpoint: str | None) -> _Saved | None:

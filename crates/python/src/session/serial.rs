@@ -1,5 +1,6 @@
 //! The serial interpreter, for `sw.serial()`.
 
+use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -52,6 +53,12 @@ impl PyInterpreter {
         let unused = self.0.unused_initializers(variables);
         py.detach(|| self.0.declare(variables)).map_err(graph_error)?;
         Ok(unused)
+    }
+
+    /// Creates these variables of another workspace here, with their first values.
+    fn declare_as_in(&mut self, py: Python<'_>, other: &Self, names: HashSet<String>) -> PyResult<()> {
+        let variables: Vec<_> = other.0.variables().filter(|it| names.contains(&it.name)).cloned().collect();
+        py.detach(|| self.0.declare(&variables)).map_err(graph_error)
     }
 
     /// Once the updates are applied, it calls `record` and adds the fetches to `fetched`. If `record` is built in, no signal's
