@@ -4,6 +4,8 @@
 
 **Cause.** The data folder recorded whatever it was given. It could not refuse the location, since a cluster may start while its store is away.
 
-**Fix.** While the masters have a log, a new location is recorded only as tried. It takes the old one's place if it has a store's identity by the next start, and the old one does not show another.
+**Fix.** While the masters have a log, a new location takes the old one's place only if it has a store's identity, and the old one does not show another. One that has none yet is recorded as tried, and is asked again at the next start.
 
-**Test.** `test_a_local_cluster_does_not_remember_a_store_that_is_not_its_own`, in `tests/client/test_files.py`.
+At first every new location was judged only at the next start. If the store was away just then, the cluster went back to the copy that it had left, and forgot where its later checkpoints were.
+
+**Test.** `test_a_local_cluster_does_not_remember_a_store_that_is_not_its_own` and `test_a_local_cluster_does_not_go_back_to_its_old_store_while_the_new_one_is_away`, in `tests/client/test_files.py`.

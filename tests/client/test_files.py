@@ -78,6 +78,25 @@ def test_a_local_cluster_remembers_where_its_store_has_gone(tmp_path):
     assert exported_count() == 3
 
 
+def test_a_local_cluster_does_not_go_back_to_its_old_store_while_the_new_one_is_away(tmp_path):
+    data, elsewhere, away = tmp_path / "data", tmp_path / "elsewhere", tmp_path / "away"
+    shutil.copytree(train_once(data=data), elsewhere)
+    train_once(data=data, store=elsewhere)
+    elsewhere.rename(away)
+    with contextlib.suppress(sw.LaunchError):
+        sw.local(1, 1, data=data).close()
+    shutil.rmtree(elsewhere, ignore_errors=True)
+    away.rename(elsewhere)
+    assert train_once(data=data) == str(elsewhere)
+
+
+def test_the_command_keeps_the_mode_of_the_file_that_it_exports_over(tmp_path):
+    train_once(data=tmp_path / "data")
+    (path := tmp_path / "model.safetensors").touch(0o600)
+    subprocess.run([executable(), "export", "night", path, f"--data={tmp_path / 'data'}"], check=True)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+
+
 @pytest.mark.parametrize("slip", ["nowhere", "another cluster's"])
 def test_a_local_cluster_does_not_remember_a_store_that_is_not_its_own(tmp_path, slip):
     data, store = tmp_path / "data", tmp_path / "store"

@@ -107,6 +107,8 @@ impl Export {
         let draft = PathBuf::from(format!("{}.{}.unfinished", path.display(), std::process::id()));
         let write = async {
             let file = File::options().read(true).write(true).create_new(true).open(&draft)?;
+            // A file that was kept from other users must stay so. Some file systems have no modes.
+            let _ = fs::metadata(path).and_then(|old| file.set_permissions(old.permissions()));
             self.fill(&file, &progress).await?;
             file.sync_all()?;
             fs::rename(&draft, path)?;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_protocol::client::Status;
 use stepwise_transport::Security;
 
-use super::folder::{DEFAULT_DATA, Folder, Record};
+use super::folder::{DEFAULT_DATA, Folder, Record, has_moved};
 use super::layout::{Machine, Size};
 use super::ports::Ports;
 use crate::process;
@@ -291,8 +291,10 @@ fn settle_record(
         let known = if old.tried_store.is_some() { Some(folder.store()?) } else { old.store };
         // Masters that have a log will use no store but its own, so another location has yet to prove itself.
         if (0..masters).any(|index| folder.master(index).exists()) {
-            record.tried_store =
-                record.store.take_if(|store| Some(&*store) != known.as_ref() && !folder.is_own_store(store));
+            let known = known.clone().unwrap_or_else(|| folder.own_store());
+            record.tried_store = record
+                .store
+                .take_if(|store| *store != known && !folder.is_own_store(store) && !has_moved(&known, store));
         }
         record.store = record.store.or(known);
         if old.size == record.size {

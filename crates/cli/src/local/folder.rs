@@ -92,10 +92,7 @@ impl Folder {
         let (store, tried) =
             self.record()?.map(|record| (record.store, record.tried_store)).unwrap_or_default();
         let store = store.unwrap_or_else(|| self.own_store());
-        let has_moved = |tried: &String| {
-            identity_of(tried).is_some_and(|found| identity_of(&store).is_none_or(|known| known == found))
-        };
-        Ok(tried.filter(has_moved).unwrap_or(store))
+        Ok(tried.filter(|tried| has_moved(&store, tried)).unwrap_or(store))
     }
 
     pub(super) fn own_store(&self) -> String {
@@ -150,6 +147,11 @@ impl Folder {
         let lines: Vec<_> = text.lines().collect();
         lines[lines.len().saturating_sub(12)..].join("\n")
     }
+}
+
+/// Whether there is a store at the location `to`, and none of another identity at `from`.
+pub(super) fn has_moved(from: &str, to: &str) -> bool {
+    identity_of(to).is_some_and(|found| identity_of(from).is_none_or(|known| known == found))
 }
 
 /// None unless there is a store at the location, and it answers.
