@@ -26,6 +26,7 @@ from stepwise._graph.graph import Graph
 from stepwise._graph.origin import graph_error
 from stepwise._graph.replicas import Ragged
 from stepwise._graph.tensor import Tensor, emit_all
+from stepwise._graph.update import Update
 from stepwise._graph.variable import Variable
 from stepwise._ops.base import pure, spec
 from stepwise._session import claims
@@ -264,8 +265,7 @@ class Dataset:
             )
         self.position: Variable = graph.variable(f"{name}/position", (), "int64", trainable=False)
         """How many batches have been taken. It suits a schedule, or a random operation's counter."""
-        # A new context is outside `sw.replicate`, where every replica would add one.
-        self._advance = contextvars.Context().run(self.position.add, 1)
+        self._advance = self._outside_blocks(lambda: self.position.add(1))
         graph._side_effects.update([self.position.name, f"{name}/order"])
         graph._datasets.append(self)
 
@@ -280,7 +280,9 @@ class Dataset:
         lanes = replicas.current.get()
         if self._batch is None:
             self._lanes = lanes
-            self._batch = self._read()
+            # Every later use shares the batch, so it must not bring in what an enclosing block waits for.
+            with self._graph._nodes.scoped(after=()):
+                self._batch = self._read()
         elif lanes != self._lanes:
             raise self._error("it is already read by another number of replicas; make a second dataset")
         return dict(self._batch)
@@ -330,8 +332,9 @@ class Dataset:
         known = session._notes.claims
         number = known.setdefault(self.name, claims.Claim()).next_number(moves)
         # Another session's claim of this number must not pass for the same work.
-        token = self._graph.constant(secrets.randbits(63), "int64")
-        variant, feeds = session.compile(updates=self.position.add(token * 0))._prepare({})
+        token = secrets.randbits(63)
+        update = self._outside_blocks(lambda: self.position.add(self._graph.constant(token, "int64") * 0))
+        variant, feeds = session.compile(updates=update)._prepare({})
         key = claims.key_of(session.run, self.name, number)
         known[self.name] = claims.Claim(
             session._run(variant.handle, key, feeds, variant.unless(session))[0], number
@@ -391,9 +394,15 @@ class Dataset:
 
     def _record(self, session: Session, position: int | None, key: str) -> None:
         """Makes this the pass that the position is counted in, and sets the position if one is given."""
-        updates = [self._graph.variables[f"{self.name}/order"].assign(np.array(self._pass()))]
-        updates += [] if position is None else [self.position.assign(position)]
+        order = self._graph.variables[f"{self.name}/order"]
+        updates = [self._outside_blocks(lambda: order.assign(np.array(self._pass())))]
+        updates += [] if position is None else [self._outside_blocks(lambda: self.position.assign(position))]
         session.compile(updates=updates).run(key=key)
+
+    def _outside_blocks(self, make: Callable[[], Update]) -> Update:
+        """An update to which no enclosing `sw.replicate`, `sw.when` or `g.after` applies."""
+        with self._graph._nodes.scoped(after=()):
+            return contextvars.Context().run(make)
 
     def _read(self) -> dict[str, Tensor | Bag]:
         (batch_size, drop_remainder, window, seed), lanes = self._order, self._lanes or 1

@@ -1,6 +1,10 @@
 """A tensor that is made from constants alone behaves as one tensor, wherever a graph first meets it."""
 
+import contextlib
+
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from oracle import evaluate
 
@@ -52,3 +56,25 @@ def test_it_does_not_carry_an_update_out_of_the_block_that_first_used_it(make):
         assert [session.compile(score).run(feeds).value for _ in range(2)] == [50, 50]
         session.compile(logged).run(feeds)
         assert session.read(v).tolist() == [11, 21]
+
+
+@pytest.mark.parametrize("inside", ["parquet", "batch", "restart"])
+@pytest.mark.parametrize("block", ["after", "when"])
+def test_a_dataset_takes_nothing_from_the_block_that_it_is_first_used_in(tmp_path, block, inside):
+    def around(call):
+        if call != inside:
+            return contextlib.nullcontext()
+        return g.after(count.add(1)) if block == "after" else sw.when(g.constant(False))
+
+    pq.write_table(pa.table({"id": np.arange(8)}), tmp_path / "part.parquet")
+    g, session = sw.Graph(), sw.serial()
+    count = g.variable("count", (), "int64")
+    with around("parquet"):
+        data = sw.data.parquet(g, "data", tmp_path, {"id": "int64"}, 2)
+    with around("batch"):
+        data.batch()
+    evaluation = session.compile(data.batch()["id"].sum())
+    evaluation.run()
+    with around("restart"):
+        data.restart(session)
+    assert evaluation.run().value == 1 and session.read(count) == 0
