@@ -478,3 +478,42 @@ fn a_write_has_room_for_the_versions_that_are_pinned_after_it_is_staged() {
         assert_eq!(shard.snapshots.len() as u64, later_pins);
     }
 }
+
+proptest! {
+    /// Each turn stages a write, and may pin it, commit, abort, or fold without room or with little time.
+    #[test]
+    fn versions_read_back_and_are_restored_while_folds_wait_for_room(
+        turns in prop::collection::vec((slices(), any::<[bool; 4]>(), 0..8u8, 0..400usize), 1..40),
+    ) {
+        let version = |ticket: usize, epoch| Version { epoch: Epoch(epoch), ticket: Ticket(ticket as u64) };
+        let mut versions = vec![(version(0, 1), vec![0i64; ROWS])];
+        let mut shard = Shard::new(FIRST, vector(&versions[0].1), versions[0].0);
+        let (mut epoch, mut mark) = (1, Watermark::default());
+        for (updates, [pins, commits, has_room, has_time], other, budget) in turns {
+            let (next, mut value) = (version(versions.len(), epoch), versions.last().unwrap().1.clone());
+            let kinds = Vec::from_iter(updates.iter().map(|update| update.0));
+            shard.stage(next, &kinds, &mut apply(&mut value, &updates)).unwrap();
+            versions.push((next, value));
+            mark.pins.extend(pins.then_some(mark.committed));
+            mark.committed = if commits { next.ticket } else { mark.committed };
+            if other == 0 {
+                versions.truncate(mark.committed.index() + 1);
+                prop_assert!(shard.rewind(versions.last().unwrap().0));
+                epoch += 1;
+            } else if other == 1 && !mark.pins.is_empty() {
+                mark.pins.remove(budget % mark.pins.len());
+            }
+            let charging = (!has_room).then(|| charging(Arc::new(Tight(0))));
+            let _ = shard.fold_within(&mark, &mut if has_time { usize::MAX } else { budget });
+            drop(charging);
+            shard.assert_invariants();
+            let is_needed = |ticket| ticket >= mark.committed || mark.pins.contains(&ticket);
+            for (version, value) in versions.iter().filter(|(version, _)| is_needed(version.ticket)) {
+                prop_assert_eq!(shard.read(*version), Some(vector(value)));
+                prop_assert_eq!(shard.read_rows(*version, &ids(0..ROWS)).map(Result::unwrap), Some(vector(value)));
+            }
+        }
+        let ((old, value), new) = (&versions[mark.pins.last().unwrap_or(&mark.committed).index()], version(99, 99));
+        prop_assert!(!shard.restore(*old, new) || shard.read(new) == Some(vector(value)));
+    }
+}
