@@ -699,4 +699,7 @@ pub enum ChoreError {
     /// The chore cannot be done, such as for want of memory.
     #[error("{0}")]
     Invalid(String),
+    /// Too many reads are waiting on the task, so this one must be given again later.
+    #[error("too many reads are waiting")]
+    Crowded,
 }

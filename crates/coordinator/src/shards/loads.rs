@@ -264,7 +264,7 @@ impl Shards {
                 self.states.progress_at.clamp(since.saturating_sub(SILENCE_COUNTED), since),
                 why,
             ),
-            ChoreError::Gone | ChoreError::Spent => Wait::Trouble(since, why),
+            ChoreError::Gone | ChoreError::Spent | ChoreError::Crowded => Wait::Trouble(since, why),
         })
     }
 

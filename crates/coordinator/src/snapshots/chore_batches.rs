@@ -20,7 +20,7 @@ stepwise_tensor::id! {
     ChoreBatchId(u64)
 }
 
-/// How soon a task that lacked its shard is asked again. By then the leader has usually learnt why.
+/// How soon a task that lacked its shard, or room for a read, is asked again. By then the leader has usually learnt why it lacked a shard.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// A chore batch's business with one shard.
@@ -86,6 +86,10 @@ impl ChoreBatch {
         if progress.written_bytes > before.written_bytes {
             self.store_news.push(Ok(progress.written_bytes - before.written_bytes));
         }
+    }
+
+    fn is_out_despite_crowd(&self) -> bool {
+        self.outstanding > 0 && matches!(self.failure, Some((ChoreError::Crowded, _)))
     }
 
     fn is_full(&self) -> bool {
@@ -265,7 +269,16 @@ impl ChoreBatches {
             Some((error @ ChoreError::Gone, at)) if cx.now - *at < RETRY_AFTER => {
                 Err(Wait::Trouble(*at, error.to_string()))
             }
-            Some((ChoreError::Gone, _)) | None => self.send_shard_chores(cx, shards, id, &mut chore_batch),
+            // Those that were given back go again one at a time, since their ids would otherwise flood the agent.
+            Some((ChoreError::Crowded, at))
+                if cx.now - *at < RETRY_AFTER
+                    || self.chore_batches.values().any(ChoreBatch::is_out_despite_crowd) =>
+            {
+                Err(Wait::Busy)
+            }
+            Some((ChoreError::Gone | ChoreError::Crowded, _)) | None => {
+                self.send_shard_chores(cx, shards, id, &mut chore_batch)
+            }
             Some((ChoreError::Invalid(why), _)) => Err(Wait::Hopeless(Error::Invalid(why.clone()))),
             Some((error, _)) => Err(Wait::Hopeless(Error::Checkpoint(error.to_string()))),
         };

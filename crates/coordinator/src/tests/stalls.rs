@@ -448,6 +448,21 @@ fn a_read_is_stalled_by_a_silent_task_that_has_yet_to_say_what_it_holds() {
     assert!(world.stalled_for(&mut client, read) >= seconds(20));
 }
 
+#[test]
+fn a_read_that_a_crowded_task_gives_back_is_tried_again_after_a_pause_and_does_not_fail() {
+    let (mut world, mut client) = started();
+    let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut client, Request::Pin) else { panic!() };
+    world.crowded_reads = 1000;
+    let reads = [0, 1]
+        .map(|row| world.send(&mut client, Request::Read(snapshot, "v".into(), Rows::Range(row..row + 1))));
+    world.pass(seconds(100));
+    assert_eq!(reads.map(|read| world.reply(&client, read)), [None, None]);
+    assert!((100..900).contains(&std::mem::take(&mut world.crowded_reads)));
+    for read in reads {
+        assert!(matches!(world.wait(&client, read), Ok(Reply::Rows(_))));
+    }
+}
+
 /// Lets `pester` have a turn each second, until an attempt at the step that is running has been left alone for 30 seconds.
 fn finish_beside(world: &mut World, mut pester: impl FnMut(&mut World, Vec<Launch>)) {
     let (mut attempt, began) = ((world.take_launches().remove(0), world.now), world.now);

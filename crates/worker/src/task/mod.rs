@@ -328,7 +328,13 @@ impl Task {
             Chore::ShareStore(share) => self.outputs.push(TaskOutput::ShareStore(share)),
             Chore::Read(rows) => {
                 let (wanted, thresholds) = ((shard, order.version), self.executor.thresholds());
-                self.outputs.extend(self.reads.begin(order.id, wanted, rows, &self.shards, thresholds));
+                self.outputs.extend(self.reads.begin(
+                    (order.id, order.tenant),
+                    wanted,
+                    rows,
+                    &self.shards,
+                    thresholds,
+                ));
             }
             _ => self.chores.begin(order, &mut self.shards, &mut self.outputs),
         }

@@ -2,6 +2,7 @@
 //!
 //! An answer stays in the task's memory until its agent has sent it on. A read is never refused for that, since users could then
 //! not read a task that is full. It waits while earlier answers take the allowance that they have beside the task's limit.
+//! The reads that wait have an allowance too, since nothing takes them back when their client hangs up. Beyond it the leader keeps them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,21 +26,30 @@ const ANSWERS_SHARE: usize = 16;
 const LEAST_ANSWER_BYTES: usize = 16 << 20;
 /// Listed rows are read this many at a time, since finding an old version of each takes far more than a narrow row.
 const IDS_A_SLICE: usize = 1 << 18;
+/// A user's read may wait on a task while that user's others there weigh less than this, however many other users' are waiting.
+const OWN_WAITING_BYTES: usize = 1 << 20;
+/// A read that waits on a task weighs as much as its ids, and at least this.
+const LEAST_WAITING_BYTES: usize = 4 << 10;
+/// It also weighs at least one part in so many of its answer, which bounds the work that a client can leave behind.
+const ANSWER_BYTES_A_WAITING_BYTE: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Reads {
     /// Only the first may have begun.
     queue: VecDeque<Read>,
     answers: Arc<Answers>,
-    /// What answers may take together, if memory is limited.
+    /// What answers may take together, if memory is limited. The reads that wait may weigh as much again.
     most_answer_bytes: Option<usize>,
 }
 
 struct Read {
     chore: ChoreId,
+    tenant: u32,
     shard: (WorkspaceId, ShardId),
     version: Version,
     rows: Rows,
+    /// What it counts for while it waits.
+    weight_bytes: usize,
     /// Whether it was queued for want of room.
     has_waited_for_room: bool,
     /// Once it has begun: its answer, and how many rows that has so far.
@@ -55,10 +65,10 @@ impl Reads {
         self.most_answer_bytes = Some(LEAST_ANSWER_BYTES.max(memory_bytes / ANSWERS_SHARE));
     }
 
-    /// Answers a read at once if it is quick and has room, and otherwise queues it.
+    /// Answers a read at once if it is quick and has room, and otherwise queues it or gives it back.
     pub fn begin(
         &mut self,
-        chore: ChoreId,
+        (chore, tenant): (ChoreId, u32),
         (shard, version): ((WorkspaceId, ShardId), Version),
         rows: Rows,
         shards: &Shards,
@@ -69,12 +79,17 @@ impl Reads {
                 .get(&shard)
                 .is_some_and(|it| it.rows_written_since(version) > thresholds.quick_read_rows);
         let has_waited_for_room = !self.has_room() || self.queue.iter().any(|read| read.has_waited_for_room);
-        let mut read = Read { chore, shard, version, rows, has_waited_for_room, progress: None };
-        if is_slow || has_waited_for_room {
+        let weight_bytes = weight_of(&rows, shards.get(&shard).map_or(0, |it| it.value().row_bytes()));
+        let mut read =
+            Read { chore, tenant, shard, version, rows, weight_bytes, has_waited_for_room, progress: None };
+        if !is_slow && !has_waited_for_room {
+            read.advance(shards, &self.answers)
+        } else if self.is_crowded_for(tenant) {
+            Some(TaskOutput::Agent(FromTask::Chore(chore, Err(ChoreError::Crowded))))
+        } else {
             self.queue.push_back(read);
-            return None;
+            None
         }
-        read.advance(shards, &self.answers)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -102,6 +117,20 @@ impl Reads {
     fn has_room(&self) -> bool {
         self.most_answer_bytes.is_none_or(|most| self.answers.0.load(Relaxed) < most)
     }
+
+    fn is_crowded_for(&self, tenant: u32) -> bool {
+        let all: usize = self.queue.iter().map(|read| read.weight_bytes).sum();
+        let own = || self.queue.iter().filter(|read| read.tenant == tenant).map(|read| read.weight_bytes);
+        self.most_answer_bytes.is_some_and(|most| all >= most) && own().sum::<usize>() >= OWN_WAITING_BYTES
+    }
+}
+
+fn weight_of(rows: &Rows, row_bytes: usize) -> usize {
+    let (count, id_bytes) = match rows {
+        Rows::Range(range) => (range.len(), 0),
+        Rows::Listed(ids) => (ids.len(), ids.bytes().len()),
+    };
+    (count.saturating_mul(row_bytes) / ANSWER_BYTES_A_WAITING_BYTE).max(id_bytes).max(LEAST_WAITING_BYTES)
 }
 
 impl Read {

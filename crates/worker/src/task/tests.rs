@@ -154,6 +154,26 @@ fn reads_wait_while_earlier_answers_are_on_their_way() {
 }
 
 #[test]
+fn only_so_many_reads_wait_on_a_task_and_another_user_is_not_crowded_out() {
+    let many_ids = Rows::Listed(Tensor::zeros(DType::I64, &[1 << 20]).unwrap());
+    let cases = [([8, 1], many_ids, 2), ([8, 1 << 20], Rows::Range(0..8), 2 + 64)];
+    for (shape, rows, most_taken) in cases {
+        let mut task = Task::default().isolating_users(64 << 20, Box::new(drop));
+        let value = Tensor::zeros(DType::Bool, &shape).unwrap();
+        task.shards.insert((WORKSPACE, SHARD), stepwise_shard::Shard::new(0, value, VERSION));
+        for id in (0..100).map(ChoreId) {
+            give(&mut task, (WORKSPACE, 0, Priority::Normal), id, Chore::Read(rows.clone()));
+        }
+        give(&mut task, (WORKSPACE, 1, Priority::Normal), ChoreId(100), Chore::Read(rows));
+        let given_back = task.outputs().into_iter().filter_map(|output| match output {
+            TaskOutput::Agent(FromTask::Chore(id, Err(ChoreError::Crowded))) => Some(id.0),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(given_back), Vec::from_iter(most_taken..100));
+    }
+}
+
+#[test]
 fn a_read_of_very_many_rows_goes_in_slices() {
     let ids = Tensor::from_slice(&[600_000], &Vec::from_iter((0..600_000).map(|id: i64| id % 7))).unwrap();
     let value = Tensor::from_slice(&[7], &Vec::from_iter(0..7i64)).unwrap();

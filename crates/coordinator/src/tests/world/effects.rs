@@ -235,6 +235,10 @@ impl World {
             Chore::CancelImport(_) | Chore::CloseStream(_) | Chore::CancelSave | Chore::ShareStore(_) => {
                 return;
             }
+            Chore::Read(_) if self.crowded_reads > 0 => {
+                self.crowded_reads -= 1;
+                Err(ChoreError::Crowded)
+            }
             // Each row holds a hundred times the step that wrote it, plus its id.
             Chore::Read(rows) => {
                 let ids = match rows {

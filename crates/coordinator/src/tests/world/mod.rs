@@ -104,6 +104,8 @@ pub struct World {
     pub saves: Option<Vec<(usize, ChoreOrder)>>,
     /// And the same for loads and imports.
     pub loads: Option<Vec<(usize, ChoreOrder)>>,
+    /// Tasks give back so many more reads for want of room.
+    pub crowded_reads: usize,
     /// While listings of all the manifests are slow, their answers wait here.
     pub listings: Option<Vec<Input>>,
     /// While deletions are held, they wait here.
@@ -196,6 +198,7 @@ impl World {
             is_slow_to_confirm: false,
             launches: None,
             saves: None,
+            crowded_reads: 0,
             loads: None,
             listings: None,
             deletions: None,
