@@ -3,6 +3,7 @@
 import collections
 import functools
 import itertools
+import queue
 import random
 import threading
 import types
@@ -10,7 +11,7 @@ import types
 import numpy as np
 import pytest
 import torch
-from test_idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pytorch
+from test_idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pytorch, run
 from torch import nn
 
 import stepwise as sw
@@ -105,6 +106,26 @@ def write_in_place(kept, h):
     return h + kept[0].add_(1)
 
 
+def for_a_while(kept, h):
+    kept[0] += 1
+    return h.relu() if 50 < kept[0] < 90 else h
+
+
+def in_phases(kept, h):
+    kept[0] += 1
+    return h if kept[0] % 200 < 100 else h.relu()
+
+
+def by_value_once_warm(kept, h):
+    kept[0] += 1
+    return h.relu() if kept[0] > 50 and h.mean() > 0 else h
+
+
+@functools.lru_cache
+def projection(width):
+    return torch.randn(width, width)
+
+
 STATEFUL = {
     "list": (lambda: [0], count_item),
     "dict": (lambda: {0: 0}, count_item),
@@ -134,6 +155,11 @@ STATEFUL = {
     "tensor": (lambda: [torch.zeros(4)], average),
     "memory": (lambda: collections.deque(maxlen=3), remember),
     "noise": (list, draw_once),
+    "window": (lambda: [0], for_a_while),
+    "phases": (lambda: [0], in_phases),
+    "branch after a warm-up": (lambda: [0], by_value_once_warm),
+    "memoized noise": (list, lambda _, h: h @ projection(4)),
+    "fresh generator": (list, lambda _, h: h * np.random.default_rng().random()),
     "in place": (lambda: [torch.zeros(4)], write_in_place),
 }
 
@@ -158,6 +184,106 @@ def test_a_copy_of_a_weights_first_value_is_refused():
         return h + self.gate - self.anchor
 
     assert_refused(Around(anchor), r"changes \['anchor'\]")
+
+
+def divide_by_the_longest(kept, h):
+    kept[0] = max(kept[0], h.size(0))
+    return h / kept[0]
+
+
+def divide_by_the_first(kept, h):
+    kept[0] = kept[0] or h.size(0)
+    return h / kept[0]
+
+
+def warm_up_by_rows(kept, h):
+    kept[0] += h.size(0)
+    return h if kept[0] < 5000 else h.relu()
+
+
+@pytest.mark.parametrize("middle", [divide_by_the_longest, divide_by_the_first, warm_up_by_rows])
+def test_so_is_state_that_follows_from_a_varying_length(middle):
+    g = sw.Graph()
+    with pytest.raises(sw.torch.UnsupportedModel, match="later calls differ"):
+        sw.torch.load(keeping(lambda: [0], middle), EXAMPLE, g)(g.input("x", (None, 4)))
+
+
+def normalize_by_hand(self, h):
+    if not self.training:
+        return h - self.kept
+    self.kept = 0.9 * self.kept + 0.1 * h.detach().mean(0)
+    return h - h.mean(0)
+
+
+def calibrate_once_warm(self, h):
+    self.kept += self.training
+    return h if self.training or self.kept < 50 else h.relu()
+
+
+def cache_while_evaluating(self, h):
+    if self.training:
+        self.kept = None
+        return h * self.gate.sin()
+    if self.kept is None:
+        self.kept = self.gate.sin()
+    return h * self.kept
+
+
+@pytest.mark.parametrize(
+    ("middle", "first"),
+    [(normalize_by_hand, torch.zeros(4)), (calibrate_once_warm, 0), (cache_while_evaluating, torch.ones(4))],
+)
+def test_state_that_training_changes_and_only_evaluation_reads_is_refused(middle, first):
+    module = Around(middle, lambda self: setattr(self, "kept", first))
+    assert_refused(module, r"training changes \['kept'\]")
+    assert module.kept is first and all(part.training for part in module.modules())
+    sw.torch.load(module.eval(), EXAMPLE, sw.Graph())
+
+
+def test_an_empty_cache_for_evaluation_is_accepted():
+    assert_trains_as_in_pytorch(
+        lambda: Around(cache_while_evaluating, lambda self: setattr(self, "kept", None))
+    )
+
+
+def test_a_seed_that_the_forward_pass_sets_is_refused_if_anything_is_drawn():
+    def seeded(draw):
+        return Around(lambda _, h: (torch.manual_seed(7), h + draw(4))[1])
+
+    drawing, harmless = seeded(torch.randn), seeded(torch.ones)
+    assert_refused(drawing, "calls torch.manual_seed")
+    sw.torch.load(harmless, EXAMPLE, sw.Graph())
+    assert torch.initial_seed() == 0
+
+
+def test_an_occasional_log_of_a_value_is_accepted():
+    def log(kept, h):
+        kept[0] += 1
+        if kept[0] == 30 or kept[0] % 100 == 0:
+            print(f"{float(h.mean()):.3f}")
+        return h
+
+    with pytest.warns(UserWarning, match="kept"):
+        assert_trains_as_in_pytorch(lambda: keeping(lambda: [0], log))
+
+
+@pytest.mark.parametrize("first", [-1, 0])
+def test_a_checkpoint_that_the_module_writes_now_and_then_is_left_alone(tmp_path, first):
+    def save(self, h):
+        self.calls += 1
+        if self.calls % 1000 == 0:
+            torch.save(self.state_dict(), tmp_path / "weights")
+        if self.calls and self.calls % 1000 == 0:
+            (tmp_path / "count").write_text(str(self.calls))
+            (tmp_path / "older").unlink()
+        return h
+
+    files = [tmp_path / name for name in ("weights", "count", "older")]
+    for file in files:
+        file.write_bytes(b"last night's")
+    with pytest.warns(UserWarning, match="calls"):
+        sw.torch.load(Around(save, lambda self: setattr(self, "calls", first)), torch.ones(5, 4), sw.Graph())
+    assert {file.read_bytes() for file in files} == {b"last night's"}
 
 
 def test_a_count_that_changes_no_result_gets_a_warning():
@@ -234,3 +360,44 @@ def test_what_another_thread_does_meanwhile_is_not_undone():
     with pytest.warns(UserWarning, match="batches"):
         sw.torch.load(Around(middle), EXAMPLE, sw.Graph())
     assert loader.batches == list(range(next(threads)))
+
+
+class Doubled(torch.autograd.Function):
+    @staticmethod
+    def forward(_, x):
+        return 2 * x
+
+
+def test_another_thread_sees_pytorch_as_it_is_meanwhile():
+    seen = queue.SimpleQueue()
+
+    def serve():
+        Doubled.apply(torch.ones(1))
+        with torch.inference_mode():
+            seen.put(torch.is_inference_mode_enabled())
+
+    def middle(_, h):
+        thread = threading.Thread(target=serve)
+        thread.start()
+        thread.join()
+        return h
+
+    sw.torch.load(Around(middle), EXAMPLE, sw.Graph())
+    assert seen.get_nowait()
+
+
+def test_a_call_in_another_thread_does_not_take_this_calls_mode():
+    def middle(self, h):
+        if not self.training and other.ident is None:
+            other.start()
+            # It must still be waiting when this gives up.
+            other.join(1)
+        return h * self.training
+
+    g, outputs = sw.Graph(), queue.SimpleQueue()
+    other = threading.Thread(target=lambda: outputs.put(model(x)))
+    module, x = Around(middle), g.input("x", (None, 4))
+    model, batch = sw.torch.load(module, EXAMPLE, g), torch.ones(3, 4)
+    model(x, training=False)
+    other.join()
+    np.testing.assert_allclose(run(outputs.get_nowait(), {x: batch}), module(batch).detach(), atol=1e-5)

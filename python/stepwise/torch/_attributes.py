@@ -8,6 +8,7 @@ import contextlib
 import functools
 import gc
 import io
+import math
 import operator
 import pickle
 import random
@@ -29,14 +30,26 @@ _NAMESPACES = ("argparse.Namespace", "types.SimpleNamespace", "collections.UserD
 _WEIGHTS = ("_parameters", "_buffers", "_flat_weights", "_flat_weight_refs")
 # An object that has anything from these packages is probably shared with another thread.
 _CONCURRENT = ("_queue", "_thread", "asyncio", "concurrent", "multiprocessing", "queue", "threading")
+# Code that mentions one of these may get another answer in each call, from state that is no object's.
+_UNREPEATABLE = ("Random", "RandomState", "SystemRandom", "default_rng", "now", "time", "urandom")
 _SCALARS = (bool, int, float, complex, str, bytes, type(None))
 # A larger array or tensor is taken for a fixed table, and is not copied.
 _MOST_COPIED_BYTES = 16 << 20
-# A count that is past any warm-up and is a multiple of the usual periods, and the length of a full memory.
-_FAR_COUNT, _FAR_LENGTH = 2**12 * 3**2 * 5**5 * 7, 1024
+# The length of a full memory.
+_FAR_LENGTH = 1024
 
 Changes = Mapping[str, tuple[Any, Any]]
 """The old and the new value of all that has changed, by name. For a container, those are its lengths."""
+
+
+class Ahead(NamedTuple):
+    """How to make plain state look as it might after many more calls."""
+
+    changes: Changes
+    number: int
+    """What each number that rises is set to. One that falls gets the negative."""
+    bounds: set[int]
+    """Receives what those that are integers are then compared with."""
 
 
 class _Contents(NamedTuple):
@@ -66,8 +79,7 @@ class Attributes:
         self._before: list[tuple[_Holder, _Contents]] = []
         self.tensors: list[torch.Tensor] = []
         """The tensors that are neither parameters nor buffers."""
-        self.has_iterators = False
-        """Whether it has any iterator, whose state can be neither seen nor put back."""
+        self._has_iterators = False
         self._seen: dict[Any, Any] = {id(it): it for it in (*module.parameters(), *module.buffers())}
         self._pending = collections.deque[tuple[str, Any]](module.named_modules())
         self._used_names = {"forward", "train", "eval"}
@@ -97,8 +109,13 @@ class Attributes:
                     changed[holder.name_of(key)] = (old.get(key), new.get(key))
         return changed
 
-    def advance(self, changes: Changes) -> None:
-        """Makes what has changed in these ways look as it might after many more calls."""
+    def has_hidden_state(self) -> bool:
+        """Whether it has an iterator, a clock, a fresh generator, or a memoized result that was traced."""
+        is_unrepeatable = self._has_iterators or not self._used_names.isdisjoint(_UNREPEATABLE)
+        return is_unrepeatable or any(map(_has_traced_result, self._memoized))
+
+    def advance(self, ahead: Ahead) -> None:
+        changes = ahead.changes
         for holder, (keys, values) in self._own:
             if not any(name.startswith(holder.name) for name in changes):
                 continue
@@ -107,7 +124,7 @@ class Attributes:
                 holder.write(_listed(padded))
                 continue
             later = [
-                _much_later(x, *changes[name]) if (name := holder.name_of(key)) in changes else x
+                _much_later(x, *changes[name], ahead) if (name := holder.name_of(key)) in changes else x
                 for key, x in zip(keys, values, strict=True)
             ]
             if not all(map(_is_same, later, values)):
@@ -118,10 +135,9 @@ class Attributes:
         for holder, before in self._own:
             if not _are_same(before, holder.read()):
                 holder.write(before)
-        for function in self._memoized:
-            # Its results can be seen in no other way, and a traced one would spoil every later call.
-            if any(map(is_fake, filter(torch.is_tensor, tree_leaves(gc.get_referents(function))))):
-                function.cache_clear()
+        # A traced result would spoil every later call.
+        for function in filter(_has_traced_result, self._memoized):
+            function.cache_clear()
 
     def _walk(self) -> None:
         while self._pending:
@@ -147,7 +163,7 @@ class Attributes:
             self._follow((name, part) for part in _fixed_parts(value))
             if (container := _container(name, value)) is not None:
                 self._hold(container)
-            self.has_iterators |= issubclass(kind, Iterator) and not issubclass(kind, io.IOBase)
+            self._has_iterators |= issubclass(kind, Iterator) and not issubclass(kind, io.IOBase)
             is_namespace = f"{kind.__module__}.{kind.__name__}" in _NAMESPACES
             if issubclass(kind, torch.nn.Module):
                 self._visit_object(name, value)
@@ -241,15 +257,50 @@ def _has_grown(old: Any, new: Any) -> bool:
     return type(old) is type(new) is int and new > old
 
 
-def _much_later(value: Any, old: Any, new: Any) -> Any:
+def _has_traced_result(memoized: Any) -> bool:
+    """Its results can be seen in no other way."""
+    return any(map(is_fake, filter(torch.is_tensor, tree_leaves(gc.get_referents(memoized)))))
+
+
+def _much_later(value: Any, old: Any, new: Any, ahead: Ahead) -> Any:
     """A tensor becomes one that the exporter cannot compute with in advance, so that any use of it shows."""
     if torch.is_tensor(value):
         return value + torch.rand(()).to(value.dtype)
     if torch.is_tensor(new):
         return torch.rand(())
-    if all(isinstance(x, int | float | np.number) and not isinstance(x, bool) for x in (value, old, new)):
-        return type(value)(_FAR_COUNT - 1 if new > old else 1 - _FAR_COUNT)
-    return value
+    now, old, new = (x.node.hint if is_length(x) else x for x in (value, old, new))
+    if not all(isinstance(x, int | float | np.number) and not isinstance(x, bool) for x in (now, old, new)):
+        return value
+    if is_length(value) and new == old:
+        # The earlier call may have had a batch of another size.
+        return now + 1
+    if type(now) is int and new > old:
+        return _watched_count(ahead.number, ahead.bounds)
+    return type(now)(ahead.number if new > old else -ahead.number)
+
+
+def is_length(value: Any) -> bool:
+    """Whether it is a number that follows from lengths which vary."""
+    return isinstance(value, torch.SymInt | torch.SymFloat)
+
+
+def _watched_count(count: int, bounds: set[int]) -> int:
+    """An integer that adds to `bounds` what it is compared with, even after it has been counted up."""
+
+    def comparing(name: str) -> Callable[[int, Any], Any]:
+        def compare(self: int, other: Any) -> Any:
+            if type(other) in (int, float) and math.isfinite(other):
+                bounds.add(int(other))
+            return getattr(int, name)(self, other)
+
+        return compare
+
+    def add(self: int, other: Any) -> Any:
+        return kind(int(self) + other) if type(other) is int else int(self) + other
+
+    methods = {f"__{name}__": comparing(f"__{name}__") for name in ("eq", "ne", "lt", "le", "gt", "ge")}
+    kind = type("int", (int,), {**methods, "__add__": add, "__hash__": int.__hash__})
+    return kind(count)
 
 
 def _are_same(a: _Contents, b: _Contents) -> bool:

@@ -24,6 +24,7 @@ from stepwise._graph.nodes import ambient, setting
 from stepwise.torch._arguments import flatten_results, rebuild
 from stepwise.torch._attributes import Attributes
 from stepwise.torch._idioms import plain_attention
+from stepwise.torch._patches import sparing_files
 from stepwise.torch._program import Program, Ref
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.random import STEADY_DRAW
@@ -144,7 +145,7 @@ class _Comparison:
                 for name, tensor in self._tensors.items():
                     tensor.data = torch.from_numpy(point.weights[name].copy())
                 steady = _Steady()
-                with steady.undoing(), steady:
+                with sparing_files(is_made_up=False), steady.undoing(), steady:
                     shapes = self._pass_in_pytorch(point, results, 0)
                     self._pass_in_pytorch(point, results, 1)
         except Exception as error:

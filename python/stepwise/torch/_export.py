@@ -16,7 +16,7 @@ import torch
 from torch.export.graph_signature import InputKind
 
 from stepwise.torch._arguments import Spec, flatten_results, rebuild
-from stepwise.torch._attributes import Attributes, Changes, keeping_values
+from stepwise.torch._attributes import Ahead, Attributes, Changes, keeping_values
 from stepwise.torch._convert import (
     PREFIX,
     comparisons_of,
@@ -32,12 +32,19 @@ from stepwise.torch._gradients import (
     mark_stopped_gradients,
 )
 from stepwise.torch._idioms import Idioms, lengths_as_ints, noting_comparisons, plain_attention
-from stepwise.torch._later_calls import MarkedDraws, Trace, frozen_state, global_draws
+from stepwise.torch._later_calls import (
+    MarkedDraws,
+    Trace,
+    frozen_state,
+    global_draws,
+    repeated_draws,
+)
+from stepwise.torch._patches import noting_seeds, sparing_files
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._rules import RULES
 from stepwise.torch._selections import SqueezedSelections, Squeezes
 from stepwise.torch._short_lengths import NotingCalls, TracedCall, agree
-from stepwise.torch._state import Assignments, reshaped_buffer
+from stepwise.torch._state import Assignments, in_mode, reshaped_buffer
 from stepwise.torch._weights import Weight, on_the_processor
 
 # Export leaves these whole, because backends usually have kernels for them. PyTorch can decompose them too.
@@ -79,8 +86,12 @@ def export(
 ) -> Exported:
     """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`."""
 
-    def retrace(advanced: Changes | None) -> Trace:
+    def retrace(advanced: Ahead | None) -> Trace:
         return _trace(_Forward(module, arguments, advanced), weights, specs, foldable)[0]
+
+    def evaluate(advanced: Ahead | None) -> Trace:
+        with in_mode(module, False if advanced is None else None):
+            return _trace(_Forward(module, arguments, advanced, evaluates=True), weights, specs, foldable)[0]
 
     def squeezed(treatment: Squeezes) -> Program:
         return _trace(_Forward(module, arguments, None, treatment), weights, specs, foldable)[0].program
@@ -98,7 +109,7 @@ def export(
     forward = _Forward(module, arguments, None)
     first, problems = _trace(forward, weights, specs, foldable)
     trained = [name for name, it in weights.items() if it.tensor.requires_grad and module.training]
-    problems = problems or frozen_state(first, retrace, trained)
+    problems = problems or frozen_state(first, retrace, evaluate if module.training else None, trained)
     program = first.program
     if forward.selections.has_any and not problems and not is_right_for_one_row():
         program = squeezed(Squeezes.CHECKED)
@@ -127,7 +138,8 @@ def _trace(
     program = program._replace(
         outputs=program.outputs[:count], comparisons=comparisons_of(program, forward.compared)
     )
-    trace = Trace(program, forward.results, forward.changes, attributes.has_iterators, forward.has_drawn)
+    refused += repeated_draws(program) if forward.seeds else []
+    trace = Trace(program, forward.results, forward.changes, forward.has_hidden_state, forward.has_drawn)
     return trace, [*forward.problems, *refused]
 
 
@@ -138,10 +150,12 @@ class _Forward:
         self,
         module: torch.nn.Module,
         arguments: Mapping[str, Any],
-        advanced: Changes | None,
+        advanced: Ahead | None,
         squeezes: Squeezes = Squeezes.AS_WRITTEN,
+        evaluates: bool = False,
     ) -> None:
-        """`advanced` is as in `Retrace`."""
+        """`advanced` is as in `Retrace`. If it `evaluates`, the mode is changed after the earlier call."""
+        self._evaluates = evaluates
         self.module, self._arguments, self._advanced = module, arguments, advanced
         holders = [it for part in module.modules() for it in (part._parameters, part._buffers)]
         self._places = [
@@ -153,7 +167,8 @@ class _Forward:
         self.unwritten: list[str] = []
         """The buffers whose new values follow the outputs, because they have another shape or type."""
         self.changes: Changes = {}
-        self.has_drawn = False
+        self.has_drawn = self.has_hidden_state = False
+        self.seeds: list[int] = []
         self.calls: list[TracedCall] = []
         self.selections = SqueezedSelections(squeezes)
 
@@ -164,11 +179,14 @@ class _Forward:
             self._rehearse(tensors, stand_ins)
             earlier.undo(keeps_caches=True)
             Attributes(self.module).advance(self._advanced)
+            if self._evaluates:
+                self.module.eval()
         assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
         idioms = Idioms(stand_ins, self.compared)
         with NotingCalls(self.calls), self.selections:
             returned = self._call(tensors, idioms)
         self.changes, self.has_drawn = attributes.changes(), global_draws() != draws
+        self.has_hidden_state = attributes.has_hidden_state()
         outputs: list[Any] = []
         self.results = flatten_results(returned, outputs)
         outputs = list(map(idioms.traced, outputs))
@@ -190,6 +208,8 @@ class _Forward:
         with (
             lengths_as_ints(module),
             noting_comparisons(self.compared),
+            noting_seeds(self.seeds),
+            sparing_files(is_made_up=bool(self._advanced and self._advanced.changes)),
             inference_as_no_grad(),
             custom_gradients(lambda: idioms.is_grad_enabled, self.problems),
             idioms,

@@ -8,7 +8,6 @@ given an operation of our own, which survives. The result itself stays an alias,
 from __future__ import annotations
 
 import contextlib
-import functools
 import operator
 from collections.abc import Callable, Collection, Iterator
 from typing import Any
@@ -17,6 +16,8 @@ from unittest import mock
 import torch
 from torch import fx
 from torch.utils.checkpoint import CheckpointFunction
+
+from stepwise.torch._patches import replacing
 
 aten = torch.ops.aten
 _DETACHES = (aten.detach.default, aten.detach_.default, aten.detach_copy.default, aten.data.default)
@@ -215,7 +216,6 @@ def custom_gradients(is_enabled: Callable[[], bool], found: list[str]) -> Iterat
     def watch(function: type[torch.autograd.Function]) -> None:
         original = function.forward
 
-        @functools.wraps(original)
         def forward(*args: Any, **kwargs: Any) -> Any:
             if is_enabled() and any(torch.is_tensor(x) and x.is_floating_point() for x in args):
                 code = getattr(function.backward, "__code__", None)
@@ -224,7 +224,7 @@ def custom_gradients(is_enabled: Callable[[], bool], found: list[str]) -> Iterat
             return original(*args, **kwargs)
 
         if not function.__module__.startswith(_HARMLESS):
-            stack.enter_context(mock.patch.object(function, "forward", staticmethod(forward)))
+            stack.enter_context(replacing(function, "forward", forward))
 
     def call_plainly(function: Callable[..., Any], _keeps_random_state: bool, *args: Any) -> Any:
         return function(*args)
@@ -255,5 +255,8 @@ def inference_as_no_grad() -> Iterator[None]:
     def leave(*_: Any) -> None:
         torch.set_grad_enabled(outer.pop())
 
-    with mock.patch.multiple(torch.inference_mode, __enter__=enter, __exit__=leave):
+    with (
+        replacing(torch.inference_mode, "__enter__", enter),
+        replacing(torch.inference_mode, "__exit__", leave),
+    ):
         yield

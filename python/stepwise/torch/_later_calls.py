@@ -20,15 +20,27 @@ import torch
 from torch.overrides import TorchFunctionMode
 
 from stepwise._graph.origin import user_line
-from stepwise.torch._attributes import Changes
+from stepwise.torch._attributes import Ahead, Changes, is_length
 from stepwise.torch._program import Node, Program, Ref, Type, UnsupportedModel, evaluate
 
 # Seeds of Python's and NumPy's global generators, whose first draws are near 0 and then near 1.
 _SEEDS = ((31, 9), (2, 4))
 _DRAWS = re.compile(r"rand\w*|(normal|uniform|bernoulli|exponential)_?|multinomial|\w*dropout\w*")
-_MOST_LISTED = 8
+_MOST_LISTED, _MOST_BOUNDS = 8, 3
+# Past any warm-up, and one and two short of a multiple of the usual periods.
+_FAR_COUNTS = [2**12 * 3**2 * 5**5 * 7 - short for short in (1, 2)]
+_NEXT = Ahead({}, 0, set())
 _DRAWN_ONCE = (
     "it depends on Python's or NumPy's random numbers, which no step would draw again: use torch.rand"
+)
+_HIDDEN = "uses an iterator, a memoized function, a clock or a generator that it makes (use torch.rand)"
+_SEEDED = (
+    "the forward pass calls torch.manual_seed, but each step would draw other numbers: draw what is to stay "
+    "the same in __init__ and keep it in a buffer, or else leave the call out"
+)
+_READ_IN_EVALUATION = (
+    "training changes {}, which no step would change, and evaluation depends on that: keep such state in a "
+    "buffer, or empty it before loading if it is a cache"
 )
 
 
@@ -38,42 +50,48 @@ class Trace(NamedTuple):
     program: Program
     results: Any
     changes: Changes
-    has_iterators: bool
+    has_hidden_state: bool
     has_drawn: bool
     """Whether it used the global generator of Python or of NumPy."""
 
 
-Retrace = Callable[[Changes | None], Trace]
-"""Traces a second call, before which what has these changes is moved far ahead. Given None, a first call."""
+Retrace = Callable[[Ahead | None], Trace]
+"""Traces a second call, before which the first one's state is moved ahead. Given None, a first call."""
 
 
-def frozen_state(first: Trace, retrace: Retrace, trained: Collection[str]) -> list[str]:
-    """The refusal, if what the module computes depends on its plain state. `trained` names weights."""
+def frozen_state(
+    first: Trace, retrace: Retrace, evaluate: Retrace | None, trained: Collection[str]
+) -> list[str]:
+    """The refusal, if what the module computes depends on its plain state. `trained` names weights.
 
-    def differs(other: Trace) -> bool:
-        return other.results != first.results or _digest(other.program, trained) != _digest(
-            first.program, trained
-        )
-
+    If the module is in training mode, `evaluate` is as `retrace`, but the last call is in evaluation mode.
+    """
     if first.has_drawn:
         for seeds in _SEEDS:
             with _seeded(*seeds), contextlib.suppress(UnsupportedModel):
-                if differs(retrace(None)):
+                if _differ(first, retrace(None), trained):
                     return [_DRAWN_ONCE]
         _warn("draws Python's or NumPy's random numbers, but no step will draw them again. Use torch.rand")
-    if not first.changes and not first.has_iterators:
+    if not first.changes and not first.has_hidden_state:
         return []
     try:
-        second = retrace({})
+        second = retrace(_NEXT)
     except UnsupportedModel:
         return [_refusal(first.changes)]
-    if differs(second):
+    if _differ(first, second, trained):
         return [_refusal(first.changes)]
-    if second.changes:
-        # A number that is no count, such as a position in a log, may be unable to go far ahead.
+    kept_lengths = {name: (new, new) for name, (_, new) in first.changes.items() if is_length(new)}
+    moving = {**kept_lengths, **second.changes}
+    if _differs_later(first, retrace, moving, trained):
+        return [_refusal(moving)]
+    if evaluate is not None and first.changes:
+        # A module that cannot evaluate with these arguments has nothing to compare.
         with contextlib.suppress(UnsupportedModel):
-            if differs(retrace(second.changes)):
-                return [_refusal(second.changes)]
+            untrained = evaluate(None)
+            if _differ(untrained, evaluate(_NEXT), trained) or _differs_later(
+                untrained, evaluate, moving, trained
+            ):
+                return [_READ_IN_EVALUATION.format(list(first.changes)[:_MOST_LISTED])]
     advancing = [name for name, it in second.changes.items() if all(map(_is_plain, it))]
     if advancing:
         _warn(
@@ -81,6 +99,41 @@ def frozen_state(first: Trace, retrace: Retrace, trained: Collection[str]) -> li
             "that has to change must be a buffer"
         )
     return []
+
+
+def _differs_later(first: Trace, retrace: Retrace, moving: Changes, trained: Collection[str]) -> bool:
+    """Tries counts far ahead, and then those around each number that a count is compared with."""
+    bounds: set[int] = set()
+
+    def outcome(count: int) -> bool | None:
+        """Whether the call differs, or None if it branches on a tensor's values."""
+        try:
+            return _differ(first, retrace(Ahead(moving, count, bounds)), trained)
+        except UnsupportedModel as refusal:
+            # A number that is no count, such as a position in a log, may be unable to go far ahead.
+            return None if "data-dependent" in str(refusal) else False
+
+    if not moving:
+        return False
+    has_counts = any(
+        (_is_plain(new) or is_length(new)) and str(old) != str(new) for old, new in moving.values()
+    )
+    far = [outcome(count) for count in _FAR_COUNTS[: 1 + has_counts]]
+    # What only an occasional call cannot trace is taken for logging.
+    if any(far) or far == [None, None]:
+        return True
+    reached = max((old for old, _ in moving.values() if type(old) is int), default=0)
+    ahead = sorted(bound for bound in bounds if reached < bound < min(_FAR_COUNTS) - 1)[:_MOST_BOUNDS]
+    return any(outcome(bound + step) for bound in ahead for step in (-1, 0, 1))
+
+
+def _differ(a: Trace, b: Trace, trained: Collection[str]) -> bool:
+    return a.results != b.results or _digest(a.program, trained) != _digest(b.program, trained)
+
+
+def repeated_draws(program: Program) -> list[str]:
+    """The refusal of a program whose module has set the seed, if it draws random numbers."""
+    return [_SEEDED] if any(map(_DRAWS.match, (it.op.removeprefix("aten.") for it in program.nodes))) else []
 
 
 def global_draws() -> bytes:
@@ -102,9 +155,9 @@ def _is_plain(value: Any) -> bool:
 
 
 def _refusal(names: Collection[str]) -> str:
-    changed = list(names)[:_MOST_LISTED] or "an iterator"
+    cause = f"changes {list(names)[:_MOST_LISTED]}" if names else _HIDDEN
     return (
-        f"the forward pass changes {changed}, and its later calls differ from the first, which every step "
+        f"the forward pass {cause}, and its later calls differ from the first, which every step "
         "would repeat: keep such state in a buffer, and choose by it with torch.where"
     )
 

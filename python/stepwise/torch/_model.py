@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import inspect
 import os
+import threading
 import zlib
 from collections.abc import Callable, Collection, Mapping
 from typing import TYPE_CHECKING, Any
@@ -22,6 +23,9 @@ if TYPE_CHECKING:
     import torch
 
     from stepwise._session.snapshot import Snapshot
+
+# Tracing swaps a module's weights and modes and patches PyTorch, so two threads must not do it at once.
+_TRACING = threading.RLock()
 
 
 def load(
@@ -59,7 +63,8 @@ def load(
         raise graph_error(
             "torch.load", f"its third argument is the sw.Graph for the variables, not {graph!r:.80}"
         )
-    return Model(module, example_inputs, graph, shards, init or {}, prefix, seed)
+    with _TRACING:
+        return Model(module, example_inputs, graph, shards, init or {}, prefix, seed)
 
 
 def operations() -> list[str]:
@@ -108,9 +113,8 @@ class Model:
         from stepwise.torch._state import in_mode
 
         is_modules_own = "training" in inspect.signature(self._module.forward).parameters
-        with in_mode(
-            self._module, self._training if is_modules_own else kwargs.pop("training", self._training)
-        ):
+        mode = self._training if is_modules_own else kwargs.pop("training", self._training)
+        with _TRACING, in_mode(self._module, mode):
             return self._tracer.call(args, kwargs, self._calls.add)
 
     def train(self, mode: bool | None = True) -> Model:
@@ -147,7 +151,8 @@ class Model:
             name: torch.from_numpy(np.require(array, requirements="W")) for name, array in arrays.items()
         }
         # What is neither a parameter nor a buffer, such as extra state, stays as the module has it.
-        state = self._module.state_dict()
+        with _TRACING:
+            state = self._module.state_dict()
         state.update({key: tensors[variable.name] for key, variable in saved.items()})
         return state
 

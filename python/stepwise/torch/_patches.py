@@ -1,0 +1,71 @@
+"""Replaces functions while a module's code runs, without other threads or later code noticing."""
+
+from __future__ import annotations
+
+import builtins
+import contextlib
+import functools
+import inspect
+import io
+import os
+import shutil
+import threading
+from collections.abc import Callable, Iterator
+from typing import Any
+from unittest import mock
+
+import torch
+
+
+@contextlib.contextmanager
+def replacing(home: Any, name: str, patch: Callable[..., Any]) -> Iterator[None]:
+    """The replacement holds only in this thread and this block, even for code that keeps a reference."""
+    original, threads = getattr(home, name), {threading.get_ident()}
+
+    @functools.wraps(original)
+    def either(*args: Any, **kwargs: Any) -> Any:
+        return (patch if threading.get_ident() in threads else original)(*args, **kwargs)
+
+    is_static = isinstance(inspect.getattr_static(home, name), staticmethod | classmethod)
+    try:
+        with mock.patch.object(home, name, staticmethod(either) if is_static else either):
+            yield
+    finally:
+        threads.clear()
+
+
+@contextlib.contextmanager
+def noting_seeds(found: list[int]) -> Iterator[None]:
+    """Has `torch.manual_seed` add its seed to `found` instead."""
+
+    def note(seed: int) -> torch.Generator:
+        found.append(seed)
+        return torch.default_generator
+
+    with replacing(torch, "manual_seed", note), replacing(torch.random, "manual_seed", note):
+        yield
+
+
+@contextlib.contextmanager
+def sparing_files(is_made_up: bool) -> Iterator[None]:
+    """Keeps the module from saving its tensors, which are not the real ones.
+
+    A made-up call, such as a thousandth that writes a checkpoint, also cannot change or remove a file.
+    """
+    real_open = io.open
+
+    def harmless_open(file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
+        is_written = not set(mode).isdisjoint("wax+") and not isinstance(file, int)
+        return real_open(os.devnull if is_written else file, mode.replace("x", "w"), *args, **kwargs)
+
+    def skip(*_: Any, **__: Any) -> None:
+        pass
+
+    patches: list[tuple[Any, str, Any]] = [(torch, "save", skip)]
+    if is_made_up:
+        patches += [(builtins, "open", harmless_open), (io, "open", harmless_open), (shutil, "rmtree", skip)]
+        patches += [(os, name, skip) for name in ("remove", "rename", "replace", "unlink")]
+    with contextlib.ExitStack() as stack:
+        for patch in patches:
+            stack.enter_context(replacing(*patch))
+        yield
