@@ -52,6 +52,9 @@ def test_such_a_block_does_no_harm_if_it_uses_no_parameter():
         lambda x, y: F.margin_ranking_loss(x, y, torch.ones_like(x), margin=1, reduction="none"),
         lambda x, y: torch.stack([x, y]).max(0).values + 2 * torch.stack([x, y]).amin(0),
         lambda x, y: y.scatter_reduce(0, torch.arange(16) % 2, x, "amax"),
+        lambda x, y: torch.nn.AdaptiveMaxPool1d(1)(torch.stack([x, y], 1)[None]).flatten(),
+        lambda x, y: torch.nn.AdaptiveMaxPool2d(1)(torch.stack([x, y, -x, y], 1).view(16, 2, 2)).flatten(),
+        lambda x, y: x.fmod(y + 2.5) + torch.xlogy(x, y + 2),
     ],
 )
 def test_gradients_at_bounds_and_ties_are_pytorchs(function):

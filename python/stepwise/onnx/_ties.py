@@ -2,15 +2,16 @@
 
 from __future__ import annotations
 
+import math
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from onnx import NodeProto
 
 import stepwise as sw
 from stepwise.onnx._rules import RULES
-from stepwise.onnx._training import call_of
+from stepwise.onnx._training import call_of, is_max_pool
 from stepwise.onnx._values import as_ints, as_scalar, as_tensor
 
 Tensor = sw.Tensor
@@ -46,6 +47,12 @@ def as_in_pytorch(
         first = (sw.argmax if kind == "ReduceMax" else sw.argmin)(inputs[0], axis, keepdims=True)
         picked = sw.take_along_axis(inputs[0], first, axis)
         return picked if attributes.get("keepdims", 1) else sw.squeeze(picked, axis)
+    if kind == "ReduceMax" and function == "amax.default" and is_max_pool(node):
+        return _first_of_last_axes(inputs[0], attributes.get("axes") or as_ints(inputs[1]), output)
+    if kind == "Where" and function.startswith("xlogy"):
+        # The product is 0 by itself where its first factor is, unless the logarithm is infinite.
+        condition, special, product = map(as_tensor, inputs)
+        return sw.where(condition & ~sw.isfinite(product), special, product)
     if kind == "ScatterElements" and attributes.get("reduction") in ("max", "min"):
         return _shared_among_winners(*map(as_tensor, inputs), output=output, axis=attributes.get("axis", 0))
     return output
@@ -62,6 +69,15 @@ def _bounded(extreme: Callable[..., Tensor], x: Any, bound: Any, shares: bool) -
 
 def _inside(x: Tensor, low: float | None, high: float | None) -> Tensor:
     return _bounded(sw.minimum, _bounded(sw.maximum, x, low, False), high, False)
+
+
+def _first_of_last_axes(x: Tensor, axes: Sequence[int], greatest: Tensor) -> Tensor:
+    """The greatest elements over these axes, with the gradient of the first of any ties."""
+    kept = x.ndim - len(axes)
+    if sorted(axis % x.ndim for axis in axes) != list(range(kept, x.ndim)):
+        return greatest
+    flat = x.reshape([*sw.shape(x)[:kept], math.prod(sw.shape(x)[kept:])])
+    return sw.take_along_axis(flat, sw.argmax(flat, -1, keepdims=True), -1).reshape(sw.shape(greatest))
 
 
 def _shared_among_winners(*operands: Tensor, output: Tensor, axis: int) -> Tensor:

@@ -55,6 +55,11 @@ def call_of(node: NodeProto) -> tuple[str, list[str]]:
     return ("", []) if call is None else (call[1], call[2].split(", "))
 
 
+def is_max_pool(node: NodeProto) -> bool:
+    """Whether it came from adaptive max pooling, which the exporter has turned into `amax` beforehand."""
+    return "adaptive_max_pool" in note(node, _STACK)
+
+
 def dangers(proto: ModelProto, arrays: Mapping[str, np.ndarray], frozen_batch_norm: bool) -> list[str]:
     """All that the file shows would make training go wrong, each with what to do about it."""
     nodes = list(walk([*proto.graph.node, *(node for function in proto.functions for node in function.node)]))

@@ -75,7 +75,7 @@ def divide(a: Tensor, b: Tensor) -> Tensor:
 @rule("Mod")
 def modulo(a: Tensor, b: Tensor, *, fmod: int = 0) -> Tensor:
     if fmod and a.dtype.kind == "f":
-        return sw.sign(a) * (abs(a) % abs(b))
+        return sw.where(a < 0, -(-a % abs(b)), a % abs(b))
     floored = a % b
     return sw.where((floored != 0) & ((a < 0) != (b < 0)), floored - b, floored) if fmod else floored
 
