@@ -1,6 +1,6 @@
 # Tracing a module disturbed other threads
 
-**How it showed.** While one thread added an evaluating call to a graph, another's training call was traced in evaluation mode. A thread that used an
+**How it showed.** While one thread added an evaluating call to a graph, another's training call found the module in evaluation mode, and failed inside the exporter. A thread that used an
 `autograd.Function` meanwhile had the module refused, and its `inference_mode` did not take effect.
 
 **Cause.** Tracing sets the module's mode and replaces some of PyTorch's functions, for the whole process.

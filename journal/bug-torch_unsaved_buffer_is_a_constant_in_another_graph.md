@@ -7,7 +7,7 @@ never passed the flag, read the buffer's first value.
 
 **Fix.** Each such buffer has a scalar variable, `NAME/has_changed`, which a step sets when it changes the buffer. A step that takes the buffer for a
 constant fails once that is set, whichever graph was compiled first, and says to make the buffer persistent or to name it in `init=`. The user's own update
-of such a constant's variable, which had no effect either, is refused. Making all these buffers variables was rejected: a table of positions would no
+of such a constant's variable, which had no effect either, is refused, unless it assigns the value that is there already. Making all these buffers variables was rejected: a table of positions would no
 longer follow the code, and a warm start would fail from a checkpoint that lacks it.
 
 **Test.** `test_another_graph_never_reads_the_first_value_of_a_buffer_that_only_other_arguments_change` and

@@ -3,6 +3,7 @@
 The examples here are on the meta device, so that the comparison at `load` cannot stand in for a translation.
 """
 
+import contextlib
 import copy
 import itertools
 
@@ -198,6 +199,35 @@ def test_a_write_to_a_buffer_that_is_taken_for_a_constant_is_refused():
         for write in (lambda: session.compile(updates=state.add(state)), lambda: session.write(state, 1)):
             with pytest.raises(sw.GraphError, match="make it persistent"):
                 write()
+
+
+@pytest.mark.parametrize("now_and_then", [False, True])
+def test_all_variables_may_be_copied_from_a_twin_unless_that_changes_such_a_constant(now_and_then):
+    def load(prefix, scale):
+        def prepare(self):
+            self.register_buffer("positions", torch.arange(4), persistent=False)
+            self.register_buffer("scale", torch.tensor(scale), persistent=False)
+
+        return sw.torch.load(
+            Around(lambda self, h: h * self.positions * self.scale, prepare), EXAMPLE, g, prefix=prefix
+        ).variables
+
+    def follow(source):
+        with sw.when(g.constant(True)) if now_and_then else contextlib.nullcontext():
+            updates = [
+                it.assign(0.9 * it + 0.1 * source[name] if it.dtype.kind == "f" else source[name])
+                for name, it in teacher.items()
+            ]
+        session.compile(updates=updates).run()
+
+    g = sw.Graph()
+    teacher = load("teacher/", 0.7)
+    with sw.serial() as session:
+        follow(load("student/", 0.7))
+        session.write(teacher["positions"], np.arange(4))
+        assert session.read(teacher["scale"]) == np.float32(0.7)
+        with pytest.raises(sw.StepFailed, match=r"'scale'.*make it persistent"):
+            follow(load("other/", 0.71))
 
 
 def test_a_state_dict_that_would_lack_what_was_trained_is_refused():

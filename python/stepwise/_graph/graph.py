@@ -5,7 +5,7 @@ from __future__ import annotations
 import warnings
 import zlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
 
@@ -72,8 +72,10 @@ class Graph:
         """For some variables, whether a session has them as an older release declared them, given a step."""
         self._compile_checks: list[Callable[..., None]] = []
         """Each may refuse a step, given the session that has compiled it, the step and its explanation."""
-        self._write_checks: list[Callable[[set[str]], None]] = []
-        """Each may refuse a step or a write, given the names of the variables that it would change."""
+        self._write_checks: list[Callable[[Mapping[str, Any]], None]] = []
+        """Each may refuse a change of variables, given the values written to each, or None for a step."""
+        self._update_guards: list[Callable[..., tuple[Tensor, ...]]] = []
+        """Each may add checks to an update's operands, given its variable, its kind and those."""
         self._losses: set[Tensor] = set()
         """What optimizers have been asked to minimize."""
         self._state_writers = StateWriters(self._nodes)

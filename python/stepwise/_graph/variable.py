@@ -111,6 +111,8 @@ class Variable(Tensor):
     def _update(self, kind: str, *operands: Tensor) -> Update:
         if conditions.in_loop.get():
             raise graph_error(f"update of {self.name!r}", "a loop cannot update: carry the value out of it")
+        for guard in self.graph._update_guards:
+            operands = guard(self, kind, operands)
         inputs = [self._nodes.value(operand) for operand in operands]
         node, _, _ = self._nodes.add(encode({"Update": [self._index, kind]}), inputs)
         update = Update(self._nodes, [node], f"{kind} to {self.name!r}")

@@ -123,7 +123,7 @@ class Session(ABC):
         """
         name, graph = name_of(variable), None if isinstance(variable, str) else variable.graph
         for check in () if graph is None else graph._write_checks:
-            check({name})
+            check({name: values})
         try:
             info = _find(self.variables(), name)
         except NoSuchVariable:

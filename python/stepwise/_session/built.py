@@ -115,7 +115,7 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
         roots += nodes.graph._state_writers.checks(fed_values, roots + computed)
     native = nodes.native.prune(fed_values, fetched, roots, _plotted(nodes, fetches, bool(effects)))
     for check in () if nodes.graph is None else nodes.graph._write_checks:
-        check(set(native.updated_variables()))
+        check(dict.fromkeys(native.updated_variables()))
     _warn_if_idle(nodes, [effect for effect in effects if isinstance(effect, Tensor)])
     for name, origin in native.inputs():
         if name.startswith(PARAMETER):

@@ -6,7 +6,7 @@ import inspect
 import os
 import threading
 import zlib
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -85,6 +85,7 @@ class Model:
         prefix: str,
         seed: int,
     ) -> None:
+        from stepwise.torch._constants import Constants
         from stepwise.torch._tracer import Tracer
 
         self.graph, self._module = graph, module
@@ -100,7 +101,9 @@ class Model:
         self._calls.old_padding = {name: it.first_element for name, it in self._old_padding.items()}
         for name in self._tracer.unsaved:
             self._calls.watch_unsaved(name)
-        graph._write_checks.append(self._refuse_write_to_constant)
+        constants = Constants(self._tracer, self.variables)
+        graph._write_checks.append(constants.refuse_writes)
+        graph._update_guards.append(constants.guard)
 
     def __repr__(self) -> str:
         return f"Model({type(self._module).__name__}, {len(self.parameters())} trainable variables)"
@@ -179,15 +182,6 @@ class Model:
         for name in self._old_padding.keys() & {variable.name for variable in saved.values()}:
             self._old_padding[name].refuse_if_random(session)
         return saved
-
-    def _refuse_write_to_constant(self, written: Collection[str]) -> None:
-        for name in sorted(self._tracer.constants()):
-            if self.variables[name].name in written:
-                raise graph_error(
-                    "PyTorch module",
-                    f"a change of the buffer {name!r} would have no effect, since it is not persistent and "
-                    "so is taken for a constant: make it persistent, or name it in init=",
-                )
 
     def _declare(
         self,
