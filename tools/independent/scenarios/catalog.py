@@ -153,7 +153,7 @@ class Walker:
         wait_until(self.site.masters_are_whole, 30)
 
     def look(self) -> dict[str, list[int]]:
-        """Drops any unsaved variable that has had to make way for one of the checkpoint's."""
+        """Drops any unsaved variable that has just had to make way for one of the checkpoint's."""
         found = {}
         for it in self.session.variables():
             try:
@@ -166,6 +166,7 @@ class Walker:
                 if not (is_bare and self.has_undone_drops and "no room" in str(error)):
                     raise
                 self.drop(it.name)
+        self.has_undone_drops = False
         return found
 
     def compare(self, after: str) -> None:

@@ -73,6 +73,14 @@ def repeat(site: Site, rule: str, future: Future, fault: Callable[[], object], s
 def repeated_faults(site: Site) -> None:
     """A long step may finish or fail, but it may not start again for ever."""
     with site.training() as cluster:
+        # This comes first, since freezes can drive a second copy onto the compute machine that it kills.
+        with site.phase("a crash loop during a rollback", may_lose=["one"]):
+            inject.kill([site.holder_of(site.trainers[0].session, "chain")])()
+            since = time.monotonic()
+            while site.trainers[0].committed_since < since and time.monotonic() < since + 60:
+                inject.kill(cluster.machines[-1:])()
+                time.sleep(0.7)
+            site.expect("goes_on", site.trainers[0].committed_since > since, "a rollback ends", start=since)
         with long_step(site, "elections", 60) as (_, future):
             elect = lambda: (wait([future], 13), inject.kill([site.leader()])())  # noqa: E731
             repeat(site, "long_step_ends", future, elect, 200)
@@ -82,13 +90,6 @@ def repeated_faults(site: Site) -> None:
         with long_step(site, "long-freezes", 10, may_lose=BOTH) as (step, future):
             freeze = lambda: (hold(inject.freeze([step.holder]), site.rng.choice([1, 4])), time.sleep(0.02))  # noqa: E731
             repeat(site, "bounded", future, freeze, BOUND_SECONDS)
-        with site.phase("a crash loop during a rollback", may_lose=["one"]):
-            inject.kill([site.holder_of(site.trainers[0].session, "chain")])()
-            since = time.monotonic()
-            while site.trainers[0].committed_since < since and time.monotonic() < since + 60:
-                inject.kill(cluster.machines[-1:])()
-                time.sleep(0.7)
-            site.expect("goes_on", site.trainers[0].committed_since > since, "a rollback ends", start=since)
 
 
 def long_steps(site: Site) -> None:

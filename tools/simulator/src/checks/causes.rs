@@ -36,6 +36,11 @@ impl<'a> Causes<'a> {
         Self { faults, world, strikes, masters: world.env.log.masters(), shard_grace }
     }
 
+    /// Whether the store is slow by nature, with no fault.
+    pub fn has_slow_store(&self) -> bool {
+        self.world.env.pace.store > Duration::from_millis(100)
+    }
+
     /// An error needs a fault of the store, of an election, or of nodes that the call needed, while it waited.
     pub fn explain_error(&self, workspace: &Workspace, history: &[Call], call: &Call) -> bool {
         // A call that runs out takes those behind it in its session along.

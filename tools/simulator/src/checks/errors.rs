@@ -15,7 +15,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
     for call in &evidence.calls {
         let has_cause = || {
             evidence.causes.explain_error(evidence.workspace, evidence.history, call)
-                || !evidence.faults.is_empty() && known_issue(call).is_some()
+                || !evidence.faults.is_empty() && known_issue(evidence.causes, call).is_some()
         };
         let is_allowed = match (call.error(), &call.ask) {
             (None | Some(Error::StepsLost(_) | Error::Overloaded(_)), _) => true,
@@ -51,7 +51,9 @@ pub fn check(evidence: &Evidence) -> Verdict {
 /// Fails for the errors that `check` has passed over as known issues. It comes last, so that those hide no other violation.
 pub fn check_known_issues(workspace: &Workspace, history: &[Call], causes: &Causes) -> Verdict {
     for call in history.iter().filter(|call| call.workspace == workspace.name) {
-        if let Some(name) = known_issue(call).filter(|_| !causes.explain_error(workspace, history, call)) {
+        if let Some(name) =
+            known_issue(causes, call).filter(|_| !causes.explain_error(workspace, history, call))
+        {
             return Err(Violation::new(Violation::KNOWN_ISSUE, format!("{name}: {call} has no cause")));
         }
     }
@@ -59,9 +61,11 @@ pub fn check_known_issues(workspace: &Workspace, history: &[Call], causes: &Caus
 }
 
 /// The open bug that gives this error, if it has no other cause.
-fn known_issue(call: &Call) -> Option<&'static str> {
+fn known_issue(causes: &Causes, call: &Call) -> Option<&'static str> {
     match (&call.ask, call.error()?) {
-        (Ask::Save | Ask::SaveFull, Error::Unconfirmed(why)) if why.contains("made no headway") => {
+        (Ask::Save | Ask::SaveFull, Error::Unconfirmed(why))
+            if why.contains("made no headway") && causes.has_slow_store() =>
+        {
             Some("small_saves_crawl_on_a_slow_store")
         }
         _ => None,

@@ -5,7 +5,7 @@ use stepwise_ledger::Ledger;
 use stepwise_protocol::client::{Error, Reply};
 
 use super::{Evidence, Verdict, require};
-use crate::faults::Harm;
+use crate::faults::{DEPOSE, Harm, RESTART_ALL};
 use crate::history::{Ask, Call};
 
 pub fn check(evidence: &Evidence) -> Verdict {
@@ -49,10 +49,12 @@ fn is_fallback(reason: &str) -> bool {
     reason.contains("put back from a backup")
 }
 
-/// Whether a backup that may lack this save came back. Like any loss, the fallback has been shown to need a lost shard too. Any other
-/// save is one that the store or the shards still had.
+/// Whether a backup that may lack this save came back, in a storm that may have taken a shard too. Changes of leader take none,
+/// however long they go on. Any other save is one that the store or the shards still had.
 fn was_erased(evidence: &Evidence, save: &Call) -> bool {
-    evidence.erased.iter().any(|erased| save.ended > Some(erased.start) && save.began < erased.end)
+    let harmless = [DEPOSE.name, RESTART_ALL.name];
+    evidence.faults.iter().any(|fault| fault.harm == Harm::Steps && !harmless.contains(&fault.name))
+        && evidence.erased.iter().any(|erased| save.ended > Some(erased.start) && save.began < erased.end)
 }
 
 /// Whether somebody asked for the loss that ended this era.
