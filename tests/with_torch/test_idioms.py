@@ -230,6 +230,21 @@ def test_all_variables_may_be_copied_from_a_twin_unless_that_changes_such_a_cons
             follow(load("other/", 0.71))
 
 
+def test_a_parameter_that_is_frozen_after_its_use_is_refused():
+    assert_refused(Around(lambda self, h: (self.below.requires_grad_(False), h)[1]), "leaves it frozen")
+
+
+@pytest.mark.parametrize("read", [lambda h: bool(h.sum() > 0), lambda h: h.detach().numpy().any()])
+def test_a_caught_error_of_tracings_own_is_refused_unless_the_module_is_compared(read):
+    def middle(_, h):
+        with contextlib.suppress(Exception):
+            read(h)
+        return h
+
+    assert_refused(Around(middle), "catches an error")
+    assert_trains_as_in_pytorch(lambda: Around(middle), torch.ones(5, 4))
+
+
 def test_a_state_dict_that_would_lack_what_was_trained_is_refused():
     model = sw.torch.load(Around(running_mean, saved_as_a_copy), EXAMPLE, sw.Graph())
     with pytest.raises(sw.GraphError, match=r"below\.weight"):

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 import torch
 from torch.export.graph_signature import InputKind
 
+from stepwise.torch._accidents import LEFT_FROZEN, Accidents
 from stepwise.torch._arguments import Spec, flatten_results, rebuild
 from stepwise.torch._attributes import Ahead, Attributes, Changes, keeping_values
 from stepwise.torch._convert import (
@@ -63,6 +64,8 @@ class Exported(NamedTuple):
     problems: list[str]
     """Why it cannot be used, apart from nodes that have no translation."""
     calls: Sequence[TracedCall]
+    has_caught: bool
+    """Whether the module caught an error that was raised for want of values."""
 
 
 class _Flat(torch.nn.Module):
@@ -113,7 +116,7 @@ def export(
     program = first.program
     if forward.selections.has_any and not problems and not is_right_for_one_row():
         program = squeezed(Squeezes.CHECKED)
-    return Exported(program, first.results, problems, forward.calls)
+    return Exported(program, first.results, problems, forward.calls, forward.accidents.has_raised)
 
 
 def _trace(
@@ -169,6 +172,7 @@ class _Forward:
         self.changes: Changes = {}
         self.has_drawn = self.has_hidden_state = False
         self.seeds: list[int] = []
+        self.accidents = Accidents()
         self.calls: list[TracedCall] = []
         self.selections = SqueezedSelections(squeezes)
 
@@ -183,8 +187,10 @@ class _Forward:
                 self.module.eval()
         assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
         idioms = Idioms(stand_ins, self.compared)
-        with NotingCalls(self.calls), self.selections:
+        with NotingCalls(self.calls), self.selections, self.accidents:
             returned = self._call(tensors, idioms)
+        if not idioms.frozen.isdisjoint(self.accidents.differentiated):
+            self.problems.append(LEFT_FROZEN)
         self.changes, self.has_drawn = attributes.changes(), global_draws() != draws
         self.has_hidden_state = attributes.has_hidden_state()
         outputs: list[Any] = []

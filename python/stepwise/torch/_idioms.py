@@ -32,7 +32,7 @@ class Idioms(TorchFunctionMode):
     def __init__(self, stand_ins: Mapping[int, torch.Tensor], compared: list[tuple[str, Any, Any]]) -> None:
         super().__init__()
         self._stand_ins = stand_ins
-        self._frozen: set[int] = set()
+        self.frozen: set[int] = set()
         """The ids of the traced weights that the module has frozen for now."""
         self._compared = compared
         self.is_grad_enabled = True
@@ -41,7 +41,7 @@ class Idioms(TorchFunctionMode):
     def traced(self, value: Any) -> Any:
         """What to trace in place of a value that the module uses."""
         value = self._stand_ins.get(id(value), value)
-        return value.detach() if id(value) in self._frozen else value
+        return value.detach() if id(value) in self.frozen else value
 
     def _set_requires_grad(self, x: torch.Tensor, requires_grad: bool = True) -> torch.Tensor:
         x = self._stand_ins.get(id(x), x)
@@ -50,9 +50,9 @@ class Idioms(TorchFunctionMode):
         if requires_grad and not x.requires_grad:
             raise NotImplementedError("a frozen weight is unfrozen by forward: do that before loading")
         if requires_grad:
-            self._frozen.discard(id(x))
+            self.frozen.discard(id(x))
         elif x.requires_grad:
-            self._frozen.add(id(x))
+            self.frozen.add(id(x))
         return x
 
     def _extreme(self, function: Any, caller: FrameType, a: Any, b: Any) -> Any:

@@ -19,6 +19,7 @@ import stepwise as sw
 from stepwise._graph import dtypes, replicas
 from stepwise._graph.nodes import ambient, setting
 from stepwise._graph.origin import graph_error
+from stepwise.torch._accidents import CAUGHT
 from stepwise.torch._arguments import Flattener, Spec, bind, rebuild, split_example
 from stepwise.torch._comparison import can_compare, differences
 from stepwise.torch._export import Exported, export, for_tracing
@@ -179,7 +180,8 @@ class Tracer:
         exported = export(self._module, self.weights, arguments, specs, self._foldable)
         # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
         untranslatable = contextvars.Context().run(self._untranslatable, exported.program, specs)
-        if problems := [*exported.problems, *untranslatable]:
+        is_unchecked = exported.has_caught and not can_compare(self.weights, self._flat.tensors)
+        if problems := [*exported.problems, *untranslatable, *[CAUGHT] * is_unchecked]:
             raise UnsupportedModel(problems)
         if stale := sorted(self._folded.intersection(exported.program.mutations)):
             reason = f"this call changes the buffers {stale}, which an earlier call took for constants"
