@@ -21,6 +21,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The master at {{ $labels.instance }} runs, and does not vote.
+      - alert: StepwiseMasterStuck
+        expr: stepwise_is_stuck == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The master at {{ $labels.instance }} is stuck, and cannot lead. Restart it.
       - alert: StepwiseStoreFailing
         expr: max(stepwise_store_failing) == 1
         for: 2m

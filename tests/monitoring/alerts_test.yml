@@ -8,6 +8,8 @@ tests:
       - {series: 'stepwise_has_leader{instance="b"}', values: 0x200}
       - {series: 'stepwise_is_voter{instance="a"}', values: 1x200}
       - {series: 'stepwise_is_voter{instance="b"}', values: 0x200}
+      - {series: 'stepwise_is_stuck{instance="a"}', values: 0x200}
+      - {series: 'stepwise_is_stuck{instance="b"}', values: 1x200}
       - {series: 'stepwise_machine_up{instance="a",machine="m"}', values: 1x20 0x180}
       - {series: 'stepwise_machine_up{instance="b",machine="m"}', values: 1x20 0x180}
       # A change of leader, when the count starts again, and later a stall.
@@ -22,6 +24,11 @@ tests:
         exp_alerts:
           - exp_labels: {instance: b, severity: ticket}
             exp_annotations: {summary: "The master at b runs, and does not vote."}
+      - eval_time: 10m
+        alertname: StepwiseMasterStuck
+        exp_alerts:
+          - exp_labels: {instance: b, severity: ticket}
+            exp_annotations: {summary: "The master at b is stuck, and cannot lead. Restart it."}
       - {eval_time: 4m, alertname: StepwiseMachineDown}
       - eval_time: 7m
         alertname: StepwiseMachineDown

@@ -19,6 +19,7 @@ mod slots;
 mod timeline;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use stepwise_transport::Security;
 use stepwise_transport::web::Visitor;
@@ -41,6 +42,8 @@ pub struct Config {
     pub security: Security,
     /// Says whether it counts towards the masters' quorum now.
     pub is_voter: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Whether its coordinator is stuck, so that it votes and cannot lead.
+    pub is_stuck: Arc<AtomicBool>,
 }
 
 /// Starts the dashboard's thread, which serves whoever is sent to it, until the sender is dropped.

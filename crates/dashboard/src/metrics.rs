@@ -99,6 +99,7 @@ pub fn render(
     state: &State,
     this: &str,
     is_voter: bool,
+    is_stuck: bool,
     user: Option<&str>,
     time_left: Option<Duration>,
 ) -> String {
@@ -106,6 +107,7 @@ pub fn render(
     page.single("has_leader", "Whether a leader has answered this master lately.", state.is_fresh());
     page.single("is_leader", "Whether this master leads.", state.is_fresh() && vitals_report.leader == this);
     page.single("is_voter", "Whether this master counts towards the quorum.", is_voter);
+    page.single("is_stuck", "Whether this master's coordinator is stuck, so that it cannot lead.", is_stuck);
     if let Some(left) = time_left {
         page.single(
             "certificate_expiry_seconds",

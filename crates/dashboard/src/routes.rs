@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hyper::{Method, StatusCode, header};
 use serde_json::json;
@@ -26,6 +27,9 @@ pub async fn answer(
     request: Request,
 ) -> Response {
     match (request.uri().path(), peer) {
+        ("/healthz" | "/readyz", _) if monitor.config.is_stuck.load(Relaxed) => {
+            text(StatusCode::SERVICE_UNAVAILABLE, "this master's coordinator is stuck")
+        }
         ("/healthz", _) => text(StatusCode::OK, "alive"),
         ("/readyz", _) if !monitor.state().is_fresh() => {
             text(StatusCode::SERVICE_UNAVAILABLE, "no leader answers")
@@ -72,6 +76,7 @@ async fn route(monitor: &Monitor, user: Option<String>, request: Request) -> Res
                     &monitor.state(),
                     this,
                     (monitor.config.is_voter)(),
+                    monitor.config.is_stuck.load(Relaxed),
                     user.as_deref(),
                     time_left,
                 ),

@@ -33,6 +33,8 @@ pub(crate) struct CoordinatorThread {
     has_moved: Arc<AtomicBool>,
     /// Whom the coordinator is working for.
     pub payer: Payer,
+    /// The watch's last verdict.
+    pub is_stuck: Arc<AtomicBool>,
     thread: std::thread::JoinHandle<Infallible>,
 }
 
@@ -57,7 +59,7 @@ impl CoordinatorThread {
         let payer = Payer::default();
         let charged = payer.clone();
         let thread = thread.spawn(move || aborts::charging(charged, || runtime.block_on(idle)))?;
-        Ok(Self { runtime: handle, has_moved, payer, thread })
+        Ok(Self { runtime: handle, has_moved, payer, is_stuck: Arc::default(), thread })
     }
 
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
@@ -98,7 +100,9 @@ impl CoordinatorThread {
             if !aborts::name_payer(node) {
                 accusation.update(node, has_moved, costs.check(has_moved, self.payer.get(), self.cpu_time()));
             }
-            if watch.is_stuck(has_moved) {
+            let is_stuck = watch.is_stuck(has_moved);
+            self.is_stuck.store(is_stuck, Relaxed);
+            if is_stuck {
                 node.give_up_the_lead().await;
             }
         }

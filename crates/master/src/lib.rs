@@ -133,11 +133,13 @@ async fn open(config: MasterConfig, listener: &mut Listener) -> Result<Arc<Maste
     }
     let voter = node.clone();
     let is_voter = Arc::new(move || voter.is_voter());
-    let site = stepwise_dashboard::Config { address: address.clone(), peers, security, is_voter };
+    let thread = CoordinatorThread::start()?;
+    let is_stuck = thread.is_stuck.clone();
+    let site = stepwise_dashboard::Config { address: address.clone(), peers, security, is_voter, is_stuck };
     listener.send_visitors_to(stepwise_dashboard::start(site)?);
     Ok(Arc::new(Master {
         node,
-        thread: CoordinatorThread::start()?,
+        thread,
         acceptor: Acceptor::default(),
         planners: Planners::new(),
         address,

@@ -13,6 +13,8 @@ use stepwise_coordinator::Input;
 use stepwise_protocol::client::{self, CallId, Open, Reply, Request, SessionId};
 use stepwise_transport::{Security, connect};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::*;
@@ -110,6 +112,35 @@ async fn stuck_coordinators_pass_the_lead_on_and_their_masters_go_on_voting() {
     holds.clear();
     let _hold = hold_up(healthy).await;
     masters.leader(|master| master.address != healthy.address).await;
+}
+
+/// Waits until the answer to a request for one of a master's pages has this text.
+async fn await_page(master: &Master, path: &str, text: &str) {
+    let began = Instant::now();
+    loop {
+        let (mut socket, mut page) = (TcpStream::connect(&master.address).await.unwrap(), String::new());
+        let request = format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+        _ = socket.write_all(request.as_bytes()).await;
+        _ = socket.read_to_string(&mut page).await;
+        if page.contains(text) {
+            return;
+        }
+        assert!(began.elapsed() < Duration::from_secs(120), "{page}");
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_master_whose_coordinator_is_stuck_does_not_look_healthy() {
+    let masters = Masters::start().await;
+    let master = masters.leader(|_| true).await;
+    let hold = hold_up(&master).await;
+    await_page(&master, "/healthz", "503 Service Unavailable").await;
+    await_page(&master, "/readyz", "coordinator is stuck").await;
+    await_page(&master, "/metrics", "stepwise_is_stuck 1").await;
+    drop(hold);
+    await_page(&master, "/healthz", "200 OK").await;
+    await_page(&master, "/readyz", "200 OK").await;
 }
 
 /// Stands for a bug that some request sets off, as the coordinator ends its handling of it.
