@@ -7,6 +7,6 @@ only because the steps filled its link, as a failed trial of its hand-over had a
 **Cause.** The verdict that keeps new copies off a machine, which is slow to come and lasts a minute, also decided which copies to give up. It took no notice of trials.
 
 **Fix.** A copy is left behind only if its machine has shown a sign of stuttering in the last 2 s, and the other copy's has shown none. Late answers are no sign once a hand-over has been tried and undone.
-A move too is refused only while the signs last.
+A move goes where its caller says, as it did before.
 
-**Test.** `a_home_that_is_late_only_because_the_steps_fill_its_link_keeps_its_copies` and the three tests after it, in the coordinator's `tests/remedies.rs`.
+**Test.** `a_home_that_is_late_only_because_the_steps_fill_its_link_keeps_its_copies` and the four tests after it, in the coordinator's `tests/remedies.rs`.

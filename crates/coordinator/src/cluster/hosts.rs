@@ -39,9 +39,7 @@ impl Context {
 
     pub fn can_host(&self, task: TaskId) -> bool {
         let is_cut = self.members.cut_from(task.machine).next().is_some();
-        let hardly_runs =
-            self.health.stutter(task.machine).is_some() && self.health.is_stuttering(task.machine, self.now);
-        self.outage(task).is_none() && !self.is_draining(task.machine) && !is_cut && !hardly_runs
+        self.outage(task).is_none() && !self.is_draining(task.machine) && !is_cut
     }
 }
 

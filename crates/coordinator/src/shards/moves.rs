@@ -304,9 +304,7 @@ fn named_task(
     }
     tasks.retain(|task| cx.can_host(task.id));
     if tasks.is_empty() {
-        return Err(Error::Unavailable(format!(
-            "{name} cannot be reached, hardly runs, or is being drained"
-        )));
+        return Err(Error::Unavailable(format!("{name} cannot be reached, or is being drained")));
     }
     let needed = |task: TaskId| -> u64 {
         let entries = shards.iter().map(|shard| (&metadata.catalog[&shard.variable], shard.index));

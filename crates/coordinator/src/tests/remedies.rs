@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use stepwise_program::MachineId;
-use stepwise_protocol::client::Request;
+use stepwise_protocol::client::{Move, Request};
 use stepwise_protocol::control::{Health, Report, SlowLink};
 use stepwise_protocol::coverage::{Probe, take_hits};
 
@@ -364,13 +364,37 @@ fn a_copy_is_not_left_behind_for_one_whose_machine_has_begun_to_stutter_too() {
 }
 
 #[test]
-fn a_shard_can_be_moved_to_a_machine_that_has_stopped_stuttering() {
+fn a_shard_can_be_moved_to_a_machine_that_stutters_or_has_just_stopped() {
+    for (copies, lag_ms) in [(1, 0), (1, 400), (2, 0), (2, 400)] {
+        let mut job = Job::new(2, copies);
+        gather(&mut job.world, &mut job.client, "v", 1);
+        job.run_calmly(8, 150);
+        gather(&mut job.world, &mut job.client, "v", PARAMETER);
+        job.world.agents[1].task_lag = millis(400);
+        job.run_calmly(50, 150);
+        job.world.agents[1].task_lag = millis(lag_ms);
+        job.world.pass(seconds(3));
+        assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-1"]);
+        // A step is waiting for the new copies whenever they are looked at.
+        job.world.submit(&mut job.client, "waiting");
+        let mut mover = job.world.client("mover");
+        gather(&mut job.world, &mut mover, "v", 1);
+    }
+}
+
+#[test]
+fn a_copy_that_a_move_has_asked_for_is_not_left_behind_for_being_slow_to_answer() {
     let mut job = Job::new(2, 1);
-    job.run_calmly(8, 150);
     job.world.agents[1].task_lag = millis(400);
     job.run_calmly(50, 150);
-    job.world.agents[1].task_lag = millis(0);
-    job.world.pass(seconds(3));
-    assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-1"]);
-    gather(&mut job.world, &mut job.client, "v", 1);
+    job.world.agents[1].is_slow_to_enter = true;
+    let shard = job.places().iter().position(|holders| *holders == [PARAMETER]).unwrap();
+    let request = Move { shards: vec![("v".into(), shard as u32)], to: Some("task-1".into()) };
+    job.world.send(&mut job.client, Request::Move(request));
+    job.world.pass(seconds(1));
+    job.world.submit(&mut job.client, "waiting");
+    for _ in 0..30 {
+        job.world.pass(millis(100));
+        assert_eq!(job.places()[shard], [PARAMETER, 1]);
+    }
 }
