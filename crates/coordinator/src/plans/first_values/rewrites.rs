@@ -39,7 +39,9 @@ impl Rewrites {
             let Initializer::Value(value) = &variable.init else { continue };
             let Some((id, entry)) = state.metadata.variable(&variable.name) else { continue };
             let Some(parts) = &entry.declaration.first_value else { continue };
-            if entry.declaration.variable.shape != value.shape() || !absent.contains(&id) {
+            // A scalar has no rows to slice, and is in the store only after a warm start.
+            let is_like = entry.declaration.variable.shape == value.shape() && !value.shape().is_empty();
+            if !is_like || !absent.contains(&id) {
                 continue;
             }
             let is_lost =
