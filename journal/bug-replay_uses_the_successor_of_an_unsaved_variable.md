@@ -13,7 +13,7 @@ is in the store and in no checkpoint is renamed, since there may be no other cop
 Bringing the dropped variable itself back was rejected: its first value would have to stay in the store and in every manifest after the drop. So a step that declares another
 first value than the variable had gets its own, and only `undone_drops` tells of that.
 
-**Test.** `test_a_step_that_is_run_again_does_not_use_a_variable_that_was_made_after_it`, in `tests/client/test_losses.py`, and the last three tests in the
+**Test.** `test_a_step_that_is_run_again_does_not_use_a_variable_that_was_made_after_it`, in `tests/client/test_losses.py`, and several tests in the
 coordinator's `tests/undone_drops.rs`.
 
 **Cost.** The manifest and the log have changed. The list takes up to 256 KiB in the ledger, and counts towards `record_bytes`. Older drops are forgotten, and a loss that reaches

@@ -60,8 +60,9 @@ impl Catalog {
         self.ids.get(name).map(|&id| (id, &self.entries[&id]))
     }
 
-    /// Adds a variable, in place of any other of its name.
+    /// Adds a variable, in place of any other of its name or id.
     pub fn insert(&mut self, id: VariableId, entry: Entry) {
+        self.remove(&id);
         if let Some(other) = self.ids.insert(entry.name().into(), id) {
             self.entries.remove(&other);
         }

@@ -162,13 +162,15 @@ impl Metadata {
         Some(after.manifest_bytes()).filter(|&bytes| bytes > most_bytes.max(before))
     }
 
-    /// The checkpoint's variables that have been dropped since it was saved.
+    /// The checkpoint's variables that have been dropped since it was saved, or have had to give up their names.
     pub fn dropped_since<'a>(
         &self,
         checkpoint: &'a SavedState,
     ) -> impl Iterator<Item = (VariableId, &'a SavedVariable)> {
         let variables = checkpoint.variables.iter().map(|(&id, saved)| (id, saved));
-        variables.filter(|(id, _)| !self.catalog.contains_key(id))
+        variables.filter(|(id, saved)| {
+            self.catalog.get(id).is_none_or(|entry| entry.name() != saved.declaration.variable.name)
+        })
     }
 
     /// Makes a checkpoint the base. An interim checkpoint lasts only until the next, and pushes no other out.

@@ -188,11 +188,6 @@ impl History {
         self.between(step, step).next().map(|(_, request)| request)
     }
 
-    /// Whether any request took this number.
-    pub fn has(&self, step: StepNumber) -> bool {
-        self.stretch_of(step).is_some()
-    }
-
     /// The first step of the stretch that holds this one. Within a stretch, each step leads to the next.
     pub fn start_of(&self, step: StepNumber) -> Option<StepNumber> {
         self.stretch_of(step).map(|stretch| stretch.first)

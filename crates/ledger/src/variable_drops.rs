@@ -7,10 +7,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use stepwise_graph::limits::MAX_NAME_BYTES;
 use stepwise_protocol::{StepNumber, VariableId, Version};
 
 use crate::catalog::{Entry, SavedState, SavedVariable};
 use crate::history::History;
+use crate::saving::Saving;
 use crate::workspace::{LossEntry, Metadata};
 
 /// The oldest drops of a workspace's variables are forgotten once the rest take this much, which is several thousand of them.
@@ -102,6 +104,7 @@ impl Metadata {
         &mut self,
         loss: &mut LossEntry,
         history: &History,
+        saving: &Saving,
         is_restore: bool,
         version: Version,
     ) {
@@ -113,27 +116,35 @@ impl Metadata {
         for (id, entry) in returning {
             // Whoever asks for a checkpoint's variable asks for it in place of its successor.
             if !is_restore {
-                self.free_name(entry.name(), loss);
+                self.free_name(entry.name(), saving, loss);
             }
             loss.undone_drops.push(entry.name().into());
             self.catalog.insert(id, entry);
         }
-        for name in self.names_of_unsaved_drops(loss, history) {
-            self.free_name(&name, loss);
+        // A loss that is not exact cannot list the later steps, even if a save that never ended has put some of them in the store.
+        let last_listed =
+            if loss.exact { StepNumber(u64::MAX) } else { self.last_named_step().max(loss.from) };
+        for name in self.names_of_unsaved_drops(loss, history, last_listed) {
+            self.free_name(&name, saving, loss);
             loss.undone_drops.push(name.to_string());
         }
         if self.drops.forgotten > loss.to {
             loss.reason += "; there were too many drops to name all that it undid";
         }
-        self.drops.kept.retain(|it| !went_with_log(it.after, loss, history));
+        self.drops.kept.retain(|it| it.after <= last_listed);
     }
 
     /// The names under which an undone step may have used a variable that has been dropped, and that the checkpoint does not replace.
-    fn names_of_unsaved_drops(&self, loss: &LossEntry, history: &History) -> BTreeSet<Arc<str>> {
+    fn names_of_unsaved_drops(
+        &self,
+        loss: &LossEntry,
+        history: &History,
+        last_listed: StepNumber,
+    ) -> BTreeSet<Arc<str>> {
         let undone: Vec<_> = history.undone_numbers(loss.from, loss.to).collect();
         let is_undone = |step @ StepNumber(number)| {
             let span = undone.get(undone.partition_point(|span| span.end <= number));
-            span.is_some_and(|span| span.contains(&number)) || went_with_log(step, loss, history)
+            span.is_some_and(|span| span.contains(&number)) || step > last_listed
         };
         let is_gone = |drop: &VariableDrop| {
             self.variable(&drop.name).is_none_or(|(id, _)| id > drop.variable && !self.is_saved(id))
@@ -144,15 +155,18 @@ impl Metadata {
 
     /// Takes away the variable that has this name, if any has.
     ///
-    /// Rule: a first value that was imported or uploaded may have no other copy, so its variable stays under another name.
-    fn free_name(&mut self, name: &str, loss: &mut LossEntry) {
+    /// Rule: a first value that was imported or uploaded may have no other copy, so its variable stays under another name. It goes
+    /// only if a restore could bring it back, or if a checkpoint has it and the store has lost that value anyway.
+    fn free_name(&mut self, name: &str, saving: &Saving, loss: &mut LossEntry) {
         let Some((id, mut entry)) = self.variable(name).map(|(id, entry)| (id, entry.clone())) else {
             return;
         };
         self.catalog.remove(&id);
-        let is_in_checkpoint = self.checkpoints.iter().any(|state| state.variables.contains_key(&id));
-        if entry.declaration.first_value.is_some() && !is_in_checkpoint {
-            let mut names = (1u64..).map(|number| format!("{name}.replaced-{number}"));
+        let Some(parts) = &entry.declaration.first_value else { return };
+        let is_lost = parts.iter().any(|part| saving.damaged().contains_key(&part.path));
+        let mut checkpoints = self.checkpoints.iter().filter(|state| state.variables.contains_key(&id));
+        if !checkpoints.any(|state| is_lost || !state.is_interim && saving.damage_in(state).is_none()) {
+            let mut names = (1u64..).map(|number| replaced_name(name, number));
             let new = names.find(|it| self.variable(it).is_none()).expect("some name is free");
             loss.reason += &format!("; the later '{name}' is kept as '{new}'");
             Arc::make_mut(&mut entry.declaration).variable.name = new;
@@ -161,9 +175,10 @@ impl Metadata {
     }
 }
 
-/// Whether the loss has undone this step for good, and cannot list it.
-fn went_with_log(step: StepNumber, loss: &LossEntry, history: &History) -> bool {
-    !loss.exact && step > StepNumber(0) && !history.has(step)
+/// Rule: it is no longer than any other name, or the manifest could not be read back.
+fn replaced_name(name: &str, number: u64) -> String {
+    let ending = format!(".replaced-{number}");
+    format!("{}{ending}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - ending.len())])
 }
 
 #[cfg(test)]
@@ -183,7 +198,13 @@ mod tests {
             let (generation, reason, undone_drops) = Default::default();
             let (from, to) = (StepNumber(1000), StepNumber(to));
             let mut loss = LossEntry { generation, from, to, exact: true, reason, undone_drops };
-            metadata.undo_drops(&mut loss, &History::default(), false, Version::default());
+            metadata.undo_drops(
+                &mut loss,
+                &History::default(),
+                &Saving::default(),
+                false,
+                Version::default(),
+            );
             assert_eq!(loss.reason.contains("too many drops"), is_told);
         }
     }

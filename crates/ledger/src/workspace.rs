@@ -272,6 +272,12 @@ impl Metadata {
         self.archives.last().map_or(StepNumber(0), |archive| archive.last)
     }
 
+    /// The last step that a checkpoint or a loss refers to.
+    pub fn last_named_step(&self) -> StepNumber {
+        let named = self.checkpoints.iter().map(|it| it.step).chain(self.losses.iter().map(|loss| loss.from));
+        named.max().unwrap_or_default()
+    }
+
     /// The newest generation that sessions hear of. Any later one lost nothing, so an old disk may lack it unnoticed
     /// and give its number to a loss.
     pub fn last_loss(&self) -> Generation {
@@ -602,7 +608,7 @@ impl WorkspaceState {
             self.loss_change_count = self.change_count;
             let RollBack { generation, exact, is_restore, .. } = *rollback;
             let mut loss = LossEntry { generation, from, to, exact, reason, undone_drops: Vec::new() };
-            metadata.undo_drops(&mut loss, &self.history, is_restore, version);
+            metadata.undo_drops(&mut loss, &self.history, &self.saving, is_restore, version);
             metadata.losses.push(loss);
             // The log may lack the step that used one.
             self.unused_variables.retain(|id| exact && metadata.catalog.contains_key(id));

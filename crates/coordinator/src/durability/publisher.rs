@@ -7,7 +7,7 @@ use stepwise_ledger::format::{encode_history, encode_manifest};
 use stepwise_ledger::manifest::{
     ManifestName, RESERVED_STEPS, Serial, {self},
 };
-use stepwise_ledger::workspace::{Activity, Archive, Metadata, WorkspaceState};
+use stepwise_ledger::workspace::{Activity, Archive, WorkspaceState};
 use stepwise_protocol::{StepNumber, WorkspaceId};
 
 use super::fence::FencedWrite;
@@ -159,7 +159,7 @@ impl Publisher {
             return;
         }
         if is_wanted || self.is_due(cx) {
-            let history = self.write_history(cx, last_named_step(cx.metadata(self.id)));
+            let history = self.write_history(cx, cx.metadata(self.id).last_named_step());
             self.writing = Some(history.unwrap_or_else(|| self.write_manifest(cx, unrecorded)));
         } else if let Some((_, cut)) = cx.state(self.id).saving.under_way() {
             // The save's manifest will need this, and it can be written beside the parts.
@@ -281,12 +281,6 @@ impl Publisher {
         let write = FencedWrite::start(cx, Some(self.id), name, bytes);
         Writing::Manifest { write, published: Box::new(published), candidate }
     }
-}
-
-/// The last step that a manifest of this would refer to.
-fn last_named_step(Metadata { checkpoints, losses, .. }: &Metadata) -> StepNumber {
-    let named = checkpoints.iter().map(|state| state.step).chain(losses.iter().map(|loss| loss.from));
-    named.max().unwrap_or_default()
 }
 
 pub(super) fn is_generation_published(state: &WorkspaceState) -> bool {

@@ -103,9 +103,9 @@ impl Shards {
         counts: &[(String, u32)],
     ) -> Result<(), Error> {
         let asked: BTreeSet<_> = counts.iter().map(|(name, _)| name).collect();
-        for (id, saved) in &checkpoint.variables {
+        for (_, saved) in cx.metadata(self.id).dropped_since(checkpoint) {
             let name = &saved.declaration.variable.name;
-            if asked.contains(name) && !cx.metadata(self.id).catalog.contains_key(id) {
+            if asked.contains(name) {
                 let why =
                     format!("'{name}' has been dropped since that checkpoint; restore first, then reshard");
                 return Err(Error::Invalid(why));

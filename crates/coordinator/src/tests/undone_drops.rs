@@ -1,5 +1,6 @@
 //! Which drops a rollback undoes: a restore undoes all, and a fault only those that came after a step which it undoes.
 
+use stepwise_graph::limits::MAX_NAME_BYTES;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{Checkpoint, CompiledId, Loss, Reply, Request, Submit};
 use stepwise_protocol::control::Chore;
@@ -203,4 +204,84 @@ fn a_successor_whose_first_value_may_have_no_other_copy_is_kept_under_another_na
             kept.declaration.first_value.iter().flatten().all(|part| world.store.contains_key(&part.path))
         );
     }
+}
+
+/// Makes a variable whose first value is in the store.
+fn create_large(world: &mut World, client: &mut Client, name: &str) {
+    let large = adding(name, Tensor::from_slice(&[100_000], &vec![7i64; 100_000]).unwrap(), 100_000);
+    world.call(client, Request::Compile(CompiledId(1), Box::new(large), Placer::Cost)).unwrap();
+}
+
+fn names(world: &World) -> Vec<String> {
+    let catalogs = world.ledger.workspaces.values().map(|state| &state.metadata.catalog);
+    catalogs.flat_map(|it| it.values()).map(|entry| entry.name().into()).collect()
+}
+
+#[test]
+fn a_successor_with_the_longest_name_is_kept_under_one_that_can_be_recovered() {
+    let (mut world, mut client, _) = saved_without_u();
+    let name = "é".repeat(MAX_NAME_BYTES / 2);
+    create_large(&mut world, &mut client, &name);
+    use_u(&mut world, &mut client, "b");
+    world.call(&mut client, Request::DropVariable(name.clone())).unwrap();
+    create_large(&mut world, &mut client, &name);
+    FAULTS.into_iter().for_each(|fault| _ = suffer(&mut world, fault));
+    assert!(names(&world)[1].ends_with("é.replaced-1"));
+}
+
+#[test]
+fn a_successor_is_kept_if_the_only_checkpoint_that_has_it_went_with_the_store() {
+    let (mut world, mut client, _) = saved_without_u();
+    create_u(&mut world, &mut client);
+    use_u(&mut world, &mut client, "b");
+    drop_u(&mut world, &mut client);
+    create_large(&mut world, &mut client, "u");
+    let (later, backup) = (id_of_u(&world), world.store.clone());
+    use_u(&mut world, &mut client, "c");
+    let Ok(Reply::Saved(with)) = world.call(&mut client, Request::SaveFull) else { panic!() };
+    let complete = std::mem::replace(&mut world.store, backup);
+    (0..3).for_each(|machine| world.reboot(machine));
+    world.resume(world.ledger.clone());
+    world.pass(seconds(20));
+    assert_eq!(names(&world), ["v", "u.replaced-1"]);
+
+    // It has its name again if that checkpoint comes back and is restored.
+    world.store = complete;
+    world.pass(seconds(20));
+    let mut client = world.client("again");
+    restore(&mut world, &mut client, &with);
+    assert_eq!((names(&world).len(), id_of_u(&world)), (2, later));
+}
+
+#[test]
+fn a_lost_log_undoes_a_drop_whose_step_an_unfinished_save_had_put_in_the_store() {
+    let (mut world, mut client, _) = saved_without_u();
+    create_u(&mut world, &mut client);
+    use_u(&mut world, &mut client, "b");
+    drop_u(&mut world, &mut client);
+    create_u(&mut world, &mut client);
+    world.saves = Some(Vec::new());
+    let mut saver = world.client("saver");
+    world.send(&mut saver, Request::SaveFull);
+    world.run(&mut client, "c").unwrap();
+    world.pass(seconds(11));
+    world.saves = None;
+    assert_eq!(suffer(&mut world, lose_log_and_agents).undone_drops, ["u"]);
+    assert_eq!(id_of_u(&world), None);
+}
+
+#[test]
+fn a_drop_that_directly_follows_a_save_under_way_stands() {
+    let (mut world, mut client, _) = saved_without_u();
+    create_u(&mut world, &mut client);
+    world.saves = Some(Vec::new());
+    let mut saver = world.client("saver");
+    let save = world.send(&mut saver, Request::SaveFull);
+    let drop = world.send(&mut client, Request::DropVariable("u".into()));
+    world.pass(seconds(1));
+    world.release_saves();
+    world.wait(&saver, save).unwrap();
+    world.wait(&client, drop).unwrap();
+    world.run(&mut client, "b").unwrap();
+    assert!(suffer(&mut world, FAULTS[0]).undone_drops.is_empty());
 }
