@@ -9,14 +9,26 @@ deleted. The leader saves again from the shards, so a save is lost only if a sha
 into that folder before it deletes it (`checkpoint::bin`). A backup lacks the folder, so once one has come back the file system refuses every move. That holds if the store is emptied or moved aside before the
 backup is copied in. A disk that is too full for one more folder, or a file on another disk, has only the look.
 
-**Still open.** In S3. A long deletion now looks for the manifest after each 256 objects, so at most that many land in the backup. No fix can close the rest:
+**Still open.** In S3. A sweep looks for the manifest before each 256 objects, so at most that many of its deletions land in the backup. A bucket that keeps versions loses nothing to them.
 
-- A deletion can depend only on its own object's ETag, and the backup's object has the same name and bytes as the one that is meant. S3 has no move, only a copy and then that deletion.
-- A copy that is kept in the bucket, to undo the deletion, goes when the backup comes back. So the leader would have to download every part before it deleted it, and would lose those if it died, which is the second fault
-  that a loss takes anyway.
-- Doing that for manifests alone is cheap, and would pass the test. But it leaves the parts, and a manifest that is wrongly written again [passes for a backup's](bug-missing_part_passes_for_a_backup.md).
+S3 is atomic for one name only. So the request that destroys an object is safe only if the server tests something of that very object, in which the backup's copy is sure to differ. Nothing that it can test is:
 
-A bucket that keeps versions loses nothing to a deletion.
+| Condition | Amazon's documents | SeaweedFS 4.48, as tried | Does the backup's copy differ? |
+|---|---|---|---|
+| ETag (`If-Match`) | Honoured | Honoured | No. The same bytes give the same ETag, even after a copy onto itself |
+| Size | Only in directory buckets | Ignored, and the object is deleted | No |
+| Time of the last write | Only in directory buckets | Ignored, and the object is deleted | Yes |
+| Version | Only where versions are kept | `null` deletes whatever is there | Only there |
+
+- **The leader can change the ETag first,** harmlessly, by copying the object onto itself as a multipart upload of one part. It then looks for the manifest, and deletes on condition of the new ETag. A trial on SeaweedFS refused the late
+  deletion of a backup that had been put back by a plain write. But that ETag too follows from the bytes alone, and a backup that was put back as such an upload had the same one. So this narrows the bug, on servers that honour the condition, and
+  does not close it. It also writes all garbage once more: deleting a part of 32 MB took 190 to 400 ms in place of 2 ms, where writing it took 400 to 740. It was not built in.
+- **A copy can depend on another object,** its source, and so could overwrite the garbage only while the store has some token. But the source is read before the target is written, and the backup can come between.
+- **No order of deletions helps.** The backup needs its manifest and each of its parts, so any one deletion spoils it. Nor does a delay, since a backup can be of any age.
+- **A copy that is kept to undo the deletion** goes with the bucket. The leader would have to download every part before it deleted it, and would lose those if it died, which is the second fault that a loss takes anyway.
+  Doing that for manifests alone would pass the test. But it leaves the parts, and a manifest that is wrongly written again [passes for a backup's](bug-missing_part_passes_for_a_backup.md).
+
+In a bucket or a folder, no condition helps if the backup is put back by a tool that skips the files which are there already. The leader may rightly delete such a file after the tool has skipped it, and before anything else has changed.
 
 **Cost.** A deletion from a folder makes and removes one folder, and renames each file. A master that dies meanwhile leaves that folder for an hour.
 

@@ -23,8 +23,6 @@ use crate::{Result, StoreError, identity};
 const MAX_RECORD_BYTES: u64 = 1 << 30;
 /// How many objects one call deletes from the store at a time.
 const DELETES_AT_ONCE: usize = 16;
-/// A bucket is asked again whether it has the manifest that a deletion relies on, after each so many objects.
-const DELETES_A_LOOK: usize = 256;
 /// For this long after a bucket has proved its identity, writes to it begin without asking again.
 const PROOF_LASTS: Duration = Duration::from_secs(5);
 
@@ -265,13 +263,13 @@ impl Store {
     /// The same, unless the store lacks the `manifest` that has made them obsolete, and that the caller has just seen there. The store
     /// may since have been put back from a backup, which needs them.
     ///
-    /// A folder loses nothing that comes back with a backup, however late that is. A bucket can only be asked now and then.
+    /// A folder loses nothing that comes back with a backup, however late that is. A bucket has only the caller's look.
     /// False if the manifest was found missing.
     pub async fn delete_obsolete(&self, names: Vec<String>, manifest: &str) -> Result<bool> {
         self.prove_identity_before_writing().await?;
         let was_there = match &self.backend {
             Backend::Folder(folder) => self.delete_through_bin(folder, &names, manifest).await?,
-            Backend::Bucket(_) => self.delete_between_looks(&names, manifest).await?,
+            Backend::Bucket(_) => self.delete_all(&names, None).await.map(|()| true)?,
         };
         self.prove_identity().await.map(|()| was_there)
     }
@@ -291,16 +289,6 @@ impl Store {
         // A later deletion removes one that is left.
         let _ = blocking(folder, move |_| bin.remove()).await;
         outcome.map(|()| true)
-    }
-
-    async fn delete_between_looks(&self, names: &[String], manifest: &str) -> Result<bool> {
-        for (position, some) in names.chunks(DELETES_A_LOOK).enumerate() {
-            if position > 0 && !self.list(manifest).await?.iter().any(|name| name == manifest) {
-                return Ok(false);
-            }
-            self.delete_all(some, None).await?;
-        }
-        Ok(true)
     }
 
     async fn delete_all(&self, names: &[String], bin: Option<&Arc<Bin>>) -> Result<()> {

@@ -257,11 +257,14 @@ impl Inspector {
 
     /// A store that refuses deletions can still take saves. A mark then tells the older manifests from a backup's.
     fn follow_deletion(&mut self, cx: &mut Context, proven: &ManifestName, answer: &StoreResult) {
-        if answer.is_ok() {
-            self.answer_saves(cx, proven.serial, None);
-        } else {
-            let mark = StoreCall::Create(proven.mark_path(), Vec::new());
-            self.markings.insert(cx.store(Some(self.id), mark), proven.serial);
+        match answer {
+            // The store no longer has this manifest, so its saves wait for the next.
+            Ok(StoreOutput::Spared) => {}
+            Ok(_) => self.answer_saves(cx, proven.serial, None),
+            Err(_) => {
+                let mark = StoreCall::Create(proven.mark_path(), Vec::new());
+                self.markings.insert(cx.store(Some(self.id), mark), proven.serial);
+            }
         }
     }
 

@@ -15,6 +15,9 @@ use super::{Progress, StoreResult};
 use crate::context::Context;
 use crate::io::{Deletion, StoreCall, StoreCallId, StoreOutput};
 
+/// A sweep looks again for the manifest that has made its garbage obsolete, after it has deleted each so many files.
+const DELETIONS_A_LOOK: usize = 256;
+
 /// What may go from a folder, once a manifest counts and has been shown to be whole.
 ///
 /// Rule: it is settled when that manifest is begun, and spares every later serial number. So however late a deletion
@@ -37,6 +40,8 @@ pub(super) struct Sweeps {
     listing: BTreeMap<StoreCallId, Garbage>,
     /// The path of the manifest that the store must still have, and the garbage that has been found.
     confirming: BTreeMap<StoreCallId, (String, Vec<String>)>,
+    /// The deletions that are on their way, each with the garbage that is to follow it.
+    deleting: BTreeMap<StoreCallId, (Deletion, Vec<String>)>,
 }
 
 /// Lists a folder that belongs to no workspace in the ledger, and deletes its garbage.
@@ -178,15 +183,31 @@ impl Sweeps {
         answer: &StoreResult,
     ) {
         let (garbage, found) = (self.listing.remove(&call), self.confirming.remove(&call));
-        let Ok(StoreOutput::Listed(paths)) = answer else { return };
-        if let Some(found) = garbage.map(|garbage| garbage.among(paths)).filter(|found| !found.is_empty()) {
-            let call = cx.store(Some(id), StoreCall::List(manifest::manifests_of(&proven.stem)));
-            self.confirming.insert(call, (proven.path(), found));
+        match (self.deleting.remove(&call), answer) {
+            (Some((_, rest)), Ok(StoreOutput::Deleted)) => self.confirm(cx, id, proven, rest),
+            // A later manifest has overtaken the deletion.
+            (Some((spared, rest)), Ok(StoreOutput::Spared)) if spared.obsoleted_by != Some(proven.path()) => {
+                self.confirm(cx, id, proven, [rest, spared.paths].concat());
+            }
+            _ => {}
         }
-        if let Some((proven_then, found)) = found
+        let Ok(StoreOutput::Listed(paths)) = answer else { return };
+        if let Some(garbage) = garbage {
+            self.confirm(cx, id, proven, garbage.among(paths));
+        }
+        if let Some((proven_then, mut found)) = found
             && let Some(manifest) = [proven.path(), proven_then].into_iter().find(|it| paths.contains(it))
         {
-            cx.store(Some(id), StoreCall::Delete(Deletion { paths: found, obsoleted_by: Some(manifest) }));
+            let paths = found.split_off(found.len().saturating_sub(DELETIONS_A_LOOK));
+            let deletion = Deletion { paths, obsoleted_by: Some(manifest) };
+            self.deleting.insert(cx.store(Some(id), StoreCall::Delete(deletion.clone())), (deletion, found));
+        }
+    }
+
+    fn confirm(&mut self, cx: &mut Context, id: WorkspaceId, proven: &ManifestName, found: Vec<String>) {
+        if !found.is_empty() {
+            let call = cx.store(Some(id), StoreCall::List(manifest::manifests_of(&proven.stem)));
+            self.confirming.insert(call, (proven.path(), found));
         }
     }
 }

@@ -407,12 +407,50 @@ fn no_deletion_from_a_folder_lands_in_a_backup_that_comes_back() {
             deletion.paths.iter().any(|path| path.contains(folder) && needed.contains_key(path))
         };
         let has_gone_back = put_back_before(&mut world, backup, is_next);
-        save(&mut world, &mut client);
         for key in (0..20).take_while(|_| !has_gone_back.get()) {
-            save_steps(&mut world, &mut client, &[&key.to_string()]);
+            world.run(&mut client, &key.to_string()).unwrap();
+            let call = world.send(&mut client, Request::Save);
+            assert_eq!(world.reply(&client, call).is_some_and(|it| it.is_ok()), folder != MANIFESTS);
         }
         assert!(has_gone_back.get());
         assert_eq!(recovered_history(&mut world), ["a"], "{folder}");
+    }
+}
+
+#[test]
+fn a_save_is_not_acknowledged_by_a_deletion_that_finds_its_manifest_gone() {
+    let (mut world, mut client) = busy();
+    world.store_is_folder = true;
+    let backup = world.store.clone();
+    let has_gone_back = put_back_before(&mut world, backup, |call| matches!(call, StoreCall::Delete(_)));
+    let outcome = world.call(&mut client, Request::SaveFull);
+    assert!(has_gone_back.get());
+    assert!(matches!(outcome, Err(Error::SaveUnfinished(_))), "{outcome:?}");
+    save(&mut world, &mut client);
+    assert_eq!(recovered_history(&mut world), ["a", "b"]);
+}
+
+#[test]
+fn a_long_sweep_goes_on_after_a_later_manifest_and_stops_at_a_backup() {
+    for goes_back in [false, true] {
+        let (mut world, mut client) = busy();
+        let part = world.store.keys().find(|path| path.contains("/parts/")).unwrap().clone();
+        world.store.extend((0..2000).map(|number| (format!("{part}.litter-{number}"), Vec::new())));
+        let litter = |world: &World| world.store.keys().filter(|path| path.contains("litter")).count();
+        let backup = world.store.clone();
+        world.store_is_folder = !goes_back;
+        world.holds_call = |call| matches!(call, StoreCall::Delete(it) if it.paths.iter().any(|path| path.contains("litter")));
+        save(&mut world, &mut client);
+        world.pass(seconds(3));
+        world.run(&mut client, "c").unwrap();
+        world.pass(seconds(11));
+        assert_eq!(litter(&world), 2000);
+        if goes_back {
+            world.store = backup;
+        }
+        world.holds_call = |_| false;
+        world.release_calls();
+        assert_eq!(litter(&world), if goes_back { 2000 - 256 } else { 0 });
     }
 }
 
