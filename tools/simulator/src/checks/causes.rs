@@ -7,7 +7,7 @@ use std::time::Duration;
 use stepwise_graph::TaskKind;
 use stepwise_protocol::client::{Error, Loss};
 
-use crate::faults::{Fault, Harm, Injury, Strike};
+use crate::faults::{DAMAGED, Fault, Harm, Injury, Strike};
 use crate::history::{Ask, Call};
 use crate::programs::Workspace;
 use crate::world::{Node, Role, World};
@@ -59,6 +59,12 @@ impl<'a> Causes<'a> {
             let is_felt = time.start <= strike.time.end.saturating_add(AFTERMATH);
             strike.injuries.iter().any(|injury| is_needed(injury) && (is_felt || *injury == Injury::Damage))
         })
+    }
+
+    /// Whether parts were damaged for a while before this call ended. The leader takes them for damaged until they are scrubbed again.
+    pub fn had_damaged_parts(&self, call: &Call) -> bool {
+        let mut earlier = self.strikes.iter().filter(|strike| Some(strike.time.start) <= call.ended);
+        earlier.any(|strike| strike.fault.name == DAMAGED.name)
     }
 
     /// The masters, the call's own client, the holders of what it uses, and the machines that worked for its workspace meanwhile.

@@ -34,8 +34,10 @@ pub fn check(evidence: &Evidence) -> Verdict {
             (Some(Error::Unavailable(_) | Error::OutcomeUnknown(_)), Ask::Submit(_) | Ask::Misuse(_)) => {
                 has_cause() || follows_a_failure(evidence, call)
             }
-            (Some(Error::Checkpoint(_)), Ask::Restore(checkpoint, _)) => {
-                may_be_retired(evidence, call, checkpoint) || has_cause()
+            (Some(Error::Checkpoint(why)), Ask::Restore(checkpoint, _)) => {
+                may_be_retired(evidence, call, checkpoint)
+                    || has_cause()
+                    || why.ends_with("is damaged") && evidence.causes.had_damaged_parts(call)
             }
             (Some(Error::SaveUnfinished(_)), Ask::Save | Ask::SaveFull) => has_cause(),
             (Some(Error::Unconfirmed(_)), ask) => ask.is_change() && has_cause(),
