@@ -228,7 +228,10 @@ def test_saves_outlive_requests_that_fail_or_hang(seaweed):
         assert state(session) == state_after(batch)
 
 
-def test_s3_is_used_whatever_the_nodes_clocks_say(seaweed, tmp_path, monkeypatch):
+@pytest.fixture
+def set_clocks(tmp_path, monkeypatch):
+    """Sets the clocks of the processes that are started from now on ahead by some hours."""
+
     def set_clocks(hours: int) -> None:
         (tmp_path / "draft").symlink_to(str(3600 * hours))
         (tmp_path / "draft").replace(tmp_path / "offset")
@@ -237,6 +240,20 @@ def test_s3_is_used_whatever_the_nodes_clocks_say(seaweed, tmp_path, monkeypatch
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
     monkeypatch.setenv("LD_PRELOAD", str(library))
     monkeypatch.setenv("CLOCK_OFFSET", str(tmp_path / "offset"))
+    return set_clocks
+
+
+def test_a_master_whose_clock_is_ahead_ends_no_other_deletion(tmp_path, set_clocks):
+    in_use = tmp_path / "store" / "0123456789abcdef.deleting"
+    in_use.mkdir(parents=True)
+    set_clocks(30)
+    with sw.local(3, 3, store=in_use.parent) as cluster, cluster.session() as session:
+        Trainer(session).run(0, 1)
+        session.save()
+    assert in_use.exists()
+
+
+def test_s3_is_used_whatever_the_nodes_clocks_say(seaweed, tmp_path, set_clocks):
     with (
         sw.local(3, 3, 3, store=seaweed.url("skewed")) as cluster,
         cluster.session("night", "run") as session,

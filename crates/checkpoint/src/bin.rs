@@ -6,7 +6,7 @@ use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// This ends the name of a bin.
 const ENDING: &str = "deleting";
@@ -19,10 +19,16 @@ pub(crate) struct Bin(Option<PathBuf>);
 impl Bin {
     /// Makes one at the root of a store, and removes those that were abandoned there.
     pub fn new(root: &Path) -> Self {
-        let paths = fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path());
-        paths.filter(|path| is_abandoned(path)).for_each(|path| _ = fs::remove_dir_all(path));
         let folder = root.join(random_name()).with_extension(ENDING);
-        Self(fs::create_dir(&folder).is_ok().then_some(folder))
+        if fs::create_dir(&folder).is_err() {
+            return Self(None);
+        }
+        // This is the time by the file server's clock, which dated the others too.
+        if let Some(now) = last_used(&folder) {
+            let paths = fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path());
+            paths.filter(|path| is_abandoned(path, now)).for_each(|path| _ = fs::remove_dir_all(path));
+        }
+        Self(Some(folder))
     }
 
     /// Deletes a file, unless the bin has gone.
@@ -39,8 +45,10 @@ impl Bin {
         }
     }
 
-    pub fn remove(&self) -> io::Result<()> {
-        self.0.as_ref().filter(|folder| folder.exists()).map_or(Ok(()), fs::remove_dir_all)
+    /// Removes the bin, and says whether it had lasted. If not, files may have been spared.
+    pub fn close(&self) -> bool {
+        // A later deletion removes one that is left.
+        self.0.as_ref().is_none_or(|folder| fs::remove_dir_all(folder).is_ok() || folder.exists())
     }
 }
 
@@ -48,19 +56,19 @@ fn random_name() -> String {
     format!("{:016x}", RandomState::new().hash_one(ENDING))
 }
 
-fn is_abandoned(path: &Path) -> bool {
+fn last_used(bin: &Path) -> Option<SystemTime> {
+    fs::metadata(bin).and_then(|it| it.modified()).ok()
+}
+
+fn is_abandoned(path: &Path, now: SystemTime) -> bool {
     let is_named = |stem: &str| stem.len() == 16 && u64::from_str_radix(stem, 16).is_ok();
     path.extension().is_some_and(|ending| ending == ENDING)
         && path.file_stem().and_then(|stem| stem.to_str()).is_some_and(is_named)
-        && fs::metadata(path)
-            .and_then(|it| it.modified())
-            .is_ok_and(|at| at.elapsed().is_ok_and(|age| age > ABANDONED_AFTER))
+        && last_used(path).and_then(|at| now.duration_since(at).ok()).is_some_and(|age| age > ABANDONED_AFTER)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::SystemTime;
-
     use super::*;
     use crate::folder::Folder;
 
@@ -87,7 +95,7 @@ mod tests {
             put_away(&root);
             fill(&root, &["first", "second"]);
             folder.delete("second", Some(&bin)).unwrap();
-            bin.remove().unwrap();
+            assert!(!bin.close());
             assert!(folder.open_bin("manifest").unwrap().is_none());
             assert!(root.join("second").exists() && fs::read_dir(&root).unwrap().count() == 2);
         }

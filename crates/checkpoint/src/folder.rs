@@ -155,7 +155,10 @@ impl Folder {
         let bin = Bin::new(&self.root);
         match self.root.join(required).try_exists() {
             Ok(true) => Ok(Some(bin)),
-            outcome => bin.remove().and(outcome.map(|_| None)),
+            outcome => {
+                bin.close();
+                outcome.map(|_| None)
+            }
         }
     }
 

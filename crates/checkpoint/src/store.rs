@@ -264,7 +264,7 @@ impl Store {
     /// may since have been put back from a backup, which needs them.
     ///
     /// A folder loses nothing that comes back with a backup, however late that is. A bucket has only the caller's look.
-    /// False if the manifest was found missing.
+    /// False if any may have been spared.
     pub async fn delete_obsolete(&self, names: Vec<String>, manifest: &str) -> Result<bool> {
         self.prove_identity_before_writing().await?;
         let was_there = match &self.backend {
@@ -286,9 +286,8 @@ impl Store {
             return Ok(false);
         };
         let outcome = self.delete_all(names, Some(&bin)).await;
-        // A later deletion removes one that is left.
-        let _ = blocking(folder, move |_| bin.remove()).await;
-        outcome.map(|()| true)
+        let has_lasted = blocking(folder, move |_| Ok(bin.close())).await;
+        outcome.and(has_lasted.map_err(|error| self.unavailable(manifest, error)))
     }
 
     async fn delete_all(&self, names: &[String], bin: Option<&Arc<Bin>>) -> Result<()> {

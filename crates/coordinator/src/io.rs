@@ -140,7 +140,7 @@ pub enum StoreOutput {
     Listed(Vec<String>),
     /// They are gone.
     Deleted,
-    /// The store lacks the manifest that has made them obsolete, so not all have been deleted.
+    /// The store lacks the manifest that has made them obsolete, or has been replaced meanwhile, so not all have been deleted.
     Spared,
 }
 
