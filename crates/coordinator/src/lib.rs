@@ -50,9 +50,8 @@ pub use settings::{Leadership, Settings};
 pub use sharing::strikes::Payer;
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
-use stepwise_ledger::manifest::without_file_names;
 use stepwise_protocol::client::Subject;
-use stepwise_protocol::{ClusterId, StoreId, WorkspaceId};
+use stepwise_protocol::{ClusterId, StoreId, WorkspaceId, without_file_names};
 
 use self::cluster::members::Machine;
 use self::connections::clients::{Binding, Client};

@@ -192,14 +192,3 @@ pub fn history_paths(Metadata { folder, archives, .. }: &Metadata) -> Vec<String
     let starts = std::iter::once(StepNumber(0)).chain(archives.iter().map(|archive| archive.last));
     starts.zip(archives).map(|(after, &archive)| history_path(folder, after, archive)).collect()
 }
-
-/// A message that anyone may be shown: the names of workspaces' files are left out, since they tell of steps and rows.
-pub fn without_file_names(message: &str) -> String {
-    let hide = |word: &str| {
-        let ends = ["/parts/", "/initializers/", "/history/"].map(|it| Some(word.find(it)? + it.len()));
-        let Some(start) = ends.into_iter().flatten().min() else { return word.to_owned() };
-        let end = word.trim_end_matches(|c: char| !c.is_alphanumeric()).len().max(start);
-        format!("{}*{}", &word[..start], &word[end..])
-    };
-    message.split_inclusive(char::is_whitespace).map(hide).collect()
-}

@@ -16,5 +16,5 @@ pub mod upload;
 pub mod watch;
 
 pub use ids::*;
-pub use part::{Part, Piece, Rewrite, Rows};
+pub use part::{Part, Piece, Rewrite, Rows, without_file_names};
 pub use slack::Slack;

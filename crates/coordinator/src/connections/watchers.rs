@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use stepwise_ledger::manifest::without_file_names;
-use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::watch::{VitalsReport, Watch};
+use stepwise_protocol::{WorkspaceId, without_file_names};
 
 use crate::Coordinator;
 use crate::connections::access::describe_damage;

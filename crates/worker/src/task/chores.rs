@@ -8,7 +8,7 @@ use stepwise_data::TensorRows;
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, SaveOrder, ShardAssignment};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{ChoreId, Epoch, Part, Piece, ShardId, Version, WorkspaceId};
+use stepwise_protocol::{ChoreId, Epoch, Part, Piece, ShardId, Version, WorkspaceId, without_file_names};
 use stepwise_tensor::TensorError;
 
 use super::TaskOutput;
@@ -29,6 +29,10 @@ const SMALL_SAVES_BYTES: usize = 4 << 20;
 const SAVE_BUFFERS_SHARE: usize = 8;
 /// The memory that saves may use for buffers, however small the task is.
 const LEAST_SAVE_BUFFER_BYTES: usize = 32 << 20;
+/// This many users may each copy a first value on a task, whatever the buffers take. So one user's slow file holds up nobody else.
+const IMPORTING_USERS: usize = 2;
+/// Any user may copy a first value whose buffers take no more than this.
+const SMALL_IMPORT_BYTES: usize = 4 << 20;
 
 /// After this many slices, the user who had the last goes to the back of the queue.
 const SLICES_A_TURN: u64 = 16;
@@ -112,18 +116,20 @@ impl Job {
         if let Work::Import(import) = &self.work { Some(import) } else { None }
     }
 
-    fn is_waiting_import_of(&self, tenant: u32) -> bool {
-        self.tenant == tenant && self.import().is_some_and(|import| !import.has_begun())
+    /// Whether it is an import that may be waiting for one of this user's to end.
+    fn waits_for_import_of(&self, tenant: u32, importing: &Importing) -> bool {
+        self.import().is_some_and(|import| !import.has_begun())
+            && (self.tenant == tenant || importing.keeps_out(self))
     }
 
     /// Whether it has not begun, and needs the file or the store that has just failed another job.
-    fn shares_failure_of(&self, failed: &Self) -> bool {
+    fn shares_failure_of(&self, failed: &Self, importing: &Importing) -> bool {
         let failed_file = failed.import().filter(|import| !import.has_begun()).and_then(Import::file);
         match &self.work {
             Work::Save(save) => !save.has_begun() && failed_file.is_none(),
             Work::Import(import) => {
                 let needs_it = failed_file.is_none() || import.file() == failed_file;
-                failed.import().is_some() && self.is_waiting_import_of(failed.tenant) && needs_it
+                failed.import().is_some() && self.waits_for_import_of(failed.tenant, importing) && needs_it
             }
             Work::Load(..) => false,
         }
@@ -144,6 +150,34 @@ impl Job {
 
     fn is_wanted(&self) -> bool {
         !self.chores.is_empty()
+    }
+}
+
+/// The imports that have begun on a task.
+struct Importing {
+    /// What they may hold, for each user who has any.
+    buffers: BTreeMap<u32, usize>,
+    highest: Option<Priority>,
+    most_bytes: Option<usize>,
+}
+
+impl Importing {
+    fn admits(&self, job: &Job) -> bool {
+        if self.buffers.contains_key(&job.tenant) { self.has_room_for(job) } else { !self.keeps_out(job) }
+    }
+
+    /// Whether an import of a user who has none must wait for other users'.
+    fn keeps_out(&self, job: &Job) -> bool {
+        self.buffers.len() >= IMPORTING_USERS
+            && !self.buffers.contains_key(&job.tenant)
+            && Some(job.priority) <= self.highest
+            && job.import().is_some_and(|import| import.buffer_bytes() > SMALL_IMPORT_BYTES)
+            && !self.has_room_for(job)
+    }
+
+    fn has_room_for(&self, job: &Job) -> bool {
+        let wanted = self.buffers.values().sum::<usize>() + job.import().map_or(0, Import::buffer_bytes);
+        self.most_bytes.is_none_or(|most| wanted <= most)
     }
 }
 
@@ -430,17 +464,12 @@ impl Chores {
         let buffers = LazyCell::new(|| {
             (begun().map(Job::buffer_bytes).sum::<usize>(), begun().map(|job| job.priority).max())
         });
-        let importing = LazyCell::new(|| self.import_buffers());
+        let importing = LazyCell::new(|| self.importing());
         self.jobs.iter().position(|job| match &job.work {
             _ if !job.is_wanted() => false,
             Work::Load(load, _) => load.is_ready(),
             Work::Import(import) if import.has_begun() => import.is_ready(),
-            Work::Import(import) => {
-                // Each user may have one, so that nobody waits for another's slow file.
-                let wanted = importing.values().sum::<usize>() + import.buffer_bytes();
-                !importing.contains_key(&job.tenant)
-                    || self.most_buffer_bytes.is_none_or(|most| wanted <= most)
-            }
+            Work::Import(_) => importing.admits(job),
             Work::Save(save) => {
                 let (saves, bytes) = ahead.entry(job.tenant).or_default();
                 (*saves, *bytes) = (*saves + 1, *bytes + save.piece_bytes());
@@ -456,15 +485,15 @@ impl Chores {
         })
     }
 
-    /// What the imports that have begun may hold, for each user who has any.
-    fn import_buffers(&self) -> BTreeMap<u32, usize> {
-        let mut buffers = BTreeMap::new();
+    fn importing(&self) -> Importing {
+        let (mut buffers, mut highest) = (BTreeMap::new(), None);
         for job in &self.jobs {
             if let Some(import) = job.import().filter(|import| import.has_begun()) {
                 *buffers.entry(job.tenant).or_default() += import.buffer_bytes();
+                highest = highest.max(Some(job.priority));
             }
         }
-        buffers
+        Importing { buffers, highest, most_bytes: self.most_buffer_bytes }
     }
 
     /// Does one slice. Says so if a shard has just been loaded.
@@ -502,7 +531,8 @@ impl Chores {
                     import.take_news().then_some(())?;
                     // Those that wait for it have come nearer to their turn.
                     let (own, tenant) = (chores.clone(), *tenant);
-                    let waiting = self.jobs.iter().filter(|job| job.is_waiting_import_of(tenant));
+                    let importing = self.importing();
+                    let waiting = self.jobs.iter().filter(|job| job.waits_for_import_of(tenant, &importing));
                     let chores = own.iter().chain(waiting.flat_map(|job| &job.chores));
                     chores.map(|&chore| FromTask::Loading(chore, 0)).collect()
                 }
@@ -516,8 +546,10 @@ impl Chores {
         };
         answer(&std::mem::take(chores), &outcome, outputs);
         let job = &self.jobs[position];
-        if (job.is_resumable() || job.import().is_some()) && matches!(outcome, Err(ChoreError::Store(_))) {
-            self.hold_back(position, &outcome, outputs);
+        if let Err(ChoreError::Store(why)) = &outcome
+            && (job.is_resumable() || job.import().is_some())
+        {
+            self.hold_back(position, why, outputs);
             return None;
         }
         let job = self.jobs.remove(position)?;
@@ -529,15 +561,15 @@ impl Chores {
     }
 
     /// The jobs that have not begun share a failure that they would meet too. Otherwise each would fill its buffers and then wait.
-    fn hold_back(
-        &mut self,
-        failed: usize,
-        failure: &Result<ChoreOutput, ChoreError>,
-        outputs: &mut Vec<TaskOutput>,
-    ) {
+    ///
+    /// Rule: no other workspace is told which file it was, since the name tells of steps and rows.
+    fn hold_back(&mut self, failed: usize, why: &str, outputs: &mut Vec<TaskOutput>) {
+        let (importing, (workspace, _)) = (self.importing(), self.jobs[failed].shard);
         for position in 0..self.jobs.len() {
-            if self.jobs[position].shares_failure_of(&self.jobs[failed]) {
-                answer(&std::mem::take(&mut self.jobs[position].chores), failure, outputs);
+            if self.jobs[position].shares_failure_of(&self.jobs[failed], &importing) {
+                let job = &mut self.jobs[position];
+                let why = if job.shard.0 == workspace { why.into() } else { without_file_names(why) };
+                answer(&std::mem::take(&mut job.chores), &Err(ChoreError::Store(why)), outputs);
             }
         }
     }

@@ -247,15 +247,24 @@ fn a_copy_that_begins_to_lag_is_rewound_in_slices() {
 
 /// Asks for a range of a file. Two of them do not fit in a small task's buffers together.
 fn ask_to_import(task: &mut Task, id: u64, path: &str) {
+    ask_to_import_as(task, (0, Priority::Normal), id, (path, 1 << 22));
+}
+
+fn ask_to_import_as(
+    task: &mut Task,
+    (tenant, priority): (u32, Priority),
+    id: u64,
+    (path, rows): (&str, usize),
+) {
     let order = ImportOrder {
         prefix: format!("{id}/"),
         dtype: DType::I64,
-        shape: vec![1 << 22],
-        rows: 0..1 << 22,
+        shape: vec![rows],
+        rows: 0..rows,
         init: stepwise_graph::Initializer::Value(Tensor::scalar(0i64)),
         from: ImportFrom::File { path: path.into(), tensor: "t".into() },
     };
-    give(task, (WORKSPACE, 0, Priority::Normal), ChoreId(id), Chore::Import(Box::new(order)));
+    give(task, (WORKSPACE, tenant, priority), ChoreId(id), Chore::Import(Box::new(order)));
 }
 
 /// Fails each read of the file "bad", and answers no other. Gives the files that were read, and the chores that ended.
@@ -289,4 +298,37 @@ fn a_file_that_fails_neither_fails_nor_holds_up_the_copies_of_other_files() {
     assert_eq!(fail_bad_file(&mut task), (vec!["bad".into(), "good".into()], vec![1, 2]));
     ask_to_import(&mut task, 1, "bad");
     assert_eq!(fail_bad_file(&mut task), (vec![], vec![]), "it must wait for a turn again");
+}
+
+#[test]
+fn only_two_users_copy_large_first_values_at_once_on_a_small_task() {
+    let mut task = Task::default();
+    task.chores.limit_memory(128 << 20);
+    let mut begins = |tenant: u32, priority, rows| {
+        ask_to_import_as(&mut task, (tenant, priority), tenant.into(), ("silent", rows));
+        !fail_bad_file(&mut task).0.is_empty()
+    };
+    assert!((1..=2).all(|tenant| begins(tenant, Priority::Normal, 1 << 22)), "one does not hold up another");
+    assert!(!(3..=9).any(|tenant| begins(tenant, Priority::Normal, 1 << 22)));
+    assert!(begins(10, Priority::Normal, 1000) && begins(11, Priority::High, 1 << 22));
+    for tenant in [1, 10, 11] {
+        let cancel = Chore::CancelImport(format!("{tenant}/"));
+        give(&mut task, (WORKSPACE, tenant, Priority::Normal), ChoreId(0), cancel);
+    }
+    assert_eq!(fail_bad_file(&mut task).0.len(), 1, "the next has its turn");
+}
+
+#[test]
+fn a_failure_that_saves_share_names_no_file_of_another_workspace() {
+    let mut task = Task::default().isolating_users(64 << 20, Box::new(drop));
+    assert!((1..=4).all(|tenant| !begin_save(&mut task, tenant, Priority::Normal).is_empty()));
+    assert!(begin_save(&mut task, 5, Priority::Normal).is_empty());
+    let failure = |file| ChoreError::Store(format!("workspaces/w/parts/{file} is locked"));
+    task.part_written(PartId::Job { job: 1, position: 0 }, Err(failure("1-77/0-123456")));
+    (0..4).for_each(|_| task.advance_chores());
+    let errors = task.outputs().into_iter().filter_map(|output| match output {
+        TaskOutput::Agent(FromTask::Chore(_, outcome)) => outcome.err(),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(errors), [failure("1-77/0-123456"), failure("*")]);
 }
