@@ -20,7 +20,7 @@ such allocations that a reading of `tensor`, `graph::ops`, `worker`, `shard` and
 | [Snapshots, and each one's copy of a write](bug-waiting_saves_escape_task_memory.md) | Counted, and reserved by the write. [Later pins](bug-pins_behind_a_staged_write_escape_task_memory.md) are open |
 | [A warm start's source and drafts](bug-warm_starts_at_once_escape_task_memory.md) | Bounded, and they take turns |
 | Parts that are being read or saved | Bounded beside the limit, as before. A load or an upload may also hold a few that came out of order |
-| The header of a safetensors file | At most 32 MiB of text, for each range that is being copied |
+| The header of a safetensors file | At most 32 MiB of text, and [a user has room for only a few of that size](bug-headers_of_many_files_escape_task_memory.md) |
 | [Parquet footers and pages](bug-parquet_pages_escape_task_memory.md) | Reserved by their stated sizes. The rest is open |
 | [A shard's marks of changed rows](bug-marks_of_changed_rows_escape_task_memory.md) | Open |
 | [The answers to clients' reads](bug-reads_escape_task_memory.md) | Open |

@@ -185,6 +185,18 @@ def test_a_source_that_is_loaded_in_windows_is_copied_exactly():
         assert np.array_equal(copy.read(same), source.read(table))
 
 
+def test_the_large_headers_of_many_files_are_not_all_held_at_once(tasks, tmp_path):
+    wanted = {"dtype": "F32", "shape": [1], "data_offsets": [0, 4]}
+    header = json.dumps({"w": wanted} | {f"junk{number}": "x" * 4000 for number in range(4000)}).encode()
+    (first := tmp_path / "file").write_bytes(struct.pack("<Q", len(header)) + header + struct.pack("<f", 7))
+    g, paths = sw.Graph(), [tmp_path / str(number) for number in range(20)]
+    for path in paths:
+        path.hardlink_to(first)
+    total = sum(g.variable(path.name, (1 << 16,), init=sw.init.from_file(path, "w")).sum() for path in paths)
+    assert tasks.session.compile(total).run().value == 7 * len(paths)
+    assert tasks.growth() < 2 * LIMIT
+
+
 def first_batch(session: sw.Session, folder: Path, column: object) -> sw.CompiledStep:
     batch = sw.data.parquet(sw.Graph(), "data", folder, {"x": column}, 1, window=1).batch()
     return session.compile(batch["x"])

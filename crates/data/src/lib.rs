@@ -26,4 +26,4 @@ pub use error::{DataError, Result};
 pub use file::{sample, survey};
 pub use lane::{Lanes, Loading, Waker};
 pub use roots::Roots;
-pub use tensor_file::{HeaderCache, TensorRead, TensorRows};
+pub use tensor_file::{HeaderCache, HeaderRoom, TensorRead, TensorRows};

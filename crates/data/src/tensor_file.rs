@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -22,6 +25,16 @@ const MOST_HEADER_BYTES: u64 = 32 << 20;
 const MOST_TENSORS: usize = 1 << 18;
 /// No tensor takes this much of a safetensors file's header.
 const MOST_ENTRY_BYTES: usize = 4096;
+/// The headers of safetensors files that a task is reading for one user take about this much at most. Those that it keeps take as much again.
+const HEADER_ROOM_BYTES: usize = 64 << 20;
+/// A read of a header looks for room this many times before it is given back.
+const LOOKS_FOR_ROOM: usize = 200;
+/// The pause between two looks for room for a header.
+const PAUSE_FOR_ROOM: Duration = Duration::from_millis(10);
+/// What a tensor's entry takes in memory, beside its text.
+const ENTRY_OVERHEAD_BYTES: usize = 112;
+/// The shortest text that makes an entry of a safetensors file's header.
+const LEAST_ENTRY_BYTES: usize = 5;
 /// A tensor is read from a safetensors file in pieces of this size.
 const READ_BYTES: usize = 64 << 20;
 /// How many of a file's tensors an error names.
@@ -54,11 +67,25 @@ pub struct TensorRows {
 
 /// One file's header, which the reads of one warm start share. It grows with the number of tensors, and so do they.
 #[derive(Default)]
-pub struct HeaderCache(Mutex<Option<Arc<Header>>>);
+pub struct HeaderCache {
+    last: Mutex<Option<Header>>,
+    room: Arc<HeaderRoom>,
+}
+
+/// The memory that one user's headers take. Even a tiny tensor may be in a file whose header is large.
+#[derive(Default)]
+pub struct HeaderRoom {
+    reading_bytes: Arc<AtomicUsize>,
+    kept_bytes: Arc<AtomicUsize>,
+}
+
+/// Part of one of a [`HeaderRoom`]'s counts, until it is dropped.
+struct Share(Arc<AtomicUsize>, usize);
 
 struct Header {
     /// That of the file which it was read from.
     stamp: u64,
+    _memory: Share,
     entries: Entries,
     /// Where the data that the entries refer to starts.
     data_start: u64,
@@ -110,16 +137,21 @@ impl TensorRead {
 
     fn open_and_read(&self, roots: &Roots, header: &HeaderCache) -> Result<TensorRows> {
         let object = roots.open(&self.path)?;
-        let read = header.of(&object).and_then(|header| self.read_from(&object, &header));
-        let values = read.map_err(|why| match object.outage.get() {
+        let failure = |why: String| match object.outage.get() {
             Some(outage) => DataError::unreachable(&self.path, outage),
             None => DataError::file(&self.path, why),
-        })?;
+        };
+        let crowded = || DataError::unreachable(&self.path, "too many of your files' headers are being read");
+        let found = header.find(&object, &self.tensor).map_err(failure)?.ok_or_else(crowded)?;
+        let values = self.read_from(&object, found).map_err(failure)?;
         Ok(TensorRows { values, stamp: stamp_of(&object) })
     }
 
-    fn read_from(&self, object: &Object, header: &Header) -> std::result::Result<Tensor, String> {
-        let (entry, data_start) = (header.find(&self.tensor)?, header.data_start);
+    fn read_from(
+        &self,
+        object: &Object,
+        (entry, data_start): (Entry, u64),
+    ) -> std::result::Result<Tensor, String> {
         let name = &self.tensor;
         let dtype = match entry.dtype.as_str() {
             "BOOL" => DType::Bool,
@@ -158,19 +190,42 @@ impl TensorRead {
 }
 
 impl HeaderCache {
-    /// The file's header, which is read only if the last one was another file's.
-    fn of(&self, object: &Object) -> std::result::Result<Arc<Header>, String> {
+    /// An empty one, for a user who has this room.
+    pub fn within(room: Arc<HeaderRoom>) -> Self {
+        Self { last: Mutex::default(), room }
+    }
+
+    /// A tensor's entry, and where the data starts. The header is read unless it has been kept. `None` if there is no room for that yet.
+    fn find(&self, object: &Object, tensor: &str) -> std::result::Result<Option<(Entry, u64)>, String> {
         // Whoever has the lock may be hung.
-        let mut last = blocking(|| self.0.lock()).unwrap_or_else(PoisonError::into_inner);
-        match last.as_ref().filter(|header| header.stamp == stamp_of(object)) {
-            Some(header) => Ok(header.clone()),
-            None => Ok(last.insert(Arc::new(Header::read(object)?)).clone()),
+        let mut last = blocking(|| self.last.lock()).unwrap_or_else(PoisonError::into_inner);
+        if let Some(header) = last.as_ref().filter(|header| header.stamp == stamp_of(object)) {
+            return header.find(tensor).map(|entry| Some((entry, header.data_start)));
         }
+        *last = None;
+        let Some(header) = Header::read(object, &self.room)? else { return Ok(None) };
+        let found = header.find(tensor).map(|entry| Some((entry, header.data_start)));
+        let bytes = header.data_start as usize + header.entries.0.len() * ENTRY_OVERHEAD_BYTES;
+        *last = Share::of(&self.room.kept_bytes, bytes).map(|_memory| Header { _memory, ..header });
+        found
+    }
+}
+
+impl Share {
+    fn of(count: &Arc<AtomicUsize>, bytes: usize) -> Option<Self> {
+        let add = |held| Some(held + bytes).filter(|&wanted| held == 0 || wanted <= HEADER_ROOM_BYTES);
+        count.fetch_update(Relaxed, Relaxed, add).is_ok().then(|| Self(count.clone(), bytes))
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
     }
 }
 
 impl Header {
-    fn read(object: &Object) -> std::result::Result<Self, String> {
+    fn read(object: &Object, room: &HeaderRoom) -> std::result::Result<Option<Self>, String> {
         let read = |range| object.read(range).map_err(|error| error.to_string());
         if object.bytes < LENGTH_BYTES {
             return Err(FOREIGN.into());
@@ -182,10 +237,17 @@ impl Header {
         if length > MOST_HEADER_BYTES {
             return Err(format!("its header has {length} bytes, and at most {MOST_HEADER_BYTES} are read"));
         }
+        let most_entries = MOST_TENSORS.min(length as usize / LEAST_ENTRY_BYTES);
+        let most_bytes = 2 * length as usize + most_entries * ENTRY_OVERHEAD_BYTES;
+        let look = |turn| {
+            std::thread::sleep(if turn == 0 { Duration::ZERO } else { PAUSE_FOR_ROOM });
+            Share::of(&room.reading_bytes, most_bytes)
+        };
+        let Some(_memory) = (0..LOOKS_FOR_ROOM).find_map(look) else { return Ok(None) };
         let data_start = LENGTH_BYTES + length;
         let entries = serde_json::from_slice(&read(LENGTH_BYTES..data_start)?)
             .map_err(|error| format!("{FOREIGN}: {:.200}", error.to_string()))?;
-        Ok(Self { stamp: stamp_of(object), entries, data_start })
+        Ok(Some(Self { stamp: stamp_of(object), _memory, entries, data_start }))
     }
 
     fn find(&self, tensor: &str) -> std::result::Result<Entry, String> {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use stepwise_checkpoint::Store;
-use stepwise_data::{HeaderCache, Roots, TensorRead, TensorRows};
+use stepwise_data::{HeaderCache, HeaderRoom, Roots, TensorRead, TensorRows};
 use stepwise_protocol::control::{ChoreError, StoreShare};
 use stepwise_protocol::{Part, Piece, StoreId};
 use stepwise_worker::PartId;
@@ -86,6 +86,8 @@ pub(super) struct StoreThreads {
     shared_until: Option<Instant>,
     /// By the folder that a warm start writes to, and the path of its file. Another warm start reads the header afresh.
     headers: HashMap<(String, String), Weak<HeaderCache>>,
+    /// What those take, for each user.
+    header_rooms: HashMap<Option<u32>, Weak<HeaderRoom>>,
     /// Outcomes that came with another's.
     settled: VecDeque<Outcome>,
     fd_waker: FdWaker,
@@ -109,6 +111,7 @@ impl StoreThreads {
             shares: StoreShares::default(),
             shared_until: None,
             headers,
+            header_rooms: HashMap::new(),
             settled,
             fd_waker,
         }
@@ -197,12 +200,12 @@ impl StoreThreads {
     /// An import reads its file here, since it has the same need of threads.
     pub(super) fn read_file(
         &mut self,
-        job: u64,
+        (job, tenant): (u64, Option<u32>),
         read: TensorRead,
         folder: String,
         roots: Arc<Roots>,
     ) -> io::Result<()> {
-        let header = self.header_cache((folder, read.path.clone()));
+        let header = self.header_cache(tenant, (folder, read.path.clone()));
         self.spawn(READING, None, async move {
             let silence = ChoreError::Store(format!("{} does not answer", read.path));
             let kept = header.clone();
@@ -222,9 +225,12 @@ impl StoreThreads {
         })
     }
 
-    fn header_cache(&mut self, key: (String, String)) -> Arc<HeaderCache> {
+    fn header_cache(&mut self, tenant: Option<u32>, key: (String, String)) -> Arc<HeaderCache> {
         self.headers.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let header = Arc::default();
+            let room = self.header_rooms.get(&tenant).and_then(Weak::upgrade).unwrap_or_default();
+            self.header_rooms.retain(|_, room| room.strong_count() > 0);
+            self.header_rooms.insert(tenant, Arc::downgrade(&room));
+            let header = Arc::new(HeaderCache::within(room));
             self.headers.retain(|_, header| header.strong_count() > 0);
             self.headers.insert(key, Arc::downgrade(&header));
             header

@@ -305,7 +305,7 @@ impl TaskProcess {
             TaskOutput::ShareStore(share) => self.store.share(share),
             TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,
             TaskOutput::ReadFile(job, read, folder) => {
-                self.store.read_file(job, read, folder, self.data.roots())?
+                self.store.read_file((job, self.task.tenant_of_job(job)), read, folder, self.data.roots())?
             }
             TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,
         }

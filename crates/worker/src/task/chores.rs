@@ -444,6 +444,10 @@ impl Chores {
         }
     }
 
+    pub(super) fn tenant_of(&self, number: u64) -> Option<u32> {
+        self.jobs.iter().find(|job| job.number == number).map(|job| job.tenant)
+    }
+
     fn work_of(&mut self, number: u64) -> Option<&mut Work> {
         self.jobs.iter_mut().find(|job| job.number == number).map(|job| &mut job.work)
     }

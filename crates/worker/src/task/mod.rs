@@ -223,6 +223,11 @@ impl Task {
         !matches!(id, PartId::Upload { read, .. } if !self.uploads.has(read))
     }
 
+    /// Whose a [`TaskOutput::ReadFile`] is, unless it has been given up.
+    pub fn tenant_of_job(&self, job: u64) -> Option<u32> {
+        self.chores.tenant_of(job)
+    }
+
     /// The reader has finished with a [`TaskOutput::ReadFile`].
     pub fn file_read(&mut self, job: u64, outcome: Result<TensorRows, ChoreError>) {
         self.chores.file_read(job, outcome);
