@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use stepwise_ledger::format::complaint_about_version;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{Error, Open, Priority};
 use stepwise_protocol::limits::{Exceeded, Limit};
@@ -36,10 +37,14 @@ impl Access {
     }
 }
 
-/// Why the workspace with this stem cannot be recovered. Nobody can tell whose it is, so a user learns no more than its name.
+/// Why the workspace with this stem cannot be recovered. Nobody can tell whose it is, so a user learns no more than its name
+/// and the version of its format.
 pub(crate) fn describe_damage(stem: &str, reason: &str, user: Option<&str>) -> String {
     match user {
         None => reason.into(),
+        Some(_) if let Some(why) = complaint_about_version(reason) => {
+            format!("a file of '{stem}' cannot be read: {why}")
+        }
         Some(_) => format!(
             "a file of '{stem}' is missing or damaged, and an operator's `stepwise status` says which"
         ),

@@ -475,6 +475,17 @@ fn no_user_learns_the_steps_of_a_workspace_that_cannot_be_recovered() {
 }
 
 #[test]
+fn a_user_is_told_that_a_workspace_is_of_a_newer_format_and_not_that_it_is_damaged() {
+    let (mut world, mut ada, _) = shared_workspace();
+    world.call(&mut ada, Request::Save).unwrap();
+    let manifests = world.store.values_mut().filter(|bytes| bytes.starts_with(b"stepwise manifest "));
+    manifests.for_each(|bytes| bytes["stepwise manifest ".len()] = b'9');
+    lose_log_and_agents(&mut world);
+    let Err(Error::Checkpoint(refusal)) = open_as(&mut world, Some("ada"), None) else { panic!() };
+    assert!(refusal.contains("in version 9 of the format") && !refusal.contains("damaged"), "{refusal}");
+}
+
+#[test]
 fn no_user_learns_the_steps_or_rows_of_a_workspace_from_a_failing_store() {
     let (mut world, mut ada, _) = shared_workspace();
     world.saves = Some(Vec::new());

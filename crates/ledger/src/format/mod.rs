@@ -98,6 +98,12 @@ pub fn verify_history(bytes: &[u8]) -> Result<(), Flaw> {
     checked_body("history", bytes).map(drop)
 }
 
+/// The end of a message from where it says that a file is in a version of the format that cannot be read, if it says so.
+pub fn complaint_about_version(message: &str) -> Option<&str> {
+    let starts = ["it is in version ", "it is in a format older than version "].map(|it| message.rfind(it));
+    starts.into_iter().flatten().max().map(|start| &message[start..])
+}
+
 fn checked_body<'a>(kind: &str, bytes: &'a [u8]) -> Result<&'a [u8], Flaw> {
     if EARLY_MAGIC.iter().any(|magic| bytes.starts_with(magic)) {
         return Err(format!("it is in a format older than version {OLDEST_VERSION}, which cannot be read"));
