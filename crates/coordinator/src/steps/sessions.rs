@@ -130,7 +130,15 @@ impl Steps {
         Ok(())
     }
 
-    /// Opens a session that has no connection and nothing in the order, and answers its client.
+    /// Takes the barriers of a session's closed connection out of the order.
+    pub fn forget_barriers_of(&mut self, id: SessionId) {
+        let is_its = |pending: &PendingRequest| pending.session == id && pending.barrier().is_some();
+        while let Some(at) = self.order.slots.iter().position(|slot| is_its(&slot.pending)) {
+            self.order.remove(at);
+        }
+    }
+
+    /// Opens a session that has no connection, and nothing in the order but aborted slots. Answers its client.
     pub fn open(&mut self, cx: &mut Context, caller: Caller, open: &Open, user: Option<String>) {
         if !self.keys.is_indexed() {
             self.keys.reindex(cx.state(self.id));

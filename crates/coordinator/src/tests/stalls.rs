@@ -235,6 +235,27 @@ fn a_long_step_finishes_beside_a_flapping_machine_that_it_does_not_use() {
 }
 
 #[test]
+fn a_long_step_finishes_beside_a_session_that_keeps_reconnecting() {
+    let (mut world, mut long) = started();
+    let mut flapping = client_of(&mut world, "w", None, adding_to("far"));
+    world.launches = None;
+    world.run(&mut flapping, "first").unwrap();
+    world.take_launches();
+    let mut calls = None;
+    let outcome = long_step_under(&mut world, &mut long, |world| {
+        world.open(&mut flapping).unwrap();
+        let compile = Request::Compile(CompiledId(0), Box::new(adding_to("far")), Placer::Cost);
+        world.send_as(&flapping, CallId(2), compile);
+        calls = Some([world.submit(&mut flapping, "short"), world.send(&mut flapping, Request::Save)]);
+    });
+    assert!(outcome.is_ok(), "{outcome:?}");
+
+    world.pass(seconds(1));
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    assert!(calls.unwrap().iter().all(|&call| world.wait(&flapping, call).is_ok()));
+}
+
+#[test]
 fn a_step_waits_behind_long_ones_beside_a_flapping_machine_that_none_of_them_uses() {
     let (mut world, ..) = apart();
     world.pass(seconds(20));

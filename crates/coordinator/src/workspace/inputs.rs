@@ -32,10 +32,8 @@ impl Workspace {
         if let Some(connection) = silenced {
             self.close(cx, open.session, connection);
         }
-        if self.steps.has_slots_of(open.session) {
-            // The client sends again whatever it still wants, and nothing else of its may commit later.
-            self.end_epoch(cx);
-        }
+        // The client sends again whatever it still wants. Its earlier steps have left aborted slots, which never commit.
+        self.steps.forget_barriers_of(open.session);
         let is_stranger = open.is_by_stranger(&user, &cx.metadata(self.id).owner);
         self.plans.open_session(open.session, user.clone(), is_stranger);
         self.steps.open(cx, caller, open, user);
