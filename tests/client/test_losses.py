@@ -149,6 +149,19 @@ def test_a_retry_whose_variant_cannot_be_compiled_is_not_told_that_it_was_not_ap
         assert session.read("total") == 1
 
 
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_compile_is_told_of_a_loss_that_undid_the_drop_of_its_variable(cluster, is_saved):
+    with cluster.session(f"unheard-{is_saved}") as session, cluster.session(session.workspace) as operator:
+        early, step, late = session.save(), counter(session), session.save()
+        step.run()
+        session.drop("count")
+        operator.restore(late if is_saved else early)
+        with pytest.raises(sw.StepsLost) as lost:
+            session.compile(sw.Graph().variable("count", (2,), init=100))
+        session.acknowledge(lost.value)
+        assert step.run().value == 0
+
+
 def test_a_restore_keeps_a_variable_that_its_checkpoint_lacks_at_its_first_value(session):
     checkpoint = session.save()
     session.compile(updates=sw.Graph().variable("late", (), "int64", init=100).add(1)).run()

@@ -39,6 +39,7 @@ pub(super) struct SessionSteps {
 #[derive(Debug)]
 pub(super) struct Compiling {
     caller: Caller,
+    session: SessionId,
     user: Option<String>,
     compiled: Arc<Compiled>,
     patience: Patience,
@@ -102,6 +103,7 @@ impl Plans {
         let user = self.sessions[&session].user.clone();
         self.compiles.push(Compiling {
             caller,
+            session,
             user,
             compiled,
             patience: Patience::new(cx.now),
@@ -138,6 +140,17 @@ impl Plans {
         let session = self.sessions.get_mut(&session).expect("the session is open");
         session.compiled.insert(id, compiled.clone());
         Ok(compiled)
+    }
+
+    /// Fails the waiting compiles whose sessions may not have their steps now.
+    pub fn refuse_compiles(
+        &mut self,
+        cx: &mut Context,
+        check: impl Fn(&mut Context, SessionId, &Step) -> Result<(), Error>,
+    ) {
+        self.compiles.retain(|it| {
+            check(cx, it.session, &it.compiled.step).map_err(|error| cx.out.refuse(it.caller, error)).is_ok()
+        });
     }
 
     /// Answers the requests to compile that are over, and says what the others are waiting for.

@@ -8,10 +8,10 @@ use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
 use stepwise_planner::{Forecast, MemoryLimit, Plan, Task};
 use stepwise_program::{Homes, TaskId};
-use stepwise_protocol::PlanId;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::limits::Limit;
+use stepwise_protocol::{Generation, PlanId};
 
 use super::Plans;
 use super::compiled::Compiled;
@@ -53,6 +53,8 @@ pub(super) struct Planning {
     pub(super) bindings: Bindings,
     /// For the variables that do not exist.
     pub(super) declarations: Vec<Declaration>,
+    /// The workspace's last loss when they were declared.
+    last_loss: Generation,
     /// How far the cluster had grown, and how far it had at the last search if this is only a repair.
     growth: u64,
     searched_growth: u64,
@@ -201,6 +203,10 @@ impl Plans {
         self.effort.end_search(cx);
         // If the catalog has changed meanwhile, whoever still wants a plan asks again.
         if self.bind(cx, &planning.compiled).ok().as_ref() != Some(&planning.bindings) {
+            return None;
+        }
+        // A rollback may have freed the name of a new variable for the steps that it undid.
+        if !planning.declarations.is_empty() && cx.metadata(self.id).is_stale(planning.last_loss) {
             return None;
         }
         let (compiled, growth, is_needed) =
@@ -389,6 +395,7 @@ impl Plans {
             compiled,
             bindings,
             declarations,
+            last_loss: cx.metadata(self.id).last_loss(),
             growth,
             searched_growth,
             used,

@@ -1,9 +1,10 @@
 //! Open sessions, and the requests that wait in them for a place in the order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use stepwise_graph::{Step, Variable};
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_ledger::history;
 use stepwise_ledger::workspace::weight;
@@ -268,6 +269,26 @@ impl Steps {
         let listed = losses.iter().map(|loss| loss.listed_bytes(KEY_OVERHEAD_BYTES));
         cx.charge_loss_bytes(self.id, listed.map(|(steps, to_redo)| steps + to_redo).sum());
         Err(Error::StepsLost(losses))
+    }
+
+    /// Tells a session of its losses if they undid the drop of a variable, and its step would make another of that name or clash with it.
+    ///
+    /// Rule: the session takes the drop to stand, and the steps that it will run again must not find a successor.
+    pub fn check_undone_drops(&self, cx: &mut Context, id: SessionId, step: &Step) -> Result<(), Error> {
+        let Some(session) = self.sessions.get(&id) else { return Ok(()) };
+        let (metadata, acknowledged) = (cx.metadata(self.id), session.acknowledged);
+        let unheard = metadata.losses.iter().rev().take_while(|loss| loss.generation > acknowledged);
+        let names: BTreeSet<_> = unheard.flat_map(|loss| &loss.undone_drops).collect();
+        let is_successor = |new: &Variable| {
+            names.contains(&new.name)
+                && metadata
+                    .variable(&new.name)
+                    .is_none_or(|(_, it)| !it.declaration.variable.same_declaration(new))
+        };
+        if !names.is_empty() && step.graph.variables().iter().any(is_successor) {
+            self.check_losses(cx, id)?;
+        }
+        Ok(())
     }
 
     /// The losses after a generation, as they concern a session's run now.

@@ -2,7 +2,7 @@
 
 use stepwise_graph::limits::MAX_NAME_BYTES;
 use stepwise_program::Placer;
-use stepwise_protocol::client::{Checkpoint, CompiledId, Loss, Reply, Request, Submit};
+use stepwise_protocol::client::{Checkpoint, CompiledId, Error, Loss, Reply, Request, Submit};
 use stepwise_protocol::control::Chore;
 use stepwise_protocol::{VariableId, WorkspaceId};
 use stepwise_tensor::Tensor;
@@ -284,4 +284,27 @@ fn a_drop_that_directly_follows_a_save_under_way_stands() {
     world.wait(&client, drop).unwrap();
     world.run(&mut client, "b").unwrap();
     assert!(suffer(&mut world, FAULTS[0]).undone_drops.is_empty());
+}
+
+#[test]
+fn a_session_that_has_yet_to_hear_of_a_loss_makes_no_variable_under_a_name_that_it_freed() {
+    for is_being_planned in [false, true] {
+        let (mut world, mut client, checkpoint) = saved_without_u();
+        create_u(&mut world, &mut client);
+        use_u(&mut world, &mut client, "b");
+        drop_u(&mut world, &mut client);
+        let compile = |name| Request::Compile(CompiledId(2), Box::new(adding_to(name)), Placer::Cost);
+        world.plans = Some(Vec::new());
+        let early = is_being_planned.then(|| world.send(&mut client, compile("u")));
+        let mut operator = world.client("operator");
+        let loss = restore(&mut world, &mut operator, &checkpoint);
+        world.release_plans();
+        let call = early.unwrap_or_else(|| world.send(&mut client, compile("u")));
+        assert!(matches!(world.wait(&client, call), Err(Error::StepsLost(_))));
+        world.call(&mut client, compile("other")).unwrap();
+        assert_eq!(id_of_u(&world), None);
+
+        world.acknowledge(&mut client, loss.generation);
+        world.call(&mut client, compile("u")).unwrap();
+    }
 }

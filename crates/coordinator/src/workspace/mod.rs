@@ -109,6 +109,7 @@ impl Workspace {
         self.withdraw_work(cx, |cx, user| cx.check_standing(Some(user)).is_err());
         self.advance_shards(cx);
         let budget = self.budget();
+        self.plans.refuse_compiles(cx, |cx, session, step| self.steps.check_undone_drops(cx, session, step));
         let waits = self.plans.advance_compiles(cx, &mut self.shards, &mut self.durability, budget);
         self.note_waits(cx, waits);
         let is_open = |session| self.steps.connection_of(session).is_some();
