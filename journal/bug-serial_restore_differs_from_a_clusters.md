@@ -6,6 +6,6 @@ The next step to name it made it from its own declaration, so an evaluation that
 
 **Cause.** A serial restore put the checkpoint's copy of the workspace in place, and nothing else.
 
-**Fix.** It follows the documented rules. Such a variable is kept at its first value, unless an undone step had used an earlier one of its name.
+**Fix.** It follows the documented rules. Such a variable is kept at its first value, unless an undone step had used an earlier one of its name. One that comes back no longer takes its successor's number of shards.
 
-**Test.** `test_a_restore_keeps_a_variable_that_its_checkpoint_lacks_at_its_first_value` and the one after it, in `tests/client/test_losses.py`.
+**Test.** `test_a_restore_keeps_a_variable_that_its_checkpoint_lacks_at_its_first_value` and the two after it, in `tests/client/test_losses.py`.

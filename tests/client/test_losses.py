@@ -170,6 +170,15 @@ def test_a_restore_keeps_a_variable_that_its_checkpoint_lacks_at_its_first_value
     assert reader.run().value == 100
 
 
+def test_a_restored_variable_does_not_take_the_shards_of_its_successor(session):
+    first = sw.Graph().variable("table", (6,), init=1, shards=2)
+    step, checkpoint = session.compile(first.sum()), session.save()
+    session.drop("table")
+    session.read(sw.Graph().variable("table", (6,), shards=3))
+    session.restore(checkpoint)
+    assert step.run().value == 6
+
+
 @pytest.mark.parametrize("kind", ["serial", "cluster"])
 def test_a_step_that_is_run_again_does_not_use_a_variable_that_was_made_after_it(cluster, kind):
     with sw.serial() if kind == "serial" else cluster.session("successor") as session:

@@ -344,7 +344,8 @@ class SerialSession(Session):
             self._losses.append(loss)
             self._highest_undone = max(self._highest_undone, self._head())
             for info in _variables(restored):
-                if info.name in now and now[info.name].shape == info.shape:
+                is_resharded = info.name not in returning or info.name in (counts or {})
+                if is_resharded and now[info.name].shape == info.shape:
                     restored.reshard(info.name, len(now[info.name].homes))
             self._interpreter, self._keys = restored, dict(keys)
             self._ids, self._used = ids | {name: present[name] for name in kept}, self._used - freed
