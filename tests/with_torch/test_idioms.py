@@ -10,6 +10,7 @@ import itertools
 import numpy as np
 import pytest
 import torch
+from known_issues import expect_fixed, known_issue
 from torch import nn
 from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint
@@ -243,6 +244,14 @@ def test_a_caught_error_of_tracings_own_is_refused_unless_the_module_is_compared
 
     assert_refused(Around(middle), "catches an error")
     assert_trains_as_in_pytorch(lambda: Around(middle), torch.ones(5, 4))
+
+
+@known_issue("torch_meta_module_that_can_tell_it_is_traced")
+def test_a_module_that_can_tell_that_it_is_traced_is_right_or_refused():
+    module, batch = Around(lambda _, h: -h if torch.compiler.is_compiling() else h), torch.ones(5, 4)
+    with contextlib.suppress(sw.torch.UnsupportedModel):
+        actual = run(sw.torch.load(module, EXAMPLE, sw.Graph())(batch))
+        expect_fixed(np.allclose(actual, module(batch).detach(), atol=1e-5), "it took the other branch")
 
 
 def test_a_state_dict_that_would_lack_what_was_trained_is_refused():

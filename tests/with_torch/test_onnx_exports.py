@@ -5,6 +5,7 @@ import itertools
 import numpy as np
 import pytest
 import torch
+from known_issues import expect_fixed, known_issue
 from test_idioms import Around, Function, run
 from torch.nn import functional as F
 
@@ -66,6 +67,14 @@ def test_gradients_at_bounds_and_ties_are_pytorchs(function):
     actual = run([output, *sw.grad(output.sum(), inputs)])
     gradients = torch.autograd.grad(expected.sum(), leaves)
     np.testing.assert_allclose(actual, torch.stack([expected.detach(), *gradients]), atol=1e-5)
+
+
+@known_issue("onnx_exporter_hides_a_call")
+def test_a_call_that_the_exporter_has_rewritten_is_pytorchs():
+    module, x = Function(lambda x: F.adaptive_max_pool1d(x, 1)).eval(), sw.Graph().constant([[1.0, 1.0]])
+    exported = torch.onnx.export(module, (torch.ones(1, 2),), dynamo=True, optimize=False)
+    gradient = run(sw.grad(sw.onnx.load(exported.model_proto)(x).sum(), x))
+    expect_fixed(gradient.tolist() == [[1, 0]], f"the gradient is {gradient}")
 
 
 def test_an_argument_that_the_exporter_has_dropped_refuses_training():
