@@ -1,12 +1,11 @@
-# A second copy takes the room of a variable that has made way
+# A second copy took the room of a variable that had made way
 
-**How it showed.** In the scenario `catalog`, with seed 292003, a restore brought back a dropped variable with two copies, and then the masters lost their log. A later variable, which had been
-readable a moment before, gave `Unavailable` from then on, although the tasks had room for both. Nothing is lost, since it has only its first value. The scenario used to excuse
-"no room" at any time after the first undone drop. It now does so only just after one.
+**How it showed.** In the scenario `catalog`, with seed 292003, the masters lost their disks just after a restore. An unsaved variable [made way](bug-undone_drop_finds_no_room.md) for one that the restore had brought back, and then gave
+`Unavailable` for good, although both had fitted before.
 
-**Cause.** The later variable [makes way](bug-undone_drop_finds_no_room.md) for the one that returns. The returning variable's second copy then takes a task that this has freed, and
-nothing gives up a standby for a variable that has no home.
+**Cause.** It looked for room only in the next search. By then the other's second copy had taken the task that it needed.
 
-**Still open.** No fix has been tried. Either a displaced variable should be packed again in the same round, or new standbys should leave room for the variables that have no homes.
+**Fix.** It is placed in the same search, if it fits anywhere.
 
-**Test.** `test_a_variable_that_has_made_way_gets_room_before_a_second_copy_does`, in `tests/cluster/test_room_after_undone_drops.py`, is expected to fail.
+**Test.** `one_that_makes_way_and_fits_elsewhere_loses_that_room_to_no_second_copy`, in the coordinator's `tests/room.rs`, and
+`test_a_variable_that_has_made_way_gets_room_before_a_second_copy_does`, in `tests/cluster/test_room_after_undone_drops.py`.

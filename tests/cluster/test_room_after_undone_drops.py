@@ -1,7 +1,6 @@
 """A rollback brings a dropped variable back, and a later variable has taken its room."""
 
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 from harness import inject
@@ -38,7 +37,6 @@ def test_the_checkpoint_that_a_fault_goes_back_to_can_be_read(tmp_path):
         session.close()
 
 
-@known_issue("second_copy_takes_the_room_of_a_variable_that_made_way")
 def test_a_variable_that_has_made_way_gets_room_before_a_second_copy_does(tmp_path):
     with running(tmp_path, [(1, 0), (1, 0)], agent_flags=["--parameter-memory=64MiB"]) as cluster:
         session = cluster.session("model")
@@ -54,11 +52,5 @@ def test_a_variable_that_has_made_way_gets_room_before_a_second_copy_does(tmp_pa
             session.read("later", [0])
         session.acknowledge(lost.value)
         assert (session.read("saved", [0]) == 1).all()
-
-        refusal = None
-        try:
-            session.read("later", [0])
-        except sw.Unavailable as error:
-            refusal = error
+        assert (session.read("later", [0]) == 0).all()
         session.close()
-    expect_fixed(refusal is None, f"each task has room for one of them, yet: {refusal}")

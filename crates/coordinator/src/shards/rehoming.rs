@@ -92,7 +92,7 @@ impl HomeFinder {
                 *kept_room.entry(home).or_default() += bytes;
             }
         }
-        let lacks_room = placed.len() < wanted || !displaced.is_empty();
+        let lacks_room = placed.len() < wanted + displaced.len();
         let mut rehomings = BTreeMap::<_, Rehoming>::new();
         for (workspace, shift) in shifts {
             rehomings.entry(workspace).or_default().shifts.push(shift);
@@ -118,7 +118,7 @@ impl HomeFinder {
     /// rest need, and a task that joined later would not help. Variables whose drops were undone get only what is left.
     fn place<'a>(
         &mut self,
-        cx: &Context,
+        cx: &'a Context,
         homeless: Vec<Homeless<'a>>,
         expected: Vec<Homeless<'a>>,
         may_displace: impl Fn(WorkspaceId, VariableId) -> bool,

@@ -26,14 +26,14 @@ impl<'a> Placement<'a> {
     /// Adds those of one workspace's `returning` variables that fit, and charges the cluster's tasks for them.
     pub fn add_returning(
         &mut self,
-        cx: &Context,
+        cx: &'a Context,
         workspace: WorkspaceId,
         returning: Vec<Homeless<'a>>,
         cluster: &mut Cluster,
         may_displace: impl Fn(VariableId) -> bool,
     ) {
         let metadata = cx.metadata(workspace);
-        let (saved, later): (Vec<_>, Vec<_>) =
+        let (saved, mut later): (Vec<_>, Vec<_>) =
             returning.into_iter().partition(|it| metadata.is_saved(it.id.1));
         let mut room = cx.leaving_room(cluster.clone(), workspace, 0);
         let before: Vec<_> = room.tasks.iter().map(|task| task.used_bytes).collect();
@@ -47,7 +47,12 @@ impl<'a> Placement<'a> {
             let movable: Vec<_> = metadata.catalog.iter().filter(is_movable).collect();
             if let Some((found, displaced)) = make_way(&saved, &movable, excess, &mut room) {
                 homes = Some(found);
-                self.displaced.extend(displaced.into_iter().map(|id| (workspace, id)));
+                self.displaced.extend(displaced.iter().map(|&id| (workspace, id)));
+                // They look for room at once, before any second copy can take it.
+                later.extend(displaced.into_iter().map(|id| {
+                    let Entry { declaration, homes, .. } = &metadata.catalog[&id];
+                    Homeless { id: (workspace, id), declaration, homes, kept: vec![None; homes.len()] }
+                }));
             }
         }
         self.placed.extend(saved.into_iter().zip(homes.unwrap_or_default()));

@@ -377,3 +377,20 @@ fn standbys_make_room_too() {
     assert!(world.ledger.copies().all(|shard| shard.holders.len() == shard.wanted as usize));
     assert!(world.coordinator.cx.shard_bytes().values().all(|&bytes| bytes <= 6 * UNIT_BYTES));
 }
+
+#[test]
+fn one_that_makes_way_and_fits_elsewhere_loses_that_room_to_no_second_copy() {
+    let mut world = World::new();
+    create(&mut world, "w", &[("old", 4, &[0])]);
+    let catalog = &mut world.ledger.workspaces.values_mut().next().unwrap().metadata.catalog;
+    Arc::make_mut(&mut catalog.get_mut(&VariableId(0)).unwrap().declaration).variable.copies = 2;
+    save_with(&mut world, "w", &[]);
+    let mut client = run_a_step(&mut world);
+    world.call(&mut client, Request::DropVariable("old".into())).unwrap();
+    create(&mut world, "w", &[("later", 6, &[1, 1])]);
+    world.pass(seconds(2));
+    recover(&mut world);
+    for name in ["old", "later"] {
+        read(&mut world, "w", name).unwrap();
+    }
+}
