@@ -101,6 +101,7 @@ impl Coordinator {
         if !cx.members.follows_election {
             cx.record(Change::Resumed { bootstrap: cx.leadership.bootstrap });
         }
+        cx.members.room_owed_since = cx.ledger.has_unplaced_workspace().then_some(cx.now);
         cx.inherit_absences();
         cx.members.machines.resize_with(cx.ledger.machines.len(), Machine::default);
         cx.members.by_name = cx.named_machines().map(|(id, entry)| (entry.name.clone(), id)).collect();

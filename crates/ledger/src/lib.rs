@@ -96,7 +96,7 @@ pub struct Ledger {
     pub damaged: BTreeMap<String, String>,
     /// By stem, the folders that hold a save and have no manifest.
     pub orphaned: BTreeMap<String, String>,
-    /// By stem, the workspaces that are being recovered in this term, each with as much of its history as has been read.
+    /// By stem, the workspaces that are being recovered, each with as much of its history as has been read in this term.
     recovering: BTreeMap<String, History>,
     /// The variables and checkpoints of the next workspace to be added, which are too large for one record.
     incoming_fragments: Vec<Arc<[Fragment]>>,
@@ -245,6 +245,16 @@ impl Ledger {
         self.recovering.keys()
     }
 
+    /// Whether a workspace is being recovered, or has a variable that has had no home since it was.
+    pub fn has_unplaced_workspace(&self) -> bool {
+        let is_unplaced = |WorkspaceState { metadata, former_homes, .. }: &WorkspaceState| {
+            former_homes
+                .iter()
+                .any(|(id, homes)| metadata.catalog.get(id).is_some_and(|it| it.homes == *homes))
+        };
+        !self.recovering.is_empty() || self.workspaces.values().any(is_unplaced)
+    }
+
     /// Why the workspace with this name cannot be used yet, if its history is still being read.
     pub fn check_recovered(&self, name: &str) -> Result<(), String> {
         if self.recovering.contains_key(&stem_of_name(name)) {
@@ -293,7 +303,7 @@ impl Ledger {
             Change::Store(store) => self.store = Some(*store),
             Change::Recovered(recovered) => self.recovered = *recovered,
             Change::Term => {
-                self.recovering.clear();
+                self.recovering.values_mut().for_each(|history| *history = History::default());
                 self.incoming_fragments.clear();
                 self.workspaces.values_mut().for_each(WorkspaceState::begin_term);
             }

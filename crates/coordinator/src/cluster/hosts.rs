@@ -12,8 +12,16 @@ use crate::wait::Wait;
 
 /// Until no machine has joined for this long, more are expected: no refusal is final, and no plan is redone.
 pub const SETTLING: Duration = Duration::from_secs(1);
+/// New variables wait no longer than this for room to be set aside for the workspaces that have been recovered from the store.
+const ROOM_AWAITED: Duration = Duration::from_secs(6);
 
 impl Context {
+    /// Checks that a new variable would not take the room of a recovered workspace, for which none has been sought yet.
+    pub fn await_room_for_recovered(&self) -> Result<(), Wait> {
+        let is_owed = self.members.room_owed_since.is_some_and(|since| self.now - since < ROOM_AWAITED);
+        if is_owed { Err(Wait::Busy) } else { Ok(()) }
+    }
+
     /// The tasks that may take a new copy.
     pub fn hosts(&self) -> Cluster {
         let mut cluster = self.cluster();

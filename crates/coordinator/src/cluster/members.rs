@@ -53,6 +53,8 @@ pub(crate) struct Members {
     pub lacks_room: bool,
     /// The bytes that tasks keep for the workspaces that are being recovered.
     pub kept_room: BTreeMap<TaskId, u64>,
+    /// When a workspace was last found to have come from the store, unless there has been a search for homes since.
+    pub room_owed_since: Option<Duration>,
     /// When a machine from an earlier term last found this leader for the first time.
     pub found_at: Duration,
     /// When the first and the last machine were lost, of those that are going together.

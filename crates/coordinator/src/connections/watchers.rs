@@ -1,7 +1,9 @@
 //! Answers those who watch.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use stepwise_ledger::manifest::stem_of_name;
 use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::watch::{VitalsReport, Watch};
 use stepwise_protocol::{WorkspaceId, without_file_names};
@@ -55,12 +57,7 @@ impl Coordinator {
             slow_machines: slow.map(|(_, entry)| entry.name.clone()).collect(),
             store_error: store_error.or_else(|| self.cx.damage_to_allowances()),
             unrecoverable: damaged.chain(orphans).collect(),
-            recovering: self
-                .durability
-                .recovering()
-                .filter(|it| it.admits(user))
-                .map(|it| it.name.clone())
-                .collect(),
+            recovering: self.recovering_names(user),
             revoked: self.cx.revoked_users().filter(|_| user.is_none()).map(String::from).collect(),
             workspaces: workspaces
                 .map(|((_, workspace), status)| {
@@ -69,6 +66,17 @@ impl Coordinator {
                 })
                 .collect(),
         }
+    }
+
+    /// Until a new leader has read their manifests it knows only their stems, and not whose they are.
+    fn recovering_names(&self, user: Option<&str>) -> Vec<String> {
+        let read: BTreeMap<_, _> =
+            self.durability.recovering().map(|it| (stem_of_name(&it.name), it)).collect();
+        let name = |stem: &String| match read.get(stem) {
+            Some(metadata) => metadata.admits(user).then(|| metadata.name.clone()),
+            None => user.is_none().then(|| stem.clone()),
+        };
+        self.cx.ledger.recovering().filter_map(name).collect()
     }
 
     fn find(&self, name: &str, user: Option<&str>) -> Result<WorkspaceId, Error> {

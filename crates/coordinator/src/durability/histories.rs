@@ -58,6 +58,7 @@ impl Histories {
     /// Begins on a workspace. If the store lacks some of its history, the `older` manifests are tried, the last first.
     pub fn begin(&mut self, cx: &mut Context, metadata: Metadata, older: Vec<ManifestName>) {
         let (unread, due_at) = Default::default();
+        cx.members.room_owed_since = Some(cx.now);
         self.read_from_start(cx, Reading { metadata, unread, due_at, older, flaw: None });
     }
 

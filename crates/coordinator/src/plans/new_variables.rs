@@ -41,6 +41,7 @@ impl Plans {
         if let Some(variable) = new.clone().next() {
             check_not_for_stranger(&self.sessions, cx.metadata(self.id), compiled, variable)
                 .map_err(Wait::Hopeless)?;
+            cx.await_room_for_recovered()?;
         }
         check_new_variables(cx, budget, new).map_err(Wait::Hopeless)?;
         let (cuts, users) = (cuts(variables, bindings), users_of(&self.sessions, compiled.fingerprint));

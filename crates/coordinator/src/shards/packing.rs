@@ -1,7 +1,7 @@
 //! Finds room for many homeless shards together, so that none takes the room that another needs.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::{Constraint, GraphError, Variable};
 use stepwise_ledger::catalog::Declaration;
@@ -104,8 +104,8 @@ fn place_in_turn(
     Ok(placed)
 }
 
-/// For each former task, one that has room for all that it held. The `preferred` pairs are tried first. Of the other former tasks
-/// the fullest choose first, and each takes the emptiest.
+/// For each former task, one that has room for all that it held, and that all their constraints allow. The `preferred` pairs are tried
+/// first. Of the other former tasks the fullest choose first, and each takes the emptiest.
 pub(super) fn choose_successors(
     homeless: &[Homeless],
     preferred: &[(TaskId, TaskId)],
@@ -116,27 +116,40 @@ pub(super) fn choose_successors(
         let Constraint { tasks, kind, .. } = &variable.constraint;
         (!tasks.is_empty(), Reverse(tasks.len()), kind.is_some())
     };
-    let mut held = BTreeMap::<TaskId, (u64, &Variable)>::new();
+    let mut held = BTreeMap::<TaskId, (u64, Variable)>::new();
     for one in homeless {
         let variable = &one.declaration.variable;
         for (former, bytes) in one.shards() {
-            let (sum, strictest) = held.entry(former).or_insert((0, variable));
+            let (sum, all) = held.entry(former).or_insert_with(|| (0, variable.clone()));
             *sum = sum.saturating_add(bytes);
-            *strictest = std::cmp::max_by_key(variable, *strictest, |it| strictness(it));
+            narrow(&mut all.constraint, &variable.constraint);
         }
     }
     let mut formers = Vec::from_iter(held.keys().copied());
-    formers.sort_by_key(|former| Reverse((strictness(held[former].1), held[former].0)));
+    formers.sort_by_key(|former| Reverse((strictness(&held[former].1), held[former].0)));
     let tries = preferred.iter().map(|&(former, task)| (former, Some(task)));
     let choose = |(former, wanted): (TaskId, Option<TaskId>)| {
-        let &(bytes, strictest) = held.get(&former)?;
-        let successor = task_for(strictest, bytes, wanted, &cluster)?;
+        let &(bytes, ref all) = held.get(&former)?;
+        let successor = task_for(all, bytes, wanted, &cluster)?;
         let is_wanted = wanted.is_none_or(|wanted| wanted == successor);
         cluster.tasks.iter_mut().find(|task| is_wanted && task.id == successor)?.used_bytes += bytes;
         held.remove(&former);
         Some((former, successor))
     };
     tries.chain(formers.into_iter().map(|former| (former, None))).filter_map(choose).collect()
+}
+
+/// Leaves a constraint allowing only what another allows too, unless they have no task in common.
+fn narrow(constraint: &mut Constraint, other: &Constraint) {
+    constraint.kind = constraint.kind.or(other.kind);
+    if constraint.tasks.is_empty() {
+        constraint.tasks.clone_from(&other.tasks);
+    } else if constraint.tasks != other.tasks {
+        let named: BTreeSet<_> = other.tasks.iter().collect();
+        if constraint.tasks.iter().any(|name| named.contains(name)) {
+            constraint.tasks.retain(|name| named.contains(name));
+        }
+    }
 }
 
 /// A task that a variable's constraint allows and that has room for so many bytes: the `wanted` one, or else the emptiest.

@@ -68,6 +68,7 @@ impl HomeFinder {
             return BTreeMap::new();
         }
         cx.members.kept_room.clear();
+        cx.members.room_owed_since.take_if(|_| cx.fence.is_checked());
         let (homeless, expected) = (find_homeless(cx, &is_proven), find_expected(recovering));
         let work = homeless
             .iter()

@@ -1,9 +1,11 @@
 //! After the log is lost, a workspace whose history takes long to read holds up no other, and comes to no harm meanwhile.
 
+use stepwise_graph::ImportSource;
 use stepwise_protocol::client::{Error, Reply, Request};
 use stepwise_protocol::watch::Watch;
 
 use super::backups::lose_log_and_agents;
+use super::first_values::starting_from;
 use super::world::{Client, World, seconds};
 use crate::StoreCall;
 
@@ -46,8 +48,10 @@ fn history_of(world: &mut World, workspace: &str) -> Vec<String> {
 #[test]
 fn other_workspaces_are_served_while_a_history_is_being_read() {
     let mut world = recovering();
+    let began = world.now;
     assert_eq!(history_of(&mut world, "other"), ["other"]);
     client_of(&mut world, "new", "run");
+    assert!(world.now - began < seconds(3), "{:?}", world.now - began);
 
     let mut waiting = world.stranger("reader", None);
     let outcome = world.open(&mut waiting);
@@ -115,4 +119,32 @@ fn a_workspace_without_its_manifest_is_shown_until_that_is_back_or_its_files_are
         assert!(unrecoverable(&mut world).is_empty());
         assert_eq!(history_of(&mut world, "w").len(), usize::from(is_put_back));
     }
+}
+
+#[test]
+fn a_workspace_that_is_being_read_stays_in_the_status_of_a_leader_that_has_not_reached_the_store() {
+    let mut world = recovering();
+    history_of(&mut world, "other");
+    world.store_is_hung = true;
+    world.elect();
+    let mut operator = world.connection_of(None);
+    let report = world.call(&mut operator, Request::Watch(Watch::VitalsReport, None));
+    assert!(matches!(&report, Ok(Reply::VitalsReport(it)) if it.recovering.len() == 1), "{report:?}");
+    let plans = world.call(&mut operator, Request::Watch(Watch::Plans("w".into()), None));
+    assert!(matches!(plans, Err(Error::Unavailable(_))), "{plans:?}");
+}
+
+#[test]
+fn a_warm_start_waits_for_the_history_of_its_source() {
+    let mut world = recovering();
+    let mut client = client_of(&mut world, "tonight", "run");
+    let (workspace, variable) = ("w".into(), "v".into());
+    let from = ImportSource::Checkpoint { workspace, variable, checkpoint: None, owner: None };
+    let outcome = world.call(&mut client, starting_from(from.clone()));
+    assert!(matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("being read")), "{outcome:?}");
+
+    let call = world.send(&mut client, starting_from(from));
+    world.pass(seconds(5));
+    release_history(&mut world);
+    world.wait(&client, call).unwrap();
 }

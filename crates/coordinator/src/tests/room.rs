@@ -6,15 +6,18 @@ use std::sync::Arc;
 use stepwise_graph::Variable;
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::{Change, Edit};
-use stepwise_program::{MachineId, TaskId};
-use stepwise_protocol::client::{Allowance, Checkpoint, Error, Reply, Request, Subject, UNNAMED_RUN};
+use stepwise_program::{MachineId, Placer, TaskId};
+use stepwise_protocol::client::{
+    Allowance, Checkpoint, CompiledId, Error, Reply, Request, Subject, UNNAMED_RUN,
+};
 use stepwise_protocol::control::Chore;
 use stepwise_protocol::{Rows, VariableId};
+use stepwise_tensor::Tensor;
 
 use super::backups::lose_log_and_agents;
 use super::histories::{hold_history, release_history};
 use super::sharing::adding_to;
-use super::world::{Client, World, seconds};
+use super::world::{Client, World, adding, seconds};
 
 /// Each of the two parameter tasks has room for six of these, and not for seven.
 const UNIT_BYTES: u64 = 160 << 20;
@@ -392,5 +395,54 @@ fn one_that_makes_way_and_fits_elsewhere_loses_that_room_to_no_second_copy() {
     recover(&mut world);
     for name in ["old", "later"] {
         read(&mut world, "w", name).unwrap();
+    }
+}
+
+#[test]
+fn no_new_variable_takes_the_room_of_a_recovered_workspace_before_that_is_set_aside() {
+    for (is_held, is_elected) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = World::new();
+        save_with(&mut world, "w", &[("a", 6, &[0]), ("b", 6, &[1])]);
+        if is_held {
+            hold_history(&mut world);
+        }
+        lose_log_and_agents(&mut world);
+        if is_elected {
+            world.pass(seconds(if is_held { 10 } else { 1 }));
+            world.elect();
+        }
+        let mut other = open(&mut world, "other");
+        let step = adding("large", Tensor::scalar(0i64), (2 * UNIT_BYTES / 8) as usize);
+        let outcome = world.call(&mut other, Request::Compile(CompiledId(0), step.into(), Placer::Cost));
+        release_history(&mut world);
+        world.pass(seconds(10));
+        assert!(read(&mut world, "w", "a").is_ok(), "{is_held} {is_elected} {outcome:?}");
+    }
+}
+
+#[test]
+fn no_shard_makes_room_by_moving_against_its_constraint() {
+    let mut world = World::new();
+    world.agents.push(Default::default());
+    world.join(3);
+    save_with(&mut world, "large", &[("a", 4, &[1]), ("b", 4, &[3])]);
+    for (workspace, other) in [("x", 1), ("y", 3)] {
+        create(&mut world, workspace, &[("a", 3, &[0])]);
+        let state = world.ledger.workspaces.values_mut().last().unwrap();
+        let variable =
+            &mut Arc::make_mut(&mut state.metadata.catalog.values_mut().next().unwrap().declaration).variable;
+        variable.constraint.tasks = vec!["task-0".into(), format!("task-{other}")];
+        save_with(&mut world, workspace, &[]);
+    }
+    world.reboot(3);
+    world.agents[0].connection = None;
+    recover(&mut world);
+    world.join(0);
+    world.pass(seconds(60));
+    assert_eq!(units_held(&world), [6, 4, 4]);
+    for entry in world.ledger.workspaces.values().flat_map(|state| state.metadata.catalog.values()) {
+        let (allowed, home) = (&entry.declaration.variable.constraint.tasks, entry.homes[0]);
+        let name = &world.ledger.machines[home.machine.index()].tasks[0].name;
+        assert!(allowed.is_empty() || allowed.contains(name), "{name} is not among {allowed:?}");
     }
 }

@@ -95,7 +95,10 @@ impl FirstValues {
                 let why = format!("'{}' has been dropped or lost since the write began", variable.name);
                 Err(Wait::Hopeless(Error::Unavailable(why)))
             }
-            _ => self.resolve(cx, compiled.fingerprint, variable, users).map_err(Wait::Hopeless),
+            _ => {
+                sources::await_source(cx, &variable)?;
+                self.resolve(cx, compiled.fingerprint, variable, users).map_err(Wait::Hopeless)
+            }
         }
     }
 

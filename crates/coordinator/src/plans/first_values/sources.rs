@@ -7,6 +7,7 @@ use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::Error;
 
 use crate::context::Context;
+use crate::wait::Wait;
 
 /// How many names an error lists.
 const NAMES_SHOWN: usize = 12;
@@ -15,12 +16,7 @@ const NAMES_SHOWN: usize = 12;
 pub(super) fn check_source(cx: &Context, variable: &Variable, users: &[Option<String>]) -> Result<(), Error> {
     let Some(ImportSource::Checkpoint { workspace, owner, .. }) = source_of(variable) else { return Ok(()) };
     let ledger = &cx.ledger;
-    ledger.check_recovered(workspace).map_err(Error::Unavailable)?;
-    if !cx.fence.is_checked() && ledger.workspace_named(workspace).is_none() {
-        let why =
-            format!("the new leader has yet to look for the workspace '{workspace}' in the checkpoint store");
-        return Err(Error::Unavailable(why));
-    }
+    check_known(cx, workspace).map_err(Error::Unavailable)?;
     // Rule: access is checked first, since the other errors tell of what the workspace holds.
     if let Some(id) = ledger.workspace_named(workspace) {
         check_access(&ledger.workspaces[&id].metadata, owner.as_deref(), users).map_err(|why| {
@@ -29,6 +25,22 @@ pub(super) fn check_source(cx: &Context, variable: &Variable, users: &[Option<St
         })?;
     }
     find_saved(ledger, variable).map(drop).map_err(|why| Error::Graph(variable.blame(why)))
+}
+
+/// Passes unless a variable starts from a workspace that may be about to be taken in from the store.
+pub(super) fn await_source(cx: &Context, variable: &Variable) -> Result<(), Wait> {
+    let Some(ImportSource::Checkpoint { workspace, .. }) = source_of(variable) else { return Ok(()) };
+    check_known(cx, workspace).map_err(|why| Wait::Trouble(cx.now, why))
+}
+
+fn check_known(cx: &Context, workspace: &str) -> Result<(), String> {
+    cx.ledger.check_recovered(workspace)?;
+    if !cx.fence.is_checked() && cx.ledger.workspace_named(workspace).is_none() {
+        return Err(format!(
+            "the new leader has yet to look for the workspace '{workspace}' in the checkpoint store"
+        ));
+    }
+    Ok(())
 }
 
 /// The initializer of the saved variable that a variable starts from, if there is one and `user` may read it.
