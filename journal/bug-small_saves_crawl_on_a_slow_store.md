@@ -8,15 +8,24 @@ parts, where 0.2 made five: a listing, the history, its own fence, the manifest,
 The last three came with [the inspection](bug-backup_is_destroyed_when_put_back.md) and [that deletion](bug-missing_part_passes_for_a_backup.md). Each
 straggler among the eight holds the save up in full. The save of 25 s met three, of 5, 9 and 7 s, and two of those were listings and reads that could have overlapped.
 
-**Still open.** In part. There are six rounds now, and every check is still made. The history is written beside the parts. The new files are listed as soon as the manifest is
+**Fix.** There are six rounds now, and every check is still made. The history is written beside the parts. The new files are listed as soon as the manifest is
 written, while the next fence is being read. If that fence is absent, it was absent all along, so the manifest already counted when they were listed. The manifests are
 still listed after both answers, and so a backup that comes back meanwhile is still seen. On such stores, over 500 seeds, a save that had its workspace to itself
-went from 6.0 to 5.1 s at the median, and from 6.6 to 6.2 s on average. The seed's runs now finish, though any change of timing could do that, and it still has saves that end unconfirmed.
+went from 6.0 to 5.1 s at the median, and from 6.6 to 6.2 s on average. That still left saves unconfirmed.
 
-A save still waits for each of the six, and a small one is unconfirmed if they add up to 25 s. S3's driver sends a straggler again after 2 s, but a folder's does not,
-nor the simulator's. The fix left to try is for the leader to repeat a small read or listing that is late.
+So the leader also makes a small read again each 2 s that it is late, three times at most, and takes the first answer (`late_reads`). That covers both fences and every
+listing that a save waits for, if it should have no more than 1,000 names. Either answer shows the store at some time after the read was asked for, which is all
+that the rules need. Writes and deletions are not repeated. The slower copy of a manifest could land after a later one had been proven, and
+[pass for a backup's](bug-missing_part_passes_for_a_backup.md), and a deletion would rest on [an older look](bug-deletion_lands_in_a_backup.md).
 
-**Test.** In the coordinator's `tests/repairs.rs`, `a_save_waits_for_six_rounds_of_requests_after_its_parts` passes, and
-`a_save_does_not_wait_for_one_read_that_straggles` is expected to fail. They take the place of the pinned seed.
+**Still open.** In part. A save ended unconfirmed with no fault in 4 of 800 seeds of `flaky-stores` before, and in about 6 of 10,000 after. A save still waits in full for
+its parts, its manifest and one deletion. One that is queued is also charged with the time of those ahead of it, though they are acknowledged. Promise 5 has always
+allowed that, since a store that needs 25 s for so small a workspace counts as silent. The first step after a rollback needs a manifest too, and fails if that takes 12 s (seed 33001755).
 
-**Cost.** A save that fails may leave a file of history that no checkpoint needs yet.
+Starting a queued save's clock again at each acknowledgement was tried, and undone. It spared one such save, but let another wait for 31 s while its shard was frozen (31001127).
+The leader cannot know at that moment that all is within reach, so it would have to take the fresh start back when it finds out. That is the fix left to try.
+
+**Test.** In the coordinator's `tests/repairs.rs`, `a_save_waits_for_six_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
+They take the place of the pinned seed. In `tests/store_waits.rs`, `a_small_save_is_not_charged_with_one_that_has_been_acknowledged_ahead_of_it` is expected to fail.
+
+**Cost.** A save that fails may leave a file of history that no checkpoint needs yet. A slow store gets up to 16 more small reads at a time.

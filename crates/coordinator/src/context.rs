@@ -21,6 +21,7 @@ use crate::cluster::shard_bytes::ShardBytes;
 use crate::durability::{Audit, Fence, Gate, Leases};
 use crate::health::Health;
 use crate::io::{Effect, StoreCall, StoreCallId};
+use crate::late_reads::LateReads;
 use crate::outbox::Outbox;
 use crate::settings::{Leadership, Settings};
 use crate::sharing::lone_turn::LoneTurn;
@@ -58,6 +59,7 @@ pub(super) struct Context {
     pub chores: BTreeMap<ChoreId, WorkspaceId>,
     pub installs: BTreeMap<PlanId, WorkspaceId>,
     pub store_calls: BTreeMap<StoreCallId, Option<WorkspaceId>>,
+    pub late_reads: LateReads,
     /// How many installed plans use each task.
     pub plans_on: BTreeMap<TaskId, u32>,
     pub demand: Demand,
@@ -106,6 +108,7 @@ impl Context {
             chores: BTreeMap::new(),
             installs: BTreeMap::new(),
             store_calls: BTreeMap::new(),
+            late_reads: LateReads::default(),
             plans_on: BTreeMap::new(),
             demand: Demand::default(),
             incoming: BTreeMap::new(),
@@ -225,6 +228,30 @@ impl Context {
         self.store_calls.insert(id, workspace);
         self.out.after_log(Effect::Store(id, call));
         id
+    }
+
+    /// The same for a read, which is made again if it `is_small` and late.
+    pub fn read_store(
+        &mut self,
+        workspace: Option<WorkspaceId>,
+        call: StoreCall,
+        is_small: bool,
+    ) -> StoreCallId {
+        let id = self.store(workspace, call.clone());
+        if is_small {
+            self.late_reads.watch(id, call, self.now);
+        }
+        id
+    }
+
+    pub fn repeat_late_reads(&mut self) {
+        let fresh_id = || {
+            self.last_id += 1;
+            StoreCallId(self.last_id)
+        };
+        for (id, call) in self.late_reads.repeat(self.now, fresh_id) {
+            self.out.after_log(Effect::Store(id, call));
+        }
     }
 
     /// Why something that waits for the store has not happened.

@@ -27,6 +27,7 @@ mod context;
 mod durability;
 mod health;
 mod io;
+mod late_reads;
 mod monitoring;
 mod outbox;
 mod planner;
@@ -247,6 +248,7 @@ impl Coordinator {
         self.cx.precedence.tick(self.cx.now);
         self.cx.tenants.tick();
         self.cx.upkeep.tick();
+        self.cx.repeat_late_reads();
         self.durability.tick(&mut self.cx);
         let is_proven = |id| self.workspaces.get(&id).is_some_and(|it| it.durability.is_store_proven());
         let is_saving = |id| self.workspaces.get(&id).is_some_and(|it| it.snapshots().has_saves());
@@ -264,6 +266,7 @@ impl Coordinator {
     }
 
     fn stored(&mut self, call: StoreCallId, outcome: Result<StoreOutput, String>) {
+        let Some(call) = self.cx.late_reads.take_answer(call, outcome.is_ok()) else { return };
         // A store that can be listed may still refuse every write, so an audit says nothing of how it is.
         let is_audit = self.durability.is_check(&self.cx, call);
         if !is_audit {

@@ -5,7 +5,19 @@ use std::path::{Path, PathBuf};
 /// From the bottom up. A module may use those of its own layer and of the layers before it.
 const LAYERS: &[&[&str]] = &[
     // The context, what it holds, and the constants and plain types at the crate's root.
-    &["context", "cluster", "health", "sharing", "planner", "io", "outbox", "settings", "wait", "TICK"],
+    &[
+        "context",
+        "cluster",
+        "health",
+        "sharing",
+        "planner",
+        "io",
+        "late_reads",
+        "outbox",
+        "settings",
+        "wait",
+        "TICK",
+    ],
     &["durability"],
     &["monitoring"],
     &["shards"],

@@ -13,6 +13,7 @@ use super::compaction::count_tombstones;
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::late_reads::SMALL_LISTING_NAMES;
 
 /// The pause after a listing, for each page of it.
 const PAUSE: Duration = Duration::from_secs(5);
@@ -92,7 +93,8 @@ pub(super) fn advance(cx: &mut Context) {
 fn begin_listing(cx: &mut Context) {
     let expected = expected_manifests(&cx.ledger);
     let drops = cx.ledger.past_drops.iter().map(|(folder, _)| folder.clone()).collect();
-    let call = cx.store(None, StoreCall::List(MANIFESTS.into()));
+    let is_small = expected.len() + cx.ledger.past_drops.iter().count() <= SMALL_LISTING_NAMES;
+    let call = cx.read_store(None, StoreCall::List(MANIFESTS.into()), is_small);
     cx.audit.begun += 1;
     cx.audit.listings.push(Listing { number: cx.audit.begun, expected, drops, call });
 }

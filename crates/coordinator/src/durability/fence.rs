@@ -90,6 +90,10 @@ pub(super) fn resign(cx: &mut Context) {
     cx.is_resigning = true;
 }
 
+fn read_fence(cx: &mut Context, listener: Option<WorkspaceId>, token: Token) -> StoreCallId {
+    cx.read_store(listener, StoreCall::Get(fence_path(token)), true)
+}
+
 impl FencedWrite {
     pub fn start(
         cx: &mut Context,
@@ -100,7 +104,7 @@ impl FencedWrite {
         let token = cx.fence.token().expect("only a leader that holds a token writes");
         let is_new = name.serial.token == token && name.serial == cx.ledger.serial;
         assert!(is_new || name.is_tombstone, "a manifest takes a serial number of its own");
-        let call = cx.store(listener, StoreCall::Get(fence_path(token)));
+        let call = read_fence(cx, listener, token);
         Self { name, token, listener, unsent: Some(bytes), call }
     }
 
@@ -119,8 +123,7 @@ impl FencedWrite {
         match answer {
             // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
             Ok(StoreOutput::Created(_)) => {
-                let next_fence = fence_path(self.token.next());
-                self.call = cx.store(self.listener, StoreCall::Get(next_fence));
+                self.call = read_fence(cx, self.listener, self.token.next());
                 Progress::Pending
             }
             // Rule: a manifest counts only if the next fence is still absent after it was written.

@@ -30,6 +30,7 @@ use super::sweep::{Garbage, Sweeps};
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::{Deletion, StoreCall, StoreCallId, StoreOutput};
+use crate::late_reads::{SMALL_LISTING_NAMES, is_small_folder};
 
 /// How many of the store's oldest manifests are read for a checkpoint to fall back on. The later ones were written since it went back.
 const MANIFESTS_READ: usize = 8;
@@ -173,7 +174,7 @@ impl Inspector {
         let head_start = self.head_start.take_if(|it| it.manifest == candidate.metadata.serial);
         let (listing, calls) = match head_start.filter(|it| it.folders.is_superset(&folders)) {
             Some(HeadStart { listing, calls, .. }) => (listing, calls),
-            None => (Listing::default(), self.list(cx, &folders)),
+            None => (Listing::default(), self.list(cx, &folders, new_files.as_deref())),
         };
         let stage = Stage::ListFiles;
         self.list_manifests_after_files(cx, Inspection { candidate, new_files, listing, stage, calls });
@@ -186,7 +187,8 @@ impl Inspector {
     pub fn list_ahead(&mut self, cx: &mut Context, written: &Metadata) {
         self.head_start = self.new_files(written).map(|paths| {
             let (folders, listing) = (folders_of(&paths), Listing::default());
-            HeadStart { manifest: written.serial, calls: self.list(cx, &folders), folders, listing }
+            let calls = self.list(cx, &folders, Some(&paths));
+            HeadStart { manifest: written.serial, calls, folders, listing }
         });
     }
 
@@ -196,8 +198,20 @@ impl Inspector {
         new_files.filter(|paths| folders_of(paths).len() <= MOST_LISTINGS)
     }
 
-    fn list(&self, cx: &mut Context, folders: &BTreeSet<String>) -> BTreeSet<StoreCallId> {
-        folders.iter().map(|folder| cx.store(Some(self.id), StoreCall::List(folder.clone()))).collect()
+    fn list(
+        &self,
+        cx: &mut Context,
+        folders: &BTreeSet<String>,
+        new_files: Option<&[String]>,
+    ) -> BTreeSet<StoreCallId> {
+        let is_small = match new_files {
+            Some(paths) => paths.len() <= SMALL_LISTING_NAMES,
+            None => is_small_folder(cx.metadata(self.id), 0),
+        };
+        folders
+            .iter()
+            .map(|folder| cx.read_store(Some(self.id), StoreCall::List(folder.clone()), is_small))
+            .collect()
     }
 
     /// Takes any answer of the store's.
@@ -271,7 +285,7 @@ impl Inspector {
     fn list_manifests_after_files(&mut self, cx: &mut Context, mut inspection: Inspection) {
         if inspection.calls.is_empty() {
             let folder = manifest::manifests_of(&inspection.candidate.name().stem);
-            inspection.calls.insert(cx.store(Some(self.id), StoreCall::List(folder)));
+            inspection.calls.insert(cx.read_store(Some(self.id), StoreCall::List(folder), true));
             inspection.stage = Stage::ListManifests;
         }
         self.inspection = Some(inspection);

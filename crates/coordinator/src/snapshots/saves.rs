@@ -26,6 +26,7 @@ use super::{Snapshots, Voided};
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
 use crate::io::StoreCall;
+use crate::late_reads::is_small_folder;
 use crate::outbox::Caller;
 use crate::shards::Shards;
 use crate::wait::Wait;
@@ -272,11 +273,15 @@ impl Snapshots {
                         Err(error) => return Some(Err(error)),
                     }
                 }
-                Stage::Checking(_, listing @ Listing::Due) if self.saves.store.may_retry(cx.now) => {
+                Stage::Checking(written, listing @ Listing::Due) if self.saves.store.may_retry(cx.now) => {
                     save.history = history_paths(cx.metadata(self.id));
                     save.audit = cx.audit.request();
                     let folder = data_of(&cx.metadata(self.id).folder);
-                    *listing = Listing::Asked(cx.store(Some(self.id), StoreCall::List(folder)));
+                    let layers = written.variables.values().flat_map(|saved| saved.layers.iter());
+                    let is_small =
+                        is_small_folder(cx.metadata(self.id), layers.map(|it| it.parts.len()).sum());
+                    *listing =
+                        Listing::Asked(cx.read_store(Some(self.id), StoreCall::List(folder), is_small));
                     return None;
                 }
                 Stage::Checking(_, Listing::Due | Listing::Asked(_)) => return None,

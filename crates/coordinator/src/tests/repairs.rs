@@ -10,7 +10,7 @@ use std::rc::Rc;
 use stepwise_ledger::manifest::MANIFESTS;
 use stepwise_ledger::saved;
 use stepwise_program::Placer;
-use stepwise_protocol::client::{Checkpoint, CompiledId, Error, Reply, Request};
+use stepwise_protocol::client::{Allowance, Checkpoint, CompiledId, Error, Reply, Request, Subject};
 use stepwise_protocol::control::{ChoreError, Report};
 use stepwise_tensor::Tensor;
 
@@ -699,15 +699,26 @@ fn a_save_waits_for_six_rounds_of_requests_after_its_parts() {
     assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
 }
 
+/// The first try at every read is held, until the save has been acknowledged without it.
 #[test]
-#[should_panic(expected = "known issue: small_saves_crawl_on_a_slow_store")]
-fn a_save_does_not_wait_for_one_read_that_straggles() {
+fn a_save_does_not_wait_for_reads_that_straggle() {
     let (mut world, mut client) = busy();
+    let allowance = Allowance { memory_bytes: Some(1 << 40), ..Allowance::default() };
+    world.call(&mut client, Request::Allow(Subject::EachUser, allowance)).unwrap();
     world.pass(seconds(2));
-    world.holds_call = |call| matches!(call, crate::StoreCall::Get(path) if path.starts_with("fences/"));
-    let call = world.send(&mut client, Request::Save);
-    assert_eq!(world.held_calls.len(), 1);
+    world.holds_call = |call| matches!(call, StoreCall::Get(_) | StoreCall::List(_));
+    let (call, mut stragglers) = (world.send(&mut client, Request::Save), Vec::new());
+    for _ in 0..4 {
+        assert_eq!(world.reply(&client, call), None);
+        stragglers.append(&mut world.held_calls);
+        world.pass(seconds(2));
+        world.release_calls();
+    }
+    assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))), "{stragglers:?}");
+
     world.holds_call = |_| false;
-    let outcome = world.wait(&client, call);
-    assert!(matches!(outcome, Ok(Reply::Saved(_))), "known issue: small_saves_crawl_on_a_slow_store");
+    world.held_calls.append(&mut stragglers);
+    world.release_calls();
+    save_steps(&mut world, &mut client, &["c"]);
+    assert_eq!(recovered_history(&mut world), ["a", "b", "c"]);
 }

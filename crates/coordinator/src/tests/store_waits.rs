@@ -118,3 +118,22 @@ fn a_save_that_has_not_begun_goes_with_its_client() {
     let Ok(Reply::Checkpoints(kept)) = world.call(&mut client, Request::Checkpoints) else { panic!() };
     assert_eq!(kept.last(), Some(&saved));
 }
+
+#[test]
+#[should_panic(expected = "known issue: small_saves_crawl_on_a_slow_store")]
+fn a_small_save_is_not_charged_with_one_that_has_been_acknowledged_ahead_of_it() {
+    let (mut world, mut client) = with_rows(4);
+    world.saves = Some(Vec::new());
+    let [ahead, behind] = ["c", "d"].map(|key| {
+        world.run(&mut client, key).unwrap();
+        world.send(&mut client, Request::Save)
+    });
+    world.pass(seconds(15));
+    for (machine, order) in world.saves.replace(Vec::new()).unwrap() {
+        world.chore(machine, order);
+    }
+    world.wait(&client, ahead).unwrap();
+    world.pass(seconds(10));
+    let stalled = world.stalled_for(&mut client, behind);
+    assert!(stalled < seconds(15), "known issue: small_saves_crawl_on_a_slow_store");
+}
