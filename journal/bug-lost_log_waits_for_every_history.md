@@ -20,8 +20,9 @@ These runs had 85,405 files, a hash of its own for every step, and real masters 
 There was no second election, and the first step then took 16 to 19 s to load the parts. So at that load, from about 50 million steps on, the long workspace's own
 first `session` raises `Unavailable` after 25 s, which says that its history is being read, and a later one succeeds. No other workspace is held up at any size.
 No thread took more than 0.11 s for a million steps, so idle machines should reach about 200 million, but that has not been measured.
+[The other entry](bug-long_history_leaves_no_leader.md) has later runs, through every kind of fault.
 
 **Test.** The coordinator's `tests/histories.rs` holds one history back. `recovery_from_a_lost_log_serves_a_session_before_it_has_gone_through_the_history`, in
 `tests/long_turns.rs`, counts the work of the coordinator's own thread.
 
-**Cost.** The log's records and the report of vitals have another form. A warm start from a workspace that is still being read raises `Unavailable`.
+**Cost.** The log's records and the report of vitals have another form. A warm start from a workspace that is still being read [waits for it](bug-warm_start_does_not_wait_for_its_sources_history.md).
