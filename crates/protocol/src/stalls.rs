@@ -249,6 +249,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: commit_clears_the_stalls_of_a_step_that_is_stuck")]
+    fn a_commit_clears_nothing_for_a_step_whose_own_shard_is_out_of_reach() {
+        let mut stalls = stalls(&[(0, 0, 19)]);
+        stalls.note_silence(CallId(5), at(19)..at(30));
+        stalls.note_commit(CallId(4), at(21));
+        let stalled = stalls.stalled_for(step(5, 0), at(30));
+        assert!(stalled >= at(20), "known issue: commit_clears_the_stalls_of_a_step_that_is_stuck");
+    }
+
+    #[test]
     fn work_that_is_undone_together_is_one_setback() {
         let mut stalls = Stalls::default();
         for round in 0..MOST_SETBACKS as u64 {
