@@ -44,3 +44,19 @@ Later seeds showed four mistakes in the simulator's other judges. The judge of t
 - In 880000391 a workspace's first compile failed because the only parameter machine kept crashing. The judge took it to need only machines that already held a shard.
 - In 880001927 a read that had started again ran out. The judge looked for a fault only during its last pin.
 - In 880001406 a client read `scratch.replaced-1`, which a rollback had kept. No judge models the scratch variable, so clients now skip it under that name too.
+
+### Seeds that still fail a judge
+
+Of about 20,000 further seeds of `relapses`, about one in 1,400 fails the judge of time. Each was traced, and in none did a call wait for 30 s on a shard that was unreachable. The judge asks
+for more than the promise does, in four ways. It has not been loosened, and to end these calls sooner would fail work that is getting on.
+
+| The judge | Seeds |
+|---|---|
+| Takes a shard for out of reach if any link of its machine is cut, although the steps ahead of the call go on committing, or the call's own step has gone round that link | 880000430, 881000993, 884001754 |
+| Excuses one attempt for each fault, and none that another session's failed or cancelled step undoes | 880002975, 882000134 |
+| Gives no credit for an attempt that a fault ends before it has sent anything, or for ten setbacks. The error came 3 s and 9 s after the last fault in the first two | 881000244, 881001830, 884001170 |
+| Lets no commit start a clock again while a shard is out of reach. A step that had no leader for 18 s, and then lost its shard as the step before it committed, failed 12 s later, after 31.3 s in all | `backups` 913026887 |
+
+The judge of causes still refuses a few true errors: steps that join a broken streak over 3 s late (882005151), calls on a link that broke while its client was idle (882001942), and calls that wait for
+a machine after the masters have lost their log (`slow-steps` 885009123 and 885015453).
+In 884010896 the judge of progress ran out while four clients, all still committing slow steps, shared a queue of six.
