@@ -9,4 +9,4 @@ where other changes get `Unconfirmed`. The client says the same when its own 25 
 **Still open.** No fix has been tried. A compile that has made variables should raise `OutcomeUnknown` in both places. But a step compiles its variants too, and its
 `Unavailable` must go on saying that the step was not applied.
 
-**Test.** `tests/cluster/test_compile_without_a_store.py` is expected to fail.
+**Test.** `test_a_compile_that_raises_unavailable_has_made_no_variable`, in `tests/cluster/test_calls_without_a_store.py`, is expected to fail.
