@@ -167,7 +167,10 @@ impl Metadata {
         let mut checkpoints = self.checkpoints.iter().filter(|state| state.variables.contains_key(&id));
         if !checkpoints.any(|state| is_lost || !state.is_interim && saving.damage_in(state).is_none()) {
             let mut names = (1u64..).map(|number| replaced_name(name, number));
-            let new = names.find(|it| self.variable(it).is_none()).expect("some name is free");
+            // A step that is run again may use the name of any variable that has been dropped.
+            let was_dropped = |new: &str| new == name || self.drops.kept.iter().any(|it| *it.name == *new);
+            let new =
+                names.find(|it| self.variable(it).is_none() && !was_dropped(it)).expect("some name is free");
             loss.reason += &format!("; the later '{name}' is kept as '{new}'");
             Arc::make_mut(&mut entry.declaration).variable.name = new;
             self.catalog.insert(id, entry);

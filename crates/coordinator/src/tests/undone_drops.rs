@@ -230,6 +230,32 @@ fn a_successor_with_the_longest_name_is_kept_under_one_that_can_be_recovered() {
 }
 
 #[test]
+fn a_successor_whose_name_is_already_cut_short_is_given_another() {
+    let name = format!("{}.replaced-1", "x".repeat(MAX_NAME_BYTES - ".replaced-1".len()));
+    let (mut world, mut client, _) = saved_without_u();
+    create_large(&mut world, &mut client, &name);
+    world.call(&mut client, Request::SaveFull).unwrap();
+    use_u(&mut world, &mut client, "b");
+    world.call(&mut client, Request::DropVariable(name.clone())).unwrap();
+    create_large(&mut world, &mut client, &name);
+    suffer(&mut world, FAULTS[0]);
+    assert_eq!(names(&world), ["v", &name, &name.replace("-1", "-2")]);
+}
+
+#[test]
+fn a_successor_takes_no_name_that_an_undone_step_had_used() {
+    let (mut world, mut client, _) = saved();
+    use_u(&mut world, &mut client, "b");
+    drop_u(&mut world, &mut client);
+    create_large(&mut world, &mut client, "u");
+    create_large(&mut world, &mut client, "u.replaced-1");
+    use_u(&mut world, &mut client, "c");
+    world.call(&mut client, Request::DropVariable("u.replaced-1".into())).unwrap();
+    assert_eq!(suffer(&mut world, FAULTS[0]).undone_drops, ["u", "u.replaced-1"]);
+    assert_eq!(names(&world), ["v", "u", "u.replaced-2"]);
+}
+
+#[test]
 fn a_successor_is_kept_if_the_only_checkpoint_that_has_it_went_with_the_store() {
     let (mut world, mut client, _) = saved_without_u();
     create_u(&mut world, &mut client);
