@@ -45,6 +45,11 @@ impl Bin {
         }
     }
 
+    /// Whether its folder has been taken away, as by a backup that has come back.
+    pub fn has_gone(&self) -> io::Result<bool> {
+        self.0.as_ref().map_or(Ok(false), |folder| folder.try_exists().map(|exists| !exists))
+    }
+
     /// Removes the bin, and says whether it had lasted. If not, files may have been spared.
     pub fn close(&self) -> bool {
         // A later deletion removes one that is left.
@@ -99,6 +104,19 @@ mod tests {
             assert!(folder.open_bin("manifest").unwrap().is_none());
             assert!(root.join("second").exists() && fs::read_dir(&root).unwrap().count() == 2);
         }
+    }
+
+    #[test]
+    fn nor_does_one_lose_a_folder_that_has_yet_to_be_filled() {
+        let parent = tempfile::tempdir().unwrap();
+        let root = parent.path().join("store");
+        fill(&root, &["manifest"]);
+        let folder = Folder::new(root.clone());
+        let bin = folder.open_bin("manifest").unwrap().unwrap();
+        fs::remove_dir_all(&root).unwrap();
+        fill(&root.join("parts/1"), &[]);
+        folder.delete("parts/1/first", Some(&bin)).unwrap();
+        assert!(root.join("parts/1").exists());
     }
 
     #[test]

@@ -167,6 +167,10 @@ impl Folder {
         self.require_root()?;
         let path = self.root.join(name);
         ignoring(bin.map_or_else(|| fs::remove_file(&path), |bin| bin.discard(&path)), ErrorKind::NotFound)?;
+        // An empty folder may then be one into which a backup is about to be copied.
+        if bin.map_or(Ok(false), Bin::has_gone)? {
+            return Ok(());
+        }
         let gone = |folder| ignoring(fs::remove_dir(folder), ErrorKind::NotFound).is_ok();
         let kept = self.folders_above(&path).find(|&folder| !gone(folder)).unwrap_or(&self.root);
         ignoring(File::open(kept).and_then(|folder| folder.sync_all()), ErrorKind::NotFound)
