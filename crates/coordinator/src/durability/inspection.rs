@@ -250,15 +250,18 @@ impl Inspector {
             (Stage::ListManifests, Ok(StoreOutput::Listed(paths))) => self.judge(cx, inspection, paths),
             (Stage::ReadOlder(mut salvage), Ok(output)) => {
                 if let StoreOutput::Got(Some(bytes)) = output
-                    && !salvage.passes_over(bytes)
                     && let Ok(older) = decode_manifest(bytes)
                 {
-                    salvage.consider(cx.state(self.id), &inspection, &older);
+                    if !salvage.passes_over(bytes) {
+                        salvage.consider(cx.state(self.id), &inspection, &older);
+                    }
+                } else {
+                    salvage.may_be_leftovers = true;
                 }
                 self.salvage(cx, inspection, salvage)
             }
             (Stage::ReadOlder(salvage), Err(_)) if self.failed_reads >= MOST_FAILED_READS => {
-                self.salvage(cx, inspection, salvage)
+                self.salvage(cx, inspection, Salvage { may_be_leftovers: true, ..salvage })
             }
             (stage, _) => {
                 self.failed_reads += u32::from(matches!(stage, Stage::ReadOlder(_)));
@@ -506,9 +509,9 @@ impl Salvage {
 
     /// Whether the next manifest may be one that release 0.2 left behind, and so must not be taken for a backup's. Its newest is not.
     fn passes_over(&mut self, manifest: &[u8]) -> bool {
-        may_have_left_older_manifests(manifest)
-            && std::mem::replace(&mut self.may_be_leftovers, true)
-            && !self.has_gone_back
+        // Release 0.2 wrote no manifest after one that a later release wrote.
+        let is_old = may_have_left_older_manifests(manifest);
+        std::mem::replace(&mut self.may_be_leftovers, is_old) && is_old && !self.has_gone_back
     }
 
     /// Takes in an older manifest. If its base is whole where the newer one's is not, the store went back before that was proven.

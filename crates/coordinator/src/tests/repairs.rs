@@ -398,7 +398,7 @@ fn a_first_value_that_is_lost_for_good_holds_up_no_repair_of_the_other_variables
 
 #[test]
 fn no_deletion_from_a_folder_lands_in_a_backup_that_comes_back() {
-    for folder in [MANIFESTS, "/parts/"] {
+    for folder in [MANIFESTS, "/parts/", "/history/"] {
         let (mut world, mut client) = busy();
         world.store_is_folder = true;
         let (backup, needed) = (world.store.clone(), world.store.clone());
@@ -406,13 +406,18 @@ fn no_deletion_from_a_folder_lands_in_a_backup_that_comes_back() {
             let StoreCall::Delete(deletion) = call else { return false };
             deletion.paths.iter().any(|path| path.contains(folder) && needed.contains_key(path))
         };
-        let has_gone_back = put_back_before(&mut world, backup, is_next);
+        let has_gone_back = put_back_before(&mut world, backup.clone(), is_next);
         for key in (0..20).take_while(|_| !has_gone_back.get()) {
             world.run(&mut client, &key.to_string()).unwrap();
             let call = world.send(&mut client, Request::Save);
-            assert_eq!(world.reply(&client, call).is_some_and(|it| it.is_ok()), folder != MANIFESTS);
+            match world.reply(&client, call) {
+                // It waits for the next manifest, since the store no longer has its own.
+                outcome if folder == MANIFESTS => assert_eq!(outcome, None),
+                outcome => assert!(matches!(outcome, Some(Ok(Reply::Saved(_)))), "{outcome:?}"),
+            }
         }
-        assert!(has_gone_back.get());
+        assert!(has_gone_back.get(), "{folder}");
+        assert!(backup.keys().all(|path| world.store.contains_key(path)), "{folder}");
         assert_eq!(recovered_history(&mut world), ["a"], "{folder}");
     }
 }
@@ -596,6 +601,39 @@ fn a_backup_that_an_earlier_release_made_is_gone_back_to() {
     world.store = backup;
     restart_everything(&mut world);
     assert_eq!(loaded_history(&mut world), ["a"]);
+}
+
+#[test]
+fn so_it_is_after_many_manifests_and_a_lost_log() {
+    let (mut world, mut client, mut backup) = saved_since_backup();
+    as_in_version_3(&mut backup);
+    (world.store, world.saves) = (backup, Some(Vec::new()));
+    for key in 0..12 {
+        world.run(&mut client, &key.to_string()).unwrap();
+        world.pass(seconds(11));
+    }
+    assert!(world.store.keys().filter(|path| path.starts_with(MANIFESTS)).count() > 10);
+    world.saves = None;
+    assert_eq!(recovered_history(&mut world), ["a"]);
+}
+
+#[test]
+fn a_leftover_does_not_pass_for_the_newest_manifest_while_that_cannot_be_read() {
+    let mut world = saved_without_deletions();
+    as_in_version_3(&mut world.store);
+    world.refuses_deletions = false;
+    let [manifest, part] =
+        [MANIFESTS, "/parts/"].map(|it| world.store.keys().rfind(|path| path.contains(it)).unwrap().clone());
+    let file = world.store.remove_entry(&part);
+    world.holds_call = writes_manifest;
+    lose_log_and_agents(&mut world);
+    world.holds_call = |_| false;
+    world.failing = Some(manifest.leak());
+    world.release_calls();
+    world.pass(seconds(20));
+    world.failing = None;
+    world.store.extend(file);
+    assert_eq!(recovered_history(&mut world), ["a", "b"]);
 }
 
 #[test]
