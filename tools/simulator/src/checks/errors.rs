@@ -37,7 +37,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
             (Some(Error::Checkpoint(why)), Ask::Restore(checkpoint, _)) => {
                 may_be_retired(evidence, call, checkpoint)
                     || has_cause()
-                    || why.ends_with("is damaged") && evidence.causes.had_damaged_parts(call)
+                    || why.ends_with("is damaged")
+                        && evidence.causes.may_remember_damage(evidence.history, call, why)
             }
             (Some(Error::SaveUnfinished(_)), Ask::Save | Ask::SaveFull) => has_cause(),
             (Some(Error::Unconfirmed(_)), ask) => ask.is_change() && has_cause(),
