@@ -67,6 +67,16 @@ class Rows:
         return variable.add(value) if self.ids is None else variable.scatter_add(self.ids, value)
 
 
+def _rows_of(gradient: Any, variable: sw.Variable) -> tuple[sw.Tensor | None, Any]:
+    """The distinct rows that a gradient touches, or None for all, and its values there."""
+    if not isinstance(gradient, sw.SparseRows):
+        return None, gradient
+    if tuple(gradient.shape[1:]) != variable.shape[1:]:
+        raise graph_error("optimizer", f"a gradient of shape {gradient.shape} is not one of {variable!r}")
+    merged = gradient._merged()
+    return merged.ids, merged.values
+
+
 def _checked_gradient(gradient: Any, variable: sw.Variable) -> Any:
     """The gradient, dense or sparse, behind a check that runs wherever its rows are summed."""
     if isinstance(gradient, sw.SparseRows):
@@ -95,7 +105,7 @@ def _divisor(root: sw.Tensor, epsilon: float) -> sw.Tensor:
 def global_norm(gradients: Iterable[Any] | Mapping[Any, Any]) -> sw.Tensor:
     """The length of a list or a dict of gradients, dense or sparse, as if they were one vector."""
     listed = gradients.values() if isinstance(gradients, Mapping) else gradients
-    values = [g.values if isinstance(g, sw.SparseRows) else g for g in listed if g is not None]
+    values = [g._merged().values if isinstance(g, sw.SparseRows) else g for g in listed if g is not None]
     # Row by row first, which for a sparse gradient happens where its rows live.
     return sw.sqrt(sum(sw.square(x).sum(range(1, x.ndim)).sum() for x in values))
 
@@ -196,9 +206,7 @@ class Optimizer:
                 continue
             if variable._refusal:
                 raise graph_error("optimizer", f"it will not train {variable.name!r}: {variable._refusal}")
-            ids, values = (
-                (gradient.ids, gradient.values) if isinstance(gradient, sw.SparseRows) else (None, gradient)
-            )
+            ids, values = _rows_of(gradient, variable)
             rows, values = Rows(ids, check_finite), sw.asarray(values, variable.dtype)
             if self.weight_decay:
                 values += self.weight_decay * rows.read(variable)

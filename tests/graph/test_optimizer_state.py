@@ -121,3 +121,36 @@ def test_a_gradient_of_zero_over_a_state_of_zero_changes_nothing(optimizer, stat
 )
 def test_a_change_that_is_not_finite_fails_the_step_although_the_gradient_is(case):
     assert one_step(*case) is None
+
+
+@pytest.mark.parametrize("optimizer", [*WITH_STATE, sw.optim.SGD(0.1, weight_decay=0.5)], ids=repr)
+@pytest.mark.parametrize("ids", [[2, 0, 2, 2], [[2, 0], [2, 2]], [[3, 1], [0, 2]], []], ids=str)
+@pytest.mark.parametrize("max_norm", [None, 1.0])
+def test_sparse_rows_that_are_made_by_hand_train_as_those_of_grad_do(optimizer, ids, max_norm):
+    ids = np.array(ids, "int64")
+    values = np.arange(ids.size * 2, dtype="float32").reshape(*ids.shape, 2)
+
+    def trained(gradient_of):
+        w = sw.Graph().variable("w", (4, 2), init=1)
+        gradient = gradient_of(w, w.graph.input("ids", (None,) * ids.ndim, "int64"))
+        (gradient,) = sw.optim.clip_by_global_norm([gradient], max_norm) if max_norm else [gradient]
+        with sw.serial() as session:
+            step = session.compile(updates=optimizer.apply_gradients([(gradient, w)]))
+            for _ in range(2):
+                step.run({"ids": ids})
+            return {info.name: session.read(info.name).tolist() for info in session.variables()}
+
+    by_hand = trained(lambda w, ids: sw.SparseRows(ids, sw.asarray(values), w.shape))
+    assert by_hand == trained(lambda w, ids: sw.grad((w[ids] * values).sum(), w))
+
+
+def test_the_rows_that_grad_gives_are_not_merged_again():
+    w = table()
+    found = sw.grad(w[w.graph.input("ids", (None,), "int64")].sum(), w)
+    halved = sw.SparseRows(found.ids, found.values / 2, found.shape)
+    assert halved._merged() is halved
+
+
+def test_sparse_rows_of_another_width_are_refused():
+    with pytest.raises(sw.GraphError, match=r"shape \(2,\) is not one of"):
+        sw.optim.SGD().apply_gradients([(sw.SparseRows(sw.arange(2), sw.ones(2), (2,)), table())])

@@ -6,12 +6,14 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, cast
 
+import stepwise as sw
 from stepwise._graph.nodes import host
 from stepwise._graph.origin import graph_error, user_line
 from stepwise._graph.tensor import Tensor
+from stepwise._ops import base
 from stepwise._ops.base import Like
 from stepwise._ops.creation import zeros, zeros_like
-from stepwise._ops.indexing import scatter_add
+from stepwise._ops.indexing import scatter_add, segment_sum, unique
 
 
 @dataclass(frozen=True, eq=False)
@@ -19,7 +21,7 @@ class SparseRows:
     """A gradient that is zero but for some rows: that of a variable which is only ever indexed by row."""
 
     ids: Tensor
-    """The rows, distinct and ascending."""
+    """The rows, which `sw.grad` gives distinct and ascending. A row that is listed twice has the sum."""
     values: Tensor
     """A row of the gradient for each id."""
     shape: tuple[int, ...]
@@ -28,6 +30,15 @@ class SparseRows:
     def to_dense(self) -> Tensor:
         """The gradient in the variable's whole shape."""
         return scatter_add(zeros(self.shape, self.values.dtype), self.ids, self.values)
+
+    def _merged(self) -> SparseRows:
+        """The same gradient with each row once, as any rule that is not linear needs it."""
+        ids = base.indices(self.ids, "SparseRows")
+        if ids.graph is not None and ids._nodes.value(ids) in ids._nodes.distinct_ids:
+            return self
+        values = sw.broadcast_to(self.values, (*sw.shape(ids), *self.shape[1:]))
+        distinct, positions = unique(ids, return_inverse=True)
+        return SparseRows(distinct, segment_sum(values, positions, sw.size(distinct, 0)), self.shape)
 
     def __mul__(self, scale: Like) -> SparseRows:
         return SparseRows(self.ids, self.values * scale, self.shape)
@@ -73,6 +84,7 @@ def grad_or_none(y: Tensor, xs: Sequence[Tensor]) -> list[Gradient | None]:
     for x, values in zip(xs, found, strict=True):
         parts = [Tensor(nodes, nodes.native.describe(node), output) for node, output in values]
         if len(parts) == 2:
+            nodes.distinct_ids.add(nodes.value(parts[0]))
             # Only a variable has a sparse gradient, and all its lengths are known.
             gradients.append(SparseRows(parts[0], parts[1], cast("tuple[int, ...]", x.shape)))
         else:

@@ -104,6 +104,8 @@ class Nodes:
         self._draft: dict[int, _DraftNode] = {}
         self._copies: dict[_DraftNode, int] = {}
         self.outlined: list[Outlined] = []
+        # The ids of the sparse gradients that `sw.grad` has given, which need no merging.
+        self.distinct_ids: set[Value] = set()
         # Drafts that meet become one.
         self.moved: tuple[Nodes, int] | None = None
 
