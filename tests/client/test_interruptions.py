@@ -180,3 +180,32 @@ def test_a_forked_child_does_not_keep_its_parents_step_running(end):
             eventually(lambda: steps_under_way(cluster, "forked") == 1)
             parent.kill() if end == "kill" else parent.stdin.write(b"\n")
             assert counting(session).run({"n": 1}, timeout=PATIENCE_SECONDS).value == 1
+
+
+FORKING_IN_SERIAL = """
+import os, signal, sys, numpy as np, stepwise as sw
+idle, busy, total = sw.serial(), sw.serial(), sw.Graph().variable("total", (), "int64")
+count = sw.while_loop(lambda i: i >= 0, lambda i: i + 1, sw.asarray(np.int64(0)))
+steps = [session.compile(total) for session in (idle, busy)]
+busy.compile(updates=total.add(count)).submit()
+if child := os.fork():
+    os.waitpid(child, 0)
+else:
+    signal.alarm(int(sys.argv[1]))
+    for step in steps:
+        print(step.submit().exception())
+    print(sw.serial().compile(total).run().value)
+busy.close(wait=not child)
+print("closed")
+"""
+
+
+def test_a_forked_child_is_refused_its_parents_serial_sessions():
+    command = [sys.executable, "-c", FORKING_IN_SERIAL, str(int(PATIENCE_SECONDS))]
+    lines = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()
+    assert lines == [
+        *["the session was made before this process was forked: make another"] * 2,
+        "0",
+        "closed",
+        "closed",
+    ]

@@ -18,6 +18,7 @@ import signals
 from examples_on_disk import BUCKETS, COLUMNS, ROWS, Counter, tags, write
 from probes import pids, send, state
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+from waiting import PATIENCE_SECONDS
 
 import stepwise as sw
 from harness.seaweed import ACCESS_KEY, BUCKET, SECRET_KEY, Seaweed
@@ -385,6 +386,41 @@ def test_s3_is_read_with_the_operators_credentials_and_a_frozen_server_holds_up_
 
             sw.fit(counter.step, counter.data)
             assert state(session) == calm_state(server.url("open/data")) == calm_state(local)
+    finally:
+        server.stop()
+
+
+FORKING = """
+import os, signal, sys, stepwise as sw
+
+def read():
+    signal.alarm(int(sys.argv[2]))
+    data = sw.data.parquet(sw.Graph(), "data", sys.argv[1], {"id": "int64"}, 10)
+    step = sw.serial().compile(data.batch()["id"])
+    assert step.run().value.tolist() == list(range(10))
+
+read()
+children = []
+while len(children) < 3 and all(children):
+    children.append(os.fork())
+for _ in range(10):
+    read()
+if not all(children):
+    os._exit(0)
+assert [os.waitpid(child, 0)[1] for child in children] == [0] * 3
+"""
+
+
+def test_a_program_and_its_forks_read_s3_side_by_side(tmp_path):
+    server = Seaweed(tmp_path / "seaweed")
+    try:
+        server.start()
+        endpoint = urllib.parse.parse_qs(server.url("").partition("?")[2])["endpoint"][0]
+        s3 = pyarrow.fs.S3FileSystem(access_key=ACCESS_KEY, secret_key=SECRET_KEY, endpoint_override=endpoint)
+        pq.write_table(pa.table({"id": np.arange(10)}), f"{BUCKET}/data/part.parquet", filesystem=s3)
+        subprocess.run(
+            [sys.executable, "-c", FORKING, server.url("data"), str(int(PATIENCE_SECONDS))], check=True
+        )
     finally:
         server.stop()
 

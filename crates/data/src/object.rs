@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -44,11 +44,33 @@ enum Backend {
     },
 }
 
+/// One process's runtime. A fork must not use it, since each would take the events of the other's sockets.
+struct OwnRuntime {
+    process: u32,
+    runtime: io::Result<Runtime>,
+    /// It is set only in a fork. A lock would not do, since a fork could inherit that held.
+    forked: OnceLock<Box<Self>>,
+}
+
+impl OwnRuntime {
+    fn get() -> &'static Self {
+        static FIRST: OnceLock<Box<OwnRuntime>> = OnceLock::new();
+        let process = std::process::id();
+        let start = || {
+            let runtime = Builder::new_current_thread().enable_all().build();
+            Box::new(Self { process, runtime, forked: OnceLock::new() })
+        };
+        let mut found = FIRST.get_or_init(start);
+        while found.process != process {
+            found = found.forked.get_or_init(start);
+        }
+        found
+    }
+}
+
 /// Runs requests to a bucket to their end.
 fn wait<T>(requests: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    static RUNTIME: LazyLock<io::Result<Runtime>> =
-        LazyLock::new(|| Builder::new_current_thread().enable_all().build());
-    let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
+    let runtime = OwnRuntime::get().runtime.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
     blocking(|| runtime.block_on(requests))
 }
 

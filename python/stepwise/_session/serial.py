@@ -7,6 +7,7 @@ import functools
 import itertools
 import json
 import math
+import os
 import threading
 import weakref
 from collections import OrderedDict
@@ -73,6 +74,16 @@ class _Compiled:
 
 # Stands in for a cluster's workspaces, for `sw.init.from_checkpoint`.
 _sessions: weakref.WeakValueDictionary[str, SerialSession] = weakref.WeakValueDictionary()
+_all_sessions: weakref.WeakSet[SerialSession] = weakref.WeakSet()
+_inherited: list[object] = []
+
+
+def _close_all_in_fork() -> None:
+    for session in list(_all_sessions):
+        session._close_in_fork()
+
+
+os.register_at_fork(after_in_child=_close_all_in_fork)
 
 
 def serial(workspace: str = "serial", run: str | None = None) -> SerialSession:
@@ -104,7 +115,9 @@ class SerialSession(Session):
         self._drops: list[_Drop] = []
         self._base: str | None = None
         self._removals = 0
+        self._why_closed = "the session is closed"
         _sessions[workspace] = self
+        _all_sessions.add(self)
 
     def start_save(self, *, full: bool = False) -> Future[Checkpoint]:
         size = sum(math.prod(info.shape) * info.dtype.itemsize for info in self.variables())
@@ -165,6 +178,14 @@ class SerialSession(Session):
         with self._lock:
             self._interpreter, self._saved = None, {}
 
+    def _close_in_fork(self) -> None:
+        """A forked process has neither the interpreter's threads nor those of the calls under way."""
+        if self._interpreter is not None:
+            self._why_closed = "the session was made before this process was forked: make another"
+        # To drop an interpreter takes its threads' locks, which they may have been holding.
+        _inherited.append((self._interpreter, self._saved))
+        self._lock, self._background, self._interpreter, self._saved = threading.RLock(), [], None, {}
+
     def _catch_up(self, but_for: int = 0) -> None:
         """Waits for the steps that were submitted earlier, but for so many of the last."""
         # Those need the lock, so a signal's handler that has interrupted its holder cannot wait for them.
@@ -192,7 +213,7 @@ class SerialSession(Session):
 
     def _check_open(self) -> None:
         if self._interpreter is None:
-            raise InvalidRequest("the session is closed")
+            raise InvalidRequest(self._why_closed)
 
     @property
     def _open(self) -> _core.Interpreter:
