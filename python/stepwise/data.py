@@ -231,6 +231,11 @@ def _hash(value: Any) -> int:
     return int.from_bytes(hashlib.sha256(json.dumps(value).encode()).digest()[:8], "little", signed=True)
 
 
+def _label_of(name: str) -> str:
+    """What stands for a dataset in keys."""
+    return f"{_hash(name) % 2**48:012x}"
+
+
 class Dataset:
     """Examples, and how far a workspace has come through them. Make one with `sw.data.parquet`."""
 
@@ -346,7 +351,10 @@ class Dataset:
         return (int(found[1]), int(found[2], 16) == self._pass().order % 2**64) if found else None
 
     def _move_label(self) -> str:
-        return f"restart-{_hash(self.name) % 2**48:012x}"
+        return f"restart-{self._label()}"
+
+    def _label(self) -> str:
+        return _label_of(self.name)
 
     def _begin(self, session: Session, prefix: str, has_moved: bool, is_due: Callable[[], bool]) -> None:
         """Restarts if the position was counted in other files. A step for that has its key in `prefix`."""

@@ -6,15 +6,19 @@ import hashlib
 import itertools
 import math
 import re
+from collections.abc import Iterable
 from concurrent.futures import Future
 
 from stepwise._fit.saves import Saver
 from stepwise._fit.skips import SKIPPED
-from stepwise._session import claims
+from stepwise._session import claims, evaluations
 from stepwise._session.records import BegunLoop, Commit
 from stepwise._session.step import CompiledStep
-from stepwise.data import Dataset
+from stepwise.data import Dataset, _label_of
 from stepwise.errors import InvalidRequest, KeyConflict, Loss
+
+_STOPPED = "the cluster stopped while steps were running"
+"""How the reason begins of a loss that is inexact only because nobody can vouch for the masters' disks."""
 
 
 class Displaced(InvalidRequest):
@@ -40,7 +44,8 @@ class Start:
         self._is_rerun = self._last_batch > 0 and prefix not in notes.loops and not is_nested
         for name, claim in self._claims_in(history).items():
             notes.claims.setdefault(name, claim)
-        history = [commit for commit in history if not claims.is_claim(commit.key)]
+        idle = self._evaluations(key for _, key in history)
+        history = [it for it in history if it.key not in idle and not claims.is_claim(it.key)]
         before = list(itertools.takewhile(lambda commit: not commit.key.startswith(prefix), history))
         # The program may also have run steps since an earlier call of this loop.
         since = [commit for commit in history[-1:] if not commit.key.startswith(prefix)]
@@ -83,7 +88,10 @@ class Start:
 
     def _is_unaccounted(self, history: list[Commit], losses: list[Loss]) -> bool:
         """Whether the losses may have undone an earlier program's steps, going by the run's last loop."""
-        is_vague, last = not all(loss.exact for loss in losses), self._session._last_loop()
+        is_vague, last = (
+            not all(it.exact or self._ends_evaluation(it) for it in losses),
+            self._session._last_loop(),
+        )
         done = len({index_in(key, self._prefix) for _, key in history} - {None})
         if last is None or last.prefix != self._record.prefix:
             return is_vague and not done
@@ -93,6 +101,11 @@ class Start:
         goes_on = last.end is not None and last.end <= done < (self._record.end or math.inf)
         return goes_on and (is_vague or any(map(self._undid_earlier_steps, losses)))
 
+    def _ends_evaluation(self, loss: Loss) -> bool:
+        """Whether the cluster was stopped, and the masters' disks show only evaluations since the save."""
+        keys = {key for key in loss.keys if not claims.is_claim(key)}
+        return loss.reason.startswith(_STOPPED) and bool(keys) and keys == self._evaluations(keys)
+
     def record(self) -> None:
         """Tells the run's later programs that what follows is this loop's. It does not wait."""
         recording = self._recording
@@ -100,9 +113,17 @@ class Start:
             self._recording = self._session._begin_loop(self._record)
 
     def _undid_earlier_steps(self, loss: Loss) -> bool:
-        to_redo = set(loss.keys_to_redo)
+        # A drop that followed an evaluation is undone with it.
+        idle = set() if loss.undone_drops else self._evaluations(loss.keys)
+        to_redo = set(loss.keys_to_redo) - idle
         earlier = itertools.takewhile(lambda key: not key.startswith(self._prefix), loss.keys)
         return any(key in to_redo and not claims.is_claim(key) for key in earlier)
+
+    def _evaluations(self, keys: Iterable[str]) -> set[str]:
+        """Those whose steps only evaluated, and moved no dataset whose position the loop uses."""
+        native = self._step._plain.built.native
+        used = (name.rpartition("/")[0] for name in (*native.read_variables(), *native.updated_variables()))
+        return evaluations.among(keys, spared=set(map(_label_of, used)))
 
     def secure(self, history: list[Commit], saver: Saver) -> None:
         """Saves the steps before the loop, so that no failure can undo them."""

@@ -8,7 +8,7 @@ import operator
 import os
 import secrets
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from typing import Any, NoReturn, TypeVar
 
@@ -66,7 +66,7 @@ class Session(ABC):
 
     def __init__(self, workspace: str, run: str | None) -> None:
         self._token = secrets.token_hex(5)
-        self._made_up_keys = itertools.count()
+        self._made_up_keys: dict[str, Iterator[int]] = {}
         self._notes = Notes()
         self._is_named = run is not None
         self._shares_run = False
@@ -325,9 +325,10 @@ class Session(ABC):
         """Surrounds the stages of one call of the user's."""
         return contextlib.nullcontext()
 
-    def _key(self, key: str | None) -> str:
+    def _key(self, key: str | None, kind: str) -> str:
         if key is None:
-            return f"{self._token}-{next(self._made_up_keys)}"
+            # Each kind is counted by itself, since the history keeps consecutive numbers in less room.
+            return f"{self._token}-{kind}{next(self._made_up_keys.setdefault(kind, itertools.count()))}"
         if not isinstance(key, str):
             raise TypeError(f"a key must be a str, not {type(key).__name__}")
         return key

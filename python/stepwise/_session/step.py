@@ -14,7 +14,7 @@ from stepwise import _core
 from stepwise._graph.graph import warn_of_unused_initializers
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import flatten_effects
-from stepwise._session import claims
+from stepwise._session import claims, evaluations
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Explanation, Form, Result
@@ -91,6 +91,7 @@ class CompiledStep:
         self._fed = (feed,) if isinstance(feed, (Tensor, str)) else tuple(feed)
         self._plain = self._compile(self._fed)
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
+        self._kind = self._kind_of_key()
         self._lookalikes = self._find_lookalikes()
 
     def run(self, feeds: Feeds | None = None, key: str | None = None, timeout: float | None = None) -> Result:
@@ -109,7 +110,7 @@ class CompiledStep:
         return self._run(feeds, key, timeout)
 
     def _run(self, feeds: Feeds | None, given: str | None, timeout: float | None) -> Result:
-        key = self.session._key(given)
+        key = self.session._key(given, self._kind)
         work = self._prepare_for(feeds, given)
         if timeout is not None:
             return wait_or_cancel(self._submit(work, key), timeout)
@@ -126,7 +127,7 @@ class CompiledStep:
         of those failures; so retries keep their order. A `PlacementError` counts as such a failure.
         `future.cancel()` takes the step back.
         """
-        given, key = key, self.session._key(key)
+        given, key = key, self.session._key(key, self._kind)
         try:
             return self._submit(self._prepare_for(feeds, given), key)
         except Error as error:
@@ -211,6 +212,15 @@ class CompiledStep:
             for data in (built.graph._datasets if built.graph else [])
             if data._batch and data.position.name in updated
         ]
+
+    def _kind_of_key(self) -> str:
+        """What its made-up keys say of it. A variant updates no more than the plain step does."""
+        updated, datasets = set(self._plain.built.native.updated_variables()), self._datasets()
+        if not updated:
+            return evaluations.kind_of(None)
+        if len(datasets) == 1 and updated == {datasets[0].position.name} and not self._updates:
+            return evaluations.kind_of(datasets[0]._label())
+        return ""
 
     def _find_lookalikes(self) -> list[Dataset]:
         """The datasets whose position may have been counted in other files with the same footers."""
