@@ -11,3 +11,4 @@ optimizer now also checks the change itself, so a state that is negative or NaN 
 **Test.** `tests/graph/test_optimizer_state.py` takes a step from states of zero, and from states and settings that give NaN.
 
 **Cost.** Adagrad has two more elementwise operations on the rows that a step touches, Adam one, and AdamW two.
+Their steps are therefore other work than release 0.2's, so a loop of one that 0.2 began [cannot be resumed under the same keys](bug-upgrade_notes_omit_that_most_loops_cannot_resume.md).

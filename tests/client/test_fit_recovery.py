@@ -563,3 +563,15 @@ def test_it_does_not_go_on_from_where_it_stopped_without_an_earlier_programs_wri
         pytest.raises(sw.StepsLost, match="before this"),
     ):
         sw.fit(adding(session), 20)
+
+
+def test_a_loop_whose_graph_has_changed_says_how_to_go_on(cluster, folder):
+    write(folder, id=np.arange(ROWS))
+    with cluster.session(folder.name, run="night") as session:
+        sw.fit(*counting(session, folder), steps=5)
+    with cluster.session(folder.name, run="night") as session:
+        changed = counting(session, folder, "later")
+        with pytest.raises(sw.KeyConflict, match=r"has run 5 batches.*give this loop a new name"):
+            sw.fit(*changed)
+        sw.fit(*changed, name="rest")
+        assert (session.read("seen") + session.read("later") == 1).all()

@@ -403,7 +403,14 @@ class Loop:
                 "not the same: give this loop a name of its own",
                 f"{self.prefix}{standing - 1}",
             )
-        self._settle(standing - 1, self._submit(work, standing - 1))
+        try:
+            self._settle(standing - 1, self._submit(work, standing - 1))
+        except KeyConflict as error:
+            error.args = (
+                f"{error}, so this is not the loop that has run {standing} batches. Another release may also "
+                "build another graph. To go on from the weights as they are, give this loop a new name",
+            )
+            raise
 
     def _committed(self) -> list[int]:
         """The indices in the history, whether trained on or skipped. Takes note of the skipped ones."""
