@@ -12,6 +12,7 @@ mod fence;
 mod first_values;
 mod health;
 mod histories;
+mod interleavings;
 mod large_requests;
 mod large_workspaces;
 mod loads;

@@ -29,7 +29,7 @@ fn save(world: &mut World, client: &mut Client) -> Checkpoint {
     }
 }
 
-fn save_steps(world: &mut World, client: &mut Client, keys: &[&str]) {
+pub(super) fn save_steps(world: &mut World, client: &mut Client, keys: &[&str]) {
     for key in keys {
         world.run(client, key).unwrap();
         save(world, client);
@@ -81,7 +81,7 @@ fn loaded_history(world: &mut World) -> Vec<String> {
 }
 
 /// The same, from the store alone.
-fn recovered_history(world: &mut World) -> Vec<String> {
+pub(super) fn recovered_history(world: &mut World) -> Vec<String> {
     lose_log_and_agents(world);
     loaded_history(world)
 }

@@ -342,6 +342,14 @@ impl World {
         self.settle();
     }
 
+    /// Has a call that was held take effect, and gives its answer, which the leader has yet to hear.
+    pub fn perform_unheard(&mut self, call: Effect) -> Input {
+        let holds_call = std::mem::replace(&mut self.holds_call, |_| false);
+        self.perform(call);
+        self.holds_call = holds_call;
+        self.inputs.pop_back().expect("the store answers")
+    }
+
     pub fn release_listings(&mut self) {
         self.inputs.extend(self.listings.take().into_iter().flatten());
         self.settle();
