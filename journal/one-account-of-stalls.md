@@ -60,3 +60,6 @@ for more than the promise does, in four ways. It has not been loosened, and to e
 The judge of causes still refuses a few true errors: steps that join a broken streak over 3 s late (882005151), calls on a link that broke while its client was idle (882001942), and calls that wait for
 a machine after the masters have lost their log (`slow-steps` 885009123 and 885015453).
 In 884010896 the judge of progress ran out while four clients, all still committing slow steps, shared a queue of six.
+
+In `flaky-stores` 33009865 a step failed because an earlier one of its streak had, 23 s before. Its caller had been waiting for a save, and had yet to look at that error, so the refusal was right.
+The judge of errors allowed 3 s from the first failure. It now allows them from the later step's submission, if that came before the caller had looked.

@@ -31,6 +31,8 @@ pub struct Call {
     /// When it was answered, or when its client crashed.
     pub ended: Option<Duration>,
     pub outcome: Option<Outcome>,
+    /// If it is a step that failed, when its workload looked at the error.
+    pub noticed: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]

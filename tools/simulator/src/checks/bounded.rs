@@ -201,6 +201,7 @@ mod tests {
             ask,
             began: Duration::ZERO,
             backlog_moved: None,
+            noticed: None,
             computed: Default::default(),
             ended,
             outcome,

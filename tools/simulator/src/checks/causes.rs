@@ -118,6 +118,8 @@ impl<'a> Causes<'a> {
     pub fn explain_loss(&self, loss: &Loss) -> bool {
         let reliance = &self.world.env.reliance;
         let Some(at) = reliance.time_of(loss) else { return false };
+        // A workspace that comes back from the store was lost when the log lost it. A slow store may take any time to give it back.
+        let at = reliance.absent_since(&loss.workspace, at).filter(|_| self.has_slow_store()).unwrap_or(at);
         // Any other fault may put off the moment at which the leader learns of a loss, or can record it.
         let healed = self.strikes.iter().filter(|it| !it.injuries.is_empty() && it.time.end < Duration::MAX);
         // Masters that have resumed may wait out the grace of a machine that has left for good, before they give up on their log.

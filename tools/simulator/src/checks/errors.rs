@@ -75,12 +75,15 @@ fn known_issue(causes: &Causes, call: &Call) -> Option<&'static str> {
     }
 }
 
-/// Whether the step before it in its session failed for the cluster's reasons, and so took it along.
+/// Whether the step before it in its session failed for the cluster's reasons, and so took it along. That holds until its
+/// caller has looked at the error, since a step that is submitted before then would overtake the retry.
 fn follows_a_failure(evidence: &Evidence, call: &Call) -> bool {
     let earlier = evidence.calls.iter().take_while(|other| !std::ptr::eq(**other, call));
     let mut ahead =
         earlier.filter(|it| it.session == call.session && matches!(it.ask, Ask::Submit(_) | Ask::Misuse(_)));
     ahead.any(|it| {
+        let is_unnoticed = it.noticed.is_none_or(|noticed| call.began <= noticed);
+        let due = it.ended.map(|ended| if is_unnoticed { ended.max(call.began) } else { ended });
         matches!(
             it.error(),
             Some(
@@ -90,7 +93,7 @@ fn follows_a_failure(evidence: &Evidence, call: &Call) -> bool {
                     | Error::Checkpoint(_)
                     | Error::Placement(_)
             )
-        ) && it.ended.is_some_and(|ended| call.ended <= Some(ended + PROMPTLY))
+        ) && due.is_some_and(|due| call.ended <= Some(due + PROMPTLY))
     })
 }
 

@@ -195,6 +195,7 @@ impl Caller {
             ask,
             began: inbox.now,
             backlog_moved: None,
+            noticed: None,
             computed: BTreeMap::new(),
             ended: None,
             outcome: None,
@@ -213,7 +214,10 @@ impl Caller {
         let outcome = || self.inbox().history.borrow()[call_index].outcome.clone();
         let outcome = poll_fn(|_| outcome().map_or(Poll::Pending, Poll::Ready)).await;
         let mut inbox = self.inbox();
-        inbox.unnoticed.remove(&call_index).into_iter().for_each(|failed| inbox.session.notice(failed));
+        if let Some(failed) = inbox.unnoticed.remove(&call_index) {
+            inbox.session.notice(failed);
+            inbox.history.borrow_mut()[call_index].noticed = Some(inbox.now);
+        }
         outcome
     }
 

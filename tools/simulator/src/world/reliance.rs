@@ -28,6 +28,8 @@ pub struct Reliance {
     orders: BTreeMap<String, Vec<(Duration, Node)>>,
     /// For each generation that a loss began, the workspace, the step that it went back to, and when the log first had it.
     losses: BTreeMap<Generation, Vec<(String, StepNumber, Duration)>>,
+    /// For each workspace, the times from when the log no longer had it until it was back.
+    absences: BTreeMap<String, Vec<Range<Duration>>>,
 }
 
 impl Reliance {
@@ -49,7 +51,17 @@ impl Reliance {
             };
             self.holdings.push((now, holdings().map(own).collect()));
         }
+        for (name, absences) in &mut self.absences {
+            match (absences.last_mut().filter(|it| it.end == Duration::MAX), ledger.workspace_named(name)) {
+                (Some(absence), Some(_)) => absence.end = now,
+                (None, None) => absences.push(now..Duration::MAX),
+                _ => {}
+            }
+        }
         for metadata in ledger.workspaces.values().map(|state| &state.metadata) {
+            if !self.absences.contains_key(&metadata.name) {
+                self.absences.insert(metadata.name.clone(), Vec::new());
+            }
             for loss in &metadata.losses {
                 let known = self.losses.entry(loss.generation).or_default();
                 if !known.iter().any(|(name, to, _)| *name == metadata.name && *to == loss.to) {
@@ -89,6 +101,11 @@ impl Reliance {
         let orders = self.orders.get(workspace).map_or(&[][..], Vec::as_slice);
         let later = orders[orders.partition_point(|(at, _)| *at < time.start)..].iter();
         later.take_while(|(at, _)| *at <= time.end).map(|&(_, machine)| machine).collect()
+    }
+
+    /// When the log lost a workspace, if that came back from the store at this very moment.
+    pub fn absent_since(&self, workspace: &str, back_at: Duration) -> Option<Duration> {
+        self.absences.get(workspace)?.iter().find(|absence| absence.end == back_at).map(|it| it.start)
     }
 
     pub fn time_of(&self, loss: &Loss) -> Option<Duration> {
