@@ -6,5 +6,6 @@
 **Cause.** A new term forgot which workspaces were being recovered, together with the part of their histories that had been read.
 
 **Fix.** It forgets only the histories. Until it has read their manifests it cannot tell whose they are, so only an operator's status names them, by their stems.
+The ledger still forgets them when the leader has its token, so from then until their manifests are read, they are named from the listing of those.
 
-**Test.** `a_workspace_that_is_being_read_stays_in_the_status_of_a_leader_that_has_not_reached_the_store`, in the coordinator's `tests/histories.rs`.
+**Test.** `a_workspace_that_is_being_read_stays_in_the_status_of_a_leader_that_has_not_reached_the_store` and the test after it, in the coordinator's `tests/histories.rs`.

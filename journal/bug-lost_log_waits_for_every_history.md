@@ -23,6 +23,13 @@ No thread took more than 0.11 s for a million steps, so idle machines should rea
 [The other entry](bug-long_history_leaves_no_leader.md) has later runs, through every kind of fault.
 
 **Test.** The coordinator's `tests/histories.rs` holds one history back. `recovery_from_a_lost_log_serves_a_session_before_it_has_gone_through_the_history`, in
-`tests/long_turns.rs`, counts the work of the coordinator's own thread.
+`tests/long_turns.rs`, counts the work of the coordinator's own thread. `tests/interleavings.rs` interrupts a recovery at each stage.
+
+`other_workspaces_are_served_while_a_history_is_being_read` allows less than 2 s. That check was once deleted, and then put back at 3 s, because its reader also compiled a step. A compile waits until shards are placed,
+which is once no machine has joined for 2 s, whether or not any history is being read. So the test was wrong. Its reader now only reads, within the first limit, and a second test requires that the
+compile take no longer than it does when no history is held back, and 2 s at most.
+
+In `flaky-stores` 31006579 and 33000021, the judge of causes found no fault for the loss that followed a wipe. Stragglers on a slow store had made the recovery take 20 s and 18 s, and the judge looked back
+15 s from its end. On such a store it now dates that loss from when the log lost the workspace. The judge of time still bounds every call meanwhile.
 
 **Cost.** The log's records and the report of vitals have another form. A warm start from a workspace that is still being read [waits for it](bug-warm_start_does_not_wait_for_its_sources_history.md).

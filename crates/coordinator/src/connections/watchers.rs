@@ -76,11 +76,16 @@ impl Coordinator {
             Some(metadata) => metadata.admits(user).then(|| metadata.name.clone()),
             None => user.is_none().then(|| stem.clone()),
         };
-        self.cx.ledger.recovering().filter_map(name).collect()
+        self.cx.ledger.recovering().chain(self.durability.unread_stems()).filter_map(name).collect()
     }
 
     fn find(&self, name: &str, user: Option<&str>) -> Result<WorkspaceId, Error> {
         self.cx.ledger.check_recovered(name).map_err(Error::Unavailable)?;
+        let stem = stem_of_name(name);
+        if self.durability.unread_stems().any(|unread| *unread == stem) {
+            let why = format!("the workspace '{name}' is still being read from the checkpoint store");
+            return Err(Error::Unavailable(why));
+        }
         let found = self.cx.ledger.workspace_named(name).filter(|&id| self.cx.metadata(id).admits(user));
         let denied = || Error::Denied(format!("there is no workspace '{name}' that you may open"));
         found.ok_or_else(denied)

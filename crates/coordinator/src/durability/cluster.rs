@@ -88,6 +88,11 @@ impl ClusterDurability {
         self.recovery.workspaces()
     }
 
+    /// The stems of those whose manifests are still to be read.
+    pub fn unread_stems(&self) -> impl Iterator<Item = &String> {
+        self.recovery.unread_stems()
+    }
+
     /// Says whether a workspace can be created under this name, or else that the store has yet to say.
     pub fn is_name_free(&mut self, cx: &mut Context, name: &str) -> Result<bool, Error> {
         self.new_names.is_free(cx, name)

@@ -161,6 +161,13 @@ impl Recovery {
         self.histories.workspaces()
     }
 
+    /// The stems of the workspaces that only the store has, and whose manifests have been listed and not yet read.
+    pub fn unread_stems(&self) -> impl Iterator<Item = &String> {
+        let names = if let Stage::ReadManifests(names) = &self.stage { &names[..] } else { &[] };
+        let stems = names.iter().filter(|name| !name.is_tombstone).map(|name| &name.stem);
+        stems.filter(|stem| ![ALLOWANCES, RANGE_TOMBSTONES].contains(&stem.as_str()))
+    }
+
     /// What the store has forgotten, once the recovery is over and for the first caller only.
     pub fn take_gaps(&mut self, cx: &Context) -> Option<Gaps> {
         cx.fence.token().map(|_| Gaps { revived: Vec::new(), ..std::mem::take(&mut self.gaps) })

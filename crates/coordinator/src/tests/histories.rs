@@ -49,9 +49,12 @@ fn history_of(world: &mut World, workspace: &str) -> Vec<String> {
 fn other_workspaces_are_served_while_a_history_is_being_read() {
     let mut world = recovering();
     let began = world.now;
-    assert_eq!(history_of(&mut world, "other"), ["other"]);
+    let mut reader = world.stranger("reader", None);
+    reader.open.workspace = "other".into();
+    world.open(&mut reader).unwrap();
+    assert_eq!(world.history(&mut reader), ["other"]);
     client_of(&mut world, "new", "run");
-    assert!(world.now - began < seconds(3), "{:?}", world.now - began);
+    assert!(world.now - began < seconds(2), "{:?}", world.now - began);
 
     let mut waiting = world.stranger("reader", None);
     let outcome = world.open(&mut waiting);
@@ -64,6 +67,21 @@ fn other_workspaces_are_served_while_a_history_is_being_read() {
     release_history(&mut world);
     world.wait(&waiting, call).unwrap();
     assert_eq!(history_of(&mut world, "w"), ["w"]);
+}
+
+/// A compile waits until shards are placed, which is once no machine has joined for 2 s.
+#[test]
+fn a_history_that_is_being_read_adds_nothing_to_another_workspaces_wait_for_its_shards() {
+    let [held, free] = [true, false].map(|is_held| {
+        let mut world = recovering();
+        if !is_held {
+            release_history(&mut world);
+        }
+        let began = world.now;
+        assert_eq!(history_of(&mut world, "other"), ["other"]);
+        world.now - began
+    });
+    assert!(held <= free && held <= seconds(2), "{held:?} {free:?}");
 }
 
 #[test]
@@ -127,6 +145,20 @@ fn a_workspace_that_is_being_read_stays_in_the_status_of_a_leader_that_has_not_r
     history_of(&mut world, "other");
     world.store_is_hung = true;
     world.elect();
+    expect_recovering(&mut world);
+}
+
+#[test]
+fn and_in_that_of_a_leader_that_has_its_token_and_has_not_read_the_manifest() {
+    let mut world = recovering();
+    history_of(&mut world, "other");
+    world.holds_call = |call| matches!(call, StoreCall::Get(path) if path.starts_with("manifests/"));
+    world.elect();
+    assert_eq!(world.held_calls.len(), 1);
+    expect_recovering(&mut world);
+}
+
+fn expect_recovering(world: &mut World) {
     let mut operator = world.connection_of(None);
     let report = world.call(&mut operator, Request::Watch(Watch::VitalsReport, None));
     assert!(matches!(&report, Ok(Reply::VitalsReport(it)) if it.recovering.len() == 1), "{report:?}");
