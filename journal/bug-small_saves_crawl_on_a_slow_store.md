@@ -20,12 +20,17 @@ that the rules need. Writes and deletions are not repeated. The slower copy of a
 
 **Still open.** In part. A save ended unconfirmed with no fault in 4 of 800 seeds of `flaky-stores` before, and in about 6 of 10,000 after. A save still waits in full for
 its parts, its manifest and one deletion. One that is queued is also charged with the time of those ahead of it, though they are acknowledged. Promise 5 has always
-allowed that, since a store that needs 25 s for so small a workspace counts as silent. The first step after a rollback needs a manifest too, and fails if that takes 12 s (seed 33001755).
+allowed that, since a store that needs 25 s for so small a workspace counts as silent. A step that needs a manifest [now has as long](bug-step_gives_up_on_a_store_that_answers.md).
 
-Starting a queued save's clock again at each acknowledgement was tried, and undone. It spared one such save, but let another wait for 31 s while its shard was frozen (31001127).
-The leader cannot know at that moment that all is within reach, so it would have to take the fresh start back when it finds out. That is the fix left to try.
+Starting a queued save's clock again at each acknowledgement was tried twice, and undone. The first try let a save wait for 31 s while its shard was frozen (31001127).
+The second took the fresh start back as soon as any holder was found out of reach, and left 2 of 6,000 seeds with an unconfirmed save where there had been 6. But a small save
+could then wait for 40 s and more, behind others on a store that promise 5 calls silent, and two seeds broke the bound. So a queued save is rightly charged, and only a faster save will do.
+
+What is left is the writes. A second copy of a file of history could be sent, but its answer that the file exists would have to show that the first copy is durable, and it could land after
+its workspace had been dropped. That would spare one write in four, and was not tried.
 
 **Test.** In the coordinator's `tests/repairs.rs`, `a_save_waits_for_six_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
-They take the place of the pinned seed. In `tests/store_waits.rs`, `a_small_save_is_not_charged_with_one_that_has_been_acknowledged_ahead_of_it` is expected to fail.
+They take the place of the pinned seed. In `tests/store_waits.rs`, `a_small_save_does_not_wait_for_one_write_that_straggles` is expected to fail.
+`tests/interleavings.rs` has the calls of a save take effect and be answered in shuffled orders, with one of eight faults at each stage.
 
 **Cost.** A save that fails may leave a file of history that no checkpoint needs yet. A slow store gets up to 16 more small reads at a time.

@@ -21,6 +21,8 @@ pub(super) enum Wait {
     Busy,
     /// Something has been out of reach since this time.
     Trouble(Duration, String),
+    /// The store has been slow since this time, but is answering. That is a stall, and only the call's account of those ends it.
+    Slow(Duration, String),
     /// Waiting will not help.
     Hopeless(Error),
 }
@@ -32,7 +34,8 @@ impl Wait {
         let gravest = waits.min_by_key(|wait| match wait {
             Self::Hopeless(_) => (0, Duration::ZERO),
             Self::Trouble(since, _) => (1, *since),
-            Self::Busy => (2, Duration::ZERO),
+            Self::Slow(since, _) => (2, *since),
+            Self::Busy => (3, Duration::ZERO),
         });
         gravest.map_or(Ok(()), Err)
     }
@@ -61,7 +64,7 @@ impl Patience {
     /// The error to give up with, if it is time to.
     pub fn wait_or_fail(&mut self, wait: Wait, cx: &Context) -> Option<Error> {
         match wait {
-            Wait::Busy => None,
+            Wait::Busy | Wait::Slow(..) => None,
             Wait::Hopeless(error) => Some(error),
             Wait::Trouble(since, why) => {
                 let troubled = *self.troubled.get_or_insert(since.max(self.arrived));

@@ -51,6 +51,8 @@ pub(super) struct Publisher {
     inspector: Inspector,
     begun_at: Duration,
     retry_at: Duration,
+    /// When the store last answered a request for a manifest or its history, unless one has failed since.
+    answered_at: Option<Duration>,
 }
 
 /// What is being written to the store and is not in the metadata yet, so that a sweep must spare it.
@@ -91,7 +93,12 @@ impl Publisher {
             inspector: Inspector::new(id),
             begun_at,
             retry_at,
+            answered_at: None,
         }
+    }
+
+    pub fn answered_at(&self) -> Option<Duration> {
+        self.answered_at
     }
 
     pub fn note_change(&mut self) {
@@ -193,6 +200,7 @@ impl Publisher {
             }
             _ => return,
         };
+        self.answered_at = (progress != Progress::Failed).then_some(cx.now);
         match (progress, self.writing.take_if(|_| progress != Progress::Pending)) {
             (_, None) => {}
             (Progress::Done, Some(Writing::History(_, kept, archive))) => {

@@ -200,7 +200,17 @@ impl WorkspaceDurability {
         if is_generation_published(state) && next_step <= state.reserved {
             Ok(())
         } else {
-            Err(Wait::Trouble(self.needed_since, cx.store_trouble()))
+            Err(self.wait_for_manifest(cx, self.needed_since))
+        }
+    }
+
+    /// A manifest takes several requests, and may follow another. So the store is not given up as silent while it answers them.
+    fn wait_for_manifest(&self, cx: &Context, since: Duration) -> Wait {
+        let is_answering = self.publisher.answered_at().is_some_and(|at| cx.now - at < cx.settings.patience);
+        if is_answering && cx.store_error.is_none() {
+            Wait::Slow(since, "the checkpoint store is too slow".into())
+        } else {
+            Wait::Trouble(since, cx.store_trouble())
         }
     }
 
@@ -221,7 +231,7 @@ impl WorkspaceDurability {
         if cx.state(self.id).activity != Activity::Busy {
             let since = *self.waking_since.get_or_insert(cx.now);
             let is_late = cx.now - since >= STORE_RETRY;
-            return Err(if is_late { Wait::Trouble(since, cx.store_trouble()) } else { Wait::Busy });
+            return Err(if is_late { self.wait_for_manifest(cx, since) } else { Wait::Busy });
         }
         self.check_answers(cx)
     }

@@ -104,7 +104,7 @@ impl SlowSteps {
         let reason = match wait {
             Wait::Busy if is_loading => "shards were loading",
             Wait::Busy => AWAITED_ITS_PLAN,
-            Wait::Trouble(_, why) => why,
+            Wait::Trouble(_, why) | Wait::Slow(_, why) => why,
             Wait::Hopeless(_) => return,
         };
         match self.waits.back_mut() {

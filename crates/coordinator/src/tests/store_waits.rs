@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Reply, Request, STEADY, SaveProgress};
+use stepwise_protocol::client::{CompiledId, Error, Reply, Request, STEADY, SaveProgress};
 use stepwise_protocol::control::{ChoreError, Report};
 use stepwise_protocol::stalls::Work;
 use stepwise_tensor::Tensor;
 
-use super::old_disks::busy;
-use super::world::{Client, PARAMETER, World, adding, seconds};
-use crate::Input;
+use super::old_disks::{busy, resting};
+use super::world::{Client, Outcome, PARAMETER, World, adding, seconds};
+use crate::{Input, StoreCall, TICK};
 
 const NO_PROGRESS: Work = Work::Store(None);
 
@@ -121,19 +121,43 @@ fn a_save_that_has_not_begun_goes_with_its_client() {
 
 #[test]
 #[should_panic(expected = "known issue: small_saves_crawl_on_a_slow_store")]
-fn a_small_save_is_not_charged_with_one_that_has_been_acknowledged_ahead_of_it() {
-    let (mut world, mut client) = with_rows(4);
-    world.saves = Some(Vec::new());
-    let [ahead, behind] = ["c", "d"].map(|key| {
-        world.run(&mut client, key).unwrap();
-        world.send(&mut client, Request::Save)
-    });
-    world.pass(seconds(15));
-    for (machine, order) in world.saves.replace(Vec::new()).unwrap() {
-        world.chore(machine, order);
-    }
-    world.wait(&client, ahead).unwrap();
+fn a_small_save_does_not_wait_for_one_write_that_straggles() {
+    let (mut world, mut client) = busy();
+    world.holds_call = |call| matches!(call, StoreCall::Create(..));
+    let call = world.send(&mut client, Request::Save);
+    assert_eq!(world.held_calls.len(), 1);
+    world.holds_call = |_| false;
     world.pass(seconds(10));
-    let stalled = world.stalled_for(&mut client, behind);
-    assert!(stalled < seconds(15), "known issue: small_saves_crawl_on_a_slow_store");
+    let outcome = world.reply(&client, call);
+    assert!(matches!(outcome, Some(Ok(Reply::Saved(_)))), "known issue: small_saves_crawl_on_a_slow_store");
+}
+
+/// A step ends a rest, on a store whose every request takes so long. Gives its outcome and how long that took.
+fn first_step_on_a_slow_store(delay: Duration) -> (Outcome, Duration) {
+    let (mut world, mut client) = resting();
+    world.holds_call = |_| true;
+    let (began, call) = (world.now, world.submit(&mut client, "b"));
+    for tick in 1.. {
+        world.pass(TICK);
+        if (TICK * tick).as_millis().is_multiple_of(delay.as_millis()) {
+            world.release_calls();
+        }
+        if let Some(outcome) = world.reply(&client, call) {
+            return (outcome, world.now - began);
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn a_step_outwaits_a_manifest_that_is_slow_and_not_one_that_is_silent_or_endless() {
+    let (outcome, waited) = first_step_on_a_slow_store(seconds(5));
+    assert!(outcome.is_ok() && waited >= seconds(15), "{outcome:?} {waited:?}");
+    for (delay, bound) in [(11, 25), (60, 13)] {
+        let (outcome, waited) = first_step_on_a_slow_store(seconds(delay));
+        assert!(
+            matches!(outcome, Err(Error::Unavailable(_))) && waited < seconds(bound),
+            "{outcome:?} {waited:?}"
+        );
+    }
 }

@@ -188,7 +188,7 @@ impl Workspace {
         for (caller, wait) in waits {
             self.monitor.note_wait(&wait, is_loading, cx.now);
             match wait {
-                Wait::Trouble(since, why) => {
+                Wait::Trouble(since, why) | Wait::Slow(since, why) => {
                     let since = since.min(cx.now.saturating_sub(2 * TICK));
                     self.accounts.note_stall(caller, since, &why, cx.now);
                 }
