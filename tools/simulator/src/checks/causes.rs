@@ -263,6 +263,7 @@ mod tests {
             ask: Ask::Scrub,
             began: at(began),
             backlog_moved: None,
+            noticed: None,
             computed: Default::default(),
             ended: Some(at(began + 1)),
             outcome: Some(Ok(Reply::Scrubbed(Vec::new()))),
