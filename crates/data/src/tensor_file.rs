@@ -198,16 +198,37 @@ impl HeaderCache {
     /// A tensor's entry, and where the data starts. The header is read unless it has been kept. `None` if there is no room for that yet.
     fn find(&self, object: &Object, tensor: &str) -> std::result::Result<Option<(Entry, u64)>, String> {
         // Whoever has the lock may be hung.
-        let mut last = blocking(|| self.last.lock()).unwrap_or_else(PoisonError::into_inner);
-        if let Some(header) = last.as_ref().filter(|header| header.stamp == stamp_of(object)) {
-            return header.find(tensor).map(|entry| Some((entry, header.data_start)));
+        let lock = || blocking(|| self.last.lock()).unwrap_or_else(PoisonError::into_inner);
+        let look_up = |header: &Header| header.find(tensor).map(|entry| Some((entry, header.data_start)));
+        let is_current = |header: &&Header| header.stamp == stamp_of(object);
+        if let Some(header) = lock().as_ref().filter(is_current) {
+            return look_up(header);
+        }
+        // Rule: nobody waits for room with the lock, since those behind would take the folder for hung, and for every user.
+        let length = Header::length(object)?;
+        let Some(memory) = self.room.await_reading(length) else { return Ok(None) };
+        let mut last = lock();
+        if let Some(header) = last.as_ref().filter(is_current) {
+            return look_up(header);
         }
         *last = None;
-        let Some(header) = Header::read(object, &self.room)? else { return Ok(None) };
-        let found = header.find(tensor).map(|entry| Some((entry, header.data_start)));
+        let header = Header::read(object, length, memory)?;
+        let found = look_up(&header);
         let bytes = header.data_start as usize + header.entries.0.len() * ENTRY_OVERHEAD_BYTES;
         *last = Share::of(&self.room.kept_bytes, bytes).map(|_memory| Header { _memory, ..header });
         found
+    }
+}
+
+impl HeaderRoom {
+    /// Room to read a header whose text has this length, unless none comes free in time.
+    fn await_reading(&self, length: u64) -> Option<Share> {
+        let most_entries = MOST_TENSORS.min(length as usize / LEAST_ENTRY_BYTES);
+        let most_bytes = 2 * length as usize + most_entries * ENTRY_OVERHEAD_BYTES;
+        (0..LOOKS_FOR_ROOM).find_map(|turn| {
+            std::thread::sleep(if turn == 0 { Duration::ZERO } else { PAUSE_FOR_ROOM });
+            Share::of(&self.reading_bytes, most_bytes)
+        })
     }
 }
 
@@ -225,7 +246,7 @@ impl Drop for Share {
 }
 
 impl Header {
-    fn read(object: &Object, room: &HeaderRoom) -> std::result::Result<Option<Self>, String> {
+    fn length(object: &Object) -> std::result::Result<u64, String> {
         let read = |range| object.read(range).map_err(|error| error.to_string());
         if object.bytes < LENGTH_BYTES {
             return Err(FOREIGN.into());
@@ -237,17 +258,15 @@ impl Header {
         if length > MOST_HEADER_BYTES {
             return Err(format!("its header has {length} bytes, and at most {MOST_HEADER_BYTES} are read"));
         }
-        let most_entries = MOST_TENSORS.min(length as usize / LEAST_ENTRY_BYTES);
-        let most_bytes = 2 * length as usize + most_entries * ENTRY_OVERHEAD_BYTES;
-        let look = |turn| {
-            std::thread::sleep(if turn == 0 { Duration::ZERO } else { PAUSE_FOR_ROOM });
-            Share::of(&room.reading_bytes, most_bytes)
-        };
-        let Some(_memory) = (0..LOOKS_FOR_ROOM).find_map(look) else { return Ok(None) };
+        Ok(length)
+    }
+
+    fn read(object: &Object, length: u64, _memory: Share) -> std::result::Result<Self, String> {
         let data_start = LENGTH_BYTES + length;
-        let entries = serde_json::from_slice(&read(LENGTH_BYTES..data_start)?)
+        let text = object.read(LENGTH_BYTES..data_start).map_err(|error| error.to_string())?;
+        let entries = serde_json::from_slice(&text)
             .map_err(|error| format!("{FOREIGN}: {:.200}", error.to_string()))?;
-        Ok(Some(Self { stamp: stamp_of(object), _memory, entries, data_start }))
+        Ok(Self { stamp: stamp_of(object), _memory, entries, data_start })
     }
 
     fn find(&self, tensor: &str) -> std::result::Result<Entry, String> {
@@ -264,4 +283,32 @@ impl Header {
 
 fn stamp_of(object: &Object) -> u64 {
     object.stamp ^ object.bytes.rotate_left(32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_that_wait_for_room_for_a_header_do_not_take_their_folder_for_hung() {
+        let folder = tempfile::tempdir().unwrap();
+        let (root, text) =
+            (folder.path().to_str().unwrap(), br#"{"t":{"dtype":"BOOL","shape":[1],"data_offsets":[0,1]}}"#);
+        let path = format!("{root}/file");
+        std::fs::write(&path, [&(text.len() as u64).to_le_bytes()[..], text, &[1]].concat()).unwrap();
+        let roots = Arc::new(Roots::default().allow(&[root.into()]).unwrap());
+        let read = TensorRead { path, tensor: "t".into(), dtype: DType::Bool, shape: vec![1], rows: 0..1 };
+        let header = Arc::new(HeaderCache::default());
+        let perform = || read.clone().perform(&roots, header.clone());
+
+        let others = Share::of(&header.room.reading_bytes, HEADER_ROOM_BYTES);
+        std::thread::scope(|scope| {
+            for reader in Vec::from_iter((0..12).map(|_| scope.spawn(perform))) {
+                let error = reader.join().unwrap().unwrap_err();
+                assert!(error.is_transient() && error.to_string().contains("too many"), "{error}");
+            }
+        });
+        drop(others);
+        assert_eq!(perform().unwrap().values.bytes(), [1]);
+    }
 }
