@@ -9,13 +9,13 @@ use std::time::{Duration, Instant};
 use stepwise_checkpoint::Store;
 use stepwise_data::{HeaderCache, HeaderRoom, Roots, TensorRead, TensorRows};
 use stepwise_protocol::control::{ChoreError, StoreShare};
-use stepwise_protocol::{Part, Piece, StoreId};
+use stepwise_protocol::{Part, Piece, StoreId, without_file_names};
 use stepwise_worker::PartId;
 use tokio::runtime::Runtime;
 
 use super::fd_waker::FdWaker;
 use super::intake::{Intake, Request};
-use super::store_shares::{SHARE_POLL, StoreShares};
+use super::store_shares::{SHARE_POLL, StoreShares, folder_of};
 
 type Niceness = i32;
 /// Steps come before saves. But they are waiting for loads, which must not starve on a busy machine.
@@ -28,6 +28,9 @@ const LARGE_BYTES: usize = 1 << 20;
 const READING_SHARE: u64 = 8;
 /// The memory that a task may use for parts that are being read, however small the task is.
 const LEAST_READING_BYTES: u64 = 32 << 20;
+
+/// How often a part that waits behind other workspaces' is looked at again, in case those are overdue.
+const OVERDUE_POLL: Duration = Duration::from_millis(250);
 
 /// A warm start's file that is slower than this is like a store that is away. One read is about 16 MB.
 const FILE_READ_TIMEOUT: Duration = Duration::from_secs(20);
@@ -137,12 +140,15 @@ impl StoreThreads {
     /// How soon [`Self::resume`] must be called, if it must.
     pub(super) fn delay(&self) -> Option<Duration> {
         let has_waiting = self.intake.has_waiting() || self.large_writes.has_waiting();
-        (has_waiting && self.shared_until.is_some()).then_some(SHARE_POLL)
+        let may_pass = self.intake.may_be_passed() || self.large_writes.may_be_passed();
+        (has_waiting && self.shared_until.is_some())
+            .then_some(SHARE_POLL)
+            .or(may_pass.then_some(OVERDUE_POLL))
     }
 
-    /// Begins the requests that have waited long enough for their shares.
+    /// Begins the requests that have waited long enough for their shares, or behind overdue ones.
     pub(super) fn resume(&mut self) -> io::Result<()> {
-        if self.shared_until.is_none() {
+        if self.shared_until.is_none() && self.delay().is_none() {
             return Ok(());
         }
         self.shared_until.take_if(|until| *until <= Instant::now());
@@ -159,7 +165,8 @@ impl StoreThreads {
     }
 
     fn begin_large_writes(&mut self) -> io::Result<()> {
-        while let Some(write) = self.large_writes.admit(|folder| self.shares.admits(folder, Instant::now())) {
+        let now = Instant::now();
+        while let Some(write) = self.large_writes.admit(now, |folder| self.shares.admits(folder, now)) {
             let folder = write.folder().into();
             self.begin_write(write, Some(folder))?;
         }
@@ -238,7 +245,8 @@ impl StoreThreads {
     }
 
     fn begin_reads(&mut self) -> io::Result<()> {
-        while let Some(request) = self.intake.admit(|folder| self.shares.admits(folder, Instant::now())) {
+        let now = Instant::now();
+        while let Some(request) = self.intake.admit(now, |folder| self.shares.admits(folder, now)) {
             let (folder, (id, part)) = (request.folder().into(), request.clone());
             self.reading.push(request);
             let store = self.store();
@@ -274,20 +282,23 @@ impl StoreThreads {
             (Some((folder, began)), Outcome::Read(id, piece)) => {
                 let position = self.reading.iter().position(|(other, _)| other == id).expect("it had begun");
                 let read = self.reading.swap_remove(position);
-                self.intake.ended(read.bytes(), began, Instant::now());
+                self.intake.ended(&folder, read.bytes(), began, Instant::now());
                 self.settle_read(read, piece);
-                if matches!(piece, Err(ChoreError::Store(_))) {
-                    let failed = self.intake.give_up(&folder, began.elapsed());
-                    failed.into_iter().for_each(|read| self.settle_read(read, piece));
+                if let Err(ChoreError::Store(why)) = piece {
+                    for read in self.intake.give_up(&folder, began, Instant::now()) {
+                        let failure = shared_failure(&folder, why, read.path());
+                        self.settle_read(read, &Err(failure));
+                    }
                 }
                 self.begin_reads()?;
                 return Ok(self.settled.pop_front());
             }
             (Some((folder, began)), Outcome::Written(_, part)) => {
-                self.large_writes.ended(0, began, Instant::now());
-                if let Err(error @ ChoreError::Store(_)) = part {
-                    let refuse = |(id, _, _)| Outcome::Written(id, Err(error.clone()));
-                    let failed = self.large_writes.give_up(&folder, began.elapsed());
+                self.large_writes.ended(&folder, 0, began, Instant::now());
+                if let Err(ChoreError::Store(why)) = part {
+                    let refuse =
+                        |(id, name, _): Write| Outcome::Written(id, Err(shared_failure(&folder, why, &name)));
+                    let failed = self.large_writes.give_up(&folder, began, Instant::now());
                     self.settled.extend(failed.into_iter().map(refuse));
                 }
                 self.begin_large_writes()?;
@@ -327,6 +338,11 @@ impl StoreThreads {
     }
 }
 
+/// What the request for `path` is told when it fails along with one of `folder`. The names of files tell of steps and rows.
+fn shared_failure(folder: &str, why: &str, path: &str) -> ChoreError {
+    ChoreError::Store(if folder_of(path) == folder { why.into() } else { without_file_names(why) })
+}
+
 fn is_upload(id: &PartId) -> bool {
     matches!(id, PartId::Upload { .. })
 }
@@ -357,6 +373,30 @@ mod tests {
                 Some(outcome) => return outcome,
                 None => std::thread::sleep(Duration::from_millis(1)),
             }
+        }
+    }
+
+    #[test]
+    fn a_read_that_fails_with_a_silent_one_names_no_file_of_another_workspace() {
+        let (mut threads, began) =
+            (StoreThreads::new(FdWaker::new().unwrap(), 0), Instant::now() - Duration::from_secs(12));
+        let read = |job, path: &str| {
+            (PartId::Job { job, position: 0 }, Part { path: path.into(), span: 0..1, bytes: 1, checksum: 0 })
+        };
+        let silent = read(0, "workspaces/ada/parts/1-77/0-123456");
+        [silent.clone(), read(1, "workspaces/bob/parts/1")]
+            .into_iter()
+            .for_each(|it| threads.intake.push(it, began));
+        threads.reading.extend(threads.intake.admit(began, |_| true));
+        let failure = |file| ChoreError::Store(format!("workspaces/ada/parts/{file} does not answer"));
+        let outcome = Outcome::Read(silent.0, Err(failure("1-77/0-123456")));
+        threads.outcomes.0.send((Some((silent.folder().into(), began)), outcome)).unwrap();
+        threads.outstanding += 1;
+        threads.shares.note_begun(silent.folder().into());
+        for file in ["1-77/0-123456", "*"] {
+            assert!(
+                matches!(next_outcome(&mut threads), Outcome::Read(_, Err(error)) if error == failure(file))
+            );
         }
     }
 

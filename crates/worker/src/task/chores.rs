@@ -29,9 +29,9 @@ const SMALL_SAVES_BYTES: usize = 4 << 20;
 const SAVE_BUFFERS_SHARE: usize = 8;
 /// The memory that saves may use for buffers, however small the task is.
 const LEAST_SAVE_BUFFER_BYTES: usize = 32 << 20;
-/// This many users may each copy a first value on a task, whatever the buffers take. So one user's slow file holds up nobody else.
-const IMPORTING_USERS: usize = 2;
-/// Any user may copy a first value whose buffers take no more than this.
+/// This many users may each copy a first value on a task, whatever the buffers take. So two users' slow files hold up nobody else.
+const IMPORTING_USERS: usize = 3;
+/// Any user may copy a first value whose buffers take no more than this, and keeps nobody out by that.
 const SMALL_IMPORT_BYTES: usize = 4 << 20;
 
 /// After this many slices, the user who had the last goes to the back of the queue.
@@ -168,7 +168,7 @@ impl Importing {
 
     /// Whether an import of a user who has none must wait for other users'.
     fn keeps_out(&self, job: &Job) -> bool {
-        self.buffers.len() >= IMPORTING_USERS
+        self.buffers.values().filter(|&&bytes| bytes > SMALL_IMPORT_BYTES).count() >= IMPORTING_USERS
             && !self.buffers.contains_key(&job.tenant)
             && Some(job.priority) <= self.highest
             && job.import().is_some_and(|import| import.buffer_bytes() > SMALL_IMPORT_BYTES)
@@ -500,6 +500,18 @@ impl Chores {
         Importing { buffers, highest, most_bytes: self.most_buffer_bytes }
     }
 
+    /// An import that is about to begin beside others, and beyond their allowance, takes as little as it can.
+    fn economize_if_crowded(&mut self, position: usize) {
+        if self.jobs[position].import().is_some_and(|import| !import.has_begun())
+            && let importing = self.importing()
+            && !importing.buffers.is_empty()
+            && !importing.has_room_for(&self.jobs[position])
+            && let Work::Import(import) = &mut self.jobs[position].work
+        {
+            import.economize();
+        }
+    }
+
     /// Does one slice. Says so if a shard has just been loaded.
     pub(super) fn advance(
         &mut self,
@@ -513,6 +525,7 @@ impl Chores {
             self.jobs.make_contiguous().sort_by_key(|job| job.tenant == served);
         }
         let position = self.first_ready()?;
+        self.economize_if_crowded(position);
         let Job { number, chores, tenant, shard, version, work, .. } = &mut self.jobs[position];
         let progress = match work {
             Work::Import(import) => import.advance(*number, outputs),

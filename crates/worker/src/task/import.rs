@@ -20,6 +20,8 @@ use super::load::Load;
 const PART_BYTES: usize = 16 << 20;
 /// How many parts an import writes to the store at once.
 const WRITES_IN_FLIGHT: usize = 4;
+/// How many it writes at once if it has begun beside another user's, although the task had no room for its buffers.
+const WRITES_WITHOUT_ROOM: usize = 2;
 /// A source in a checkpoint is loaded in this many windows at most, since each reads again the parts that span several.
 const MOST_WINDOWS: usize = 8;
 /// A window of a source in a checkpoint has at least this size.
@@ -39,6 +41,7 @@ pub(super) struct Import {
     unwritten: BTreeMap<usize, Piece>,
     unsent: Vec<usize>,
     written: Vec<Part>,
+    most_unwritten: usize,
     failure: Option<ChoreError>,
     has_news: bool,
     has_begun: bool,
@@ -85,6 +88,7 @@ impl Import {
             unwritten,
             unsent,
             written,
+            most_unwritten: WRITES_IN_FLIGHT,
             failure,
             has_news,
             has_begun,
@@ -97,6 +101,11 @@ impl Import {
         self.has_begun
     }
 
+    /// Has it make do with smaller buffers.
+    pub(super) fn economize(&mut self) {
+        self.most_unwritten = WRITES_WITHOUT_ROOM;
+    }
+
     /// About the most that it holds at once: some of the source, a draft, and the parts that are being written.
     pub(super) fn buffer_bytes(&self) -> usize {
         let rows = self.order.rows.len();
@@ -104,7 +113,7 @@ impl Import {
             ImportFrom::Checkpoint(recipe) => window_rows(recipe),
             ImportFrom::File { .. } => self.rows_in(PART_BYTES),
         };
-        let written_rows = self.rows_in((1 + WRITES_IN_FLIGHT) * PART_BYTES);
+        let written_rows = self.rows_in((1 + self.most_unwritten) * PART_BYTES);
         (rows.min(read_rows) + rows.min(written_rows)) * self.row_bytes()
     }
 
@@ -171,7 +180,7 @@ impl Import {
                 Input::Loading(load) => load.is_ready(),
                 Input::Unread => true,
                 Input::Reading => false,
-                Input::Held { .. } => self.unwritten.len() < WRITES_IN_FLIGHT,
+                Input::Held { .. } => self.unwritten.len() < self.most_unwritten,
                 Input::Exhausted => self.unwritten.is_empty(),
             }
     }
@@ -211,7 +220,7 @@ impl Import {
                 outputs.push(TaskOutput::ReadFile(job, self.next_read(), folder.into()));
                 self.input = Input::Reading;
             }
-            Input::Held { .. } if self.unwritten.len() < WRITES_IN_FLIGHT => self.copy_slice()?,
+            Input::Held { .. } if self.unwritten.len() < self.most_unwritten => self.copy_slice()?,
             Input::Exhausted if self.unwritten.is_empty() => {
                 self.written.sort_by_key(|part| part.span.start);
                 let parts = std::mem::take(&mut self.written);

@@ -301,21 +301,44 @@ fn a_file_that_fails_neither_fails_nor_holds_up_the_copies_of_other_files() {
 }
 
 #[test]
-fn only_two_users_copy_large_first_values_at_once_on_a_small_task() {
+fn only_three_users_copy_large_first_values_at_once_on_a_small_task() {
     let mut task = Task::default();
     task.chores.limit_memory(128 << 20);
     let mut begins = |tenant: u32, priority, rows| {
         ask_to_import_as(&mut task, (tenant, priority), tenant.into(), ("silent", rows));
         !fail_bad_file(&mut task).0.is_empty()
     };
-    assert!((1..=2).all(|tenant| begins(tenant, Priority::Normal, 1 << 22)), "one does not hold up another");
-    assert!(!(3..=9).any(|tenant| begins(tenant, Priority::Normal, 1 << 22)));
+    assert!((20..=25).all(|tenant| begins(tenant, Priority::Normal, 1)));
+    assert!((1..=3).all(|tenant| begins(tenant, Priority::Normal, 1 << 22)), "two do not hold up a third");
+    assert!(!(4..=9).any(|tenant| begins(tenant, Priority::Normal, 1 << 22)));
     assert!(begins(10, Priority::Normal, 1000) && begins(11, Priority::High, 1 << 22));
     for tenant in [1, 10, 11] {
         let cancel = Chore::CancelImport(format!("{tenant}/"));
         give(&mut task, (WORKSPACE, tenant, Priority::Normal), ChoreId(0), cancel);
     }
     assert_eq!(fail_bad_file(&mut task).0.len(), 1, "the next has its turn");
+}
+
+#[test]
+fn a_first_value_that_is_copied_beyond_the_allowance_writes_fewer_parts_at_once() {
+    let mut task = Task::default();
+    task.chores.limit_memory(128 << 20);
+    let writes = [0, 1].map(|tenant| {
+        ask_to_import_as(&mut task, (tenant, Priority::Normal), tenant.into(), ("file", 1 << 24));
+        let mut writes = 0;
+        while task.has_chores() {
+            task.advance_chores();
+            for output in task.outputs() {
+                writes += usize::from(matches!(output, TaskOutput::WritePart(..)));
+                if let TaskOutput::ReadFile(job, TensorRead { rows, .. }, _) = output {
+                    let values = Tensor::from_slice(&[rows.len()], &vec![1i64; rows.len()]).unwrap();
+                    task.file_read(job, Ok(TensorRows { values, stamp: 0 }));
+                }
+            }
+        }
+        writes
+    });
+    assert_eq!(writes, [4, 2]);
 }
 
 #[test]
