@@ -31,6 +31,7 @@ pub(super) struct Moves {
     /// The task that is to become each shard's standby. A move of its home cancels that.
     pub standbys: BTreeMap<ShardId, TaskId>,
     waiting: Vec<Waiting>,
+    early: Vec<Early>,
     /// The copies that have been asked to make room for another workspace.
     shifts: BTreeSet<(ShardId, TaskId)>,
     /// The moves that have lost a stream since they were last asked about, and when that stream began.
@@ -50,6 +51,14 @@ struct Waiting {
     patience: Patience,
 }
 
+/// A move that had nowhere to go while a new leader was still waiting to hear from the machines.
+#[derive(Debug)]
+struct Early {
+    caller: Caller,
+    user: Option<String>,
+    request: Move,
+}
+
 impl Waiting {
     /// What to say when `cause` ends the move. Only [`Error::Unconfirmed`] may be said of one that has changed something.
     fn refusal(&self, metadata: &Metadata, cause: Error) -> Error {
@@ -66,11 +75,14 @@ impl Waiting {
 
 impl Moves {
     pub fn is_empty(&self) -> bool {
-        self.destinations.is_empty() && self.standbys.is_empty() && self.waiting.is_empty()
+        self.destinations.is_empty()
+            && self.standbys.is_empty()
+            && self.waiting.is_empty()
+            && self.early.is_empty()
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
-        self.waiting.iter().map(|waiting| waiting.caller)
+        self.waiting.iter().map(|waiting| waiting.caller).chain(self.early.iter().map(|early| early.caller))
     }
 
     /// Notes that all that has been copied to a task since this time must be copied again.
@@ -88,11 +100,28 @@ impl Shards {
         user: Option<&str>,
         request: &Move,
     ) -> Result<(), Error> {
+        match self.place_move(cx, caller, user, request) {
+            Err(Error::Unavailable(_) | Error::Placement(_)) if !cx.members.assembled => {
+                self.moves.early.push(Early { caller, user: user.map(Into::into), request: request.clone() });
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn place_move(
+        &mut self,
+        cx: &Context,
+        caller: Caller,
+        user: Option<&str>,
+        request: &Move,
+    ) -> Result<(), Error> {
         Limit::Shards.check(request.shards.len() as u64, cx.limit_in(self.id, Limit::Shards))?;
         let metadata = cx.metadata(self.id);
         let held: usize = metadata.catalog.values().map(|entry| entry.homes.len()).sum();
         let waiting: usize = self.moves.waiting.iter().map(|waiting| waiting.shards.len()).sum();
-        if waiting + request.shards.len() > held + MOVES_WAITING {
+        let early: usize = self.moves.early.iter().map(|early| early.request.shards.len().max(1)).sum();
+        if waiting + early + request.shards.len() > held + MOVES_WAITING {
             return Err(Error::Overloaded("too many moves are under way".into()));
         }
         let find = |(name, index): &(String, u32)| match metadata.variable(name) {
@@ -133,6 +162,7 @@ impl Shards {
 
     /// Gives up the moves of each user who `is_out`, apart from what others have asked for too.
     pub fn withdraw_moves(&mut self, cx: &mut Context, is_out: impl Fn(&Context, &str) -> bool) {
+        self.moves.early.retain(|early| !early.user.as_ref().is_some_and(|user| is_out(cx, user)));
         let is_withdrawn = |waiting: &mut Waiting| waiting.user.as_ref().is_some_and(|user| is_out(cx, user));
         let withdrawn = self.moves.waiting.extract_if(.., is_withdrawn);
         let mut unwanted: BTreeSet<_> = withdrawn.flat_map(|waiting| waiting.shards).collect();
@@ -228,6 +258,13 @@ impl Shards {
         cx: &mut Context,
         verdict: impl Fn(ConnectionId, Waiter) -> Option<Error>,
     ) -> Vec<(Caller, Wait)> {
+        if cx.members.assembled {
+            for Early { caller, user, request } in std::mem::take(&mut self.moves.early) {
+                if let Err(error) = self.place_move(cx, caller, user.as_deref(), &request) {
+                    cx.out.refuse(caller, error);
+                }
+            }
+        }
         let mut waits = Vec::new();
         for mut waiting in std::mem::take(&mut self.moves.waiting) {
             let progress = match waiting.lost_room.take() {

@@ -356,6 +356,33 @@ fn a_removed_users_save_is_not_finished_by_the_next_leader() {
 }
 
 #[test]
+fn a_move_waits_for_a_machine_that_has_yet_to_find_a_new_leader_unless_its_user_is_removed() {
+    for (is_removed, is_found) in [(false, true), (true, true), (false, false)] {
+        let (mut world, mut ada, mut mallory) = shared_workspace();
+        world.agents[2].connection = None;
+        world.elect();
+        [&mut ada, &mut mallory].into_iter().for_each(|client| world.reconnect(client));
+        let request = Request::Move(Move { shards: vec![("v".into(), 0)], to: Some("task-2".into()) });
+        let call = world.send(&mut mallory, request);
+        assert_eq!(world.reply(&mallory, call), None);
+        if is_removed {
+            share(&mut world, &mut ada, &[]);
+        }
+        if is_found {
+            world.join(2);
+        }
+        world.pass(seconds(10));
+        let Ok(Reply::Variables(variables)) = world.call(&mut ada, Request::Variables) else { panic!() };
+        assert_eq!(variables[0].homes[0] == "task-2", is_found && !is_removed);
+        match world.reply(&mallory, call) {
+            Some(Ok(_)) => assert!(is_found && !is_removed),
+            Some(Err(Error::Unavailable(_))) => assert!(!is_found),
+            _ => assert!(is_removed),
+        }
+    }
+}
+
+#[test]
 fn no_move_is_finished_for_a_user_whose_access_has_ended_unless_another_wants_it() {
     for case in 0..8 {
         let (mut world, mut ada, mut mallory) = shared_workspace();
