@@ -11,6 +11,6 @@ work that a client can leave behind. Beyond the allowance the task gives a read 
 one read at a time. Each user may always have a mebibyte waiting, so nobody is crowded out.
 
 **Test.** `only_so_many_reads_wait_on_a_task_and_another_user_is_not_crowded_out` in `crates/worker/src/task/tests.rs`, and the coordinator's
-`a_read_that_a_crowded_task_gives_back_is_tried_again_after_a_pause_and_does_not_fail`.
+`a_read_that_a_crowded_task_gives_back_is_tried_again_after_a_pause_and_does_not_fail` and `reads_that_were_given_back_go_again_one_at_a_time_and_give_their_own_rows`.
 
 **Cost.** A read that is given back waits 250 ms, and its ids are sent again. The protocol has a new outcome of a chore.

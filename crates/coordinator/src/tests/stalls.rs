@@ -484,6 +484,22 @@ fn a_read_that_a_crowded_task_gives_back_is_tried_again_after_a_pause_and_does_n
     }
 }
 
+#[test]
+fn reads_that_were_given_back_go_again_one_at_a_time_and_give_their_own_rows() {
+    let (mut world, mut client) = started();
+    let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut client, Request::Pin) else { panic!() };
+    let read = |row| Request::Read(snapshot, "v".into(), Rows::Range(row..row + 1));
+    let expected = [0, 1, 0].map(|row| world.call(&mut client, read(row)));
+    world.crowded_reads = 3;
+    let reads = [0, 1, 0].map(|row| world.send(&mut client, read(row)));
+    world.agents.iter_mut().for_each(|agent| agent.stalled = Some(Vec::new()));
+    world.chores.clear();
+    world.pass(Duration::from_millis(400));
+    assert_eq!(world.chores.len(), 1);
+    (0..world.agents.len()).for_each(|machine| world.wake(machine));
+    assert_eq!(reads.map(|read| world.wait(&client, read)), expected);
+}
+
 /// Lets `pester` have a turn each second, until an attempt at the step that is running has been left alone for 30 seconds.
 fn finish_beside(world: &mut World, mut pester: impl FnMut(&mut World, Vec<Launch>)) {
     let (mut attempt, began) = ((world.take_launches().remove(0), world.now), world.now);
