@@ -21,6 +21,6 @@ At `a79d5ef`, on a heavily loaded machine, 125 of the 130 passed.
 | Program | Result | Why |
 |---|---|---|
 | [`slow_standby_holds_up_every_step`](bug-slow_standby_holds_up_every_step.md) | Shows | It is fixed only in part. The standby was replaced, but the steps took 56 s |
-| [`hung_spill_disk_hangs_steps_for_ever`](bug-hung_spill_disk_hangs_steps_for_ever.md) | Shows | It looks at the write after 7 s, and the error comes after 19 |
-| [`new_variable_lands_on_a_drained_machine`](bug-new_variable_lands_on_a_drained_machine.md) | Misses its case | It drains the only parameter machine, so the compile now fails |
+| [`hung_spill_disk_hangs_steps_for_ever`](bug-hung_spill_disk_hangs_steps_for_ever.md) | Shows | It looks at the write after 7 s, and the error comes after 19. It passes if it waits for that |
+| [`new_variable_lands_on_a_drained_machine`](bug-new_variable_lands_on_a_drained_machine.md) | Misses its case | It drains the only parameter machine, so the compile now fails. It passes with two, whichever is drained |
 | [`one_graph_freezes_the_masters`](bug-one_graph_freezes_the_masters.md), [`user_forges_audit_lines`](bug-user_forges_audit_lines.md) | Miss their cases | They write the old protocol by hand. Both pass with the new byte of `Open` added |
