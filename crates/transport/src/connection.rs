@@ -1,6 +1,7 @@
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -396,7 +397,11 @@ impl<T: DeserializeOwned> Receiver<T> {
 
     /// The next message if an earlier read already brought it in. Makes no system call.
     pub fn try_recv(&mut self) -> Result<Option<T>> {
-        let Some((message, bytes)) = frame::decode(&self.buffer[self.consumed..])? else { return Ok(None) };
+        // A message that finds a bug in decoding must cost only its own connection.
+        let decoded = catch_unwind(AssertUnwindSafe(|| frame::decode(&self.buffer[self.consumed..])));
+        let decoded =
+            decoded.map_err(|_| Error::Malformed("its decoding panicked, which is a bug".into()))?;
+        let Some((message, bytes)) = decoded? else { return Ok(None) };
         self.consumed += bytes;
         if self.consumed == self.buffer.len() {
             self.consumed = 0;

@@ -156,3 +156,21 @@ proptest::proptest! {
         assert!(decode(&bytes).is_err());
     }
 }
+
+/// Stands for a bug in the decoding of a message.
+#[derive(Debug)]
+struct Undecodable;
+
+impl<'de> serde::Deserialize<'de> for Undecodable {
+    fn deserialize<D: serde::Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
+        panic!("poisoned")
+    }
+}
+
+#[tokio::test]
+async fn a_message_whose_decoding_panics_costs_only_its_connection() {
+    let connection = connect(&echo(Security::Plain).await, Service::Client, &Security::Plain).await.unwrap();
+    let (mut sender, mut receiver) = connection.split::<String, Undecodable>();
+    sender.send(&String::new()).await.unwrap();
+    assert!(matches!(receiver.recv().await, Err(Error::Malformed(_))));
+}

@@ -20,6 +20,9 @@ use crate::context::Context;
 use crate::planner::plan_limits::PlanLimits;
 use crate::planner::subsets::Reduction;
 
+/// Why a step is refused if its planning has panicked.
+const FAILED: &str = "the planner failed on it, which is a bug";
+
 /// A call to the planner, with everything that it needs.
 #[derive(Debug)]
 pub struct PlanJob {
@@ -194,12 +197,16 @@ impl PlanJob {
     pub fn run(self) -> Planned {
         let outcome = match self.work {
             Work::Search(mut search) => {
-                search.apply_cuts();
-                let reduction = Reduction::apply(&mut search);
+                let planned = guarded(|| {
+                    search.apply_cuts();
+                    let reduction = Reduction::apply(&mut search);
+                    search.run().map(|planned| reduction.undo(planned))
+                });
+                let failure = || Err(Unplanned { error: search.refusal(FAILED), for_now: false });
                 let forecast = |model: &Arc<Model>| guarded(|| model.forecast(&search.whole, &search.costs));
                 Outcome::Plan(
                     search.job,
-                    search.run().map(|planned| reduction.undo(planned)),
+                    planned.unwrap_or_else(failure),
                     search.incumbent.as_ref().and_then(forecast),
                 )
             }
@@ -254,12 +261,16 @@ impl Search {
         })
     }
 
-    fn plan_on(&self, cluster: &Cluster) -> Result<(Plan, Vec<Homes>), GraphError> {
-        let refusal = |message: &str| GraphError {
+    fn refusal(&self, message: &str) -> GraphError {
+        GraphError {
             operation: "the step".into(),
             origin: self.step.graph.nodes().last().map_or_else(Origin::default, |node| node.origin.clone()),
             message: message.into(),
-        };
+        }
+    }
+
+    fn plan_on(&self, cluster: &Cluster) -> Result<(Plan, Vec<Homes>), GraphError> {
+        let refusal = |message: &str| self.refusal(message);
         if cluster.tasks.is_empty() {
             return Err(refusal("no machine with any tasks is up"));
         }
@@ -289,8 +300,7 @@ impl Search {
             repaired.map_or_else(|| stepwise_planner::plan(&request), Ok)
         });
         check_memory()?;
-        let (plan, homes) =
-            planned.unwrap_or_else(|| Err(refusal("the planner failed on it, which is a bug")))?;
+        let (plan, homes) = planned.unwrap_or_else(|| Err(refusal(FAILED)))?;
         let crosses = |(one, other): &(MachineId, MachineId)| {
             plan.machines.get(one).is_some_and(|part| part.peers.contains(other))
         };
@@ -336,8 +346,8 @@ mod tests {
 
     use super::*;
 
-    /// Plans a step in which each of one machine's 16 tasks takes an element of the same constant.
-    fn plan_with_constant(bytes: usize) -> Result<(), Unplanned> {
+    /// It is for a step in which each of one machine's 16 tasks takes an element of the same constant.
+    fn search_with_constant(bytes: usize) -> Search {
         let mut graph = Graph::default();
         let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap().into();
         let table = add(Op::Pure(Pure::Constant(Tensor::zeros(DType::I64, &[bytes / 8]).unwrap())), &[]);
@@ -376,14 +386,27 @@ mod tests {
             costs,
             incumbent,
         }
-        .run()
-        .map(drop)
     }
 
     #[test]
     fn a_plan_that_is_too_large_to_send_is_refused() {
-        assert!(plan_with_constant(1 << 20).is_ok());
-        let refusal = plan_with_constant(64 << 20).unwrap_err();
+        assert!(search_with_constant(1 << 20).run().is_ok());
+        let refusal = search_with_constant(64 << 20).run().map(drop).unwrap_err();
         assert!(refusal.error.message.contains("constants") && !refusal.for_now, "{refusal:?}");
+    }
+
+    #[test]
+    fn a_panic_outside_the_planner_itself_fails_only_its_step() {
+        // The step has no variable for these to be the cuts of.
+        let search = Search { cuts: vec![Cuts::default()], ..search_with_constant(8) };
+        let (priority, is_outranked, is_needed, is_awaited, bytes) = Default::default();
+        let job = PlanJob {
+            workspace: WorkspaceId(0),
+            payer: Subject::EachUser,
+            claim: PlanClaim { tenant: 0, priority, is_outranked, is_needed, is_awaited, bytes },
+            token: CancelToken::default(),
+            work: Work::Search(search),
+        };
+        assert!(matches!(*job.run().outcome, Outcome::Plan(_, Err(Unplanned { for_now: false, .. }), None)));
     }
 }
