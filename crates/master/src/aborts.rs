@@ -4,6 +4,8 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard, Once, PoisonError};
@@ -20,6 +22,8 @@ const PAUSE: Duration = Duration::from_millis(200);
 const MOST_PAUSES: u32 = 25;
 /// The size of the stack on which a thread's signals are handled. After an overflow it holds two handlers.
 const SIGNAL_STACK_BYTES: usize = 128 << 10;
+/// The file in the data folder that keeps an abort's note until the master is started again, since it may be the next to lead.
+const NOTE_FILE: &str = "abort";
 
 /// By the numbers of their threads.
 static PAYERS: Mutex<BTreeMap<u64, Payer>> = Mutex::new(BTreeMap::new());
@@ -63,18 +67,28 @@ pub(crate) fn charging<T>(payer: Payer, work: impl FnOnce() -> T) -> T {
 }
 
 /// Names the payer of a thread that is aborting. Says whether there is such a thread, after which nobody else may be named.
-pub(crate) fn name_payer(node: &Node<Replicated>) -> bool {
+pub(crate) fn name_payer(node: &Node<Replicated>, data: &Path) -> bool {
     let thread = DYING_THREAD.load(SeqCst);
     if thread != 0 && !IS_NAMED.load(SeqCst) {
         let payer = payers().get(&thread).and_then(Payer::get);
         if let Some(subject) = payer {
             strikes::name(node, &subject);
+            let _ = fs::write(data.join(NOTE_FILE), node.note());
             // It follows the abort's own message, and the log may not be written again.
             eprintln!("this master was working for {subject:?}");
         }
         IS_NAMED.store(true, SeqCst);
     }
     thread != 0
+}
+
+/// Takes up the note that this master left as it aborted, if it did. A leader's keepalives replace that.
+pub(crate) fn recall(node: &Node<Replicated>, data: &Path) {
+    let file = data.join(NOTE_FILE);
+    if let Ok(note) = fs::read(&file) {
+        node.set_note(note);
+        let _ = fs::remove_file(file);
+    }
 }
 
 impl Drop for Watched {

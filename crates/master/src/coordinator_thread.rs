@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::os::unix::thread::JoinHandleExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -91,13 +92,13 @@ impl CoordinatorThread {
     }
 
     /// Passes the lead on whenever this master has it while the thread is stuck. The master goes on voting.
-    pub async fn watch(&self, node: &Node<Replicated>) -> Infallible {
+    pub async fn watch(&self, node: &Node<Replicated>, data: &Path) -> Infallible {
         let (mut watch, mut costs, mut accusation) =
             (Watch::new(), TurnCosts::default(), Accusation::default());
         loop {
             sleep(CHECK).await;
             let has_moved = self.has_moved.swap(false, Relaxed);
-            if !aborts::name_payer(node) {
+            if !aborts::name_payer(node, data) {
                 accusation.update(node, has_moved, costs.check(has_moved, self.payer.get(), self.cpu_time()));
             }
             let is_stuck = watch.is_stuck(has_moved);

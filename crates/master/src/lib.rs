@@ -27,6 +27,7 @@ mod tests;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,6 +104,7 @@ struct Master {
     acceptor: Acceptor,
     planners: Planners,
     address: String,
+    data: PathBuf,
     store: Arc<Store>,
     store_location: String,
     settings: Settings,
@@ -115,16 +117,17 @@ async fn open(config: MasterConfig, listener: &mut Listener) -> Result<Arc<Maste
     if !config.peers.is_empty() && !config.peers.contains(&address) {
         tracing::warn!(%address, "this master is not among its peers, so it can only be added to their cluster");
     }
-    let MasterConfig { peers, are_others_stopped, data: folder, security, settings, .. } = config;
+    let MasterConfig { peers, are_others_stopped, data, security, settings, .. } = config;
     let member = stepwise_consensus::Config {
         address: address.clone(),
         peers: peers.clone(),
         are_others_stopped,
-        folder,
+        folder: data.clone(),
         security: security.clone(),
         compact_bytes: COMPACT_BYTES,
     };
     let node = Node::open(member).await?;
+    aborts::recall(&node, &data);
     if peers.is_empty()
         && node.is_new()
         && let Some(running) = predecessor::find(&store, &address).await
@@ -143,6 +146,7 @@ async fn open(config: MasterConfig, listener: &mut Listener) -> Result<Arc<Maste
         acceptor: Acceptor::default(),
         planners: Planners::new(),
         address,
+        data,
         store,
         store_location,
         settings,
@@ -153,7 +157,7 @@ async fn serve(master: Arc<Master>, listener: Listener) -> Infallible {
     tokio::select! {
         never = master.node.run() => never,
         never = accept(&master, listener) => never,
-        never = master.thread.watch(&master.node) => never,
+        never = master.thread.watch(&master.node, &master.data) => never,
         ended = master.thread.spawn(lead(master.clone())) => ended.expect("only a term may panic"),
     }
 }

@@ -75,7 +75,11 @@ impl Planners {
                 let began = std::time::Instant::now();
                 let payer = Payer::default();
                 payer.set(Some(job.payer()));
-                let planned = aborts::charging(payer, || token.run(|| job.run()));
+                let planned = aborts::charging(payer, || {
+                    #[cfg(test)]
+                    let _poison = crate::tests::Poison::of_planner();
+                    token.run(|| job.run())
+                });
                 tracing::debug!(took = ?began.elapsed(), ?claim, cancelled = planned.is_none(), "planned");
                 this.queue().running.retain(|(other, ..)| *other != number);
                 planned.into_iter().zip([sender]).for_each(|(planned, sender)| drop(sender.send(planned)));

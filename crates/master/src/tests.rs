@@ -10,7 +10,10 @@ use std::sync::mpsc;
 
 use stepwise_consensus::admin::{Admin, Role};
 use stepwise_coordinator::Input;
-use stepwise_protocol::client::{self, CallId, Open, Reply, Request, SessionId};
+use stepwise_graph::{Graph, Op, Pure, Step};
+use stepwise_program::Placer;
+use stepwise_protocol::client::{self, CallId, CompiledId, Open, Reply, Request, SessionId};
+use stepwise_tensor::Tensor;
 use stepwise_transport::{Security, connect};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -151,6 +154,9 @@ pub(crate) enum Poison {
     Allocate,
 }
 
+/// The variable that names the poison for a process that may die.
+const POISON: &str = "STEPWISE_TEST_POISON";
+
 /// While this is set, a coordinator that has been poisoned goes on spinning.
 static IS_SPINNING: AtomicBool = AtomicBool::new(true);
 
@@ -163,6 +169,10 @@ impl Poison {
             Input::Request(_, _, Request::DropVariable(name)) if name == "allocate" => Some(Self::Allocate),
             _ => None,
         }
+    }
+
+    pub fn of_planner() -> Option<Self> {
+        std::env::var(POISON).is_ok_and(|poison| poison == "planner").then(|| Self::Overflow)
     }
 }
 
@@ -253,25 +263,82 @@ async fn a_request_on_which_two_leaders_have_panicked_is_refused_by_the_next() {
     await_bar(&masters, |outcome| outcome.is_ok()).await;
 }
 
-/// It runs itself again, in a process that may die.
+/// The request that sets off this process's poison, if it has been started to die of one.
+fn deadly_request() -> Option<Request> {
+    let poison = std::env::var(POISON).ok()?;
+    let no_core = rustix::process::Rlimit { current: Some(0), maximum: Some(0) };
+    rustix::process::setrlimit(rustix::process::Resource::Core, no_core).unwrap();
+    if poison != "planner" {
+        return Some(Request::DropVariable(poison));
+    }
+    let mut graph = Graph::default();
+    let one = graph.add(Op::Pure(Pure::Constant(Tensor::scalar(1i64))), &[], Default::default()).unwrap();
+    let step = Step::prune(&graph, &[], &[one.into()], &[]).unwrap();
+    Some(Request::Compile(CompiledId(0), Box::new(step), Placer::Cost))
+}
+
+/// Runs a test again, in a process that may die.
+fn poisoned(test: &str, poison: &str, folder: &TempDir) -> Command {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args([test, "--nocapture"]).env(POISON, poison).env("TMPDIR", folder.path());
+    command
+}
+
 #[tokio::test]
 async fn a_leader_that_aborts_names_whom_it_was_working_for() {
-    if let Ok(poison) = std::env::var("STEPWISE_TEST_POISON") {
-        let no_core = rustix::process::Rlimit { current: Some(0), maximum: Some(0) };
-        rustix::process::setrlimit(rustix::process::Resource::Core, no_core).unwrap();
-        let masters = Masters::start().await;
-        _ = insist(&masters, "hostile", Request::DropVariable(poison)).await;
+    if let Some(request) = deadly_request() {
+        _ = insist(&Masters::start().await, "hostile", request).await;
         return;
     }
-    for poison in ["overflow", "allocate"] {
-        let (mut command, folder) = (Command::new(std::env::current_exe().unwrap()), TempDir::new().unwrap());
-        command.args(["a_leader_that_aborts_names_whom_it_was_working_for", "--nocapture"]);
-        let output =
-            command.env("STEPWISE_TEST_POISON", poison).env("TMPDIR", folder.path()).output().unwrap();
+    for poison in ["overflow", "allocate", "planner"] {
+        let (test, folder) = ("a_leader_that_aborts_names_whom_it_was_working_for", TempDir::new().unwrap());
+        let output = poisoned(test, poison, &folder).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert_eq!(output.status.signal(), Some(libc::SIGABRT), "{said}");
         assert!(said.contains(r#"was working for Workspace("hostile")"#), "{said}");
     }
+}
+
+#[tokio::test]
+async fn a_lone_master_that_has_aborted_twice_refuses_the_request_when_it_is_started_again() {
+    const ADDRESS: &str = "STEPWISE_TEST_ADDRESS";
+    if let Some(request) = deadly_request() {
+        let (listen, folder) = (std::env::var(ADDRESS).unwrap(), std::env::temp_dir());
+        let mut listener = Listener::bind(&listen, Security::Plain, false).await.unwrap();
+        let (data, store) = (folder.join("data"), folder.join("store").display().to_string());
+        let config = MasterConfig { listen, data, store, ..MasterConfig::default() };
+        let master = open(config, &mut listener).await.unwrap();
+        tokio::spawn(serve(master.clone(), listener));
+        let began = Instant::now();
+        while !matches!(
+            call(&master, "hostile", request.clone()).await,
+            Some(Err(client::Error::Unavailable(why))) if why.contains("kept out")
+        ) {
+            assert!(began.elapsed() < Duration::from_secs(300), "it neither dies nor refuses");
+            sleep(Duration::from_millis(50)).await;
+        }
+        return;
+    }
+    // Nothing else uses this host, so the port stays free between two of the master's lives.
+    let [a, b, ..] = RandomState::new().hash_one(0).to_le_bytes();
+    let address =
+        std::net::TcpListener::bind(format!("127.{}.{b}.2:0", a | 1)).unwrap().local_addr().unwrap();
+    let test = "a_lone_master_that_has_aborted_twice_refuses_the_request_when_it_is_started_again";
+    let folder = TempDir::new().unwrap();
+    // On a busy machine the first bars may be over before the request comes.
+    for deaths in 0..8 {
+        let output = poisoned(test, "overflow", &folder).env(ADDRESS, address.to_string()).output().unwrap();
+        if output.status.success() {
+            return assert!(deaths >= 2);
+        }
+        assert_eq!(
+            output.status.signal(),
+            Some(libc::SIGABRT),
+            "{}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+    }
+    panic!("it dies of the request every time");
 }
 
 #[tokio::test]
