@@ -231,7 +231,7 @@ impl Shards {
         let suspect = Suspect::Task(task);
         is_dispensable
             // It would only be made again.
-            && self.moves.destinations.get(&shard) != Some(&task)
+            && [&self.moves.destinations, &self.moves.standbys].iter().all(|it| it.get(&shard) != Some(&task))
             && cx.health.is_stuttering(task.machine, cx.now)
             && !cx.health.is_stuttering(best, cx.now)
             && ((needs.is_in_use)(suspect)

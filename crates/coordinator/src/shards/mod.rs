@@ -30,6 +30,8 @@ use stepwise_protocol::{ChoreId, StreamId, VariableId, WorkspaceId};
 
 use self::copies::Copies;
 pub use self::copies::Needs;
+#[cfg(test)]
+pub use self::former_layout::Shift;
 use self::heat::Heat;
 pub use self::loads::AbsentShard;
 use self::moves::Moves;

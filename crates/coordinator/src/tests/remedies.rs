@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use stepwise_program::MachineId;
+use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Move, Request};
 use stepwise_protocol::control::{Health, Report, SlowLink};
 use stepwise_protocol::coverage::{Probe, take_hits};
+use stepwise_protocol::{ShardId, VariableId};
 
 use super::health::{avoided, holders, millis, training_in};
 use super::stalls::gather;
 use super::world::{Agent, COMPUTE, Client, PARAMETER, World, seconds};
+use crate::shards::{Rehoming, Shift};
 
 /// Steps that take as long as the test says, on a cluster with two or more parameter machines.
 struct Job {
@@ -397,4 +399,28 @@ fn a_copy_that_a_move_has_asked_for_is_not_left_behind_for_being_slow_to_answer(
         job.world.pass(millis(100));
         assert_eq!(job.places()[shard], [PARAMETER, 1]);
     }
+}
+
+#[test]
+fn a_standby_that_makes_room_for_another_workspace_is_not_left_behind_and_made_again_for_ever() {
+    let mut job = Job::new(3, 2);
+    let target = *[PARAMETER, 1, 3].iter().find(|it| !job.places()[0].contains(it)).unwrap();
+    job.run_calmly(8, 150);
+    job.world.agents[target].task_lag = millis(400);
+    job.run_calmly(50, 150);
+    job.world.agents[target].is_slow_to_enter = true;
+    let shift = Shift {
+        shard: ShardId { variable: VariableId(0), index: 0 },
+        to: TaskId { machine: MachineId(target as u32), index: 0 },
+        is_home: false,
+    };
+    let coordinator = &mut job.world.coordinator;
+    let rehoming = Rehoming { shifts: vec![shift], ..Rehoming::default() };
+    coordinator.workspaces.values_mut().next().unwrap().tick(&mut coordinator.cx, rehoming);
+    job.world.pass(seconds(1));
+    job.world.submit(&mut job.client, "waiting");
+    let passes = job.world.chores.len();
+    job.world.pass(seconds(5));
+    assert!(job.places()[0].contains(&target));
+    assert_eq!(job.world.chores.len(), passes, "it has been made again");
 }
