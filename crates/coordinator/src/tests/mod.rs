@@ -13,6 +13,7 @@ mod first_values;
 mod health;
 mod histories;
 mod interleavings;
+mod kept_epochs;
 mod large_requests;
 mod large_workspaces;
 mod loads;

@@ -56,7 +56,7 @@ pub(super) fn gather(world: &mut World, client: &mut Client, name: &str, machine
 }
 
 /// Two sessions whose steps add to "v" and to "far", which is alone on the second machine.
-fn apart() -> (World, Client, Client) {
+pub(super) fn apart() -> (World, Client, Client) {
     let mut world = World::new();
     let (mut near, mut far) = (world.client("near"), client_of(&mut world, "w", None, adding_to("far")));
     gather(&mut world, &mut near, "v", PARAMETER);

@@ -410,7 +410,8 @@ impl Task {
         if !is_new_epoch {
             // Within an epoch nothing is undone, and launches may have overtaken this message.
             self.shards.retain(|(owner, id), shard| {
-                let is_current = |&version| shard.holds(version) || shard.head().epoch == epoch;
+                let is_current =
+                    |&version| shard.holds(version) || shard.head().epoch == epoch && shard.head() >= version;
                 *owner != workspace || versions.get(id).is_some_and(is_current)
             });
         } else {

@@ -355,3 +355,20 @@ fn a_failure_that_saves_share_names_no_file_of_another_workspace() {
     });
     assert_eq!(Vec::from_iter(errors), [failure("1-77/0-123456"), failure("*")]);
 }
+
+#[test]
+fn a_shard_that_lacks_a_committed_step_is_missing_even_within_its_epoch() {
+    let at = |ticket| Version { ticket: Ticket(ticket), ..VERSION };
+    // A launch may have overtaken the message, so a shard that is ahead is held.
+    for (head, is_held) in [(4, false), (5, true), (6, true)] {
+        let mut task = Task::default();
+        enter(&mut task, 1, VERSION);
+        let value = Tensor::zeros(DType::I64, &[ROWS]).unwrap();
+        task.shards.insert((WORKSPACE, SHARD), stepwise_shard::Shard::new(0, value, at(head)));
+        task.handle(ToTask::Reset);
+        task.outputs();
+        enter(&mut task, 1, at(5));
+        let missing = Vec::from_iter((!is_held).then_some(SHARD));
+        assert_eq!(task.outputs(), [TaskOutput::Agent(FromTask::Holding(WORKSPACE, Epoch(1), missing))]);
+    }
+}
