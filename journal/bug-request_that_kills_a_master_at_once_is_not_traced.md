@@ -7,7 +7,8 @@ dies sooner, as of a stack overflow or one vast allocation, named nobody. Nor di
 
 **Fix.** A stack overflow and a refused allocation both end in an abort. On the coordinator's thread or a planner's, a handler for its signal waits while Raft's thread names that thread's payer, and the keepalives
 carry the name to the others. That puts off such a death by about 0.4 s. The name is also left in the master's data folder, and taken up when it starts again. Without that a lone master, which has nobody
-to tell, died of the same request at every start.
+to tell, died of the same request at every start. In two runs of three masters that were restarted a second after each abort, the user was barred after two deaths and after three, since a note
+can be lost while there is no quorum.
 
 **Still open.** The kernel's kill for memory runs no handler, so it blames nobody unless it comes in a turn that has already taken a second. Decoding has no payer. A leader could name each user before it handles their
 request, and wait for the others to hear. That would cost a round trip for each request, and any kill would blame whoever was being served.
