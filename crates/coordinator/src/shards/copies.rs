@@ -33,6 +33,8 @@ const FAILOVER_GRACE: Duration = Duration::from_secs(1);
 const REPORTS_TAKE: Duration = Duration::from_millis(500);
 /// No copy is placed while machines are still arriving.
 const QUIET: Duration = Duration::from_secs(1);
+/// New second copies wait this long at most for a saved variable whose drop was undone, so that they do not take its room.
+const RETURN_AWAITED: Duration = Duration::from_secs(6);
 
 #[derive(Debug, Default)]
 pub(super) struct Copies {
@@ -41,6 +43,8 @@ pub(super) struct Copies {
     unsettled_since: Option<Duration>,
     /// The shards that failed over, onto tasks that have work of their own, and the home that each had before.
     displaced: BTreeMap<ShardId, TaskId>,
+    /// When a new copy first waited for a saved variable that is still without homes since its drop was undone.
+    return_awaited_since: Option<Duration>,
     pub(super) lagging: LaggingInventory,
 }
 
@@ -348,7 +352,12 @@ impl Shards {
                 }
             }
         }
-        if !short.is_empty() {
+        // The workspace's later variables can make way for it only once they have been placed themselves.
+        let is_any_returning =
+            metadata.catalog.iter().any(|(&id, it)| it.is_returning() && metadata.is_saved(id));
+        let since = &mut self.copies.return_awaited_since;
+        *since = since.or((!short.is_empty()).then_some(cx.now)).filter(|_| is_any_returning);
+        if !short.is_empty() && since.is_none_or(|since| cx.now - since >= RETURN_AWAITED) {
             let homes: BTreeSet<_> = metadata.catalog.values().flat_map(|entry| &entry.homes).collect();
             let missing_copies: Vec<_> = short.iter().map(|&shard| missing_copy(metadata, shard)).collect();
             let mut hosts = cx.leaving_room(cx.hosts(), self.id, 0);

@@ -382,6 +382,27 @@ fn standbys_make_room_too() {
 }
 
 #[test]
+fn second_copies_leave_room_for_a_saved_variable_that_comes_back_but_do_not_wait_for_ever() {
+    for has_room in [true, false] {
+        let mut world = World::new();
+        create(&mut world, "w", &[("kept", 4, &[0, 1]), ("old", 6, &[0, 1])]);
+        let id = world.ledger.workspace_named("w").unwrap();
+        world.ledger.change(&Change::In(id, Edit::Copies(VariableId(0), 2)));
+        save_with(&mut world, "w", &[]);
+        let mut client = run_a_step(&mut world);
+        world.call(&mut client, Request::DropVariable("old".into())).unwrap();
+        create(&mut world, if has_room { "w" } else { "other" }, &[("later", 4, &[0, 1])]);
+        world.pass(seconds(2));
+        recover(&mut world);
+        world.pass(seconds(10));
+        assert_eq!(read(&mut world, "w", "old").is_ok(), has_room);
+        let metadata = &world.ledger.workspaces[&world.ledger.workspace_named("w").unwrap()].metadata;
+        let (_, kept) = metadata.variable("kept").unwrap();
+        assert_eq!(kept.holdings().count(), 4, "{has_room}");
+    }
+}
+
+#[test]
 fn one_that_makes_way_and_fits_elsewhere_loses_that_room_to_no_second_copy() {
     let mut world = World::new();
     create(&mut world, "w", &[("old", 4, &[0])]);
