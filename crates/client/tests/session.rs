@@ -669,3 +669,51 @@ fn a_reader_that_is_slow_to_start_again_does_not_do_so_for_ever() {
         }
     }
 }
+
+/// Two steps that have had no leader for 18 s, of which the first then commits. Gives the second, and when it was submitted.
+fn behind_a_late_commit(world: &mut World) -> (CallId, Duration) {
+    let (began, [first, second]) = (world.now, ["first", "second"].map(|key| world.submit(key)));
+    world.frozen.push("a");
+    world.pass(17);
+    world.leader = "c";
+    world.pass(2);
+    world.answer(first, committed());
+    assert_eq!(world.outcomes[&first], committed());
+    (second, began)
+}
+
+#[test]
+fn a_commit_gives_no_new_patience_to_a_step_that_has_been_stuck_ever_since() {
+    for loses_leader in [false, true] {
+        let mut world = World::new();
+        let (step, began) = behind_a_late_commit(&mut world);
+        world.frozen.extend(loses_leader.then_some("c"));
+        world.stall(step, (began + Duration::from_secs(29) - world.now).as_secs());
+        assert_eq!(world.outcomes.get(&step), Some(&unknown("second")));
+    }
+}
+
+#[test]
+fn a_step_that_gets_on_after_a_late_commit_is_not_stuck() {
+    for waits_for_store in [false, true] {
+        let mut world = World::new();
+        let (step, _) = behind_a_late_commit(&mut world);
+        world.store_progress = waits_for_store.then_some(None);
+        world.pass(10);
+        world.stall(step, 4);
+        assert!(!world.outcomes.contains_key(&step));
+    }
+}
+
+#[test]
+fn a_save_that_faults_have_worn_out_does_not_blame_the_store() {
+    for (stalled_seconds, cause) in [(19, "one fault after another"), (0, "the checkpoint store")] {
+        let mut world = World::new();
+        let save = world.call(Request::Save);
+        world.stall(save, stalled_seconds);
+        world.store_progress = Some(None);
+        world.pass(29 - stalled_seconds);
+        let error = world.outcomes[&save].clone().unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}

@@ -23,6 +23,12 @@ pub const LONG_ATTEMPT: Duration = Duration::from_secs(12);
 pub const UNNOTICED: Duration = Duration::from_secs(5);
 /// A call fails at this many setbacks, since it may well outlast every lull between faults.
 pub const MOST_SETBACKS: usize = 10;
+/// A step is stuck once it has been stalled for this long since the last commit ahead of it, and for nearly all of that time.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// This much of that time may have passed without a stall, since a fault takes a moment to notice and to report.
+const STUCK_BUT_FOR: Duration = Duration::from_millis(1500);
+/// A step that is stuck is charged with the stalls of this long, whatever has committed meanwhile.
+const STUCK_STEP_LOOKS_BACK: Duration = Duration::from_secs(30);
 /// The most stalls, and the most setbacks, that one account keeps. Beyond that the oldest are forgotten.
 const MOST_KEPT: usize = 1024;
 
@@ -178,6 +184,19 @@ impl Stalls {
         total
     }
 
+    /// How long a step has lately been stalled, if it has been stuck since the last commit ahead of it, and otherwise zero.
+    ///
+    /// Rule: a commit does not show that a step can go on if that step has got nowhere ever since.
+    pub fn stuck_for(&self, waiter: Waiter, now: Duration) -> Duration {
+        let committed_at = self.counts_from(EVERY_CALL, waiter);
+        let stalled_since = |began| self.stalled_for(Waiter { began, is_step: false, ..waiter }, now);
+        let stalled = stalled_since(committed_at);
+        if stalled < STUCK_AFTER || committed_at + stalled + STUCK_BUT_FOR < now {
+            return Duration::ZERO;
+        }
+        stalled_since(waiter.began.max(now.saturating_sub(STUCK_STEP_LOOKS_BACK)))
+    }
+
     /// Whether a call has had too many setbacks.
     pub fn is_worn_out(&self, waiter: Waiter) -> bool {
         let counts = |&&(first, at): &&(CallId, Duration)| {
@@ -249,13 +268,13 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: commit_clears_the_stalls_of_a_step_that_is_stuck")]
     fn a_commit_clears_nothing_for_a_step_whose_own_shard_is_out_of_reach() {
         let mut stalls = stalls(&[(0, 0, 19)]);
         stalls.note_silence(CallId(5), at(19)..at(30));
         stalls.note_commit(CallId(4), at(21));
-        let stalled = stalls.stalled_for(step(5, 0), at(30));
-        assert!(stalled >= at(20), "known issue: commit_clears_the_stalls_of_a_step_that_is_stuck");
+        assert_eq!(stalls.stuck_for(step(5, 0), at(30)), at(30));
+        assert_eq!(stalls.stuck_for(step(5, 0), at(23)), at(0), "a short silence is forgiven");
+        assert_eq!(stalls.stuck_for(step(5, 0), at(32)), at(0), "so is one that has ended");
     }
 
     #[test]

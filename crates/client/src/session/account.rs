@@ -83,6 +83,11 @@ impl Account {
         }
     }
 
+    /// For how long no leader has vouched for the calls.
+    pub fn unvouched_for(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.vouched_at)
+    }
+
     /// All that counts against the calls now.
     pub fn charges(&self, now: Duration) -> Stalls {
         let mut charges = self.known_stalls();
@@ -90,7 +95,14 @@ impl Account {
         charges
     }
 
-    /// The same, but for the time that a leader may yet vouch for.
+    /// The known stalls, and the time for which the leader has been silent or the session has had none.
+    pub fn outages(&self, silent_since: Option<Duration>, now: Duration) -> Stalls {
+        let mut outages = self.known_stalls();
+        outages.note_stall(EVERY_CALL, silent_since.unwrap_or(self.vouched_at)..now);
+        outages
+    }
+
+    /// All that counts against the calls, but for the time that a leader may yet vouch for.
     pub fn known_stalls(&self) -> Stalls {
         let mut stalls = self.own.clone();
         stalls.add(&self.reported, |time| time);

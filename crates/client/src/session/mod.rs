@@ -232,7 +232,9 @@ impl Session {
             if let Some(link) =
                 self.link.as_ref().filter(|link| link.open && now < link.silent_since + PROMPT)
             {
-                let what = match link.awaits_store {
+                // A save that has spent its patience on faults may only just have come to the store.
+                let has_waited = self.account.unvouched_for(now) >= waited.mul_f64(SHARE_FOR_STALLS / 2.0);
+                let what = match link.awaits_store && has_waited {
                     true => "the checkpoint store made no headway",
                     false => "the cluster met one fault after another",
                 };
@@ -245,6 +247,7 @@ impl Session {
             let trouble = if trouble.is_empty() { String::new() } else { format!(" ({trouble})") };
             return self.give_up(format!("no leader among {masters} answered in {waited:.0?}{trouble}"));
         }
+        let sending = self.sending_time();
         let Some(link) = &mut self.link else { return self.search.poll(now, None, &mut self.outputs) };
         let silence = now.saturating_sub(link.silent_since);
         let needs_news = now >= oldest + NEWS_AFTER && now >= link.pinged_at + PING_AFTER;
@@ -253,7 +256,6 @@ impl Session {
             self.outputs.push_back(Output::Send(link.id, PING, Request::Ping));
         }
         if silence >= SEARCH_AFTER {
-            let sending = Duration::from_secs_f64(self.calls.feed_bytes() as f64 / SLOWEST_BYTES_PER_SECOND);
             let trusted = (silence < REDIAL_AFTER + sending).then_some(link.address.as_str());
             self.search.poll(now, trusted, &mut self.outputs);
         }
@@ -349,12 +351,23 @@ impl Session {
             return false;
         }
         let charges = self.account.charges(now);
+        // Steps commit while a save waits for the store, or a ping behind feeds. Neither leaves a step stuck.
+        let sending = self.sending_time();
+        let silent_since =
+            self.link.as_ref().filter(|link| link.open).map(|link| link.silent_since + sending);
+        let outages = self.account.outages(silent_since, now);
         self.calls.most_charged(charges.firsts()).any(|(waiter, request)| {
             let keeps_its_work = matches!(request, Request::Save | Request::SaveFull);
+            let stalled = || charges.stalled_for(waiter, now).max(outages.stuck_for(waiter, now));
             now >= waiter.began + patience
-                && (charges.stalled_for(waiter, now) >= patience.mul_f64(SHARE_FOR_STALLS)
+                && (stalled() >= patience.mul_f64(SHARE_FOR_STALLS)
                     || !keeps_its_work && charges.is_worn_out(waiter))
         })
+    }
+
+    /// How long the unanswered feeds may take to cross a link.
+    fn sending_time(&self) -> Duration {
+        Duration::from_secs_f64(self.calls.feed_bytes() as f64 / SLOWEST_BYTES_PER_SECOND)
     }
 
     fn has_stage_run_out(&self, now: Duration) -> bool {

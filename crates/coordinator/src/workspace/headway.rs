@@ -112,7 +112,8 @@ impl Accounts {
     pub fn verdict(&self, connection: ConnectionId, waiter: Waiter, now: Duration) -> Option<Error> {
         let account = self.by_connection.get(&connection).filter(|_| now - waiter.began >= LEAST_WAIT)?;
         let (charges, why) = (account.charges(), &account.why);
-        let is_spent = charges.stalled_for(waiter, now) >= MOST_STALLED || charges.is_worn_out(waiter);
+        let stalled = charges.stalled_for(waiter, now).max(charges.stuck_for(waiter, now));
+        let is_spent = stalled >= MOST_STALLED || charges.is_worn_out(waiter);
         is_spent.then(|| Error::Unavailable(format!("the call got nowhere for too long: {why}")))
     }
 
