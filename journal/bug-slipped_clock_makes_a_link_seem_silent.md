@@ -10,6 +10,9 @@ A sibling: a kernel that keeps no figures for its scheduler gives zeroes. Every 
 
 **Fix.** When four pings in a row are equally late, the link is bringing them at their own pace. Only what a frame takes beyond that lateness counts as silence. A file of zeroes is treated as a missing one.
 
-**Test.** `pings_that_all_seem_late_are_no_silence_and_hide_none`, in the trace crate's `downtime.rs`, and `a_kernel_that_keeps_no_figures_does_not_say_that_a_thread_never_waits`, in the node's `host.rs`.
+At first only an idle link was pinged, so a step with light and steady traffic kept a slip from being learned, and could still fail. Now every link is, unless it has a backlog.
 
-**Cost.** None. Only an idle link is pinged, so a slip is not learned while a step keeps sending more than twice a second. If that step also sends too seldom to keep the link busy, it can still fail.
+**Test.** `pings_that_all_seem_late_are_no_silence_and_hide_none`, in the trace crate's `downtime.rs`, and `a_kernel_that_keeps_no_figures_does_not_say_that_a_thread_never_waits`, in the node's `host.rs`.
+`a_slip_of_the_clock_is_learned_under_light_and_steady_traffic`, in the fabric's `mesh.rs`.
+
+**Cost.** A busy link carries two pings a second, as an idle one did.

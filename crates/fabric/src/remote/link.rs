@@ -48,7 +48,7 @@ pub(super) struct Link<M> {
     pub(super) peer: Option<PeerId>,
     pub(super) greeted: bool,
     pub(super) ticks_since_read: u32,
-    pub(super) ticks_since_write: u32,
+    pub(super) ticks_since_ping: u32,
     pub(super) lateness: Lateness,
     pub(super) silences: LinkSilences,
     /// Whether the last bytes that it brought ended no frame, so that more must be on their way.
@@ -67,7 +67,7 @@ impl<M: Payload> Link<M> {
             peer,
             greeted: false,
             ticks_since_read: 0,
-            ticks_since_write: 0,
+            ticks_since_ping: 0,
             lateness: Lateness::default(),
             silences: LinkSilences::default(),
             is_mid_frame: false,
@@ -77,9 +77,6 @@ impl<M: Payload> Link<M> {
 
     /// Sends what the socket will take. If that ends a backlog, gives how long it lasted.
     pub(super) fn write(&mut self, traffic: &mut Traffic) -> io::Result<Option<Duration>> {
-        if !self.outbox.is_empty() {
-            self.ticks_since_write = 0;
-        }
         self.stream.write(&mut self.outbox, traffic)?;
         if self.outbox.is_empty() {
             return Ok(self.full_since.take().map(|since| since.elapsed()));

@@ -25,7 +25,7 @@ pub type PeerId = u32;
 /// Where a peer listens.
 pub type Address = SocketAddr;
 
-/// A link that has sent nothing for this many ticks, times the cluster's slack, sends a ping.
+/// A link sends a ping after this many ticks, times the cluster's slack, unless it has a backlog. Pings also show a clock that has slipped.
 const PING_TICKS: u32 = 5;
 /// A link that brings nothing for this long has missed a ping.
 const STALL_TICKS: u32 = 8;
@@ -296,13 +296,14 @@ impl<M: Payload> Mesh<M> {
             let link = self.links.get_mut(&token).expect("only this turn of the loop closes it");
             link.ticks_since_read += 1;
             link.silences.tick();
-            link.ticks_since_write += 1;
+            link.ticks_since_ping += 1;
             if link.ticks_since_read > SILENCE_TICKS * self.slack {
                 self.close(token, &io::ErrorKind::TimedOut.into());
             } else if link.greeted
-                && link.ticks_since_write >= PING_TICKS * self.slack
+                && link.ticks_since_ping >= PING_TICKS * self.slack
                 && link.outbox.is_empty()
             {
+                link.ticks_since_ping = 0;
                 link.outbox.push(Packet::<M>::Ping(stamp), checksum);
                 self.write(token);
             }
@@ -484,5 +485,61 @@ impl<M: Payload> Mesh<M> {
             tracing::info!(peer = id, %error, "lost the link to a peer");
             self.events.push(MeshEvent::Broke(id));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mio::{Events, Poll};
+    use serde::{Deserialize, Serialize};
+    use stepwise_tensor::Tensor;
+
+    use super::*;
+
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Note;
+
+    impl Payload for Note {
+        fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
+            None
+        }
+    }
+
+    /// Sends a message from the first mesh to the second, after a pause that is too short for the link to be idle.
+    fn send_after_a_pause(nodes: &mut [(Poll, Mesh<Note>); 2]) {
+        (1..PING_TICKS).for_each(|_| nodes.iter_mut().for_each(|(_, mesh)| mesh.tick()));
+        nodes[0].1.queue(2, Note);
+        let mut events = Events::with_capacity(16);
+        while nodes[1].1.events().into_iter().count() == 0 {
+            for (poll, mesh) in nodes.iter_mut() {
+                mesh.flush();
+                poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+                events.iter().for_each(|event| mesh.ready(event));
+                mesh.read_on();
+            }
+        }
+    }
+
+    #[test]
+    fn a_slip_of_the_clock_is_learned_under_light_and_steady_traffic() {
+        let mut nodes = [1, 2].map(|id| {
+            let (poll, security) = (Poll::new().unwrap(), Security::from_folder(None).unwrap());
+            let mut mesh =
+                Mesh::bind(([127, 0, 0, 1], 0).into(), security, poll.registry(), Token(0)).unwrap();
+            mesh.identify(7, id);
+            (poll, mesh)
+        });
+        for (at, peer) in [(0, 2), (1, 1)] {
+            let address = nodes[1 - at].1.address().unwrap();
+            nodes[at].1.locate(peer, address);
+            nodes[at].1.want(&[peer].into());
+        }
+        (0..10).for_each(|_| send_after_a_pause(&mut nodes));
+        nodes[1].1.origin -= Duration::from_secs(5);
+        let is_calm = |_| {
+            (0..20).for_each(|_| send_after_a_pause(&mut nodes));
+            nodes[1].1.take_silences().is_empty()
+        };
+        assert!((0..100).any(is_calm));
     }
 }
