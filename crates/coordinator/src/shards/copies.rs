@@ -76,6 +76,8 @@ pub struct Needs<'a> {
     pub is_pinned_before: &'a dyn Fn(Ticket) -> bool,
     /// Whether a running step has been restarted again and again.
     pub has_harried_step: bool,
+    /// Whether a running step has made way for one client's move, and is to have time before the next.
+    pub must_delay_moves: &'a dyn Fn() -> bool,
 }
 
 impl Shards {
@@ -314,6 +316,8 @@ impl Shards {
     fn open_needed_streams(&mut self, cx: &mut Context, needs: &Needs) {
         let (state, metadata, has_zones) = (cx.state(self.id), cx.metadata(self.id), cx.has_zones());
         let (mut streams, mut short, mut in_one_zone) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let is_delayed = self.moves.callers().next().is_some() && (needs.must_delay_moves)();
+        let delayed = if is_delayed { self.moves.asked_shards() } else { BTreeSet::new() };
         for (shard, entry) in shards(metadata) {
             if streams.len() >= self.streams.room() {
                 break;
@@ -332,7 +336,7 @@ impl Shards {
             }
             let is_exposed = !is_short && has_zones && cx.are_in_one_zone(entry, shard.index);
             in_one_zone.extend(is_exposed.then_some(shard));
-            if (is_short || is_exposed || destination.is_some())
+            if (is_short || is_exposed || destination.is_some() && !delayed.contains(&shard))
                 && !self.streams.has(shard)
                 && self.is_sound(cx, shard, home)
             {

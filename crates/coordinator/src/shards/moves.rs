@@ -85,6 +85,11 @@ impl Moves {
         self.waiting.iter().map(|waiting| waiting.caller).chain(self.early.iter().map(|early| early.caller))
     }
 
+    /// The shards that clients are waiting to see moved.
+    pub fn asked_shards(&self) -> BTreeSet<ShardId> {
+        self.waiting.iter().flat_map(|waiting| &waiting.shards).map(|&(shard, _)| shard).collect()
+    }
+
     /// Notes that all that has been copied to a task since this time must be copied again.
     pub fn note_failed_stream(&mut self, shard: ShardId, to: TaskId, since: Duration) {
         let served = self.waiting.iter().filter(|waiting| waiting.shards.contains(&(shard, to)));

@@ -31,6 +31,8 @@ pub struct RestartCosts {
     restarts: u32,
     longest_attempt: Duration,
     restarted_at: Duration,
+    /// Whether it has started again for a client's move or reshard.
+    has_yielded: bool,
 }
 
 #[derive(Debug, Default)]
@@ -88,6 +90,26 @@ impl Steps {
     /// Has the epoch end as soon as that would starve no step.
     pub fn note_dropped_variable(&mut self) {
         self.aborted_slots.has_dropped = true;
+    }
+
+    /// Notes that the running steps are about to start again for a client's move or reshard.
+    pub fn note_yielding(&mut self) {
+        for slot in self.order.slots.iter_mut().filter(|slot| slot.attempt.is_some()) {
+            if let RequestKind::Step(step) = &mut slot.pending.kind {
+                step.restart_costs.has_yielded = true;
+            }
+        }
+    }
+
+    /// Whether clients' moves, or else this reshard, should wait to begin, because a running step has made way for one already. That step
+    /// is left time for a short attempt, or for twice its longest.
+    pub fn must_delay_moves(&self, reshard: Option<&Request>, now: Duration) -> bool {
+        let is_ahead = |slot: &&Slot| reshard.is_none() || slot.pending.barrier() != reshard;
+        let live = self.order.slots.iter().take_while(is_ahead).filter(|slot| !slot.is_withdrawn());
+        live.filter_map(|slot| slot.pending.step().zip(slot.attempt.as_ref())).any(|(step, attempt)| {
+            let RestartCosts { has_yielded, longest_attempt, .. } = step.restart_costs;
+            has_yielded && now - attempt.launched < LONG_ATTEMPT.max(2 * longest_attempt)
+        })
     }
 
     /// Withdraws the attempts that use a variable which has been dropped.

@@ -773,3 +773,101 @@ fn a_long_search_for_a_plan_outlasts_a_few_faults_but_not_ten() {
     }
     assert!(world.reply(&near, compile).is_none() && world.headway(&mut near).stalls.is_worn_out(waiter));
 }
+
+/// Runs a step that needs so many seconds to itself, while `pester` is called every second. Gives its outcome, and how long that took.
+fn step_beside(
+    world: &mut World,
+    client: &mut Client,
+    length: u64,
+    mut pester: impl FnMut(&mut World),
+) -> (Outcome, Duration) {
+    let (call, began) = (world.submit(client, "long"), world.now);
+    let mut attempt = (world.take_launches().remove(0), began);
+    loop {
+        assert!(world.now - began < seconds(600), "it has no outcome");
+        pester(world);
+        world.pass(seconds(1));
+        // A new epoch may bring another plan, but the step stays ahead of those that came later.
+        let launches = world.take_launches().into_iter().filter(|it| it.key.epoch > attempt.0.key.epoch);
+        if let Some(launch) = launches.max_by_key(|it| (it.key.epoch, std::cmp::Reverse(it.key.ticket))) {
+            attempt = (launch, world.now);
+        }
+        if world.now - attempt.1 >= seconds(length) {
+            world.stage(&attempt.0);
+        }
+        if let Some(outcome) = world.reply(client, call) {
+            return (outcome, world.now - began);
+        }
+    }
+}
+
+/// Has a session make one request after another beside a step of a minute. All must succeed.
+fn finish_beside_requests(request: impl Fn(usize) -> Request) {
+    for is_writer in [true, false] {
+        let (mut world, mut near, mut far) = apart();
+        if !is_writer {
+            near = client_of(&mut world, "w", None, reading_v());
+        }
+        let (mut call, mut count) = (None, 0);
+        let (outcome, _) = step_beside(&mut world, &mut near, 60, |world| {
+            if call.is_none_or(|call| {
+                world.reply(&far, call).inspect(|it| assert!(it.is_ok(), "{it:?}")).is_some()
+            }) {
+                call = Some(world.send(&mut far, request(count)));
+                count += 1;
+            }
+        });
+        assert!(outcome.is_ok(), "{outcome:?}");
+        assert!(world.wait(&far, call.unwrap()).is_ok());
+    }
+}
+
+#[test]
+fn a_long_step_finishes_beside_one_move_after_another() {
+    for name in ["far", "v"] {
+        finish_beside_requests(|count| {
+            let to = format!("task-{}", (count + usize::from(name == "v")) % 2);
+            Request::Move(Move { shards: vec![(name.into(), 0)], to: Some(to) })
+        });
+    }
+}
+
+#[test]
+fn a_long_step_finishes_beside_one_reshard_after_another() {
+    finish_beside_requests(|count| Request::Reshard(vec![("far".into(), 3 + count as u32 % 2)]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: cancels_restart_another_sessions_slow_step")]
+fn another_sessions_cancels_do_not_make_a_step_of_twelve_seconds_take_thirty() {
+    let (mut world, mut near, mut far) = apart();
+    let mut second = 0;
+    let (outcome, took) = step_beside(&mut world, &mut near, 12, |world| {
+        second += 1;
+        if second % 11 == 0 {
+            let call = world.submit(&mut far, &second.to_string());
+            world.call(&mut far, Request::Cancel(call)).unwrap();
+        }
+    });
+    assert!(outcome.is_ok(), "{outcome:?}");
+    assert!(took <= seconds(30), "known issue: cancels_restart_another_sessions_slow_step");
+}
+
+#[test]
+#[should_panic(expected = "known issue: machine_that_hears_late_passes_for_well")]
+fn a_save_fails_in_time_on_a_machine_that_hears_the_leader_only_now_and_then() {
+    let (mut world, mut near, _) = apart();
+    world.submit(&mut near, "long");
+    let (save, began) = (world.send(&mut near, Request::Save), world.now);
+    while world.reply(&near, save).is_none() {
+        assert!(world.now - began <= seconds(30), "known issue: machine_that_hears_late_passes_for_well");
+        world.agents[PARAMETER].stalled = Some(Vec::new());
+        for _ in 0..6 {
+            world.pass(Duration::from_millis(300));
+            let answers = world.agents[PARAMETER].stalled.take();
+            world.report(PARAMETER, Report::Heartbeat(world.health(PARAMETER)));
+            world.agents[PARAMETER].stalled = answers;
+        }
+        world.wake(PARAMETER);
+    }
+}

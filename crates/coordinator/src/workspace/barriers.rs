@@ -38,6 +38,7 @@ impl Workspace {
             Request::DropVariable(name) => {
                 !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| self.snapshots.is_saving(id))
             }
+            Request::Reshard(_) if self.steps.must_delay_moves(Some(request), cx.now) => false,
             Request::Save | Request::SaveFull | Request::Reshard(_) => !self.is_drop_due(cx),
             Request::DropWorkspace => self.durability.is_all_told(cx),
             request if is_restore(request) => self.durability.is_restore_checked(),

@@ -165,12 +165,14 @@ impl Workspace {
         let has_pins = self.snapshots.pins().next().is_some();
         let interruption = self.shards.apply_rebalances(cx, self.steps.longest_run(cx.now), has_pins);
         self.interrupt_for_shards(cx, interruption);
+        let now = cx.now;
         let needs = Needs {
             are_steps_waiting_on: &|suspect| self.steps.are_waiting_on(suspect),
             is_in_use: &|suspect| self.steps.are_using(suspect),
             would_notice: &|lag| self.plans.would_notice(lag),
             is_pinned_before: &|ticket| self.snapshots.pins().any(|pin| pin < ticket),
             has_harried_step: self.steps.has_harried_step(),
+            must_delay_moves: &|| self.steps.must_delay_moves(None, now),
         };
         let interruption = self.shards.review_copies(cx, &needs);
         self.interrupt_for_shards(cx, interruption);
@@ -231,6 +233,7 @@ impl Workspace {
         let progress = self.shards.advance_reshard(cx, &written, &counts).and_then(|stage| {
             let ReshardStage::Placed(divisions) = stage else { return Ok(()) };
             let progress = if divisions.is_empty() { Ok(()) } else { Err(Wait::Busy) };
+            self.steps.note_yielding();
             self.end_epoch(cx);
             self.shards.load_successors(cx, &written, divisions);
             progress
@@ -249,6 +252,7 @@ impl Workspace {
             self.snapshots.follow_reshard(cx, variable, old, new);
         }
         self.plans.check_variables(cx);
+        self.steps.note_yielding();
         self.end_epoch(cx);
         Some(Ok(Reply::Done))
     }

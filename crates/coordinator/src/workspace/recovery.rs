@@ -104,6 +104,9 @@ impl Workspace {
         }
         // A step that needed one of those machines was taken back when it was lost.
         if interruption != Interruption::FewerHolders || !self.steps.is_any_running() {
+            if self.shards.callers().next().is_some() {
+                self.steps.note_yielding();
+            }
             self.end_epoch(cx);
         }
         if matches!(interruption, Interruption::NewHolders | Interruption::FewerHolders) {
