@@ -1,6 +1,6 @@
 //! What clients asked and what they were told. The checks of the promises see nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ pub struct Call {
     pub backlog_moved: Option<Duration>,
     /// When tasks computed it or a step ahead of it, in each attempt.
     pub computed: BTreeMap<Launched, BTreeMap<StepKey, Turns>>,
+    /// Each launch of its step. They are known only where there is a timesheet.
+    pub attempts: BTreeSet<StepKey>,
     /// When it was answered, or when its client crashed.
     pub ended: Option<Duration>,
     pub outcome: Option<Outcome>,

@@ -6,8 +6,12 @@
 //! A save also queues behind other sessions' saves of its workspace, so their success starts its clock again too.
 //!
 //! Where slow processes work in slices, a single step can take long. There the clock also stands still while tasks are seen to compute
-//! the call's own step, or one that was submitted to its workspace earlier, with all that the call needs within reach.
+//! the call's own step, or an earlier one of its workspace, with all that the call needs within reach. A step is earlier if it was
+//! submitted earlier, or was ahead in the order when the call was first launched.
 //! Only one attempt at a step counts, and one more for each fault, so a system that starts steps again and again is not excused.
+//!
+//! A cut between two machines puts their shards out of reach, but not for a save or a pin, which cross no such link, nor for a step that
+//! is running while no plan crosses it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,7 +21,7 @@ use stepwise_protocol::StepKey;
 use super::{Verdict, require};
 use crate::history::{Ask, Call};
 use crate::programs::Workspace;
-use crate::world::{Launched, Trouble, Turns, World};
+use crate::world::{Launched, Reach, Trouble, Turns, World};
 
 const BOUND: Duration = Duration::from_secs(30);
 /// The bound after the clock has started again. It is less than is promised, and all that a client should need.
@@ -89,7 +93,9 @@ pub fn note_work(world: &World, step: Launched, attempt: StepKey, turns: &Turns)
     let history = &mut world.history.borrow_mut();
     let workspace = world.workspace_of(&history[step.call].run);
     let out_of_reach = out_of_reach(world, workspace);
-    stop_clocks(history, (step, attempt), turns, |ask| needs(workspace, ask).is_disjoint(&out_of_reach));
+    stop_clocks(history, (step, attempt), turns, |call| {
+        needs(workspace, &call.ask).is_disjoint(&out_of_reach(call))
+    });
 }
 
 /// Stops the clocks of a step and of the calls that are ordered behind it, for the length of some turns.
@@ -97,14 +103,17 @@ fn stop_clocks(
     history: &mut [Call],
     (step, attempt): (Launched, StepKey),
     turns: &Turns,
-    is_within_reach: impl Fn(&Ask) -> bool,
+    is_within_reach: impl Fn(&Call) -> bool,
 ) {
-    let workspace = history[step.call].workspace.clone();
-    for call in
-        history[step.call..].iter_mut().filter(|call| call.ended.is_none() && call.workspace == workspace)
+    let (workspace, attempts) = (history[step.call].workspace.clone(), history[step.call].attempts.clone());
+    for (at, call) in
+        history.iter_mut().enumerate().filter(|(_, it)| it.ended.is_none() && it.workspace == workspace)
     {
         let is_ordered = matches!(call.ask, Ask::Submit(_) | Ask::Pin | Ask::Save | Ask::SaveFull);
-        if is_ordered && is_within_reach(&call.ask) {
+        let was_ahead =
+            |first: &StepKey| attempts.iter().any(|it| it.epoch == first.epoch && it.ticket < first.ticket);
+        let is_behind = at >= step.call || call.attempts.first().is_some_and(was_ahead);
+        if is_ordered && is_behind && is_within_reach(call) {
             call.computed.entry(step).or_default().entry(attempt).or_default().extend(turns.iter().cloned());
         }
     }
@@ -120,7 +129,7 @@ pub fn note_end(world: &World, workspace: &Workspace, position: usize) {
 fn restart_clocks<'a>(
     history: &mut [Call],
     needs: impl Fn(&Ask) -> BTreeSet<Need<'a>>,
-    mut out_of_reach: BTreeSet<Need<'a>>,
+    out_of_reach: impl Fn(&Call) -> BTreeSet<Need<'a>>,
 ) {
     let (ended, later) = history.split_first_mut().expect("a call has ended");
     let is_save = matches!(ended.ask, Ask::Save) && ended.reply().is_some();
@@ -129,7 +138,6 @@ fn restart_clocks<'a>(
     }
     // A success proves that what it needed was within reach, if only by a detour.
     let reached = if is_save { [Need::Store].into() } else { needs(&ended.ask) };
-    out_of_reach.retain(|need| !reached.contains(need));
     // A workspace writes one save at a time, whichever sessions asked for them.
     let shares_a_queue = |call: &Call| {
         call.session == ended.session
@@ -141,7 +149,7 @@ fn restart_clocks<'a>(
         let was_behind = !is_save || needs.contains(&Need::Store);
         // A clock that has already run out stays so.
         if was_behind
-            && needs.is_disjoint(&out_of_reach)
+            && needs.intersection(&out_of_reach(call)).all(|need| reached.contains(need))
             && ended.ended.is_some_and(|now| is_in_time(call, now))
         {
             call.backlog_moved = ended.ended;
@@ -160,20 +168,30 @@ fn needs<'a>(workspace: &'a Workspace, ask: &Ask) -> BTreeSet<Need<'a>> {
     variables.iter().map(|variable| Need::Variable(&variable.name)).chain(store).collect()
 }
 
-/// The store if it is absent or hung, and each variable of which any copy is on a task that is not responsive.
-fn out_of_reach<'a>(world: &'a World, workspace: &Workspace) -> BTreeSet<Need<'a>> {
-    let shards = world.env.log.ledger().copies().filter(|copies| copies.workspace == workspace.name);
-    let unreachable = shards
-        .filter(|copies| !copies.holders.iter().all(|&(machine, task)| world.is_responsive(machine, task)))
-        .map(|copies| Need::Variable(copies.variable));
-    unreachable
-        .chain(
-            [Trouble::Absent, Trouble::Hung]
-                .iter()
-                .any(|it| world.env.store.troubles.contains(it))
-                .then_some(Need::Store),
-        )
-        .collect()
+/// For each call, the store if it is absent or hung, and each variable of which any copy is on a task that the call cannot reach.
+fn out_of_reach<'a>(
+    world: &'a World,
+    workspace: &Workspace,
+) -> impl Fn(&Call) -> BTreeSet<Need<'a>> + use<'a> {
+    let ledger = world.env.log.ledger();
+    let shards = ledger.copies().filter(|copies| copies.workspace == workspace.name);
+    let holders =
+        shards.flat_map(|copies| copies.holders.into_iter().map(move |holder| (copies.variable, holder)));
+    let mut reaches: Vec<_> =
+        holders.map(|(name, (machine, task))| (Need::Variable(name), world.reach(machine, task))).collect();
+    let is_store_away =
+        [Trouble::Absent, Trouble::Hung].iter().any(|it| world.env.store.troubles.contains(it));
+    reaches.extend(is_store_away.then_some((Need::Store, Reach::None)));
+    move |call| {
+        let is_current =
+            |key: &StepKey| ledger.workspaces.get(&key.workspace).is_some_and(|it| it.epoch == key.epoch);
+        let least = match call.ask {
+            Ask::Pin | Ask::Save | Ask::SaveFull => Reach::Leader,
+            _ if call.attempts.last().is_some_and(is_current) => Reach::Plans,
+            _ => Reach::All,
+        };
+        reaches.iter().filter(|(_, reach)| *reach < least).map(|&(need, _)| need).collect()
+    }
 }
 
 #[cfg(test)]
@@ -203,6 +221,7 @@ mod tests {
             backlog_moved: None,
             noticed: None,
             computed: Default::default(),
+            attempts: Default::default(),
             ended,
             outcome,
         }
@@ -231,7 +250,7 @@ mod tests {
             let first = call("space", self.session, Ask::Open, ended, Some(self.outcome.clone()));
             let mut history = [first, call("space", 0, Ask::Pin, None, None)];
             let needs = |ask: &Ask| if matches!(ask, Ask::Open) { [X].into() } else { [X, Y].into() };
-            restart_clocks(&mut history, needs, self.out_of_reach.iter().copied().collect());
+            restart_clocks(&mut history, needs, |_| self.out_of_reach.iter().copied().collect());
             check(&history, Duration::from_secs(second)).is_ok()
         }
 
@@ -252,7 +271,7 @@ mod tests {
         let is_restarted = |workspace: &str, ask| {
             let saved = call("space", 0, Ask::Save, Some(Duration::from_secs(20)), Some(Ok(Reply::Done)));
             let mut history = [saved, call(workspace, 1, ask, None, None)];
-            restart_clocks(&mut history, |_| [Need::Store].into(), BTreeSet::new());
+            restart_clocks(&mut history, |_| [Need::Store].into(), |_| BTreeSet::new());
             history[1].backlog_moved.is_some()
         };
         assert!(is_restarted("space", Ask::Save));
@@ -301,6 +320,22 @@ mod tests {
         }
         let has_run_out = |now| has_run_out(&history, seconds(10), seconds(120), seconds(now));
         assert!(!has_run_out(139) && has_run_out(140));
+    }
+
+    #[test]
+    fn a_later_step_stops_the_clock_only_if_it_was_ahead_at_the_first_launch() {
+        let key = |epoch, ticket| StepKey {
+            workspace: WorkspaceId(0),
+            epoch: Epoch(epoch),
+            ticket: Ticket(ticket),
+        };
+        for (other, is_excused) in [(key(1, 4), true), (key(1, 6), false), (key(2, 4), false)] {
+            let mut history = [0, 1].map(|session| call("space", session, Ask::Pin, None, None));
+            (history[0].attempts, history[1].attempts) = ([key(1, 5), key(2, 5)].into(), [other].into());
+            let turns = vec![Duration::ZERO..Duration::from_secs(10)];
+            stop_clocks(&mut history, (Launched { call: 1, faults: 0 }, other), &turns, |_| true);
+            assert_eq!(is_in_time(&history[0], Duration::from_secs(40)), is_excused);
+        }
     }
 
     #[test]

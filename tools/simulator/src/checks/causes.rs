@@ -265,6 +265,7 @@ mod tests {
             backlog_moved: None,
             noticed: None,
             computed: Default::default(),
+            attempts: Default::default(),
             ended: Some(at(began + 1)),
             outcome: Some(Ok(Reply::Scrubbed(Vec::new()))),
         };

@@ -197,6 +197,7 @@ impl Caller {
             backlog_moved: None,
             noticed: None,
             computed: BTreeMap::new(),
+            attempts: Default::default(),
             ended: None,
             outcome: None,
         });

@@ -101,6 +101,11 @@ impl Mesh {
         }
     }
 
+    /// Whether one of its machine's plans needs the link to another. If that one has no identity yet, any may.
+    pub fn wants(&self, other: &Self) -> bool {
+        other.identity.is_none_or(|(_, id)| self.peers.get(&id).is_some_and(|peer| peer.wanted))
+    }
+
     pub fn locate(&mut self, id: MachineId, address: &str) {
         let peer = self.peers.entry(id).or_default();
         if peer.address.replace(address.into()).as_deref() != Some(address) {

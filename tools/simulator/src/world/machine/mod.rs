@@ -94,6 +94,11 @@ impl Machine {
         self.tasks.iter().map(|process| &process.task)
     }
 
+    /// Whether a plan that either has installed uses the link between them.
+    pub fn shares_a_plan_with(&self, other: &Self) -> bool {
+        self.mesh.wants(&other.mesh) || other.mesh.wants(&self.mesh)
+    }
+
     pub fn is_task_running(&self, index: usize) -> bool {
         self.tasks[index].is_running()
     }
