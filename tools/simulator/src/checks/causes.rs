@@ -7,7 +7,7 @@ use std::time::Duration;
 use stepwise_graph::TaskKind;
 use stepwise_protocol::client::{Error, Loss, Reply};
 
-use crate::faults::{DAMAGED, Fault, Harm, Injury, Strike};
+use crate::faults::{DAMAGED, Fault, Harm, Injury, JOIN, Strike};
 use crate::history::{Ask, Call};
 use crate::programs::Workspace;
 use crate::world::{Node, Role, World};
@@ -21,6 +21,8 @@ const RECOVERY: Duration = Duration::from_secs(15);
 const LAST_WORD: Duration = Duration::from_secs(1);
 /// A pin that comes this soon after an interrupted read is that read's next attempt.
 const AT_ONCE: Duration = Duration::from_secs(2);
+/// No client gives a call up sooner than this.
+const PATIENCE: Duration = Duration::from_secs(25);
 
 pub struct Causes<'a> {
     pub faults: Vec<Fault>,
@@ -55,6 +57,11 @@ impl<'a> Causes<'a> {
             Injury::Cut(from, to) => needed.contains(from) && needed.contains(to),
             Injury::Election | Injury::Store | Injury::Damage => true,
         };
+        self.is_felt(&time, is_needed) || self.explain_homelessness(call, &time)
+    }
+
+    /// Whether some such injury could be felt in this time.
+    fn is_felt(&self, time: &Range<Duration>, is_needed: impl Fn(&Injury) -> bool) -> bool {
         self.strikes.iter().filter(|strike| strike.time.start <= time.end).any(|strike| {
             let is_felt = time.start <= strike.time.end.saturating_add(AFTERMATH);
             strike.injuries.iter().any(|injury| is_needed(injury) && (is_felt || *injury == Injury::Damage))
@@ -79,6 +86,49 @@ impl<'a> Causes<'a> {
         damaging.any(|strike| !history.iter().any(|scrub| clears(scrub, strike.time.end)))
     }
 
+    /// Whether a call's variables had no holders yet, and faults left too few parameter machines to take them.
+    fn explain_homelessness(&self, call: &Call, time: &Range<Duration>) -> bool {
+        let says = |words| call.error().is_some_and(|error| error.to_string().contains(words));
+        let is_first_compile = matches!(call.ask, Ask::Compile(_))
+            && self.world.env.reliance.holdings(&call.workspace, time).is_empty();
+        let mut machines = self.world.nodes(|role| matches!(role, Role::Machine(_)));
+        let joins =
+            self.strikes.iter().filter(|it| it.fault.name == JOIN.name && it.time.start > time.start).count();
+        machines.truncate(machines.len() - joins);
+        let hosts = self.world.nodes(|role| {
+            matches!(role, Role::Machine(spec) if spec.tasks.iter().any(|task| task.kind == TaskKind::Parameter))
+        });
+        let is_struck = |host: &Node| {
+            self.is_felt(time, |injury| match injury {
+                Injury::Death(node, _) | Injury::Stall(node, _) => node == host,
+                Injury::Cut(from, to) => [(from, to), (to, from)]
+                    .iter()
+                    .any(|&(one, other)| one == host && self.masters.contains(other)),
+                _ => false,
+            })
+        };
+        let (struck, well): (Vec<Node>, _) =
+            hosts.iter().filter(|it| machines.contains(it)).partition(|it| is_struck(it));
+        (is_first_compile || says("has no task to live on"))
+            && !struck.is_empty()
+            && well.len() <= says("2 copies").into()
+    }
+
+    /// Whether a call may have gone out on a link that a fault had broken since its session's last answer. An idle session cannot know.
+    pub fn explain_resending(&self, history: &[Call], call: &Call) -> bool {
+        let answered = history.iter().filter(|it| it.session == call.session && it.precedes(call));
+        let since = answered.filter_map(|it| it.ended).max().unwrap_or(call.began);
+        let mut ends =
+            self.world.nodes(|role| matches!(role, Role::Client(script) if script.run == call.run));
+        ends.extend(&self.masters);
+        self.is_felt(&(since..call.began), |injury| match injury {
+            Injury::Death(node, _) | Injury::Stall(node, _) => ends.contains(node),
+            Injury::Cut(from, to) => ends.contains(from) && ends.contains(to),
+            Injury::Election => true,
+            Injury::Store | Injury::Damage => false,
+        })
+    }
+
     /// The masters, the call's own client, the holders of what it uses, and the machines that worked for its workspace meanwhile.
     fn needed_nodes(
         &self,
@@ -97,18 +147,14 @@ impl<'a> Causes<'a> {
         let is_ahead =
             |it: &&Call| it.session == call.session && it.began <= call.began && !it.precedes(call);
         let queue: Vec<_> = history.iter().filter(is_ahead).collect();
-        let holdings = reliance.holdings(&call.workspace, time);
-        // A workspace's first variables need a parameter task before any holds them.
-        let needs_a_home = holdings.is_empty() && matches!(call.ask, Ask::Compile(_));
-        let holders = holdings.into_iter().filter(|it| queue.iter().any(|call| uses(call, &it.variable)));
-        let names: BTreeSet<_> = holders.map(|it| it.machine.as_str()).collect();
+        let holdings = reliance.holdings(&call.workspace, time).into_iter();
+        let holders = holdings.filter(|it| queue.iter().any(|call| uses(call, &it.variable)));
+        let names: BTreeSet<_> =
+            holders.map(|it| it.machine.as_str()).chain(reliance.awaited(&call.workspace, time)).collect();
         let mut nodes = reliance.workers(&call.workspace, &(time.start.saturating_sub(AFTERMATH)..time.end));
         nodes.extend(self.world.nodes(|role| match role {
             Role::Master => true,
-            Role::Machine(spec) => {
-                names.contains(spec.name.as_str())
-                    || needs_a_home && spec.tasks.iter().any(|task| task.kind == TaskKind::Parameter)
-            }
+            Role::Machine(spec) => names.contains(spec.name.as_str()),
             Role::Client(script) => script.run == call.run,
         }));
         nodes
@@ -182,14 +228,22 @@ fn spell_at<'a>(
 fn first_of_series<'a>(history: &'a [Call], call: &'a Call) -> &'a Call {
     match call.ask {
         Ask::Read { pin, .. } => &history[pin],
-        // A read that is told to start again, and does so at once, keeps its account.
+        // A read that is told to start again, and does so at once, keeps its account. That matters only if it has had time to run out.
         Ask::Pin => {
-            let is_interrupted = |it: &&Call| {
-                matches!((&it.ask, it.error()), (Ask::Read { .. }, Some(Error::NotLeader(_))))
-                    && it.session == call.session
-                    && it.ended.is_some_and(|at| (at..at + AT_ONCE).contains(&call.began))
+            let earlier_pin = |pin: &&'a Call| {
+                let is_interrupted = |it: &&Call| {
+                    matches!((&it.ask, it.error()), (Ask::Read { .. }, Some(Error::NotLeader(_))))
+                        && it.session == pin.session
+                        && it.ended.is_some_and(|at| (at..at + AT_ONCE).contains(&pin.began))
+                };
+                history
+                    .iter()
+                    .find(is_interrupted)
+                    .map(|read| first_of_series(history, read))
+                    .filter(|it| it.began < pin.began)
             };
-            history.iter().find(is_interrupted).map_or(call, |read| first_of_series(history, read))
+            let first = std::iter::successors(Some(call), earlier_pin).last();
+            first.filter(|first| call.ended >= Some(first.began + PATIENCE)).unwrap_or(call)
         }
         Ask::UploadPiece(id, _) | Ask::EndUpload(id) => {
             history.iter().find(|it| matches!(it.ask, Ask::Upload(other) if other == id)).unwrap_or(call)

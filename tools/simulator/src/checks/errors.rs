@@ -41,7 +41,13 @@ pub fn check(evidence: &Evidence) -> Verdict {
                         && evidence.causes.may_remember_damage(evidence.history, call, why)
             }
             (Some(Error::SaveUnfinished(_)), Ask::Save | Ask::SaveFull) => has_cause(),
-            (Some(Error::Unconfirmed(_)), ask) => ask.is_change() && has_cause(),
+            (Some(Error::Unconfirmed(why)), ask) => {
+                let is_true_refusal =
+                    ["there is no variable", "steps were lost"].iter().any(|it| why.contains(it));
+                ask.is_change()
+                    && (has_cause()
+                        || is_true_refusal && evidence.causes.explain_resending(evidence.history, call))
+            }
             (Some(Error::Unavailable(_) | Error::Checkpoint(_)), _) => has_cause(),
             (Some(Error::NotLeader(_)), Ask::Read { .. }) => has_cause(),
             _ => false,

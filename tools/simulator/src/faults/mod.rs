@@ -11,7 +11,7 @@ mod zones;
 use std::ops::Range;
 use std::time::Duration;
 
-pub use self::machines::RESTART_ALL;
+pub use self::machines::{JOIN, RESTART_ALL};
 pub use self::masters::{CRASH_AND_SPOIL, DEPOSE, LOSE_LOG};
 pub use self::network::{DELAY_REPORTS, STRAND};
 pub use self::store::{CORRUPT, DAMAGED, SPOILT};

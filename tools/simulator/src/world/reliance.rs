@@ -26,6 +26,8 @@ pub struct Reliance {
     holdings: Vec<(Duration, Vec<Holding>)>,
     /// By workspace, each time that a machine was sent a plan, a step or a chore, or was asked to witness.
     orders: BTreeMap<String, Vec<(Duration, Node)>>,
+    /// By workspace, the witnesses from which masters that have restarted are waiting to hear, from each moment at which that changed.
+    awaited: BTreeMap<String, Vec<(Duration, Vec<String>)>>,
     /// For each generation that a loss began, the workspace, the step that it went back to, and when the log first had it.
     losses: BTreeMap<Generation, Vec<(String, StepNumber, Duration)>>,
     /// For each workspace, the times from when the log no longer had it until it was back.
@@ -50,6 +52,18 @@ impl Reliance {
                 task,
             };
             self.holdings.push((now, holdings().map(own).collect()));
+        }
+        for state in ledger.workspaces.values() {
+            let metadata = &state.metadata;
+            let witnesses = state.witnesses.iter().filter(|_| state.is_doubted);
+            let names: Vec<_> = witnesses
+                .filter_map(|it| Some(ledger.machines.get(it.machine.index())?.name.clone()))
+                .collect();
+            if names
+                != self.awaited.get(&metadata.name).and_then(|it| it.last()).map_or(&[][..], |(_, last)| last)
+            {
+                self.awaited.entry(metadata.name.clone()).or_default().push((now, names));
+            }
         }
         for (name, absences) in &mut self.absences {
             match (absences.last_mut().filter(|it| it.end == Duration::MAX), ledger.workspace_named(name)) {
@@ -94,6 +108,17 @@ impl Reliance {
         let first = self.holdings.partition_point(|(at, _)| *at < time.start).saturating_sub(1);
         let states = self.holdings[first..].iter().take_while(|(at, _)| *at <= time.end);
         states.flat_map(|(_, holdings)| holdings).filter(|it| it.workspace == workspace).collect()
+    }
+
+    /// The witnesses that a workspace was waiting for at any moment of this time.
+    pub fn awaited(&self, workspace: &str, time: &Range<Duration>) -> impl Iterator<Item = &str> {
+        let states = self.awaited.get(workspace).map_or(&[][..], Vec::as_slice);
+        let first = states.partition_point(|(at, _)| *at < time.start).saturating_sub(1);
+        states[first..]
+            .iter()
+            .take_while(|(at, _)| *at <= time.end)
+            .flat_map(|(_, names)| names)
+            .map(String::as_str)
     }
 
     /// The machines that were given any of a workspace's work in this time.
