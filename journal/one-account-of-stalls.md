@@ -38,28 +38,33 @@ About 3,800 seeds of it were run as the account was finished, and seven failed. 
 - In 21037 the simulated loop was wrong. A step was blamed for its task's crashes, its caller was told so, and four later steps committed. The loop had started over after a failed save, and 18 s after that
   error it submitted the step again, as a new call. So the cluster kept the order of submission. The loop now leaves out such a step, as it does one that it has cancelled, and the judge is unchanged.
 
-Later seeds showed four mistakes in the simulator's other judges. The judge of time is as it was in 0.2.
+Later seeds showed four mistakes in the simulator's other judges.
 
 - In 880001952 a step's own plan ran on the faulty machine. The judge of causes missed that, because a peer had relayed the launch.
 - In 880000391 a workspace's first compile failed because the only parameter machine kept crashing. The judge took it to need only machines that already held a shard.
 - In 880001927 a read that had started again ran out. The judge looked for a fault only during its last pin.
 - In 880001406 a client read `scratch.replaced-1`, which a rollback had kept. No judge models the scratch variable, so clients now skip it under that name too.
 
-### Seeds that still fail a judge
+The last two of those changes to the judge of causes were too generous. A first compile is now excused only if faults struck all the parameter machines that could have taken its variables, and a restarted read
+only once it has had its 25 s.
 
-Of about 20,000 further seeds of `relapses`, about one in 1,400 fails the judge of time. Each was traced, and in none did a call wait for 30 s on a shard that was unreachable. The judge asks
-for more than the promise does, in four ways. It has not been loosened, and to end these calls sooner would fail work that is getting on.
+### What further seeds showed
 
-| The judge | Seeds |
-|---|---|
-| Takes a shard for out of reach if any link of its machine is cut, although the steps ahead of the call go on committing, or the call's own step has gone round that link | 880000430, 881000993, 884001754 |
-| Excuses one attempt for each fault, and none that another session's failed or cancelled step undoes | 880002975, 882000134 |
-| Gives no credit for an attempt that a fault ends before it has sent anything, or for ten setbacks. The error came 3 s and 9 s after the last fault in the first two | 881000244, 881001830, 884001170 |
-| Lets no commit start a clock again while a shard is out of reach. A step that had no leader for 18 s, and then lost its shard as the step before it committed, failed 12 s later, after 31.3 s in all | `backups` 913026887 |
+Of about 22,000 further seeds of `relapses`, about one in 1,000 failed a judge. Commonest first:
 
-The judge of causes still refuses a few true errors: steps that join a broken streak over 3 s late (882005151), calls on a link that broke while its client was idle (882001942), and calls that wait for
-a machine after the masters have lost their log (`slow-steps` 885009123 and 885015453).
-In 884010896 the judge of progress ran out while four clients, all still committing slow steps, shared a queue of six.
+| Cause | Seeds | What was done |
+|---|---|---|
+| The judge of time took a shard for out of reach if any link of its machine was cut. But a save or a pin crosses no link between machines, and a step may have gone round it | 77001649, 880000430, 881000993, 881001410, 882000175, 882002249, 882003497, 882005688, 884001754 | A cut between machines no longer counts for a save or a pin, nor for a running step if no installed plan crosses it |
+| Other sessions' failed or cancelled steps restarted a slow one | 880002975, 881001830, 882000134, 884001170 | [Open](bug-cancels_restart_another_sessions_slow_step.md) |
+| Faults kept restarting a slow step | 881000244 | [Open](bug-step_that_faults_keep_restarting_fails_late.md) |
+| The judge of causes missed a fault that had broken an idle session's link, so that its next call was sent twice | 882001152, 882001942, 882006778 | It looks back to the session's last answer, for a true refusal that is told as `Unconfirmed` |
+| It missed that a failed step takes later ones along until its caller has looked | 882005151, 882005918 | It knows when that was |
+| It missed that restarted masters wait for their witnesses, and that a recovered shard needs a parameter machine | `slow-steps` 885009123, 885015453 | It counts those machines as needed |
+| The judge of time gave no credit for a step that was submitted later, but was ahead in the order | 882002993 | It does, for those that were ahead at the call's first launch |
+| A commit cleared the stalls of a step that was stuck | `backups` 913026887, `uploads` 33002108 | [Fixed](bug-commit_clears_the_stalls_of_a_step_that_is_stuck.md) |
+| A machine heard the leader only now and then | 75003674 | [Open](bug-machine_that_hears_late_passes_for_well.md) |
+
+No judge's limit was raised. In 884010896 the judge of progress runs out while four clients, all still committing slow steps, share a queue of six. That seed still fails, though nothing is wrong with the cluster.
 
 In `flaky-stores` 33009865 a step failed because an earlier one of its streak had, 23 s before. Its caller had been waiting for a save, and had yet to look at that error, so the refusal was right.
 The judge of errors allowed 3 s from the first failure. It now allows them from the later step's submission, if that came before the caller had looked.

@@ -871,3 +871,16 @@ fn a_save_fails_in_time_on_a_machine_that_hears_the_leader_only_now_and_then() {
         world.wake(PARAMETER);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: step_that_faults_keep_restarting_fails_late")]
+fn a_step_that_never_gets_further_than_before_fails_within_thirty_seconds_of_its_best_attempt() {
+    let (mut world, mut client) = started();
+    let (call, deadline) = (world.submit(&mut client, "long"), world.now + seconds(13 + 30));
+    while world.reply(&client, call).is_none() {
+        assert!(world.now <= deadline, "known issue: step_that_faults_keep_restarting_fails_late");
+        world.pass(seconds(13));
+        world.disconnect(PARAMETER);
+        world.join(PARAMETER);
+    }
+}

@@ -510,7 +510,7 @@ mod tests {
         (1..PING_TICKS).for_each(|_| nodes.iter_mut().for_each(|(_, mesh)| mesh.tick()));
         nodes[0].1.queue(2, Note);
         let mut events = Events::with_capacity(16);
-        while nodes[1].1.events().into_iter().count() == 0 {
+        while nodes[1].1.events().next().is_none() {
             for (poll, mesh) in nodes.iter_mut() {
                 mesh.flush();
                 poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
