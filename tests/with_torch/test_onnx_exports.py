@@ -1,8 +1,10 @@
 """What the notes of PyTorch's own exporter show about a file's gradients."""
 
+import io
 import itertools
 
 import numpy as np
+import onnx
 import pytest
 import torch
 from known_issues import expect_fixed, known_issue
@@ -56,6 +58,7 @@ def test_such_a_block_does_no_harm_if_it_uses_no_parameter():
         lambda x, y: torch.nn.AdaptiveMaxPool1d(1)(torch.stack([x, y], 1)[None]).flatten(),
         lambda x, y: torch.nn.AdaptiveMaxPool2d(1)(torch.stack([x, y, -x, y], 1).view(16, 2, 2)).flatten(),
         lambda x, y: x.fmod(y + 2.5) + torch.xlogy(x, y + 2),
+        lambda x, y: x.clamp(y, 2 * y) + 4 * x.clamp(y[0], 2 * y[0] + 1) + 8 * x.maximum(y).clamp(max=2 * y),
     ],
 )
 def test_gradients_at_bounds_and_ties_are_pytorchs(function):
@@ -69,12 +72,44 @@ def test_gradients_at_bounds_and_ties_are_pytorchs(function):
     np.testing.assert_allclose(actual, torch.stack([expected.detach(), *gradients]), atol=1e-5)
 
 
+@pytest.mark.parametrize("options", [{"optimize": False}, {"optimize": True}, {"dynamo": False}], ids=str)
+def test_a_call_that_the_exporter_writes_as_several_nodes_is_pytorchs(options):
+    def function(x):
+        loss = F.binary_cross_entropy_with_logits(x, torch.ones_like(x), reduction="none")
+        spread = x.std(1, keepdim=True) + 2 * x.std(1, unbiased=False, keepdim=True)
+        # The older exporter writes a `MaxPool`, which is refused.
+        pooled = F.adaptive_max_pool1d(x[None], 1)[0] if options.get("dynamo", True) else 0
+        return F.logsigmoid(x) + 2 * loss + spread + pooled
+
+    leaf, file = torch.tensor([[-200.0, -200.0], [0, 0], [1, 2], [200, 3]], requires_grad=True), io.BytesIO()
+    torch.onnx.export(Function(function).eval(), (leaf,), file, **options)
+    x = sw.Graph().constant(leaf.detach().numpy())
+    output, expected = sw.onnx.load(onnx.load_from_string(file.getvalue()))(x), function(leaf)
+    expected.sum().backward()
+    actual = run([output, sw.grad(output.sum(), x)])
+    np.testing.assert_allclose(actual, torch.stack([expected.detach(), leaf.grad]), rtol=1e-5, atol=1e-5)
+
+
+def test_an_amax_on_the_same_line_as_max_pooling_still_shares_its_gradient():
+    class Both(torch.nn.Module):
+        def forward(self, x):
+            return F.adaptive_max_pool2d(x, 1) + 2 * x.amax(-1, keepdim=True)
+
+    exported = torch.onnx.export(Both().eval(), (torch.ones(1, 1, 2),), dynamo=True, optimize=False)
+    x = sw.Graph().constant([[[1.0, 1.0]]])
+    assert run(sw.grad(sw.onnx.load(exported.model_proto)(x).sum(), x)).tolist() == [[[2, 1]]]
+
+
 @known_issue("onnx_exporter_hides_a_call")
-def test_a_call_that_the_exporter_has_rewritten_is_pytorchs():
-    module, x = Function(lambda x: F.adaptive_max_pool1d(x, 1)).eval(), sw.Graph().constant([[1.0, 1.0]])
-    exported = torch.onnx.export(module, (torch.ones(1, 2),), dynamo=True, optimize=False)
-    gradient = run(sw.grad(sw.onnx.load(exported.model_proto)(x).sum(), x))
-    expect_fixed(gradient.tolist() == [[1, 0]], f"the gradient is {gradient}")
+def test_max_pooling_in_a_helper_function_has_pytorchs_gradient_at_a_tie():
+    pooling, sharing = (
+        torch.onnx.export(Function(it).eval(), (torch.ones(1, 1, 2),), dynamo=True, optimize=False)
+        for it in (lambda x: F.adaptive_max_pool2d(x, 1), lambda x: x.amax((-2, -1), keepdim=True))
+    )
+    x = sw.Graph().constant([[[1.0, 1.0]]])
+    gradient = run(sw.grad(sw.onnx.load(pooling.model_proto)(x).sum(), x))
+    assert pooling.model_proto == sharing.model_proto, "the files now differ, so this can be fixed"
+    expect_fixed(gradient.tolist() == [[[1, 0]]], f"the gradient is {gradient}")
 
 
 def test_an_argument_that_the_exporter_has_dropped_refuses_training():

@@ -5,13 +5,14 @@ from __future__ import annotations
 import math
 import re
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
+import numpy as np
 from onnx import NodeProto
 
 import stepwise as sw
 from stepwise.onnx._rules import RULES
-from stepwise.onnx._training import call_of, is_max_pool
+from stepwise.onnx._training import call_of, names_max_pool
 from stepwise.onnx._values import as_ints, as_scalar, as_tensor
 
 Tensor = sw.Tensor
@@ -20,18 +21,50 @@ Tensor = sw.Tensor
 _TENSOR_BOUND = re.compile(r"%(?!scalar_tensor_default)")
 
 
+class Source(NamedTuple):
+    """The node that gave a tensor, and its inputs."""
+
+    node: NodeProto
+    inputs: list[Any]
+
+
+class Sources:
+    """Where each tensor came from, for the calls that the exporter writes as several nodes."""
+
+    def __init__(self) -> None:
+        self._by_id: dict[int, tuple[Tensor, Source]] = {}
+
+    def add(self, output: Tensor, source: Source) -> None:
+        # A node such as `Identity` gives its input itself.
+        self._by_id.setdefault(id(output), (output, source))
+
+    def of(self, x: Any, *kinds: str) -> Source | None:
+        """The source of `x`, if that is a node of one of these kinds."""
+        _, source = self._by_id.get(id(x), (None, None))
+        return source if source is not None and source.node.op_type in kinds else None
+
+
 def as_in_pytorch(
-    node: NodeProto, inputs: list[Any], attributes: Mapping[str, Any], output: Tensor
+    node: NodeProto, inputs: list[Any], attributes: Mapping[str, Any], output: Tensor, sources: Sources
 ) -> Tensor:
     """The node's output, with the gradient of the call that it came from."""
     (function, arguments), kind = call_of(node), node.op_type
     is_clamp = function.startswith("clamp")
     has_tensor_bound = is_clamp and any(map(_TENSOR_BOUND.match, arguments[1:]))
+    floor = sources.of(inputs[0], "Max") if kind == "Min" and has_tensor_bound else None
+    if floor and function == "clamp.Tensor" and call_of(floor.node) == (function, arguments):
+        return _between_tensors(floor.inputs[0], floor.inputs[1], inputs[1])
+    if kind == "Log" and function != "log.default" and (logit := _logit(inputs[0], sources)) is not None:
+        return -sw.softplus(-logit)
+    if kind == "Sqrt" and _is_variance(inputs[0], sources):
+        return sw.where(inputs[0] == 0, 0, sw.sqrt(sw.where(inputs[0] == 0, 1, inputs[0])))
     if kind in ("Max", "Min") and len(inputs) == 2:
         extreme = sw.maximum if kind == "Max" else sw.minimum
         return _bounded(extreme, inputs[0], inputs[1], shares=has_tensor_bound or not is_clamp)
     if kind == "Clip" and not attributes:
         x, low, high = [inputs[0], *map(as_scalar, inputs[1:]), None, None][:3]
+        if has_tensor_bound and low is not None and high is not None:
+            return _between_tensors(x, low, high)
         return _bounded(sw.minimum, _bounded(sw.maximum, x, low, has_tensor_bound), high, has_tensor_bound)
     if kind == "Clip":
         return _inside(inputs[0], attributes.get("min"), attributes.get("max"))
@@ -47,7 +80,7 @@ def as_in_pytorch(
         first = (sw.argmax if kind == "ReduceMax" else sw.argmin)(inputs[0], axis, keepdims=True)
         picked = sw.take_along_axis(inputs[0], first, axis)
         return picked if attributes.get("keepdims", 1) else sw.squeeze(picked, axis)
-    if kind == "ReduceMax" and function == "amax.default" and is_max_pool(node):
+    if kind == "ReduceMax" and function == "amax.default" and _is_max_pool(node, inputs[0], sources):
         return _first_of_last_axes(inputs[0], attributes.get("axes") or as_ints(inputs[1]), output)
     if kind == "Where" and function.startswith("xlogy"):
         # The product is 0 by itself where its first factor is, unless the logarithm is infinite.
@@ -65,6 +98,41 @@ def _bounded(extreme: Callable[..., Tensor], x: Any, bound: Any, shares: bool) -
     if not shares:
         return extreme(bound, x)
     return sw.where(sw.equal(x, bound), 0.5 * x + 0.5 * bound, extreme(x, bound))
+
+
+def _between_tensors(x: Any, low: Any, high: Any) -> Tensor:
+    """A bound shares the gradient at a tie, unless the two bounds are equal."""
+    shared = _bounded(sw.minimum, _bounded(sw.maximum, x, low, True), high, True)
+    return sw.where(sw.equal(low, high), sw.clip(x, low, high), shared)
+
+
+def _logit(x: Any, sources: Sources) -> Any:
+    """What `x` is the sigmoid of, or None. The older exporter also takes a sigmoid from 1."""
+    if sigmoid := sources.of(x, "Sigmoid"):
+        return sigmoid.inputs[0]
+    if (difference := sources.of(x, "Sub")) and (sigmoid := sources.of(difference.inputs[1], "Sigmoid")):
+        one = difference.inputs[0]
+        if isinstance(one, np.ndarray) and one.size == 1 and one.item() == 1:
+            return -sigmoid.inputs[0] * one
+    return None
+
+
+def _is_variance(x: Any, sources: Sources) -> bool:
+    """Whether it is a multiple of a mean of squared differences. The gradient of `std` is 0 where that is."""
+    while source := sources.of(x, "Mul", "Div", "Expand", "Reshape", "Unsqueeze"):
+        x = source.inputs[0]
+    mean = sources.of(x, "ReduceMean")
+    square = sources.of(mean.inputs[0], "Mul") if mean else None
+    return bool(square and square.inputs[0] is square.inputs[1] and sources.of(square.inputs[0], "Sub"))
+
+
+def _is_max_pool(node: NodeProto, x: Any, sources: Sources) -> bool:
+    """Whether an `amax` stands for adaptive max pooling, which in one dimension is given a second first."""
+    call = ", ".join(call_of(node)[1][1:])
+    widened = sources.of(x, "Unsqueeze")
+    if call == "[-2, -1], True" and widened and call_of(widened.node)[1][1:] == ["-2"]:
+        return True
+    return call in ("[-2, -1], True", "[-3, -2, -1], True") and names_max_pool(node)
 
 
 def _inside(x: Tensor, low: float | None, high: float | None) -> Tensor:

@@ -16,7 +16,7 @@ from stepwise._graph.origin import graph_error
 from stepwise.onnx._folding import Folder
 from stepwise.onnx._rules import RULES
 from stepwise.onnx._support import EXPANDED, is_standard, opset_of
-from stepwise.onnx._ties import as_in_pytorch
+from stepwise.onnx._ties import Source, Sources, as_in_pytorch
 from stepwise.onnx._training import is_detach, padding_of
 from stepwise.onnx._values import Lacking, Value, Varies, as_tensor
 
@@ -28,6 +28,7 @@ class Tracer:
         self.model, self.counter, self.problems = model, counter, problems
         self.functions = {(function.domain, function.name): function for function in model.functions}
         self.draws, self.folder = itertools.count(), Folder()
+        self.sources = Sources()
         self.padding: Mapping[str, int] = {}
         """For some tables, the row that gets no gradient."""
 
@@ -100,7 +101,8 @@ class Scope:
             if isinstance(outputs[0], sw.Tensor):
                 if self.tracer.model.producer_name == "pytorch" and outputs[0].dtype.kind == "f":
                     decoded = {name: _decode(value) for name, value in attributes.items()}
-                    outputs[0] = as_in_pytorch(node, inputs, decoded, outputs[0])
+                    outputs[0] = as_in_pytorch(node, inputs, decoded, outputs[0], self.tracer.sources)
+                    self.tracer.sources.add(outputs[0], Source(node, inputs))
                 outputs[0] = self._with_gradient_stopped(node, inputs, outputs[0])
         else:
             raise Undefined(f"the operation {node.op_type}")

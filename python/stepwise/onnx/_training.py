@@ -55,8 +55,8 @@ def call_of(node: NodeProto) -> tuple[str, list[str]]:
     return ("", []) if call is None else (call[1], call[2].split(", "))
 
 
-def is_max_pool(node: NodeProto) -> bool:
-    """Whether it came from adaptive max pooling, which the exporter has turned into `amax` beforehand."""
+def names_max_pool(node: NodeProto) -> bool:
+    """Whether its line calls adaptive max pooling, which the exporter has turned into `amax` beforehand."""
     return "adaptive_max_pool" in note(node, _STACK)
 
 
