@@ -137,3 +137,9 @@ def test_the_module_the_example_and_the_random_state_are_left_as_they_were():
     load(module, example)
     assert everything() == before and not hasattr(module, "record")
     assert module.below.weight.grad is gradient and module.above.weight.grad is outside.weight.grad is None
+
+
+def test_a_parameter_that_the_forward_pass_freezes_is_left_unfrozen():
+    module = Around(lambda self, h: (self.above.requires_grad_(False), h)[1])
+    load(module)
+    assert all(it.requires_grad for it in module.parameters())

@@ -258,7 +258,7 @@ def _gap(actual: np.ndarray | None, expected: np.ndarray) -> float:
 @contextlib.contextmanager
 def _sandbox(module: torch.nn.Module, attributes: Attributes) -> Iterator[None]:
     """Puts back the module's attributes and weights, and every global random state."""
-    weights = [(x, x.data) for x in (*module.parameters(), *module.buffers())]
+    weights = [(x, x.data, x.requires_grad) for x in (*module.parameters(), *module.buffers())]
     python, numpy, pytorch = random.getstate(), np.random.get_state(), torch.get_rng_state()
     try:
         yield
@@ -269,8 +269,10 @@ def _sandbox(module: torch.nn.Module, attributes: Attributes) -> Iterator[None]:
         np.random.set_state(numpy)
         torch.set_rng_state(pytorch)
         attributes.restore()
-        for tensor, data in weights:
+        for tensor, data, requires_grad in weights:
             tensor.data = data
+            if tensor.requires_grad != requires_grad:
+                tensor.requires_grad_(requires_grad)
 
 
 class _Steady(TorchDispatchMode):
