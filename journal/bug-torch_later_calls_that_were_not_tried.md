@@ -17,5 +17,5 @@ generator or a clock, is a reason to trace a second call. `torch.manual_seed` is
 **Test.** `test_state_that_changes_a_result_is_refused`, `test_so_is_state_that_follows_from_a_varying_length` and
 `test_a_seed_that_the_forward_pass_sets_is_refused_if_anything_is_drawn`, in `tests/with_torch/test_plain_state.py`.
 
-**Cost.** One more trace for a module with a counter, and three for each number that it is compared with. A module that branches on values in every call after
-a warm-up is refused even if that is only to log, as one that does so from the start is.
+**Cost.** One more trace for a module with a counter, and three for each number that it is compared with. At first a module that branched on values after
+a warm-up was refused even if that was only to log. [That is mended](bug-torch_logging_of_values_is_refused.md).

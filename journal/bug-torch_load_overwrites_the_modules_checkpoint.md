@@ -5,6 +5,7 @@
 **Cause.** To see whether a counter matters, the module is traced with it far ahead, and that runs the module's code on tensors that have no values.
 
 **Fix.** `torch.save` does nothing while a module is traced or compared. In a call that is far ahead, files that are opened for writing are the null
-device, and none is removed or renamed. Other threads are not affected.
+device, none is removed or renamed, and no folder is made: an empty `step-806400000` would pass for the latest checkpoint. Other threads are not affected.
+A file that is already open still gets what the module logs, and a temporary file is left behind.
 
 **Test.** `test_a_checkpoint_that_the_module_writes_now_and_then_is_left_alone`, in `tests/with_torch/test_plain_state.py`.

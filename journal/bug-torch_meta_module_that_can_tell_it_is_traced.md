@@ -1,12 +1,22 @@
 # A module on the meta device that can tell that it is traced
 
 **How it showed.** A forward pass computed something else when `torch.compiler.is_compiling()` was true, when `type(x.size(0))` was not `int`, or once a
-parameter had a `.grad`. With real values, the comparison with PyTorch refuses it. With a weight or the example on the meta device, it trains on the
+parameter had a `.grad`. With real values, the comparison with PyTorch refuses it. With a weight or the example on the meta device, it trained on the
 traced branch.
 
 **Cause.** The tracer's answers to these questions are not PyTorch's, and nothing is compared without values.
 
-**Still open.** Libraries ask these questions to take an equivalent path that can be traced, so other answers or a refusal would stop models that train
-correctly. Load a small version of the module once, with real values.
+**Fix.** In the module's files and the user's helpers, `type` and `isinstance` answer as for real tensors and lengths. A module that asks whether it is
+compiled or exported, or for a gradient, is traced again with PyTorch's answers, once for [each way](bug-torch_logging_of_values_is_refused.md) in which its
+questions about values could go. If all compute the same, it is accepted. If only the question about compiling matters, PyTorch's branch is translated.
+Otherwise it is refused. PyTorch's own packages and Transformers keep the tracer's answers, since they ask only to take an equivalent path.
 
-**Test.** `test_a_module_that_can_tell_that_it_is_traced_is_right_or_refused`, in `tests/with_torch/test_idioms.py`.
+**Cost.** Up to 16 more traces for a module that asks. On the meta device, a module of the user's is now refused if PyTorch's branch is equivalent but cannot
+be shown to be: a shortcut that depends on values, an `autograd.Function`, or a log that keeps `float(x)` or `x.numpy()` in an attribute.
+
+**Still open.** Code that inspects the tracer's own objects, as `is_fake(x)`, `isinstance(x, FakeTensor)` or a look at the stack does, can still tell. No list
+of such questions can be whole. Only running the module on values could judge them, and the meta device has none. Load a small version once, with real values.
+That judges only the branches which the example takes.
+
+**Test.** `test_a_module_that_asks_whether_it_is_traced_trains_on_pytorchs_branch` and `test_a_parameters_gradient_may_be_logged_but_not_used`, in
+`tests/with_torch/test_questions.py`. For what is open, `test_a_module_that_inspects_the_tracers_own_objects_is_right_or_refused`.

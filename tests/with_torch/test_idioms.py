@@ -10,7 +10,6 @@ import itertools
 import numpy as np
 import pytest
 import torch
-from known_issues import expect_fixed, known_issue
 from torch import nn
 from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint
@@ -233,25 +232,6 @@ def test_all_variables_may_be_copied_from_a_twin_unless_that_changes_such_a_cons
 
 def test_a_parameter_that_is_frozen_after_its_use_is_refused():
     assert_refused(Around(lambda self, h: (self.below.requires_grad_(False), h)[1]), "leaves it frozen")
-
-
-@pytest.mark.parametrize("read", [lambda h: bool(h.sum() > 0), lambda h: h.detach().numpy().any()])
-def test_a_caught_error_of_tracings_own_is_refused_unless_the_module_is_compared(read):
-    def middle(_, h):
-        with contextlib.suppress(Exception):
-            read(h)
-        return h
-
-    assert_refused(Around(middle), "catches an error")
-    assert_trains_as_in_pytorch(lambda: Around(middle), torch.ones(5, 4))
-
-
-@known_issue("torch_meta_module_that_can_tell_it_is_traced")
-def test_a_module_that_can_tell_that_it_is_traced_is_right_or_refused():
-    module, batch = Around(lambda _, h: -h if torch.compiler.is_compiling() else h), torch.ones(5, 4)
-    with contextlib.suppress(sw.torch.UnsupportedModel):
-        actual = run(sw.torch.load(module, EXAMPLE, sw.Graph())(batch))
-        expect_fixed(np.allclose(actual, module(batch).detach(), atol=1e-5), "it took the other branch")
 
 
 def test_a_state_dict_that_would_lack_what_was_trained_is_refused():

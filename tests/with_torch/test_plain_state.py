@@ -1,12 +1,14 @@
 """A module whose results depend on state in plain Python is refused. Logs and caches go on working."""
 
 import collections
+import dataclasses
 import functools
 import itertools
 import queue
 import random
 import threading
 import types
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -15,6 +17,7 @@ from test_idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pyt
 from torch import nn
 
 import stepwise as sw
+from stepwise.torch._attributes import Attributes
 
 CALLS = 0
 
@@ -27,6 +30,11 @@ class Schedule:
 
     def scale(self, h):
         return count_globally(None, h)
+
+
+@dataclasses.dataclass
+class Record:
+    calls: int = 0
 
 
 def keeping(make, middle):
@@ -128,6 +136,11 @@ def projection(width):
 
 STATEFUL = {
     "list": (lambda: [0], count_item),
+    "among many lists": (lambda: {n: [0] for n in range(999)}, lambda it, h: warm_up(it[7], h)),
+    "among many dicts": (lambda: [([], {0: 0}) for _ in range(999)], lambda it, h: warm_up(it[7][1], h)),
+    "among many arrays": (lambda: tuple(np.zeros((999, 1))), lambda it, h: count_item(it[7], h)),
+    "among many objects": (lambda: [Record() for _ in range(999)], lambda it, h: count_attribute(it[7], h)),
+    "among other things": (lambda: [*range(999), [Schedule()]], lambda it, h: count_attribute(it[-1][0], h)),
     "dict": (lambda: {0: 0}, count_item),
     "counter": (collections.Counter, count_item),
     "array": (lambda: np.zeros(1), count_item),
@@ -169,12 +182,32 @@ def test_state_that_changes_a_result_is_refused(name):
     assert_refused(keeping(*STATEFUL[name]), "later calls differ|use torch.rand|register it as buffer")
 
 
-@pytest.mark.parametrize("name", ["list", "dict", "array", "set", "nested", "memory", "in place"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "list",
+        "dict",
+        "array",
+        "set",
+        "nested",
+        "memory",
+        "in place",
+        *(it for it in STATEFUL if "many" in it),
+    ],
+)
 def test_such_state_is_left_as_it_was(name):
     module = keeping(*STATEFUL[name])
     before = repr(module.kept)
     assert_refused(module, "buffer")
     assert repr(module.kept) == before
+
+
+@pytest.mark.parametrize("entry", [lambda n: [n], lambda n: {"ids": {n}}, np.int64, np.zeros, Record])
+def test_the_entries_of_a_long_container_are_not_visited_one_by_one(entry):
+    module = keeping(lambda: {n: entry(n % 3) for n in range(5000)}, lambda _, h: h)
+    with mock.patch.object(Attributes, "_visit", autospec=True, side_effect=Attributes._visit) as visit:
+        Attributes(module)
+    assert visit.call_count < 1000
 
 
 def test_a_copy_of_a_weights_first_value_is_refused():
@@ -276,6 +309,7 @@ def test_a_checkpoint_that_the_module_writes_now_and_then_is_left_alone(tmp_path
         if self.calls and self.calls % 1000 == 0:
             (tmp_path / "count").write_text(str(self.calls))
             (tmp_path / "older").unlink()
+            (tmp_path / f"step-{self.calls}").mkdir(exist_ok=True)
         return h
 
     files = [tmp_path / name for name in ("weights", "count", "older")]
@@ -284,6 +318,7 @@ def test_a_checkpoint_that_the_module_writes_now_and_then_is_left_alone(tmp_path
     with pytest.warns(UserWarning, match="calls"):
         sw.torch.load(Around(save, lambda self: setattr(self, "calls", first)), torch.ones(5, 4), sw.Graph())
     assert {file.read_bytes() for file in files} == {b"last night's"}
+    assert set(tmp_path.iterdir()) == set(files)
 
 
 def test_a_count_that_changes_no_result_gets_a_warning():

@@ -8,7 +8,7 @@ import torch
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
-_NEEDS_VALUES = ("data-dependent", "not supported for tensor subclasses")
+_NEEDS_VALUES = ("data-dependent", "DataDependentOutput", "not supported for tensor subclasses")
 
 LEFT_FROZEN = (
     "the forward pass uses a parameter and then leaves it frozen, so PyTorch would not train it: freeze it "
@@ -16,8 +16,13 @@ LEFT_FROZEN = (
 )
 CAUGHT = (
     "the forward pass catches an error that only tracing raises, as it needs a tensor's values, so it may "
-    "take another path than in PyTorch: let the error through, or load it with real values to be compared"
+    "take another path than in PyTorch: let the error through, log by .item(), or load it with real values"
 )
+
+
+def is_for_want_of_values(error: BaseException | None) -> bool:
+    """Whether the tracer raised it because its tensors have none."""
+    return any(it in f"{type(error).__name__}: {error}" for it in _NEEDS_VALUES)
 
 
 class Accidents(TorchFunctionMode):
@@ -33,7 +38,7 @@ class Accidents(TorchFunctionMode):
         try:
             result = function(*args, **(kwargs or {}))
         except Exception as error:
-            self.has_raised |= any(it in str(error) for it in _NEEDS_VALUES)
+            self.has_raised |= is_for_want_of_values(error)
             raise
         with torch._C.DisableTorchFunction():
             if any(torch.is_tensor(x) and x.grad_fn is not None for x in tree_leaves(result)):

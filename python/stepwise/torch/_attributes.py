@@ -8,6 +8,7 @@ import contextlib
 import functools
 import gc
 import io
+import itertools
 import math
 import operator
 import pickle
@@ -33,10 +34,15 @@ _CONCURRENT = ("_queue", "_thread", "asyncio", "concurrent", "multiprocessing", 
 # Code that mentions one of these may get another answer in each call, from state that is no object's.
 _UNREPEATABLE = ("Random", "RandomState", "SystemRandom", "default_rng", "now", "time", "urandom")
 _SCALARS = (bool, int, float, complex, str, bytes, type(None))
+_LEAVES = frozenset({*_SCALARS, *np.sctypeDict.values()})
 # A larger array or tensor is taken for a fixed table, and is not copied.
 _MOST_COPIED_BYTES = 16 << 20
 # The length of a full memory.
 _FAR_LENGTH = 1024
+# What a longer container holds is watched as a whole.
+_MOST_WATCHED_APART = 256
+
+_chain = itertools.chain.from_iterable
 
 Changes = Mapping[str, tuple[Any, Any]]
 """The old and the new value of all that has changed, by name. For a container, those are its lengths."""
@@ -72,11 +78,84 @@ class _Holder(NamedTuple):
         return f"{self.name}[{key!r:.40}]" if self.is_indexed else f"{self.name}.{key}".lstrip(".")
 
 
+class _Table:
+    """The plain data that a long container holds, such as a list of items for each of a million users.
+
+    Its parts are copied and compared all together, and get holders only if one of them matters.
+    """
+
+    def __init__(self, name: str, level: Iterable[Any], seen: dict[Any, Any]) -> None:
+        self.name = f"{name}[part "
+        self.others: list[Any] = []
+        """What it leads to that is not plain data."""
+        self._lists: list[Any] = []
+        self._dicts: list[Any] = []
+        self._arrays: list[np.ndarray] = []
+        while level := [x for x in level if type(x) not in _LEAVES]:
+            below: list[Any] = []
+            for kind in dict.fromkeys(map(type, level)):
+                group = {id(x): x for x in level if type(x) is kind and id(x) not in seen}
+                if (held := self._add(kind, list(group.values()))) is None:
+                    self.others += group.values()
+                else:
+                    seen.update(group)
+                    below += held
+            level = below
+        self._lengths, self._items, self._bytes = self._read()
+
+    def has_changed(self) -> bool:
+        lengths, items, contents = self._read()
+        is_same = (lengths, contents) == (self._lengths, self._bytes)
+        return not is_same or not all(map(operator.is_, items, self._items))
+
+    def holders(self) -> Iterator[tuple[_Holder, _Contents]]:
+        """One for each part, with what that held at first."""
+        items = iter(self._items)
+        values = [list(itertools.islice(items, length)) for length in self._lengths]
+        keys = [list(itertools.islice(items, len(it))) for it in values[len(self._lists) :]]
+        before = [
+            *map(_listed, values[: len(self._lists)]),
+            *map(_Contents, keys, values[len(self._lists) :]),
+            *(_Contents([None], [it]) for it in self._bytes),
+        ]
+        for at, part in enumerate([*self._lists, *self._dicts, *self._arrays]):
+            if (holder := _container(f"{self.name}{at}]", part)) is not None:
+                yield holder, before[at]
+
+    def _add(self, kind: type, parts: list[Any]) -> Iterable[Any] | None:
+        """Gives what these parts hold, or None if they are not plain data."""
+        if kind in (dict, collections.defaultdict, collections.Counter):
+            self._dicts += parts
+            return _chain(map(dict.values, parts))
+        if kind is np.ndarray:
+            self._arrays += filter(_is_copied, parts)
+            return ()
+        if kind in (list, set, collections.deque):
+            self._lists += parts
+            return _chain(parts)
+        if issubclass(kind, tuple | frozenset) and not kind.__dictoffset__:
+            self.others.append(kind)
+            return _chain(parts)
+        is_record = all(_is_users(it) and "__slots__" not in vars(it) for it in kind.__mro__[:-1])
+        if is_record and kind.__dictoffset__ and not issubclass(kind, Iterator) and not _is_shared(*parts):
+            self.others.append(kind)
+            return map(vars, parts)
+        return None
+
+    def _read(self) -> tuple[list[int], list[Any], list[bytes]]:
+        lengths = [*map(len, self._lists), *map(len, self._dicts)]
+        items = [*_chain(self._lists), *_chain(map(dict.values, self._dicts)), *_chain(self._dicts)]
+        return lengths, items, list(map(np.ndarray.tobytes, self._arrays))
+
+
 class Attributes:
     """The plain state of a module, as it was when this was made."""
 
     def __init__(self, module: torch.nn.Module) -> None:
         self._before: list[tuple[_Holder, _Contents]] = []
+        self._tables: list[_Table] = []
+        self.files: set[str] = set()
+        """The names of the Python modules whose functions it may call."""
         self.tensors: list[torch.Tensor] = []
         """The tensors that are neither parameters nor buffers."""
         self._has_iterators = False
@@ -88,7 +167,7 @@ class Attributes:
         self._memoized: list[Any] = []
         self._shared: list[tuple[str, Any]] = []
         self._walk()
-        self._own = list(self._before)
+        self._own, self._own_tables = list(self._before), list(self._tables)
         """Those that may be written. The others are only watched, as other threads may be changing them."""
         while self._shared:
             self._visit_object(*self._shared.pop())
@@ -96,7 +175,7 @@ class Attributes:
 
     def changes(self) -> Changes:
         changed: dict[str, tuple[Any, Any]] = {}
-        for holder, before in self._before:
+        for holder, before in [*self._before, *_changed_parts(self._tables)]:
             now = holder.read()
             if _are_same(before, now) or holder.name.endswith(_WEIGHTS):
                 continue
@@ -116,7 +195,8 @@ class Attributes:
 
     def advance(self, ahead: Ahead) -> None:
         changes = ahead.changes
-        for holder, (keys, values) in self._own:
+        tables = [it for it in self._own_tables if any(name.startswith(it.name) for name in changes)]
+        for holder, (keys, values) in [*self._own, *_chain(map(_Table.holders, tables))]:
             if not any(name.startswith(holder.name) for name in changes):
                 continue
             if isinstance(keys, range) and _has_grown(*changes.get(holder.name, (0, 0))):
@@ -132,7 +212,7 @@ class Attributes:
 
     def restore(self) -> None:
         """Takes out what tracing has left behind, such as the last attention scores that a layer keeps."""
-        for holder, before in self._own:
+        for holder, before in [*self._own, *_changed_parts(self._own_tables)]:
             if not _are_same(before, holder.read()):
                 holder.write(before)
         # A traced result would spoil every later call.
@@ -160,7 +240,10 @@ class Attributes:
         elif issubclass(kind, type):
             self._visit_class(value)
         else:
-            self._follow((name, part) for part in _fixed_parts(value))
+            if issubclass(kind, tuple | frozenset) and len(value) > _MOST_WATCHED_APART:
+                self._hold_table(name, value)
+            else:
+                self._follow((name, part) for part in _fixed_parts(value))
             if (container := _container(name, value)) is not None:
                 self._hold(container)
             self._has_iterators |= issubclass(kind, Iterator) and not issubclass(kind, io.IOBase)
@@ -207,6 +290,7 @@ class Attributes:
             # It may be a decorator's wrapper around a function of the user's.
             self._follow([(code.co_name, vars(function).get("__wrapped__"))])
             return
+        self.files.add(function.__globals__.get("__name__", ""))
         for name, cell in cells:
             self._hold_once((id(cell), name), _cell(name, cell))
         self._hold(_dict(code.co_name, vars(function)))
@@ -231,8 +315,17 @@ class Attributes:
         contents = holder.read()
         self._before.append((holder, contents))
         # A vocabulary may have millions of entries, none of which leads anywhere.
-        if not set(map(type, contents.values)).issubset(_SCALARS):
+        if _LEAVES.issuperset(map(type, contents.values)):
+            return
+        if holder.is_indexed and len(contents.values) > _MOST_WATCHED_APART:
+            self._hold_table(holder.name, contents.values)
+        else:
             self._follow((holder.name_of(key), x) for key, x in zip(*contents, strict=True))
+
+    def _hold_table(self, name: str, values: Iterable[Any]) -> None:
+        table = _Table(name, values, self._seen)
+        self._tables.append(table)
+        self._follow((f"{name}[object {at}]", x) for at, x in enumerate(table.others))
 
     def _follow(self, named: Iterable[tuple[str, Any]]) -> None:
         self._pending.extend((name, x) for name, x in named if type(x) not in _SCALARS)
@@ -249,6 +342,10 @@ def keeping_values(tensors: Iterable[torch.Tensor]) -> Iterator[None]:
         for x, version, copy in copies:
             if x._version != version and x.shape == copy.shape:
                 x.data.copy_(copy)
+
+
+def _changed_parts(tables: Iterable[_Table]) -> Iterator[tuple[_Holder, _Contents]]:
+    return _chain(table.holders() for table in tables if table.has_changed())
 
 
 def _has_grown(old: Any, new: Any) -> bool:
@@ -304,9 +401,10 @@ def _watched_count(count: int, bounds: set[int]) -> int:
 
 
 def _are_same(a: _Contents, b: _Contents) -> bool:
-    if len(a.keys) != len(b.keys) or not (isinstance(a.keys, range) or all(map(_is_same, a.keys, b.keys))):
-        return False
-    return all(map(operator.is_, a.values, b.values)) or all(map(_is_same, a.values, b.values))
+    def match(old: Sequence[Any], new: Sequence[Any]) -> bool:
+        return isinstance(old, range) or all(map(operator.is_, old, new)) or all(map(_is_same, old, new))
+
+    return len(a.keys) == len(b.keys) and match(a.keys, b.keys) and match(a.values, b.values)
 
 
 def _is_same(a: Any, b: Any) -> bool:
@@ -317,8 +415,8 @@ def _is_users(kind: type) -> bool:
     return str(kind.__module__).partition(".")[0] not in _OPAQUE
 
 
-def _is_shared(value: Any) -> bool:
-    attributes = vars(value).values() if type(value).__dictoffset__ else ()
+def _is_shared(*values: Any) -> bool:
+    attributes = _chain(vars(value).values() for value in values if type(value).__dictoffset__)
     return any(str(kind.__module__).partition(".")[0] in _CONCURRENT for kind in set(map(type, attributes)))
 
 
@@ -361,13 +459,15 @@ def _container(name: str, value: Any) -> _Holder | None:
         return _serialized(
             name, lambda: pickle.dumps(value.__getstate__()), lambda it: value.__setstate__(pickle.loads(it))
         )
-    if kind is np.ndarray and value.flags.writeable and value.nbytes <= _MOST_COPIED_BYTES:
-        if value.dtype.hasobject:
-            return None
+    if kind is np.ndarray and _is_copied(value):
         return _serialized(
             name, value.tobytes, lambda it: np.copyto(value, np.ndarray(value.shape, value.dtype, it))
         )
     return None
+
+
+def _is_copied(x: np.ndarray) -> bool:
+    return x.flags.writeable and x.nbytes <= _MOST_COPIED_BYTES and not x.dtype.hasobject
 
 
 def _listed(items: Any) -> _Contents:

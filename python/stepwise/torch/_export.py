@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import torch
 from torch.export.graph_signature import InputKind
 
-from stepwise.torch._accidents import LEFT_FROZEN, Accidents
+from stepwise.torch._accidents import CAUGHT, LEFT_FROZEN, Accidents
 from stepwise.torch._arguments import Spec, flatten_results, rebuild
 from stepwise.torch._attributes import Ahead, Attributes, Changes, keeping_values
 from stepwise.torch._convert import (
@@ -36,12 +36,14 @@ from stepwise.torch._idioms import Idioms, lengths_as_ints, noting_comparisons, 
 from stepwise.torch._later_calls import (
     MarkedDraws,
     Trace,
+    answers_matter,
     frozen_state,
     global_draws,
     repeated_draws,
 )
 from stepwise.torch._patches import noting_seeds, sparing_files
 from stepwise.torch._program import Program, UnsupportedModel
+from stepwise.torch._questions import ASKED, Questions
 from stepwise.torch._rules import RULES
 from stepwise.torch._selections import SqueezedSelections, Squeezes
 from stepwise.torch._short_lengths import NotingCalls, TracedCall, agree
@@ -64,8 +66,6 @@ class Exported(NamedTuple):
     problems: list[str]
     """Why it cannot be used, apart from nodes that have no translation."""
     calls: Sequence[TracedCall]
-    has_caught: bool
-    """Whether the module caught an error that was raised for want of values."""
 
 
 class _Flat(torch.nn.Module):
@@ -86,18 +86,24 @@ def export(
     arguments: Mapping[str, Any],
     specs: Sequence[Spec],
     foldable: Collection[str],
+    is_compared: bool,
+    is_eager: bool = False,
 ) -> Exported:
-    """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`."""
+    """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`.
 
-    def retrace(advanced: Ahead | None) -> Trace:
-        return _trace(_Forward(module, arguments, advanced), weights, specs, foldable)[0]
+    Unless it `is_compared` with PyTorch, its `Questions` must not matter. `is_eager` is as for those.
+    """
 
-    def evaluate(advanced: Ahead | None) -> Trace:
+    def retrace(advanced: Ahead | None, questions: Questions | None = None, **options: Any) -> Trace:
+        forward = _Forward(module, arguments, advanced, questions or Questions(is_eager), **options)
+        return _trace(forward, weights, specs, foldable)[0]
+
+    def evaluate(advanced: Ahead | None, questions: Questions | None = None) -> Trace:
         with in_mode(module, False if advanced is None else None):
-            return _trace(_Forward(module, arguments, advanced, evaluates=True), weights, specs, foldable)[0]
+            return retrace(advanced, questions, evaluates=True)
 
     def squeezed(treatment: Squeezes) -> Program:
-        return _trace(_Forward(module, arguments, None, treatment), weights, specs, foldable)[0].program
+        return retrace(None, squeezes=treatment).program
 
     def is_right_for_one_row() -> bool:
         try:
@@ -109,14 +115,22 @@ def export(
             return agree(squeezed(Squeezes.ONE_ROW_KEPT), exact, arguments, specs, weights)
         return False
 
-    forward = _Forward(module, arguments, None)
+    questions = Questions(is_eager)
+    forward = _Forward(module, arguments, None, questions)
     first, problems = _trace(forward, weights, specs, foldable)
     trained = [name for name, it in weights.items() if it.tensor.requires_grad and module.training]
-    problems = problems or frozen_state(first, retrace, evaluate if module.training else None, trained)
+    retraces = retrace, evaluate if module.training else None
+    problems = problems or frozen_state(first, *retraces, trained)
+    is_in_doubt = not problems and not is_compared and (questions.has_asked or forward.accidents.has_raised)
+    if is_in_doubt and answers_matter(first, *retraces, trained):
+        problems = [ASKED if questions.has_asked else CAUGHT]
+        if questions.has_asked and not is_eager:
+            with contextlib.suppress(UnsupportedModel):
+                return export(module, weights, arguments, specs, foldable, is_compared, is_eager=True)
     program = first.program
     if forward.selections.has_any and not problems and not is_right_for_one_row():
         program = squeezed(Squeezes.CHECKED)
-    return Exported(program, first.results, problems, forward.calls, forward.accidents.has_raised)
+    return Exported(program, first.results, problems, forward.calls)
 
 
 def _trace(
@@ -124,6 +138,7 @@ def _trace(
 ) -> tuple[Trace, list[str]]:
     module = forward.module
     attributes = Attributes(module)
+    forward.files = attributes.files
     try:
         with keeping_values(attributes.tensors), on_the_processor(module), for_tracing(), plain_attention():
             decomposed = _decomposed(_Flat(module, forward.run), specs, forward.problems)
@@ -142,8 +157,10 @@ def _trace(
         outputs=program.outputs[:count], comparisons=comparisons_of(program, forward.compared)
     )
     refused += repeated_draws(program) if forward.seeds else []
-    trace = Trace(program, forward.results, forward.changes, forward.has_hidden_state, forward.has_drawn)
-    return trace, [*forward.problems, *refused]
+    problems = [*forward.problems, *refused]
+    is_whole = not problems and not forward.accidents.has_raised
+    noted = forward.changes, forward.has_hidden_state, forward.has_drawn, is_whole
+    return Trace(program, forward.results, *noted), problems
 
 
 class _Forward:
@@ -154,11 +171,12 @@ class _Forward:
         module: torch.nn.Module,
         arguments: Mapping[str, Any],
         advanced: Ahead | None,
+        questions: Questions,
         squeezes: Squeezes = Squeezes.AS_WRITTEN,
         evaluates: bool = False,
     ) -> None:
         """`advanced` is as in `Retrace`. If it `evaluates`, the mode is changed after the earlier call."""
-        self._evaluates = evaluates
+        self._evaluates, self._questions = evaluates, questions
         self.module, self._arguments, self._advanced = module, arguments, advanced
         holders = [it for part in module.modules() for it in (part._parameters, part._buffers)]
         self._places = [
@@ -172,6 +190,8 @@ class _Forward:
         self.changes: Changes = {}
         self.has_drawn = self.has_hidden_state = False
         self.seeds: list[int] = []
+        self.files: Collection[str] = ()
+        """The Python modules whose functions the forward pass may call."""
         self.accidents = Accidents()
         self.calls: list[TracedCall] = []
         self.selections = SqueezedSelections(squeezes)
@@ -187,7 +207,7 @@ class _Forward:
                 self.module.eval()
         assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
         idioms = Idioms(stand_ins, self.compared)
-        with NotingCalls(self.calls), self.selections, self.accidents:
+        with NotingCalls(self.calls), self.selections, self._questions.answering(), self.accidents:
             returned = self._call(tensors, idioms)
         if not idioms.frozen.isdisjoint(self.accidents.differentiated):
             self.problems.append(LEFT_FROZEN)
@@ -205,17 +225,18 @@ class _Forward:
         """Makes an earlier call on copies of the inputs and weights, so only plain state carries over."""
         copies = {id(x): x.clone() for x in stand_ins.values()}
         copies |= {weight: copies[id(x)] for weight, x in stand_ins.items()}
-        with MarkedDraws():
+        with MarkedDraws(), self._questions.answering():
             self._call([x.clone() for x in tensors], Idioms(copies, []))
 
     def _call(self, tensors: Sequence[torch.Tensor], idioms: Idioms) -> Any:
         module = self.module
         bound = inspect.BoundArguments(inspect.signature(module.forward), rebuild(self._arguments, tensors))
+        is_made_up = bool(self._advanced and self._advanced.changes) or self._questions.script is not None
         with (
-            lengths_as_ints(module),
+            lengths_as_ints(module, self.files),
             noting_comparisons(self.compared),
             noting_seeds(self.seeds),
-            sparing_files(is_made_up=bool(self._advanced and self._advanced.changes)),
+            sparing_files(is_made_up),
             inference_as_no_grad(),
             custom_gradients(lambda: idioms.is_grad_enabled, self.problems),
             idioms,

@@ -7,17 +7,20 @@ import contextlib
 import functools
 import linecache
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from types import FrameType
 from typing import Any
 from unittest import mock
 
 import torch
+from torch._subclasses import FakeTensor
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
 from stepwise.torch._convert import is_torchs_own
 
+TRUSTED = ("torch", "torchrec", "fbgemm_gpu", "tensordict", "torchvision", "transformers")
+"""These packages ask whether they are traced only to take an equivalent path that can be."""
 _ON_THE_WAY_TO_MAX = ("handle_torch_function", "sym_max", "sym_min", "_tensor_min_max")
 
 
@@ -87,7 +90,7 @@ class Idioms(TorchFunctionMode):
             caller = sys._getframe(1)
             file, line = caller.f_code.co_filename, caller.f_lineno
             # Input validation branches on values, but one branch only raises, so it can be a check.
-            if (required := _validations(file).get(line)) is not None:
+            if (required := validations(file).get(line)) is not None:
                 torch._assert_async(args[0].bool() == required, f"the module's check at {file}:{line} failed")
                 return required
         if torch.is_grad_enabled() or _needs_the_tensor_itself(function):
@@ -144,7 +147,7 @@ def _map_tensors(function: Callable[[torch.Tensor], Any], value: Any) -> Any:
 
 
 @functools.cache
-def _validations(file: str) -> dict[int, bool]:
+def validations(file: str) -> dict[int, bool]:
     """For each line of an `assert`, or of an `if` that only raises, what its tensors must be not to raise."""
     try:
         tree = ast.parse("".join(linecache.getlines(file)))
@@ -185,20 +188,23 @@ def _is_said_to_be_causal(_mask: Any, is_causal: bool | None = None, _size: Any 
 
 
 @contextlib.contextmanager
-def lengths_as_ints(module: torch.nn.Module) -> Iterator[None]:
+def lengths_as_ints(module: torch.nn.Module, helpers: Collection[str]) -> Iterator[None]:
     """Makes `len(x)` mean `x.size(0)` in the module's source files, and makes a length that varies an `int`.
 
-    Python's `len` would fix the batch's size, and its `isinstance` would take another branch.
+    Python's `len` would fix the batch's size, and its `isinstance` and `type` would take another branch.
+    Those two are also replaced in the user's own files among `helpers`, which names Python modules.
     """
     homes = {sys.modules.get(kind.__module__) for part in module.modules() for kind in type(part).__mro__}
     with contextlib.ExitStack() as stack:
-        for home in filter(None, homes):
-            if home.__name__.partition(".")[0] in ("torch", "builtins"):
+        for home in filter(None, {*homes, *map(sys.modules.get, helpers)}):
+            package, file = home.__name__.partition(".")[0], vars(home).get("__file__") or ""
+            if package in ("torch", "builtins") or (home not in homes and "-packages" in file):
                 continue
-            builtins: dict[str, Any] = {"len": _length}
+            builtins: dict[str, Any] = {"len": _length} if home in homes else {}
             # Code that knows of such lengths means to tell them from numbers.
-            if not any("SymInt" in line for line in linecache.getlines(vars(home).get("__file__") or "")):
+            if not any("SymInt" in line for line in linecache.getlines(file)):
                 builtins["isinstance"] = _is_instance
+                builtins |= {} if package in TRUSTED else {"type": _Type}
             for name in builtins.keys() - vars(home).keys():
                 stack.enter_context(mock.patch.object(home, name, builtins[name], create=True))
         yield
@@ -206,6 +212,38 @@ def lengths_as_ints(module: torch.nn.Module) -> Iterator[None]:
 
 def _is_instance(value: Any, kinds: Any) -> bool:
     return isinstance(value, kinds) or (isinstance(value, torch.SymInt) and isinstance(0, kinds))
+
+
+class _AsType(type):
+    def __call__(cls, *args: Any, **kwargs: Any) -> Any:
+        if len(args) == 3:
+            caller = {"__module__": sys._getframe(1).f_globals.get("__name__")}
+            return type(args[0], args[1], caller | args[2], **kwargs)
+        kind = type(*args, **kwargs)
+        if kind is FakeTensor:
+            return torch.nn.Parameter if isinstance(args[0], torch.nn.Parameter) else torch.Tensor
+        return (
+            int
+            if kind is torch.SymInt
+            else float
+            if kind is torch.SymFloat
+            else cls
+            if kind is type
+            else kind
+        )
+
+    def __instancecheck__(cls, value: Any) -> bool:
+        return isinstance(value, type)
+
+    def __subclasscheck__(cls, kind: type) -> bool:
+        return issubclass(kind, type)
+
+    def __getitem__(cls, parameter: Any) -> Any:
+        return type[parameter]
+
+
+class _Type(type, metaclass=_AsType):
+    """As `type`, but it gives for what is traced the type that it stands for."""
 
 
 def _length(value: Any) -> Any:

@@ -7,21 +7,24 @@ it is traced again as a later call, and the two programs must compute the same.
 from __future__ import annotations
 
 import contextlib
+import functools
 import hashlib
 import pickle
 import random
 import re
 import warnings
-from collections.abc import Callable, Collection, Iterator, Mapping
-from typing import Any, NamedTuple
+from collections.abc import Collection, Iterator, Mapping
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 import torch
 from torch.overrides import TorchFunctionMode
 
 from stepwise._graph.origin import user_line
+from stepwise.torch._accidents import is_for_want_of_values
 from stepwise.torch._attributes import Ahead, Changes, is_length
 from stepwise.torch._program import Node, Program, Ref, Type, UnsupportedModel, evaluate
+from stepwise.torch._questions import NUMBERS, Questions, every_path
 
 # Seeds of Python's and NumPy's global generators, whose first draws are near 0 and then near 1.
 _SEEDS = ((31, 9), (2, 4))
@@ -53,10 +56,28 @@ class Trace(NamedTuple):
     has_hidden_state: bool
     has_drawn: bool
     """Whether it used the global generator of Python or of NumPy."""
+    is_whole: bool
+    """Whether nothing in it is refused, and it caught no error that was raised for want of values."""
 
 
-Retrace = Callable[[Ahead | None], Trace]
-"""Traces a second call, before which the first one's state is moved ahead. Given None, a first call."""
+class Retrace(Protocol):
+    def __call__(self, advanced: Ahead | None, questions: Questions | None = None) -> Trace:
+        """Traces a second call, before which the first one's state is moved ahead. Given None, a first."""
+
+
+def answers_matter(
+    first: Trace, retrace: Retrace, evaluate: Retrace | None, trained: Collection[str]
+) -> bool:
+    """Whether some answer to its `Questions` may make the module compute something else, now or later."""
+    paths = every_path(functools.partial(retrace, None))
+    for questions, path in paths:
+        keeps_numbers = NUMBERS in questions.by_topic and path.changes.keys() - first.changes.keys()
+        if keeps_numbers or not path.is_whole or _differ(first, path, trained):
+            return True
+        again = functools.partial(retrace, questions=questions)
+        if frozen_state(path, again, evaluate and functools.partial(evaluate, questions=questions), trained):
+            return True
+    return not paths
 
 
 def frozen_state(
@@ -106,12 +127,19 @@ def _differs_later(first: Trace, retrace: Retrace, moving: Changes, trained: Col
     bounds: set[int] = set()
 
     def outcome(count: int) -> bool | None:
-        """Whether the call differs, or None if it branches on a tensor's values."""
+        """Whether the call differs, or None if that depends on a tensor's values in an unknown way."""
+        later = functools.partial(retrace, Ahead(moving, count, bounds))
         try:
-            return _differ(first, retrace(Ahead(moving, count, bounds)), trained)
+            return _differ(first, later(), trained)
         except UnsupportedModel as refusal:
             # A number that is no count, such as a position in a log, may be unable to go far ahead.
-            return None if "data-dependent" in str(refusal) else False
+            if not is_for_want_of_values(refusal.__cause__):
+                return False
+        paths = [path for _, path in every_path(later)]
+        if any(_differ(first, path, trained) for path in paths):
+            return True
+        only_logs = all(path.is_whole and path.changes.keys() <= {*moving, *first.changes} for path in paths)
+        return False if paths and only_logs else None
 
     if not moving:
         return False

@@ -50,7 +50,7 @@ def noting_seeds(found: list[int]) -> Iterator[None]:
 def sparing_files(is_made_up: bool) -> Iterator[None]:
     """Keeps the module from saving its tensors, which are not the real ones.
 
-    A made-up call, such as a thousandth that writes a checkpoint, also cannot change or remove a file.
+    A made-up call, such as a thousandth that writes a checkpoint, also cannot make, change or remove a file.
     """
     real_open = io.open
 
@@ -64,7 +64,7 @@ def sparing_files(is_made_up: bool) -> Iterator[None]:
     patches: list[tuple[Any, str, Any]] = [(torch, "save", skip)]
     if is_made_up:
         patches += [(builtins, "open", harmless_open), (io, "open", harmless_open), (shutil, "rmtree", skip)]
-        patches += [(os, name, skip) for name in ("remove", "rename", "replace", "unlink")]
+        patches += [(os, name, skip) for name in ("mkdir", "remove", "rename", "replace", "unlink")]
     with contextlib.ExitStack() as stack:
         for patch in patches:
             stack.enter_context(replacing(*patch))

@@ -19,7 +19,6 @@ import stepwise as sw
 from stepwise._graph import dtypes, replicas
 from stepwise._graph.nodes import ambient, setting
 from stepwise._graph.origin import graph_error
-from stepwise.torch._accidents import CAUGHT
 from stepwise.torch._arguments import Flattener, Spec, bind, rebuild, split_example
 from stepwise.torch._comparison import can_compare, differences
 from stepwise.torch._export import Exported, export, for_tracing
@@ -101,7 +100,7 @@ class Tracer:
         """The program, made to fail a step for each length of 0 or 1 that it would get wrong."""
 
         def trace(fixed: list[Spec]) -> Program:
-            return export(self._module, self.weights, arguments, fixed, self._foldable).program
+            return self._exported(arguments, fixed).program
 
         program, key = exported.program, (id(exported), *specs)
         if key not in self._wrong_lengths:
@@ -176,12 +175,15 @@ class Tracer:
         """All that a program depends on, but for the lengths of its inputs."""
         return self._modes(), arguments, [spec.dtype for spec in specs]
 
+    def _exported(self, arguments: Any, specs: list[Spec]) -> Exported:
+        is_compared = can_compare(self.weights, self._flat.tensors)
+        return export(self._module, self.weights, arguments, specs, self._foldable, is_compared)
+
     def _export(self, arguments: Any, specs: list[Spec]) -> Exported:
-        exported = export(self._module, self.weights, arguments, specs, self._foldable)
+        exported = self._exported(arguments, specs)
         # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
         untranslatable = contextvars.Context().run(self._untranslatable, exported.program, specs)
-        is_unchecked = exported.has_caught and not can_compare(self.weights, self._flat.tensors)
-        if problems := [*exported.problems, *untranslatable, *[CAUGHT] * is_unchecked]:
+        if problems := [*exported.problems, *untranslatable]:
             raise UnsupportedModel(problems)
         if stale := sorted(self._folded.intersection(exported.program.mutations)):
             reason = f"this call changes the buffers {stale}, which an earlier call took for constants"

@@ -1,0 +1,243 @@
+"""The questions of a module's that the tracer cannot answer as PyTorch would.
+
+It may ask whether it is being compiled, for a parameter's gradient, or for a tensor's values. That is
+harmless if it only logs. To find out, it is traced once for each way in which they could be answered.
+"""
+
+from __future__ import annotations
+
+import ast
+import contextlib
+import dis
+import functools
+import linecache
+import re
+import sys
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from types import FrameType
+from typing import Any, TypeVar
+
+import numpy as np
+import torch
+from torch.overrides import TorchFunctionMode
+
+from stepwise.torch._accidents import is_for_want_of_values
+from stepwise.torch._idioms import TRUSTED, validations
+from stepwise.torch._patches import replacing
+from stepwise.torch._program import UnsupportedModel
+from stepwise.torch._weights import dtype_name
+
+T = TypeVar("T")
+
+ASKED = (
+    "the forward pass asks whether it is being compiled, or for a parameter's .grad, and may then compute "
+    "something else than in PyTorch: keep only the branch that is meant, log by .item(), or load it with "
+    "real values"
+)
+
+NUMBERS = "numbers"
+"""The topic of the questions for which numbers are made up."""
+
+_MOST_PATHS = 16
+# A loop may ask until it gets another answer.
+_MOST_ANSWERS = 64
+_BETWEEN = re.compile(r"stepwise\..*|torch\.overrides|torch\._tensor|typing_extensions")
+_PASSES_IT_ON = re.compile(r"_?is_\w*(compil|export|trac)\w*")
+_TESTS = (torch.Tensor.__bool__, torch.allclose, torch.Tensor.allclose, torch.equal, torch.Tensor.equal)
+_READS = (torch.Tensor.__float__, torch.Tensor.__int__, torch.Tensor.numpy, torch.Tensor.__array__)
+_BRANCHES = (ast.BoolOp, ast.Compare, ast.IfExp, ast.NamedExpr)
+
+
+class Questions(TorchFunctionMode):
+    """Notes them, and answers those about values if it has a script."""
+
+    def __init__(self, is_eager: bool = False, script: Sequence[bool] | None = None) -> None:
+        """If it `is_eager`, the module is told that it is not compiled. After the script, answers are no."""
+        super().__init__()
+        self._is_eager, self.script = is_eager, script
+        self.has_asked = False
+        """Whether it was given an answer that PyTorch might not give, and no error."""
+        self.answers: list[bool] = []
+        """Those of the latest call."""
+        self.by_topic: dict[str, bool] = {}
+        """The answer to all the questions on each topic, such as `NUMBERS`."""
+
+    @contextlib.contextmanager
+    def answering(self) -> Iterator[None]:
+        """Holds for one call of the module."""
+        self.answers, self.by_topic = [], {}
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(_answered_by(torch.compiler.is_compiling, self._is_compiled))
+            stack.enter_context(_answered_by(torch.compiler.is_exporting, self._is_compiled))
+            if self.script is not None:
+                for kind, name in (
+                    (torch.SymBool, "__bool__"),
+                    (torch.SymFloat, "__bool__"),
+                    (torch.SymFloat, "__float__"),
+                    (torch.SymFloat, "__int__"),
+                    (torch.SymInt, "__int__"),
+                ):
+                    stack.enter_context(
+                        replacing(kind, name, functools.partial(self._read, getattr(kind, name)))
+                    )
+                for kind in (torch.SymFloat, torch.SymInt):
+                    stack.enter_context(replacing(kind, "__format__", lambda x, _: str(x)))
+            stack.enter_context(self)
+            yield
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if function == torch.Tensor.grad.__get__ and args[0].requires_grad and _package(_asker()) != "torch":
+            if self.script is None:
+                self.has_asked = True
+            elif self._answer("gradients"):
+                return torch.rand_like(args[0].detach())
+        if self.script is not None and function is torch.Tensor.__format__:
+            return "a tensor"
+        if self.script is not None and function in (*_TESTS, *_READS):
+            return self._read(function, *args, **(kwargs or {}))
+        return function(*args, **(kwargs or {}))
+
+    def _is_compiled(self) -> bool:
+        asker = _asker()
+        while asker.f_back and _PASSES_IT_ON.fullmatch(asker.f_code.co_name):
+            asker = _asker(asker.f_back)
+        if _package(asker) in TRUSTED:
+            return True
+        self.has_asked |= not self._is_eager
+        return not self._is_eager
+
+    def _read(self, function: Any, x: Any, *args: Any, **kwargs: Any) -> Any:
+        try:
+            return function(x, *args, **kwargs)
+        except Exception as error:
+            asker, name = _asker(), function.__name__
+            is_open = is_for_want_of_values(error) and len(self.answers) < _MOST_ANSWERS
+            if not is_open or _package(asker) == "torch":
+                raise
+            file, line = asker.f_code.co_filename, asker.f_lineno
+            if name in ("__bool__", "allclose", "equal"):
+                if line in validations(file):
+                    return validations(file)[line]
+                return self._answer("logs" if line in _logging_tests(file) else None)
+            # Numbers cannot all be tried, so one is made up only where nothing can branch on it.
+            if line not in _logging_lines(file):
+                raise
+        number = 2**20 if self._answer(NUMBERS) else 0.125
+        if name in ("__float__", "__int__"):
+            return float(number) if name == "__float__" else int(number) + 1
+        shape = [n if isinstance(n, int) else n.node.hint or 2 for n in x.shape]
+        return np.full(shape, number, dtype_name(x.dtype))
+
+    def _answer(self, topic: str | None = None) -> bool:
+        if topic in self.by_topic:
+            return self.by_topic[topic]
+        self.answers.append(any((self.script or ())[len(self.answers) :][:1]))
+        if topic is not None:
+            self.by_topic[topic] = self.answers[-1]
+        return self.answers[-1]
+
+
+def every_path(trace: Callable[[Questions], T]) -> list[tuple[Questions, T]]:
+    """A trace for each way to answer, but those on which the module raises. Empty if that is not all."""
+    found, tried = [], 0
+    scripts: list[list[bool]] = [[]]
+    while scripts:
+        if tried + len(scripts) > _MOST_PATHS:
+            return []
+        script, tried = scripts.pop(), tried + 1
+        questions = Questions(True, script)
+        try:
+            found.append((questions, trace(questions)))
+        except UnsupportedModel as refusal:
+            # Its error may have hidden what follows from an answer that several questions share.
+            if questions.by_topic or not _is_modules_own(refusal.__cause__):
+                return []
+        answers = questions.answers
+        scripts += [[*answers[:at], True] for at in range(len(script), len(answers))]
+    return found
+
+
+def _is_modules_own(error: BaseException | None) -> bool:
+    """Whether the module's code raised it by itself, as it does for input that it finds invalid."""
+    if error is None or error.__context__ is not None or (last := error.__traceback__) is None:
+        return False
+    while last.tb_next:
+        last = last.tb_next
+    is_raise = dis.opname[last.tb_frame.f_code.co_code[last.tb_lasti]] == "RAISE_VARARGS"
+    return is_raise and _package(last.tb_frame) not in (*TRUSTED, "stepwise")
+
+
+@contextlib.contextmanager
+def _answered_by(function: Any, answer: Callable[[], bool]) -> Iterator[None]:
+    """It changes the function's code, since an alias that was imported earlier would go round a patch."""
+    code, defaults, thread = function.__code__, function.__kwdefaults__, threading.get_ident()
+
+    def stand_in(*, either: Any) -> Any:
+        return either()
+
+    function.__kwdefaults__ = {"either": lambda: threading.get_ident() == thread and answer()}
+    function.__code__ = stand_in.__code__.replace(co_name=code.co_name)
+    try:
+        yield
+    finally:
+        function.__code__ = code
+        function.__kwdefaults__ = defaults
+
+
+def _asker(frame: FrameType | None = None) -> FrameType:
+    frame = frame or sys._getframe(1)
+    while frame.f_back and _BETWEEN.fullmatch(str(frame.f_globals.get("__name__"))):
+        frame = frame.f_back
+    return frame
+
+
+def _package(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__")).partition(".")[0]
+
+
+def _nodes_in(file: str) -> Iterator[ast.AST]:
+    with contextlib.suppress(SyntaxError):
+        yield from ast.walk(ast.parse("".join(linecache.getlines(file))))
+
+
+@functools.cache
+def _logging_tests(file: str) -> set[int]:
+    """The lines of each `if` that only makes calls, and does if all its answers are yes, or if all are no."""
+    found = set[int]()
+    for node in _nodes_in(file):
+        if isinstance(node, ast.If) and not node.orelse and all(type(it) is ast.Expr for it in node.body):
+            test = node.test.operand if isinstance(node.test, ast.UnaryOp) else node.test
+            unclear = (ast.Not, ast.IfExp, ast.NamedExpr)
+            if node.body[0].lineno > node.lineno and not any(
+                isinstance(it, unclear) for it in ast.walk(test)
+            ):
+                found.update(range(node.lineno, node.body[0].lineno))
+    return found
+
+
+@functools.cache
+def _logging_lines(file: str) -> set[int]:
+    """The lines of calls whose results are dropped, and of assignments to locals that only such calls use."""
+    found, others = set[int](), set[int]()
+    for function in (it for it in _nodes_in(file) if isinstance(it, ast.FunctionDef)):
+        nodes = list(ast.walk(function))
+        statements = [it for it in nodes if isinstance(it, ast.stmt) and it is not function]
+        plain = [it for it in statements if not any(isinstance(part, _BRANCHES) for part in ast.walk(it))]
+        logs: list[ast.stmt] = [it for it in plain if isinstance(it, ast.Expr)]
+        logged = {part for it in logs for part in ast.walk(it)}
+        used = {
+            it.id
+            for it in nodes
+            if isinstance(it, ast.Name) and type(it.ctx) is ast.Load and it not in logged
+        }
+        used.update(name for it in nodes if isinstance(it, ast.Global | ast.Nonlocal) for name in it.names)
+        logs += [
+            it
+            for it in plain
+            if isinstance(it, ast.Assign)
+            and all(type(x) is ast.Name and x.id not in used for x in it.targets)
+        ]
+        found.update(line for it in logs for line in range(it.lineno, (it.end_lineno or it.lineno) + 1))
+        others.update(it.lineno for it in statements if it not in logs)
+    return found - others
