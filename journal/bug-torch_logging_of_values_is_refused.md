@@ -8,6 +8,7 @@ trained correctly. Meanwhile a branch on values in every hundredth call was drop
 **Fix.** The module is traced once for each way to answer its questions, and the programs must compute the same. An `if` that only raises is taken not to, and
 those that only make calls share one answer, so a check of each of many features takes two traces. Numbers cannot all be tried. So `float(x)` and `x.numpy()` get
 made-up ones only in a call whose result is dropped, or in a local that only such calls use, and must change no more state. These traces write no files.
+The same is done for a later call that catches such an error, or asks anything, where the first did not.
 
 **Test.** `test_values_may_be_read_only_to_be_logged_or_checked`, `test_values_that_may_change_a_result_are_refused` and
 `test_so_is_a_branch_that_only_an_occasional_call_takes`, in `tests/with_torch/test_questions.py`.

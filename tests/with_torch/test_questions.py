@@ -1,6 +1,7 @@
 """A module may ask what the tracer cannot answer as PyTorch would, if that changes no result."""
 
 import contextlib
+import functools
 import logging
 import threading
 
@@ -208,6 +209,17 @@ def test_values_that_may_change_a_result_are_refused(guard, middle):
     module = guarded(guard, middle)
     assert_refused(module, "catches an error|asks whether it is being compiled|later calls differ")
     assert (module.calls, module.strikes, module.means) == (0, 0, [])
+
+
+@pytest.mark.parametrize(
+    ("outer", "inner"), [(once_warm, in_a_try), (once_warm, unless_compiled), (unless_compiled, once_warm)]
+)
+def test_so_are_those_that_are_read_only_later_and_under_a_guard(outer, inner):
+    assert_refused(guarded(outer, functools.partial(inner, branch)), "later calls differ|being compiled")
+
+
+def test_a_log_may_be_there_too():
+    sw.torch.load(guarded(once_warm, functools.partial(in_a_try, log_numbers)), EXAMPLE, sw.Graph())
 
 
 def test_so_is_a_branch_that_only_an_occasional_call_takes():

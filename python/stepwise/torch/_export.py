@@ -121,10 +121,9 @@ def export(
     trained = [name for name, it in weights.items() if it.tensor.requires_grad and module.training]
     retraces = retrace, evaluate if module.training else None
     problems = problems or frozen_state(first, *retraces, trained)
-    is_in_doubt = not problems and not is_compared and (questions.has_asked or forward.accidents.has_raised)
-    if is_in_doubt and answers_matter(first, *retraces, trained):
-        problems = [ASKED if questions.has_asked else CAUGHT]
-        if questions.has_asked and not is_eager:
+    if first.doubts and not problems and not is_compared and answers_matter(first, *retraces, trained):
+        problems = [ASKED if questions.places else CAUGHT]
+        if questions.places and not is_eager:
             with contextlib.suppress(UnsupportedModel):
                 return export(module, weights, arguments, specs, foldable, is_compared, is_eager=True)
     program = first.program
@@ -159,7 +158,8 @@ def _trace(
     refused += repeated_draws(program) if forward.seeds else []
     problems = [*forward.problems, *refused]
     is_whole = not problems and not forward.accidents.has_raised
-    noted = forward.changes, forward.has_hidden_state, forward.has_drawn, is_whole
+    doubts = {*forward.questions.places, *[CAUGHT] * forward.accidents.has_raised}
+    noted = forward.changes, forward.has_hidden_state, forward.has_drawn, is_whole, doubts
     return Trace(program, forward.results, *noted), problems
 
 
@@ -176,7 +176,7 @@ class _Forward:
         evaluates: bool = False,
     ) -> None:
         """`advanced` is as in `Retrace`. If it `evaluates`, the mode is changed after the earlier call."""
-        self._evaluates, self._questions = evaluates, questions
+        self._evaluates, self.questions = evaluates, questions
         self.module, self._arguments, self._advanced = module, arguments, advanced
         holders = [it for part in module.modules() for it in (part._parameters, part._buffers)]
         self._places = [
@@ -207,7 +207,7 @@ class _Forward:
                 self.module.eval()
         assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
         idioms = Idioms(stand_ins, self.compared)
-        with NotingCalls(self.calls), self.selections, self._questions.answering(), self.accidents:
+        with NotingCalls(self.calls), self.selections, self.questions.answering(), self.accidents:
             returned = self._call(tensors, idioms)
         if not idioms.frozen.isdisjoint(self.accidents.differentiated):
             self.problems.append(LEFT_FROZEN)
@@ -225,13 +225,13 @@ class _Forward:
         """Makes an earlier call on copies of the inputs and weights, so only plain state carries over."""
         copies = {id(x): x.clone() for x in stand_ins.values()}
         copies |= {weight: copies[id(x)] for weight, x in stand_ins.items()}
-        with MarkedDraws(), self._questions.answering():
+        with MarkedDraws(), self.questions.answering():
             self._call([x.clone() for x in tensors], Idioms(copies, []))
 
     def _call(self, tensors: Sequence[torch.Tensor], idioms: Idioms) -> Any:
         module = self.module
         bound = inspect.BoundArguments(inspect.signature(module.forward), rebuild(self._arguments, tensors))
-        is_made_up = bool(self._advanced and self._advanced.changes) or self._questions.script is not None
+        is_made_up = bool(self._advanced and self._advanced.changes) or self.questions.script is not None
         with (
             lengths_as_ints(module, self.files),
             noting_comparisons(self.compared),

@@ -58,6 +58,8 @@ class Trace(NamedTuple):
     """Whether it used the global generator of Python or of NumPy."""
     is_whole: bool
     """Whether nothing in it is refused, and it caught no error that was raised for want of values."""
+    doubts: set[Any]
+    """What may have gone otherwise in PyTorch: each line that asked a question, and any caught error."""
 
 
 class Retrace(Protocol):
@@ -130,7 +132,9 @@ def _differs_later(first: Trace, retrace: Retrace, moving: Changes, trained: Col
         """Whether the call differs, or None if that depends on a tensor's values in an unknown way."""
         later = functools.partial(retrace, Ahead(moving, count, bounds))
         try:
-            return _differ(first, later(), trained)
+            trace = later()
+            if (differs := _differ(first, trace, trained)) or trace.doubts <= first.doubts:
+                return differs
         except UnsupportedModel as refusal:
             # A number that is no count, such as a position in a log, may be unable to go far ahead.
             if not is_for_want_of_values(refusal.__cause__):

@@ -56,8 +56,8 @@ class Questions(TorchFunctionMode):
         """If it `is_eager`, the module is told that it is not compiled. After the script, answers are no."""
         super().__init__()
         self._is_eager, self.script = is_eager, script
-        self.has_asked = False
-        """Whether it was given an answer that PyTorch might not give, and no error."""
+        self.places: set[tuple[str, int]] = set()
+        """The lines at which it was given an answer that PyTorch might not give."""
         self.answers: list[bool] = []
         """Those of the latest call."""
         self.by_topic: dict[str, bool] = {}
@@ -88,9 +88,8 @@ class Questions(TorchFunctionMode):
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if function == torch.Tensor.grad.__get__ and args[0].requires_grad and _package(_asker()) != "torch":
-            if self.script is None:
-                self.has_asked = True
-            elif self._answer("gradients"):
+            self._note(_asker())
+            if self.script is not None and self._answer("gradients"):
                 return torch.rand_like(args[0].detach())
         if self.script is not None and function is torch.Tensor.__format__:
             return "a tensor"
@@ -104,8 +103,12 @@ class Questions(TorchFunctionMode):
             asker = _asker(asker.f_back)
         if _package(asker) in TRUSTED:
             return True
-        self.has_asked |= not self._is_eager
+        if not self._is_eager:
+            self._note(asker)
         return not self._is_eager
+
+    def _note(self, asker: FrameType) -> None:
+        self.places.add((asker.f_code.co_filename, asker.f_lineno))
 
     def _read(self, function: Any, x: Any, *args: Any, **kwargs: Any) -> Any:
         try:
@@ -115,6 +118,7 @@ class Questions(TorchFunctionMode):
             is_open = is_for_want_of_values(error) and len(self.answers) < _MOST_ANSWERS
             if not is_open or _package(asker) == "torch":
                 raise
+            self._note(asker)
             file, line = asker.f_code.co_filename, asker.f_lineno
             if name in ("__bool__", "allclose", "equal"):
                 if line in validations(file):
@@ -138,7 +142,7 @@ class Questions(TorchFunctionMode):
         return self.answers[-1]
 
 
-def every_path(trace: Callable[[Questions], T]) -> list[tuple[Questions, T]]:
+def every_path(trace: Callable[..., T]) -> list[tuple[Questions, T]]:
     """A trace for each way to answer, but those on which the module raises. Empty if that is not all."""
     found, tried = [], 0
     scripts: list[list[bool]] = [[]]
@@ -148,7 +152,7 @@ def every_path(trace: Callable[[Questions], T]) -> list[tuple[Questions, T]]:
         script, tried = scripts.pop(), tried + 1
         questions = Questions(True, script)
         try:
-            found.append((questions, trace(questions)))
+            found.append((questions, trace(questions=questions)))
         except UnsupportedModel as refusal:
             # Its error may have hidden what follows from an answer that several questions share.
             if questions.by_topic or not _is_modules_own(refusal.__cause__):
