@@ -1,7 +1,7 @@
 # A module that only logged a tensor's values was refused, and some that used them were not
 
 **How it showed.** `if self.calls > 100 and h.isnan().any(): log(...)` was refused, and so on the meta device was a `try` that logged `float(h.mean())`. Both had
-trained correctly. Meanwhile a branch on values in every hundredth call was dropped in silence. So was one on `torch.allclose`, or a use of `numpy()` after a warm-up.
+trained correctly. Meanwhile a branch on values in every hundredth call was dropped in silence. So was one on `torch.allclose` after a warm-up, or a use of `numpy()` then.
 
 **Cause.** A trace stops at the first question about values, so what follows was guessed from how often that happens. Two of the tracer's errors were not recognized.
 

@@ -207,7 +207,7 @@ def test_values_may_be_read_only_to_be_logged_or_checked(guard, middle):
 )
 def test_values_that_may_change_a_result_are_refused(guard, middle):
     module = guarded(guard, middle)
-    assert_refused(module, "catches an error|asks whether it is being compiled|later calls differ")
+    assert_refused(module, "catches an error|being compiled|later calls differ|DataDependent")
     assert (module.calls, module.strikes, module.means) == (0, 0, [])
 
 
@@ -218,7 +218,16 @@ def test_so_are_those_that_are_read_only_later_and_under_a_guard(outer, inner):
     assert_refused(guarded(outer, functools.partial(inner, branch)), "later calls differ|being compiled")
 
 
-def test_a_log_may_be_there_too():
+def test_a_comparison_of_tensors_may_be_logged():
+    def compare(_, h):
+        if not torch.allclose(h, h.relu()):
+            log("negative")
+        return h
+
+    sw.torch.load(guarded(unless_compiled, compare), EXAMPLE, sw.Graph())
+
+
+def test_a_log_that_is_both_late_and_in_a_try_is_accepted():
     sw.torch.load(guarded(once_warm, functools.partial(in_a_try, log_numbers)), EXAMPLE, sw.Graph())
 
 

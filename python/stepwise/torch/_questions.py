@@ -44,7 +44,7 @@ _MOST_PATHS = 16
 _MOST_ANSWERS = 64
 _BETWEEN = re.compile(r"stepwise\..*|torch\.overrides|torch\._tensor|typing_extensions")
 _PASSES_IT_ON = re.compile(r"_?is_\w*(compil|export|trac)\w*")
-_TESTS = (torch.Tensor.__bool__, torch.allclose, torch.Tensor.allclose, torch.equal, torch.Tensor.equal)
+_COMPARISONS = (torch.allclose, torch.Tensor.allclose, torch.equal, torch.Tensor.equal)
 _READS = (torch.Tensor.__float__, torch.Tensor.__int__, torch.Tensor.numpy, torch.Tensor.__array__)
 _BRANCHES = (ast.BoolOp, ast.Compare, ast.IfExp, ast.NamedExpr)
 
@@ -93,7 +93,10 @@ class Questions(TorchFunctionMode):
                 return torch.rand_like(args[0].detach())
         if self.script is not None and function is torch.Tensor.__format__:
             return "a tensor"
-        if self.script is not None and function in (*_TESTS, *_READS):
+        if self.script is not None and function in _COMPARISONS and len(self.answers) < _MOST_ANSWERS:
+            # Even a call of these that fails would stay in the program.
+            return self._decide(_asker())
+        if self.script is not None and function in (torch.Tensor.__bool__, *_READS):
             return self._read(function, *args, **(kwargs or {}))
         return function(*args, **(kwargs or {}))
 
@@ -118,20 +121,24 @@ class Questions(TorchFunctionMode):
             is_open = is_for_want_of_values(error) and len(self.answers) < _MOST_ANSWERS
             if not is_open or _package(asker) == "torch":
                 raise
-            self._note(asker)
-            file, line = asker.f_code.co_filename, asker.f_lineno
-            if name in ("__bool__", "allclose", "equal"):
-                if line in validations(file):
-                    return validations(file)[line]
-                return self._answer("logs" if line in _logging_tests(file) else None)
+            if name == "__bool__":
+                return self._decide(asker)
             # Numbers cannot all be tried, so one is made up only where nothing can branch on it.
-            if line not in _logging_lines(file):
+            if asker.f_lineno not in _logging_lines(asker.f_code.co_filename):
                 raise
+        self._note(asker)
         number = 2**20 if self._answer(NUMBERS) else 0.125
         if name in ("__float__", "__int__"):
             return float(number) if name == "__float__" else int(number) + 1
         shape = [n if isinstance(n, int) else n.node.hint or 2 for n in x.shape]
         return np.full(shape, number, dtype_name(x.dtype))
+
+    def _decide(self, asker: FrameType) -> bool:
+        self._note(asker)
+        file, line = asker.f_code.co_filename, asker.f_lineno
+        if line in validations(file):
+            return validations(file)[line]
+        return self._answer("logs" if line in _logging_tests(file) else None)
 
     def _answer(self, topic: str | None = None) -> bool:
         if topic in self.by_topic:
