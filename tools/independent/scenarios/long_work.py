@@ -70,17 +70,35 @@ def repeat(site: Site, rule: str, future: Future, fault: Callable[[], object], s
     site.expect(rule, ends and ends[0] <= start + seconds, outcome(future), start=start)
 
 
+def crash_loop_during_a_rollback(site: Site, may_excuse: bool) -> None:
+    """Kills a shard's holder, and then a compute machine again and again.
+
+    Freezes can drive second copies onto compute machines, and nothing is promised if both copies go at once.
+    So it takes a machine that shares no shard with the holder. Only if none is left may it excuse a loss.
+    """
+    one, two = site.trainers
+    holder, (chain,) = site.holder_of(one.session, "chain"), two.session.variables()
+    shards = [[home, *standbys] for home, standbys in zip(chain.homes, chain.standbys, strict=True)]
+
+    def takes_a_shard(machine: Node) -> bool:
+        killed = (f"{holder.name}-", f"{machine.name}-")
+        return any(all(task.startswith(killed) for task in tasks) for tasks in shards)
+
+    victim = min((it for it in reversed(site.cluster.machines) if not it.parameter_tasks), key=takes_a_shard)
+    may_lose = BOTH if may_excuse and takes_a_shard(victim) else ["one"]
+    with site.phase("a crash loop during a rollback", may_lose=may_lose):
+        inject.kill([holder])()
+        since = time.monotonic()
+        while one.committed_since < since and time.monotonic() < since + 60:
+            inject.kill([victim])()
+            time.sleep(0.7)
+        site.expect("goes_on", one.committed_since > since, "a rollback ends", start=since)
+
+
 def repeated_faults(site: Site) -> None:
     """A long step may finish or fail, but it may not start again for ever."""
-    with site.training() as cluster:
-        # This comes first, since freezes can drive a second copy onto the compute machine that it kills.
-        with site.phase("a crash loop during a rollback", may_lose=["one"]):
-            inject.kill([site.holder_of(site.trainers[0].session, "chain")])()
-            since = time.monotonic()
-            while site.trainers[0].committed_since < since and time.monotonic() < since + 60:
-                inject.kill(cluster.machines[-1:])()
-                time.sleep(0.7)
-            site.expect("goes_on", site.trainers[0].committed_since > since, "a rollback ends", start=since)
+    with site.training():
+        crash_loop_during_a_rollback(site, may_excuse=False)
         with long_step(site, "elections", 60) as (_, future):
             elect = lambda: (wait([future], 13), inject.kill([site.leader()])())  # noqa: E731
             repeat(site, "long_step_ends", future, elect, 200)
@@ -90,6 +108,7 @@ def repeated_faults(site: Site) -> None:
         with long_step(site, "long-freezes", 10, may_lose=BOTH) as (step, future):
             freeze = lambda: (hold(inject.freeze([step.holder]), site.rng.choice([1, 4])), time.sleep(0.02))  # noqa: E731
             repeat(site, "bounded", future, freeze, BOUND_SECONDS)
+        crash_loop_during_a_rollback(site, may_excuse=True)
 
 
 def long_steps(site: Site) -> None:
