@@ -54,6 +54,16 @@ fn a_rest_does_not_end_behind_the_stores_back() {
     expect_loss(&mut world, seen);
 }
 
+/// The log and the store are here just as in the test above. That is why the step there has to wait for the store.
+#[test]
+fn a_stop_of_everything_just_after_a_save_is_no_loss() {
+    let (mut world, _) = resting();
+    (0..3).for_each(|machine| world.reboot(machine));
+    world.resume(world.ledger.clone());
+    let mut client = world.client("run");
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
+}
+
 #[test]
 fn unsaved_training_needs_no_store_however_long_it_pauses() {
     let (mut world, mut client) = busy();
