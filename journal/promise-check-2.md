@@ -21,7 +21,7 @@ Of the 130 programs, 126 pass. Two of those needed a second run, for files that 
 
 ## What was found
 
-- **A compile that raised `Unavailable` had made its variable** (row 18). [That is open](bug-compile_that_is_told_unavailable_has_made_its_variables.md).
+- **A compile that raised `Unavailable` had made its variable** (row 18). [That has been fixed since](bug-compile_that_is_told_unavailable_has_made_its_variables.md), but for [a few siblings](bug-refused_call_keeps_the_variables_that_it_made.md).
 - **Small saves and reshards took 31 to 38 s, and then succeeded,** on an S3 server that took 0.5 to 2.5 s over each request (row 37). Most also met a killed master. Each fell in the store's slow spell. On a folder,
   under the same load, no such call took over 26 s. [That is open](bug-small_saves_crawl_on_a_slow_store.md).
 - **A busy workspace committed nothing through an outage of the store,** which began 20 ms after its save (row 40). The documents allow that, and the row does not. [That is open](bug-training_stops_if_the_store_goes_just_after_a_save.md).
@@ -30,7 +30,10 @@ Of the 130 programs, 126 pass. Two of those needed a second run, for files that 
 - **A variable found no room for good, though there was some** (rows 11 and 88). [`59cf0a77` fixed it](bug-second_copy_takes_the_room_of_a_variable_that_made_way.md), and its seed now passes.
 
 Two alarms were false. The recorder blamed the store for a save that failed 14 s after the store had healed, when the next episode had frozen the save's shard (row 45). And `repeated_faults` killed both
-holders of a shard within 7 ms, since earlier freezes had driven its second copy onto a compute machine, where it stayed (row 32). That phase now comes before the freezes.
+holders of a shard within 7 ms, since earlier freezes had driven its second copy onto a compute machine, where it stayed (row 32). That phase now runs before the freezes, and again after them.
+
+A reviewer agreed that the scenario was wrong, since two copies survive one loss at a time. But only moving the phase was less strict: no rollback followed the elections and the freezes any more. The second run
+kills a compute machine that shares no shard with the holder, and excuses a loss only if there is none. That a second copy stays on a compute machine breaks no promise, and `docs/failures.md` now says that it does.
 
 ## The judges
 

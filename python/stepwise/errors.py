@@ -83,7 +83,8 @@ class OutcomeUnknown(Error):
     """The call may or may not take effect. Make it again to settle it: a step, under `key`.
 
     Any call that changes something can get this: a save, restore, reshard, move, drop, share, quota or drain
-    too. For those `key` is None. Every other error of theirs means that nothing has changed.
+    too, and one that makes variables, a workspace or a run. For those `key` is None. Every other error of
+    theirs means that nothing has changed.
     """
 
     def __init__(self, message: str, key: str | None = None) -> None:

@@ -151,7 +151,7 @@ pub struct BegunLoop {
 /// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Consequence<'a> {
-    /// Nothing that matters if it happens unannounced. Opening and compiling are here, since they only declare.
+    /// Nothing that matters if it happens unannounced. Opening is here, since a session does that by itself, and keeps its own account of it.
     None,
     /// The step with this key. Leaders remember keys, so they can settle a step that is sent again.
     Step(&'a str),
@@ -175,6 +175,9 @@ impl Request {
             Self::Allow(..) => Consequence::Change("the allowance"),
             Self::Revoke(_) => Consequence::Change("the revocation"),
             Self::Drain(..) => Consequence::Change("the drain"),
+            Self::Compile(_, step, _) if !step.graph.variables().is_empty() => {
+                Consequence::Change("the making of the step's variables")
+            }
             // The step's own outcome says whether it was cancelled.
             Self::Cancel(_) => Consequence::None,
             Self::Open(_)

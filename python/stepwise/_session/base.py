@@ -31,7 +31,7 @@ from stepwise._session.records import (
     VariableInfo,
 )
 from stepwise._session.snapshot import Snapshot
-from stepwise._session.step import Committed, CompiledStep, failed
+from stepwise._session.step import Committed, CompiledStep, after_making_variables, failed
 from stepwise._session.uploads import Assignment
 from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 
@@ -85,6 +85,8 @@ class Session(ABC):
         `fetch` is a dict of tensors, a list of them or just one. `feed` lists intermediate tensors that will
         always be fed. `placer` may also be `"greedy"` or `"round_robin"`, which are kept for comparison.
         So are `"direct"`, `"flat"` and `"nested"`, which place as `"cost"` does but fix the form of exchange.
+
+        After `OutcomeUnknown` the variables may have been made, so compile it again.
         """
         if placer not in PLACERS:
             raise graph_error("compile", f"the placer must be one of {PLACERS}, not {placer!r}")
@@ -108,8 +110,10 @@ class Session(ABC):
         except NoSuchVariable:
             if isinstance(variable, str):
                 raise
+        _rows(_declared(variable), rows)
         self._create(variable)
-        return self._with_snapshot(read)
+        with after_making_variables():
+            return self._with_snapshot(read)
 
     @staged
     def write(
@@ -124,16 +128,24 @@ class Session(ABC):
         name, graph = name_of(variable), None if isinstance(variable, str) else variable.graph
         for check in () if graph is None else graph._write_checks:
             check({name: values})
-        try:
-            info = _find(self.variables(), name)
-        except NoSuchVariable:
-            if isinstance(variable, str):
-                raise
-            self._create(variable)
-            info = _find(self.variables(), name)
-        if not isinstance(variable, str) and (info.dtype, info.shape) != (variable.dtype, variable.shape):
-            raise graph_error(f"write to '{name}'", f"the workspace has it as {info.dtype}{list(info.shape)}")
-        result = self._write(info, write.assignment(info, values, _rows(info, rows, "write to")), progress)
+
+        def assignment(info: VariableInfo) -> Assignment:
+            if not isinstance(variable, str) and (info.dtype, info.shape) != (variable.dtype, variable.shape):
+                found = f"the workspace has it as {info.dtype}{list(info.shape)}"
+                raise graph_error(f"write to '{name}'", found)
+            return write.assignment(info, values, _rows(info, rows, "write to"))
+
+        with contextlib.ExitStack() as stack:
+            try:
+                info = _find(self.variables(), name)
+            except NoSuchVariable:
+                if isinstance(variable, str):
+                    raise
+                assignment(_declared(variable))
+                self._create(variable)
+                stack.enter_context(after_making_variables())
+                info = _find(self.variables(), name)
+            result = self._write(info, assignment(info), progress)
         self._notes.writes[name] = result.step
         return result
 
@@ -432,6 +444,11 @@ def name_of(variable: Variable | str) -> str:
             f"{variable!r} is not a variable or its name. To compute a tensor, fetch it in a step"
         )
     return variable if isinstance(variable, str) else variable.name
+
+
+def _declared(variable: Variable) -> VariableInfo:
+    """A variable that is still to be made, so that a call can refuse its arguments before it makes that."""
+    return VariableInfo(variable.name, variable.dtype, variable.shape, homes=())
 
 
 def _find(variables: list[VariableInfo], name: str) -> VariableInfo:

@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import time
 import weakref
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -18,7 +19,14 @@ from stepwise._session import claims, evaluations
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Explanation, Form, Result
-from stepwise.errors import Error, OutcomeUnknown, Overloaded, StepFailed, StepsLost, Unavailable
+from stepwise.errors import (
+    Error,
+    OutcomeUnknown,
+    Overloaded,
+    StepFailed,
+    StepsLost,
+    Unavailable,
+)
 
 if TYPE_CHECKING:
     from stepwise._session.base import Session
@@ -36,6 +44,17 @@ def failed(error: Error) -> Future:
     return future
 
 
+@contextlib.contextmanager
+def after_making_variables() -> Iterator[None]:
+    """For the rest of a call that may have made variables. The cluster's trouble must not deny that."""
+    try:
+        yield
+    except (Unavailable, Overloaded) as error:
+        raise OutcomeUnknown(
+            f"the call has made any variables that were missing, but then: {error}"
+        ) from error
+
+
 class Variant:
     """A step pruned for one set of fed tensors, and the session's handle on it."""
 
@@ -47,9 +66,11 @@ class Variant:
         self._moved = [data.name for data in datasets if data.position.name in updated]
         self.handle, self.explanation = session._compile(built, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
-        for check in () if built.graph is None else built.graph._compile_checks:
-            check(session, built, self.explanation)
-        if unused := [it for it in self.explanation.unused_initializers if not self._expects(session, it)]:
+        with after_making_variables():
+            for check in () if built.graph is None else built.graph._compile_checks:
+                check(session, built, self.explanation)
+            unused = [it for it in self.explanation.unused_initializers if not self._expects(session, it)]
+        if unused:
             advice = "To start afresh, use session.drop(name) or another workspace"
             warn_of_unused_initializers(unused, f"the workspace has it already. {advice}")
 
@@ -92,7 +113,8 @@ class CompiledStep:
         self._plain = self._compile(self._fed)
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
         self._kind = self._kind_of_key()
-        self._lookalikes = self._find_lookalikes()
+        with after_making_variables():
+            self._lookalikes = self._find_lookalikes()
 
     def run(self, feeds: Feeds | None = None, key: str | None = None, timeout: float | None = None) -> Result:
         """Runs the step and waits for it to commit.
@@ -269,7 +291,11 @@ class CompiledStep:
         if not extra:
             return self._plain
         if extra not in self._variants:
-            self._variants[extra] = self._compile((*self._fed, *extra))
+            try:
+                self._variants[extra] = self._compile((*self._fed, *extra))
+            except OutcomeUnknown as error:
+                # It declares no variable that the plain step has not made, and the step has not been sent.
+                raise Unavailable(f"the step could not be compiled for these feeds: {error}") from error
         return self._variants[extra]
 
     def _submit(self, work: Work, key: str) -> Future[Result]:

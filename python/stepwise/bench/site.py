@@ -57,7 +57,7 @@ class Site:
         while True:
             try:
                 return attempt()
-            except (sw.PlacementError, sw.Unavailable):
+            except (sw.PlacementError, sw.Unavailable, sw.OutcomeUnknown):
                 if time.monotonic() - self.began >= self.options.wait:
                     raise
             time.sleep(HEARTBEAT_SECONDS)

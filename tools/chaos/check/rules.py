@@ -17,6 +17,8 @@ from harness.causes import NEED_A_FAULT
 BOUND_SECONDS = 30
 ANY_CALL_MAY_GET = ("Unavailable", "Overloaded", "StepsLost")
 MAY_ALSO_GET = {
+    "open": ("OutcomeUnknown",),
+    "compile": ("OutcomeUnknown",),
     "step": ("OutcomeUnknown", "ResultExpired"),
     "repeat": ("OutcomeUnknown", "ResultExpired"),
     "save": ("CheckpointError", "SaveUnfinished", "OutcomeUnknown"),

@@ -94,6 +94,8 @@ impl Ask {
             self,
             Self::Save
                 | Self::SaveFull
+                | Self::Compile(_)
+                | Self::CompileStep(_)
                 | Self::DropScratch
                 | Self::Move(_)
                 | Self::Drain(..)

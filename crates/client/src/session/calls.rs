@@ -288,7 +288,10 @@ impl Calls {
                     .insert(*compiled, Compiled { request, on_link: true, is_released: false, steps: 0 });
                 return self.finished.push_back((id, outcome));
             }
-            (&Request::Compile(compiled, ..), Err(_)) => self.tidying.push(Request::Release(compiled)),
+            (&Request::Compile(compiled, ..), Err(error)) => {
+                self.tidying.push(Request::Release(compiled));
+                *error = call.refused(error.clone());
+            }
             (_, Err(error)) => *error = call.refused(error.clone()),
             (Request::Pin, Ok(Reply::Pinned(snapshot, _))) => {
                 self.snapshots.insert(SnapshotId(id.0), std::mem::replace(snapshot, SnapshotId(id.0)));
@@ -304,6 +307,14 @@ impl Calls {
         let is_sent_drop = |call: &Call| call.attempts > 0 && call.request == Request::DropWorkspace;
         if let Some((&id, _)) = self.pending.iter().find(|(_, call)| is_sent_drop(call)) {
             self.answer(id, Ok(Reply::Done));
+        }
+    }
+
+    /// Ends the call by which a program connects, when an attempt to open its session may have made a workspace or a run.
+    pub(super) fn doubt_connecting(&mut self, reason: &str) {
+        if let Some((&id, _)) = self.pending.iter().find(|(_, call)| call.request == Request::Stranger) {
+            let why = format!("the making of the workspace or the run was not confirmed: {reason}");
+            self.abandon(id, &Error::Unconfirmed(why));
         }
     }
 

@@ -84,6 +84,8 @@ pub struct Session {
     trouble: String,
     /// Why a leader last would not open the session. That explains more than the followers' redirects after it.
     refusal: Option<String>,
+    /// Whether an attempt to open it that did not succeed may have made its workspace or its run.
+    is_opening_in_doubt: bool,
     outputs: VecDeque<Output>,
 }
 
@@ -104,6 +106,7 @@ impl Session {
             stages: Stages::default(),
             trouble: String::new(),
             refusal: None,
+            is_opening_in_doubt: false,
             outputs: VecDeque::new(),
         }
     }
@@ -221,6 +224,9 @@ impl Session {
         self.drop_link();
         self.refusal = None;
         self.search.stop(&mut self.outputs);
+        if self.is_opening_in_doubt && self.workspace.is_none() {
+            self.calls.doubt_connecting(&reason);
+        }
         self.calls.abandon_all(&Error::OutcomeUnknown(String::new()), &Error::Unavailable(reason));
     }
 
@@ -456,6 +462,11 @@ impl Session {
                 self.refusal = Some(reason);
                 self.drop_link();
             }
+            Err(Error::Unconfirmed(reason)) => {
+                self.refusal = Some(reason);
+                self.is_opening_in_doubt = true;
+                self.drop_link();
+            }
             other => {
                 self.drop_link();
                 let nonsense = || Error::Invalid("the leader did not open the session".into());
@@ -471,6 +482,7 @@ impl Session {
 
     fn drop_link(&mut self) {
         if let Some(link) = self.link.take() {
+            self.is_opening_in_doubt |= !link.open && self.refusal.is_none();
             self.outputs.push_back(Output::Close(link.id));
             self.calls.link_lost();
             self.account.note_link_lost(link.silent_since);

@@ -31,11 +31,20 @@ pub(crate) struct Client {
     pub cluster_calls: BTreeSet<CallId>,
     /// How many of its other calls have no answer yet.
     pub unanswered: usize,
+    /// Whether its `Open` has made a workspace or a run.
+    has_begun_opening: bool,
 }
 
 impl Client {
     pub fn new(user: Option<String>, access: Access) -> Self {
-        Self { user, access, binding: Binding::None, cluster_calls: BTreeSet::new(), unanswered: 0 }
+        Self {
+            user,
+            access,
+            binding: Binding::None,
+            cluster_calls: BTreeSet::new(),
+            unanswered: 0,
+            has_begun_opening: false,
+        }
     }
 }
 
@@ -204,6 +213,12 @@ impl Coordinator {
                     self.opening.insert(connection);
                     Binding::Opening(caller, open, arrived)
                 }
+                Err(Error::Unavailable(why))
+                    if self.clients.get(&connection).is_some_and(|it| it.has_begun_opening) =>
+                {
+                    self.cx.out.refuse(caller, Error::Unconfirmed(why));
+                    Binding::None
+                }
                 Err(error) => {
                     self.cx.out.refuse(caller, error);
                     Binding::None
@@ -248,6 +263,7 @@ impl Coordinator {
                 if !self.durability.is_name_free(&mut self.cx, &open.workspace)? {
                     return self.await_store(waited);
                 }
+                self.clients.entry(caller.connection).and_modify(|it| it.has_begun_opening = true);
                 self.create_workspace(open.workspace.clone(), owner)
             }
         };
@@ -286,6 +302,7 @@ impl Coordinator {
         }
         self.dirty.insert(id);
         if !workspace.durability.enrol_run(&mut self.cx, open) {
+            self.clients.entry(caller.connection).and_modify(|it| it.has_begun_opening = true);
             return self.await_store(waited);
         }
         if let Some(silenced) = workspace.open(&mut self.cx, caller, open, user)? {

@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::durability::WorkspaceDurability;
 use crate::io::{ConnectionId, StoreCallId};
 use crate::outbox::Caller;
+use crate::planner::Fingerprint;
 use crate::shards::Shards;
 use crate::sharing::budget::Budget;
 use crate::wait::{Patience, Wait};
@@ -45,6 +46,19 @@ pub(super) struct Compiling {
     patience: Patience,
     /// The calls that write lost first values again, from when it is first looked at.
     rewrites: Option<Vec<StoreCallId>>,
+    /// Whether a plan of its step has changed the catalog since it arrived.
+    has_changed_catalog: bool,
+}
+
+impl Compiling {
+    /// Rule: no error says that a compile changed nothing once it has made variables.
+    fn refuse(&self, cx: &mut Context, error: Error) {
+        let error = match self.has_changed_catalog {
+            true => Error::Unconfirmed(format!("the step's variables were made, but then: {error}")),
+            false => error,
+        };
+        cx.out.refuse(self.caller, error);
+    }
 }
 
 impl Plans {
@@ -108,6 +122,7 @@ impl Plans {
             compiled,
             patience: Patience::new(cx.now),
             rewrites: None,
+            has_changed_catalog: false,
         });
         Ok(())
     }
@@ -149,8 +164,14 @@ impl Plans {
         check: impl Fn(&mut Context, SessionId, &Step) -> Result<(), Error>,
     ) {
         self.compiles.retain(|it| {
-            check(cx, it.session, &it.compiled.step).map_err(|error| cx.out.refuse(it.caller, error)).is_ok()
+            check(cx, it.session, &it.compiled.step).map_err(|error| it.refuse(cx, error)).is_ok()
         });
+    }
+
+    /// Notes that a plan of this step has made variables, or given them more copies.
+    pub(super) fn note_catalog_change(&mut self, step: Fingerprint) {
+        let waiting = self.compiles.iter_mut().filter(|it| it.compiled.fingerprint == step);
+        waiting.for_each(|compiling| compiling.has_changed_catalog = true);
     }
 
     /// Answers the requests to compile that are over, and says what the others are waiting for.
@@ -189,7 +210,11 @@ impl Plans {
                         cx.out.reply(compiling.caller, Ok(Reply::Compiled(explanation)));
                     }
                 }
-                Err(Some(error)) => cx.out.refuse(compiling.caller, error),
+                Err(Some(error)) => {
+                    // Or the planner's answer would make the variables afterwards. Whoever still wants a plan asks again.
+                    self.planning.take_if(|it| it.is_of(fingerprint) && !it.declarations.is_empty());
+                    compiling.refuse(cx, error);
+                }
                 Err(None) => self.compiles.push(compiling),
             }
         }

@@ -77,6 +77,7 @@ impl Plans {
         if !self.first_values.take_or_import(cx, &compiled, &placed, &users) {
             return false;
         }
+        let mut has_changed = !new.is_empty();
         for (declaration, (homes, standbys)) in new {
             self.create_variable(cx, shards, declaration, homes, standbys);
         }
@@ -85,7 +86,11 @@ impl Plans {
                 && cx.metadata(self.id).catalog[&id].copies < variable.copies
             {
                 cx.edit(self.id, Edit::Copies(id, variable.copies));
+                has_changed = true;
             }
+        }
+        if has_changed {
+            self.note_catalog_change(compiled.fingerprint);
         }
         true
     }

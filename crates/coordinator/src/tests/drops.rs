@@ -164,7 +164,7 @@ fn only_a_step_that_names_a_new_variable_needs_the_store_to_be_compiled() {
     world.run(&mut client, "a").unwrap();
     world.store_is_down = true;
     let compile = |name| Request::Compile(CompiledId(1), Box::new(adding_to(name)), Placer::Greedy);
-    assert!(matches!(world.call(&mut client, compile("x")), Err(Error::Unavailable(_))));
+    assert!(matches!(world.call(&mut client, compile("x")), Err(Error::Unconfirmed(_))));
     world.call(&mut client, compile("v")).unwrap();
     world.run(&mut client, "b").unwrap();
 }

@@ -38,6 +38,7 @@ mod starvation;
 mod store_shares;
 mod store_waits;
 mod tombstones;
+mod unconfirmed;
 mod undone_drops;
 mod upkeep;
 mod world;
