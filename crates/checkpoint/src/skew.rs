@@ -97,7 +97,7 @@ impl Service {
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         match request.extensions().get::<Progress>().cloned() {
             Some(progress) => self.uploader.send(request, progress).await,
-            None => self.client.execute(request).await,
+            None => self.client.execute(request).await.map_err(retry_if_interrupted),
         }
     }
 }
@@ -115,6 +115,15 @@ impl HttpService for Service {
         let Some(time) = self.signer.learn(&response, signed_at) else { return Ok(response) };
         self.signer.redate(&mut request, &region, time).await?;
         self.send(request).await
+    }
+}
+
+/// The S3 client would not send a conditional write again after its connection was reset. All of ours can bear that.
+fn retry_if_interrupted(error: HttpError) -> HttpError {
+    if error.kind() == HttpErrorKind::Interrupted {
+        HttpError::new(HttpErrorKind::Request, error)
+    } else {
+        error
     }
 }
 

@@ -288,6 +288,30 @@ async fn a_read_goes_on_for_just_as_long_as_its_own_bytes_keep_coming() {
 }
 
 #[tokio::test]
+async fn a_record_is_sent_again_if_its_connection_is_reset() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let query =
+        format!("endpoint=http://{}&access_key_id=a&secret_access_key=b", server.local_addr().unwrap());
+    let store = Store::open(&format!("s3://bucket/run?{query}")).unwrap();
+    let serve = async {
+        // A socket that is closed with bytes unread resets its connection.
+        server.accept().await.unwrap().0.peek(&mut [0]).await.unwrap();
+        let mut sockets = Vec::new();
+        loop {
+            let (mut socket, _) = server.accept().await.unwrap();
+            let _ = socket.read(&mut [0; 4096]).await;
+            let _ = socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\netag: a\r\n\r\n").await;
+            sockets.push(socket);
+        }
+    };
+    tokio::select! {
+        outcome = store.create("manifest", "x") => assert_eq!(outcome, Ok(Created::New)),
+        () = serve => {}
+    }
+}
+
+#[tokio::test]
 async fn a_record_that_could_not_be_read_back_is_not_written() {
     let (root, store) = folder();
     let too_large = (1 << 30) + 1;
