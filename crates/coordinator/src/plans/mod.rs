@@ -107,6 +107,11 @@ impl Plans {
         self.entries.get(&step).and_then(PlanEntry::route).is_some_and(|route| route.plan == plan)
     }
 
+    /// The route of a step's plan, if that is installed or being installed.
+    pub fn route_of(&self, step: Fingerprint) -> Option<&Route> {
+        self.entries.get(&step)?.route().map(|route| &**route)
+    }
+
     pub fn installed(&self) -> impl Iterator<Item = InstalledPlan<'_>> {
         self.entries.values().filter_map(|entry| {
             Some(InstalledPlan {

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use stepwise_graph::{NodeId, Step};
+use stepwise_graph::ops::BinaryOp;
+use stepwise_graph::{Constraint, Graph, NodeId, Op, Step, TensorType};
 use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::Rows;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Move, Reply, Request, Submit};
 use stepwise_protocol::control::{Health, Report};
 use stepwise_protocol::stalls::{Headway, Waiter, Work};
 use stepwise_protocol::step::{Failure, Launch};
-use stepwise_tensor::Tensor;
+use stepwise_tensor::{DType, Tensor};
 
 use super::sharing::{adding_to, client_of, reading, reading_v};
 use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, adding, adding_with_copies, number, seconds};
@@ -883,4 +884,36 @@ fn a_step_that_never_gets_further_than_before_fails_within_thirty_seconds_of_its
         world.disconnect(PARAMETER);
         world.join(PARAMETER);
     }
+}
+
+/// A step that uses no variable, and computes on the second machine.
+fn doubling_there() -> Step {
+    let mut graph = Graph::default();
+    let input = Op::Input { name: "x".into(), ty: TensorType::fixed(DType::I64, &[]) };
+    let x = graph.add(input, &[], Default::default()).unwrap().into();
+    let constraint = Constraint { tasks: vec!["task-1".into()], ..Constraint::default() };
+    let context = stepwise_graph::Context { constraint, ..Default::default() };
+    let sum = graph.add(Op::Pure(BinaryOp::Add.into()), &[x, x], context).unwrap().into();
+    Step::prune(&graph, &[x], &[sum], &[]).unwrap()
+}
+
+#[test]
+fn a_step_fails_in_time_while_a_machine_that_keeps_freezing_has_yet_to_take_up_its_plan() {
+    let (mut world, mut near, _) = apart();
+    let mut client = client_of(&mut world, "w", None, doubling_there());
+    world.pass(seconds(20));
+    world.agents[1].stalled = Some(Vec::new());
+    let cancelled = world.submit(&mut near, "ends the epoch");
+    world.call(&mut near, Request::Cancel(cancelled)).unwrap();
+    world.take_launches();
+    let call = world.submit(&mut client, "a");
+    let outcome = answer_under(&mut world, &client, call, |world| {
+        world.pass(seconds(2));
+        let owed = world.agents[1].stalled.take();
+        world.report(1, Report::Alive);
+        world.report(1, Report::Heartbeat(world.health(1)));
+        world.agents[1].stalled = owed;
+        assert!(world.take_launches().is_empty());
+    });
+    assert!(matches!(outcome, Err(Error::Unavailable(why)) if why.contains("falling silent")));
 }

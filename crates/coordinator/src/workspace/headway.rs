@@ -14,6 +14,7 @@ use crate::TICK;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
+use crate::planner::Fingerprint;
 use crate::wait::{Stall, Wait};
 
 /// The leader gives a call up once it has been stalled for this long. That is a little less than its client allows, since only the
@@ -198,6 +199,16 @@ impl Workspace {
                 }
                 Wait::Busy | Wait::Hopeless(_) => {}
             }
+        }
+    }
+
+    /// A step that waits for its plan's machines is stalled while one is silent, even if it needs no row from there.
+    pub(super) fn note_silence_of_plan(&mut self, cx: &Context, caller: Caller, step: Fingerprint) {
+        if let Some(route) = self.plans.route_of(step)
+            && let Some((since, why)) = cx.silence_among(|suspect| route.depends_on(suspect))
+            && !self.shards.is_filling(cx, None)
+        {
+            self.accounts.note_silence(&(caller, since, why), cx.now);
         }
     }
 

@@ -73,7 +73,11 @@ impl Workspace {
             self.plans.choose(cx, full, rows, feeds, oversize)
         });
         let budget = self.budget();
-        let route = self.plans.prepare(cx, &mut self.shards, budget, step)?;
+        let route = self.plans.prepare(cx, &mut self.shards, budget, step);
+        if matches!(route, Err(Wait::Busy)) {
+            self.note_silence_of_plan(cx, self.steps.next_caller(session), step);
+        }
+        let route = route?;
         // A step may run only if it could be proved to have committed.
         if self.durability.end_rest(cx) {
             self.appoint_witnesses(cx);
