@@ -318,6 +318,21 @@ def test_a_plain_step_refuses_new_files_with_the_footers_of_unfinished_ones(sess
     assert (session.read("tuesday") == 1).all()
 
 
+def test_an_unconfirmed_check_of_such_files_leaves_a_retry_its_key(cluster, folder, monkeypatch):
+    def unconfirmed(*_):
+        raise sw.OutcomeUnknown("the making of the step's variables was not confirmed")
+
+    with cluster.session(folder.name, run="night") as session:
+        for clicked, name in enumerate(["monday", "tuesday"]):
+            write(folder / name, id=np.arange(ROWS), clicked=np.arange(ROWS) % 2 == clicked)
+        counting(session, folder / "monday")[0].run(key="first")
+        step, _ = counting(session, folder / "tuesday")
+        session.drop("data/order")
+        monkeypatch.setattr(session, "_compile", unconfirmed)
+        error = step.submit(key="first").exception()
+        assert isinstance(error, sw.OutcomeUnknown) and error.key == "first"
+
+
 def first_pass(step, data):
     sw.fit(step, data)
     data.restart(step.session)

@@ -272,7 +272,7 @@ class CompiledStep:
         try:
             self._check_files()
             return self._prepare(feeds)
-        except (Unavailable, Overloaded) as error:
+        except (Unavailable, Overloaded, OutcomeUnknown) as error:
             if key is None or not self.session._is_named:
                 raise
             message = f"the step could not be sent, so it is not known if {key!r} has committed: {error}"
