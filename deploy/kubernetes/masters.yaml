@@ -54,9 +54,10 @@ spec:
           livenessProbe:
             httpGet: {path: /healthz, port: 7400}
             failureThreshold: 12
+          # After a lost log, a master needs about 100 bytes for each step in the history.
           resources:
-            requests: {cpu: "2", memory: 4Gi}
-            limits: {memory: 4Gi}
+            requests: {cpu: "2", memory: 8Gi}
+            limits: {memory: 8Gi}
           volumeMounts:
             - {name: config, mountPath: /etc/stepwise/config, readOnly: true}
             - {name: credentials, mountPath: /etc/stepwise/node, readOnly: true}
