@@ -67,6 +67,9 @@ Of about 22,000 further seeds of `relapses`, about one in 1,000 failed a judge. 
 Some 10,000 seeds after those changes had nine failures. One was [a wait for a plan](bug-step_waits_for_a_freezing_machine_to_take_up_its_plan.md), which is fixed, and 994002993 passes with that fix too. Seven came from the two open causes of
 restarts, alone or together: 990001483, 993000801, 993001832, 993002037, 993002474, 993002714 and 993003493. So the family is not yet clean.
 
+In 999001028 a read ran out after many fresh starts. The judge of causes looked back to the first attempt only if the pin ran out, and now does so for the read too.
+`late-writes` 997001386 still fails the judge of order. Old disks forgot two readers that no client had seen commit, and the judge allows for one. Every history that a client saw is in order.
+
 No judge's limit was raised. In 884010896 the judge of progress runs out while four clients, all still committing slow steps, share a queue of six. That seed still fails, though nothing is wrong with the cluster.
 
 In `flaky-stores` 33009865 a step failed because an earlier one of its streak had, 23 s before. Its caller had been waiting for a save, and had yet to look at that error, so the refusal was right.

@@ -227,23 +227,20 @@ fn spell_at<'a>(
 /// The call that began what this one is a part of: a read needs its snapshot to have lasted, and a piece its upload.
 fn first_of_series<'a>(history: &'a [Call], call: &'a Call) -> &'a Call {
     match call.ask {
-        Ask::Read { pin, .. } => &history[pin],
         // A read that is told to start again, and does so at once, keeps its account. That matters only if it has had time to run out.
-        Ask::Pin => {
+        Ask::Pin | Ask::Read { .. } => {
+            let pin_of =
+                |call: &'a Call| if let Ask::Read { pin, .. } = call.ask { &history[pin] } else { call };
             let earlier_pin = |pin: &&'a Call| {
                 let is_interrupted = |it: &&Call| {
                     matches!((&it.ask, it.error()), (Ask::Read { .. }, Some(Error::NotLeader(_))))
                         && it.session == pin.session
                         && it.ended.is_some_and(|at| (at..at + AT_ONCE).contains(&pin.began))
                 };
-                history
-                    .iter()
-                    .find(is_interrupted)
-                    .map(|read| first_of_series(history, read))
-                    .filter(|it| it.began < pin.began)
+                history.iter().find(is_interrupted).map(pin_of).filter(|it| it.began < pin.began)
             };
-            let first = std::iter::successors(Some(call), earlier_pin).last();
-            first.filter(|first| call.ended >= Some(first.began + PATIENCE)).unwrap_or(call)
+            let first = std::iter::successors(Some(pin_of(call)), earlier_pin).last();
+            first.filter(|first| call.ended >= Some(first.began + PATIENCE)).unwrap_or(pin_of(call))
         }
         Ask::UploadPiece(id, _) | Ask::EndUpload(id) => {
             history.iter().find(|it| matches!(it.ask, Ask::Upload(other) if other == id)).unwrap_or(call)
