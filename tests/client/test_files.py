@@ -108,6 +108,20 @@ def test_a_local_cluster_does_not_remember_a_store_that_is_not_its_own(tmp_path,
     assert train_once(data=data) == str(store)
 
 
+def test_a_local_cluster_does_not_take_anothers_store_while_its_own_is_away(tmp_path):
+    data, store, other, away = (tmp_path / name for name in ("data", "store", "other", "away"))
+    train_once(data=data, store=store)
+    train_once(data=tmp_path / "other data", store=other)
+    store.rename(away)
+    for given in (other, None):
+        with contextlib.suppress(sw.LaunchError):
+            sw.local(1, 1, data=data, store=given).close()
+    shutil.rmtree(store, ignore_errors=True)
+    away.rename(store)
+    with sw.local(1, 1, data=data) as cluster:
+        assert cluster.store == str(store)
+
+
 def frame(message):
     head = struct.pack("<II", len(message), zlib.crc32(message))
     return head + struct.pack("<I", zlib.crc32(head)) + message

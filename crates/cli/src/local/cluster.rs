@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_protocol::client::Status;
 use stepwise_transport::Security;
 
-use super::folder::{DEFAULT_DATA, Folder, Record, has_moved};
+use super::folder::{DEFAULT_DATA, Folder, Record, has_moved, identity_of};
 use super::layout::{Machine, Size};
 use super::ports::Ports;
 use crate::process;
@@ -185,6 +185,16 @@ impl Cluster {
         Ok(())
     }
 
+    /// Records the store's identity, unless that is known or the location has yet to prove itself.
+    pub fn note_store_identity(&mut self) -> anyhow::Result<()> {
+        if self.record.store_identity.is_some() || self.record.tried_store.is_some() {
+            return Ok(());
+        }
+        let Some(identity) = identity_of(&self.store) else { return Ok(()) };
+        self.record.store_identity = Some(identity);
+        self.folder.write_record(&self.record)
+    }
+
     /// Starts one more machine, and gives its name.
     pub fn add_machine(
         &mut self,
@@ -258,6 +268,8 @@ impl Drop for Cluster {
             let _ = kill_process_group(pid, Signal::KILL);
         }
         process::reap_all(Duration::from_secs(30));
+        // A new store may have had none yet when the cluster came up. The next start tries again.
+        let _ = self.note_store_identity();
     }
 }
 
@@ -274,6 +286,7 @@ fn settle_record(
         tls: options.tls,
         store,
         tried_store: None,
+        store_identity: None,
         size: options.size.clone(),
         machines,
     };
@@ -292,9 +305,12 @@ fn settle_record(
         // Masters that have a log will use no store but its own, so another location has yet to prove itself.
         if (0..masters).any(|index| folder.master(index).exists()) {
             let known = known.clone().unwrap_or_else(|| folder.own_store());
-            record.tried_store = record
-                .store
-                .take_if(|store| *store != known && !folder.is_own_store(store) && !has_moved(&known, store));
+            record.store_identity = old.store_identity;
+            record.tried_store = record.store.take_if(|store| {
+                *store != known
+                    && !folder.is_own_store(store)
+                    && !has_moved(&known, old.store_identity, store)
+            });
         }
         record.store = record.store.or(known);
         if old.size == record.size {

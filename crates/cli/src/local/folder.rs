@@ -33,6 +33,9 @@ pub struct Record {
     /// Another location that the last start was given. It may have been a slip, or a store that was away.
     #[serde(default)]
     pub(super) tried_store: Option<String>,
+    /// The identity that the store has shown, by which it is told from others while it is away.
+    #[serde(default)]
+    pub(super) store_identity: Option<StoreId>,
     pub(super) size: Size,
     /// Those that `size` gives, and any added since.
     pub(super) machines: Vec<Machine>,
@@ -89,10 +92,12 @@ impl Folder {
 
     /// Where the cluster's store was last found.
     pub fn store(&self) -> anyhow::Result<String> {
-        let (store, tried) =
-            self.record()?.map(|record| (record.store, record.tried_store)).unwrap_or_default();
-        let store = store.unwrap_or_else(|| self.own_store());
-        Ok(tried.filter(|tried| has_moved(&store, tried)).unwrap_or(store))
+        let Some(record) = self.record()? else { return Ok(self.own_store()) };
+        let store = record.store.unwrap_or_else(|| self.own_store());
+        Ok(record
+            .tried_store
+            .filter(|tried| has_moved(&store, record.store_identity, tried))
+            .unwrap_or(store))
     }
 
     pub(super) fn own_store(&self) -> String {
@@ -149,13 +154,14 @@ impl Folder {
     }
 }
 
-/// Whether there is a store at the location `to`, and none of another identity at `from`.
-pub(super) fn has_moved(from: &str, to: &str) -> bool {
-    identity_of(to).is_some_and(|found| identity_of(from).is_none_or(|known| known == found))
+/// Whether there is a store at the location `to`, and the one at `from` is not known to be another. If that is away,
+/// it counts as having the identity that it has `shown`.
+pub(super) fn has_moved(from: &str, shown: Option<StoreId>, to: &str) -> bool {
+    identity_of(to).is_some_and(|found| identity_of(from).or(shown).is_none_or(|known| known == found))
 }
 
 /// None unless there is a store at the location, and it answers.
-fn identity_of(location: &str) -> Option<StoreId> {
+pub(super) fn identity_of(location: &str) -> Option<StoreId> {
     let ask = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
         let asked =

@@ -97,7 +97,7 @@ async fn wait_until_up(cluster: &mut Cluster) -> anyhow::Result<()> {
         trouble = match asked.wait_for(Duration::ZERO) {
             None => continue,
             Some(Ok(Reply::Status(status))) => match cluster.unready(&status).as_slice() {
-                [] => return Ok(()),
+                [] => return cluster.note_store_identity(),
                 names => format!("still waiting for {}", names.join(", ")),
             },
             Some(other) => format!("{other:?}"),
