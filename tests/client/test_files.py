@@ -97,6 +97,20 @@ def test_the_command_keeps_the_mode_of_the_file_that_it_exports_over(tmp_path):
     assert stat.S_IMODE(path.stat().st_mode) == 0o600
 
 
+def test_an_export_keeps_the_group_of_the_file_that_it_replaces(tmp_path):
+    (path := tmp_path / "model.safetensors").touch(0o640)
+    others = set(os.getgroups() if os.geteuid() else [0, 1]) - {path.stat().st_gid}
+    try:
+        os.chown(path, -1, group := min(others))
+    except (ValueError, OSError):
+        pytest.skip("this user has no second group")
+    sw.serial().export(path)
+    assert path.stat().st_gid == group
+    train_once(data=tmp_path / "data")
+    subprocess.run([executable(), "export", "night", path, f"--data={tmp_path / 'data'}"], check=True)
+    assert (path.stat().st_gid, stat.S_IMODE(path.stat().st_mode)) == (group, 0o640)
+
+
 @pytest.mark.parametrize("slip", ["nowhere", "another cluster's"])
 def test_a_local_cluster_does_not_remember_a_store_that_is_not_its_own(tmp_path, slip):
     data, store = tmp_path / "data", tmp_path / "store"

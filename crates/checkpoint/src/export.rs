@@ -5,7 +5,7 @@ use std::fs::{
     File, {self},
 };
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use futures_util::{StreamExt, stream};
@@ -108,7 +108,7 @@ impl Export {
         let write = async {
             let file = File::options().read(true).write(true).create_new(true).open(&draft)?;
             // A file that was kept from other users must stay so. Some file systems have no modes.
-            let _ = fs::metadata(path).and_then(|old| file.set_permissions(old.permissions()));
+            let _ = fs::metadata(path).and_then(|old| copy_access(&old, &file));
             self.fill(&file, &progress).await?;
             file.sync_all()?;
             fs::rename(&draft, path)?;
@@ -174,6 +174,13 @@ impl Export {
         text.resize((size_of::<u64>() + text.len()).next_multiple_of(BLOCK_BYTES) - size_of::<u64>(), b' ');
         Ok([&(text.len() as u64).to_le_bytes()[..], &text].concat())
     }
+}
+
+/// Gives a file the old one's group and mode. Any other group gets no more than everybody does.
+fn copy_access(old: &fs::Metadata, file: &File) -> io::Result<()> {
+    let _ = fchown(file, None, Some(old.gid()));
+    let allowed = if file.metadata()?.gid() == old.gid() { !0 } else { !0o070 | (old.mode() << 3) };
+    file.set_permissions(fs::Permissions::from_mode(old.mode() & allowed))
 }
 
 impl Target<'_> {

@@ -8,7 +8,7 @@ import json
 import math
 import os
 import secrets
-import shutil
+import stat
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -36,7 +36,7 @@ def write(
         with draft.open("xb") as file, bytes_bar("Exporting", total, progress) as bar:
             with contextlib.suppress(OSError):
                 # A file that was kept from other users must stay so. Some file systems have no modes.
-                shutil.copymode(path, draft)
+                _copy_access(os.stat(path), file.fileno())
             file.write(header)
             for info in ordered.values():
                 for chunk in snapshot.chunks(info, range(info.shape[0] if info.shape else 1)):
@@ -49,6 +49,15 @@ def write(
         _sync_folder(draft.parent)
     finally:
         draft.unlink(missing_ok=True)
+
+
+def _copy_access(old: os.stat_result, descriptor: int) -> None:
+    """Gives a file the old one's group and mode. Any other group gets no more than everybody does."""
+    with contextlib.suppress(OSError):
+        os.fchown(descriptor, -1, old.st_gid)
+    mode = stat.S_IMODE(old.st_mode)
+    is_same_group = os.fstat(descriptor).st_gid == old.st_gid
+    os.fchmod(descriptor, mode if is_same_group else mode & (~stat.S_IRWXG | mode << 3))
 
 
 def _sync_folder(folder: Path) -> None:
