@@ -154,3 +154,13 @@ def test_the_rows_that_grad_gives_are_not_merged_again():
 def test_sparse_rows_of_another_width_are_refused():
     with pytest.raises(sw.GraphError, match=r"shape \(2,\) is not one of"):
         sw.optim.SGD().apply_gradients([(sw.SparseRows(sw.arange(2), sw.ones(2), (2,)), table())])
+
+
+def test_the_ids_that_grad_gives_may_not_be_fed_with_a_row_twice():
+    w = table()
+    found = sw.grad(w[w.graph.input("ids", (None,), "int64")].sum(), w)
+    step = sw.serial().compile(updates=sw.optim.Adagrad(0.1).apply_gradients([(found, w)]))
+    values = np.ones((2, *w.shape[1:]), w.dtype)
+    step.run({"ids": [0, 1], found.ids: [1, 0], found.values: values})
+    with pytest.raises(sw.StepFailed, match="must be distinct"):
+        step.run({"ids": [0, 1], found.ids: [1, 1], found.values: values})

@@ -29,6 +29,8 @@ class Feed:
     tensor: Tensor
     name: str
     origin: str
+    is_distinct: bool = False
+    """Whether it is the ids of a gradient from `sw.grad`, whose rows no optimizer adds up."""
 
     @property
     def key(self) -> str | Tensor:
@@ -49,9 +51,12 @@ class Feed:
         if self.name not in feeds and self.tensor not in feeds:
             raise self._failure("it was not fed")
         try:
-            return dtypes.to_array(feeds[self.name if self.name in feeds else self.tensor], self.dtype)
+            array = dtypes.to_array(feeds[self.name if self.name in feeds else self.tensor], self.dtype)
         except ValueError as error:
             raise self._failure(f"it takes {self.dtype}, but {error}") from None
+        if self.is_distinct and np.unique(array).size < array.size:
+            raise self._failure("the ids that sw.grad gives must be distinct: make sw.SparseRows of inputs")
+        return array
 
     def _failure(self, message: str) -> StepFailed:
         operation = f"input '{self.name}'"
@@ -122,7 +127,9 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
             raise graph_error("compile", f"a tensor from inside the loop at {origin} is used outside it")
     inputs = {} if nodes.graph is None else nodes.graph.inputs
     feeds = tuple(
-        Feed(fed[position] if position < len(fed) else inputs[name], name, origin)
+        Feed(fed[position], name, origin, fed_values[position] in nodes.distinct_ids)
+        if position < len(fed)
+        else Feed(inputs[name], name, origin)
         for position, (name, origin) in enumerate(native.inputs())
     )
     return BuiltStep(native, nodes.graph, feeds, tuple(fetches))
