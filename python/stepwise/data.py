@@ -232,7 +232,7 @@ def _hash(value: Any) -> int:
 
 
 def _label_of(name: str) -> str:
-    """What stands for a dataset in keys."""
+    """What stands for a dataset or a metric in keys."""
     return f"{_hash(name) % 2**48:012x}"
 
 
@@ -351,10 +351,7 @@ class Dataset:
         return (int(found[1]), int(found[2], 16) == self._pass().order % 2**64) if found else None
 
     def _move_label(self) -> str:
-        return f"restart-{self._label()}"
-
-    def _label(self) -> str:
-        return _label_of(self.name)
+        return f"restart-{_label_of(self.name)}"
 
     def _begin(self, session: Session, prefix: str, has_moved: bool, is_due: Callable[[], bool]) -> None:
         """Restarts if the position was counted in other files. A step for that has its key in `prefix`."""

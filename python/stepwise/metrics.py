@@ -1,4 +1,4 @@
-"""Measures of a model's predictions, written on the public API alone."""
+"""Measures of a model's predictions."""
 
 from __future__ import annotations
 
@@ -30,6 +30,7 @@ class StreamingAUC:
     def __init__(self, graph: sw.Graph, name: str, bins: int = 4096) -> None:
         self.counts = graph.variable(name, (bins, 2), "int64", trainable=False)
         """The negatives and the positives in each bin."""
+        graph._tallies.add(self.counts.name)
 
     def __repr__(self) -> str:
         return f"StreamingAUC({self.counts.name!r}, bins={len(self.counts)})"

@@ -590,3 +590,12 @@ def test_a_loop_whose_graph_has_changed_says_how_to_go_on(cluster, folder):
             sw.fit(*changed)
         sw.fit(*changed, name="rest")
         assert (session.read("seen") + session.read("later") == 1).all()
+
+
+@pytest.mark.parametrize(("ran", "advice"), [(2, "leave out the 2 batches"), (4, "it has finished")])
+def test_a_loop_whose_graph_has_changed_is_not_told_to_train_its_batches_again(cluster, folder, ran, advice):
+    count = sw.Graph().variable("count", (), "int64")
+    with cluster.session(folder.name, run="night") as session:
+        sw.fit(session.compile(updates=count.add(1)), 4, steps=ran)
+    with cluster.session(folder.name, run="night") as session, pytest.raises(sw.KeyConflict, match=advice):
+        sw.fit(session.compile(updates=count.add(count * 0 + 1)), 4)

@@ -330,7 +330,10 @@ class Loop:
             f"Rolled back to step {loss.restored_step}, so {count} batches run again: {loss.reason}"
         )
         if others := sum(not key.startswith(self.prefix) and not is_claim(key) for key in loss.keys):
-            message = f"a rollback also undid {others} steps that are not this loop's; see session.losses()"
+            message = f"a rollback also undid {others} steps that are not this loop's"
+            if not loss.exact:
+                message += ", and perhaps later ones that the masters have no record of"
+            message += "; see session.losses()"
             warnings.warn(message, RuntimeWarning, stacklevel=1)
         if loss.undone_drops and not self._replaced_variables([loss]):
             message = f"a rollback also undid the drops of the variables {loss.undone_drops}"
@@ -406,9 +409,15 @@ class Loop:
         try:
             self._settle(standing - 1, self._submit(work, standing - 1))
         except KeyConflict as error:
+            advice = (
+                "it has finished, and under a new name it would train on the same batches again"
+                if standing >= self._limit()
+                else f"under a new name, leave out the {len(set(self._committed()))} batches that have run, "
+                "or they are trained on twice. So feed only the rest, lower `steps`, and restart no dataset"
+            )
             error.args = (
-                f"{error}, so this is not the loop that has run {standing} batches. Another release may also "
-                "build another graph. To go on from the weights as they are, give this loop a new name",
+                f"{error}, so this is not the loop that has run {standing} batches. If it is other work, "
+                f"give this loop a new name. If only its graph has changed, as another release may: {advice}",
             )
             raise
 

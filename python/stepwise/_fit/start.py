@@ -14,7 +14,7 @@ from stepwise._fit.skips import SKIPPED
 from stepwise._session import claims, evaluations
 from stepwise._session.records import BegunLoop, Commit
 from stepwise._session.step import CompiledStep
-from stepwise.data import Dataset, _label_of
+from stepwise.data import Dataset
 from stepwise.errors import InvalidRequest, KeyConflict, Loss
 
 _STOPPED = "the cluster stopped while steps were running"
@@ -45,7 +45,10 @@ class Start:
         for name, claim in self._claims_in(history).items():
             notes.claims.setdefault(name, claim)
         idle = self._evaluations(key for _, key in history)
-        history = [it for it in history if it.key not in idle and not claims.is_claim(it.key)]
+        history = [commit for commit in history if not claims.is_claim(commit.key)]
+        # The loop can do without these, but a drop that followed one would be undone with it.
+        self._saved_too = {commit.step for commit in history[-1:] if commit.key in idle}
+        history = [commit for commit in history if commit.key not in idle]
         before = list(itertools.takewhile(lambda commit: not commit.key.startswith(prefix), history))
         # The program may also have run steps since an earlier call of this loop.
         since = [commit for commit in history[-1:] if not commit.key.startswith(prefix)]
@@ -120,15 +123,15 @@ class Start:
         return any(key in to_redo and not claims.is_claim(key) for key in earlier)
 
     def _evaluations(self, keys: Iterable[str]) -> set[str]:
-        """Those whose steps only evaluated, and moved no dataset whose position the loop uses."""
+        """Those whose steps only evaluated, and changed no variable that the loop uses."""
         native = self._step._plain.built.native
-        used = (name.rpartition("/")[0] for name in (*native.read_variables(), *native.updated_variables()))
-        return evaluations.among(keys, spared=set(map(_label_of, used)))
+        return evaluations.among(keys, spared={*native.read_variables(), *native.updated_variables()})
 
     def secure(self, history: list[Commit], saver: Saver) -> None:
         """Saves the steps before the loop, so that no failure can undo them."""
-        if self._needed:
-            saver.save_first(max(self._needed), {commit.step for commit in history})
+        standing = {commit.step for commit in history}
+        if steps := self._needed | (self._saved_too & standing):
+            saver.save_first(max(steps), standing)
 
     def check_writes(self, history: list[Commit]) -> None:
         """Refuses, once, to carry on from variables that the program has set back by being run again."""

@@ -82,6 +82,8 @@ class Graph:
         self._implied: list[Implied] = []
         self._side_effects: set[str] = set()
         """The variables that a step updates without being asked to, such as a dataset's position."""
+        self._tallies: set[str] = set()
+        """The variables in which metrics count."""
 
     def __repr__(self) -> str:
         return f"Graph({len(self._nodes.native)} operations, {len(self.variables)} variables)"

@@ -1,7 +1,7 @@
 """Tells by their keys the steps that only evaluated a model, on which no later training depends.
 
-Such a step updates nothing but the position of one dataset, if that. The key that is made up for it says so,
-since the history has nothing else from which a later program could tell.
+Such a step updates nothing but datasets' positions and metrics' counts, if those. The key that is made up for
+it has a label for each, since the history has nothing else from which a later program could tell.
 """
 
 from __future__ import annotations
@@ -9,23 +9,31 @@ from __future__ import annotations
 import re
 from collections.abc import Iterable
 
-_EVALUATION = re.compile(r"[0-9a-f]{10}-evaluation-(?:([0-9a-f]{12})-)?\d+")
+from stepwise.data import _label_of
+
+_EVALUATION = re.compile(r"[0-9a-f]{10}-evaluation-((?:[0-9a-f]{12}-)*)\d+")
 _RESTART = re.compile(r"/restart-([0-9a-f]{12})-\d+-\w+-\w+$")
+_MOST_LABELS = 64
+"""More would make too long a key."""
 
 
-def kind_of(label: str | None) -> str:
-    """The part of the key between the session's token and the count. `label` is the dataset's."""
-    return "evaluation-" if label is None else f"evaluation-{label}-"
+def kind_of(names: list[str]) -> str:
+    """The part of the key between the session's token and the count, given the datasets and metrics."""
+    labels = "".join(f"{_label_of(name)}-" for name in names)
+    return f"evaluation-{labels}" if len(names) <= _MOST_LABELS else ""
 
 
-def among(keys: Iterable[str], spared: set[str]) -> set[str]:
-    """The keys of evaluations and of their datasets' restarts, but for the datasets with `spared` labels."""
-    evaluations: dict[str, str | None] = {}
+def among(keys: Iterable[str], spared: Iterable[str]) -> set[str]:
+    """The keys of evaluations and of their datasets' restarts, unless they change a `spared` variable."""
+    # A dataset's variables are `NAME/position` and `NAME/order`.
+    used = {_label_of(name) for variable in spared for name in (variable, variable.rpartition("/")[0])}
+    evaluations: dict[str, str] = {}
     restarts: dict[str, str] = {}
     for key in keys:
         if "-evaluation-" in key and (found := _EVALUATION.fullmatch(key)):
             evaluations[key] = found[1]
         elif "/restart-" in key and (found := _RESTART.search(key)):
             restarts[key] = found[1]
-    labels = set(evaluations.values()) - spared
-    return {key for key, label in (evaluations | restarts).items() if label in labels}
+    idle = {labels for labels in set(evaluations.values()) if used.isdisjoint(labels.split("-"))}
+    idle.update([label for labels in idle for label in labels.split("-")])
+    return {key for key, labels in (evaluations | restarts).items() if labels in idle}

@@ -237,12 +237,14 @@ class CompiledStep:
 
     def _kind_of_key(self) -> str:
         """What its made-up keys say of it. A variant updates no more than the plain step does."""
-        updated, datasets = set(self._plain.built.native.updated_variables()), self._datasets()
-        if not updated:
-            return evaluations.kind_of(None)
-        if len(datasets) == 1 and updated == {datasets[0].position.name} and not self._updates:
-            return evaluations.kind_of(datasets[0]._label())
-        return ""
+        built, datasets = self._plain.built, self._datasets()
+        updated = set(built.native.updated_variables())
+        tallies = sorted(updated & built.graph._tallies) if built.graph else []
+        if updated != {*tallies, *(data.position.name for data in datasets)}:
+            return ""
+        if datasets and self._updates and not tallies:
+            return ""
+        return evaluations.kind_of([*(data.name for data in datasets), *tallies])
 
     def _find_lookalikes(self) -> list[Dataset]:
         """The datasets whose position may have been counted in other files with the same footers."""
