@@ -125,6 +125,26 @@ pub fn newest_marked(paths: &[String]) -> BTreeMap<String, Serial> {
     names.into_iter().map(|name| (name.stem, name.serial)).collect()
 }
 
+/// Divides the `paths` that the `newest` manifest has made obsolete into batches, each to be deleted only once those before it have gone.
+///
+/// Rule: a manifest outlasts the older ones if it may be all that tells them from a backup's. That is the newest marked one, or else
+/// the newest that release 0.2 wrote, which was the last of an earlier leader's.
+pub fn deletion_batches(paths: Vec<String>, newest: &ManifestName) -> Vec<Vec<String>> {
+    let folder = manifests_of(&newest.stem);
+    let mut cuts: Vec<_> = newest_marked(&paths).into_values().collect();
+    if cuts.is_empty() {
+        let serials: BTreeSet<_> = paths.iter().filter_map(|path| Serial::under(&folder, path)).collect();
+        let earlier = serials.into_iter().filter(|serial| serial.token < newest.serial.token);
+        cuts.extend(earlier.map(|serial| (serial.token, serial)).collect::<BTreeMap<_, _>>().into_values());
+    }
+    let mut batches = BTreeMap::<_, Vec<_>>::new();
+    for path in paths {
+        let serial = Serial::under(&folder, &path);
+        batches.entry(cuts.partition_point(|&cut| Some(cut) <= serial)).or_default().push(path);
+    }
+    batches.into_values().collect()
+}
+
 /// The object whose creation claims this token.
 pub fn fence_path(token: Token) -> String {
     format!("{FENCES}{:010}", token.0)

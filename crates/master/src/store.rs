@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stepwise_checkpoint::{Created, Store, StoreError};
 use stepwise_coordinator::{Deletion, StoreCall, StoreOutput};
+use stepwise_ledger::manifest::{ManifestName, deletion_batches, manifests_of};
 
 /// A last resort, for a store that keeps a call for one object barely alive. It gives up on a silent one sooner by itself.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -42,13 +43,29 @@ async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreErr
             StoreOutput::Deleted
         }
         StoreCall::Delete(Deletion { paths, obsoleted_by: Some(manifest) }) => {
-            if store.delete_obsolete(paths, &manifest).await? {
+            if delete_obsolete(store, paths, &manifest).await? {
                 StoreOutput::Deleted
             } else {
                 StoreOutput::Spared
             }
         }
     })
+}
+
+/// False if any may have been spared.
+async fn delete_obsolete(store: &Store, paths: Vec<String>, manifest: &str) -> Result<bool, StoreError> {
+    let Some(name) = ManifestName::parse(manifest) else {
+        return store.delete_obsolete(paths, manifest).await;
+    };
+    for (index, batch) in deletion_batches(paths, &name).into_iter().enumerate() {
+        // The coordinator has looked for the manifest only before the first, and a bucket does not look by itself.
+        let is_there =
+            index == 0 || store.list(&manifests_of(&name.stem)).await?.iter().any(|it| it == manifest);
+        if !is_there || !store.delete_obsolete(batch, manifest).await? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 async fn get(store: &Store, path: &str) -> Result<StoreOutput, StoreError> {
@@ -91,5 +108,26 @@ mod tests {
         assert!(matches!(&listing, Ok(StoreOutput::Listed(listed)) if *listed == names), "{listing:?}");
         let deletion = call_slowly(&store, StoreCall::Delete(names[..40].to_vec().into())).await;
         assert!(matches!(deletion, Ok(StoreOutput::Deleted)), "{deletion:?}");
+    }
+
+    #[tokio::test]
+    async fn a_manifest_that_tells_leftovers_from_a_backups_outlasts_them() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let store = Store::open(folder.path().to_str().unwrap()).unwrap();
+        let path = |count: u32| format!("manifests/w/0000000001-{count:010}");
+        let (paths, newest) = (vec![path(1), path(2), path(3)], "manifests/w/0000000002-0000000001");
+        for name in [&paths[1], &paths[2], newest] {
+            assert_eq!(store.create(name, Vec::new()).await.unwrap(), Created::New);
+        }
+        // A folder cannot be deleted as a file is, so the first call is cut short.
+        std::fs::create_dir(folder.path().join(path(1))).unwrap();
+        let deletion = StoreCall::Delete(Deletion { paths, obsoleted_by: Some(newest.into()) });
+        call(&store, deletion.clone()).await.unwrap_err();
+        // Deletions that had begun beside it may go on.
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        assert!(folder.path().join(path(3)).exists());
+
+        assert_eq!(call(&store, deletion).await, Ok(StoreOutput::Deleted));
+        assert_eq!(store.list("manifests/w/").await.unwrap(), [newest]);
     }
 }

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use stepwise_ledger::manifest::MANIFESTS;
+use stepwise_ledger::manifest::{MANIFESTS, ManifestName, deletion_batches};
 use stepwise_ledger::saved;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{Allowance, Checkpoint, CompiledId, Error, Reply, Request, Subject};
@@ -17,7 +17,7 @@ use stepwise_tensor::Tensor;
 use super::backups::{lose_log_and_agents, open_other};
 use super::old_disks::{busy, resting};
 use super::world::{Client, PARAMETER, World, adding, seconds};
-use crate::StoreCall;
+use crate::{Deletion, Effect, StoreCall};
 
 type Store = BTreeMap<String, Vec<u8>>;
 type Fault = fn(&mut World);
@@ -634,6 +634,43 @@ fn a_leftover_does_not_pass_for_the_newest_manifest_while_that_cannot_be_read() 
     world.failing = None;
     world.store.extend(file);
     assert_eq!(recovered_history(&mut world), ["a", "b"]);
+}
+
+/// The files of one batch go in any order. Here all have gone but one when the leader dies.
+#[test]
+fn nor_after_a_deletion_of_leftovers_that_was_cut_short() {
+    for (is_of_earlier_release, elections) in [(true, 0), (true, 2), (false, 0), (false, 2)] {
+        for left in 0.. {
+            let mut world = saved_without_deletions();
+            if is_of_earlier_release {
+                as_in_version_3(&mut world.store);
+            }
+            world.refuses_deletions = false;
+            world.holds_call = |call| matches!(call, StoreCall::Delete(_));
+            lose_log_and_agents(&mut world);
+            for _ in 0..elections {
+                world.pass(seconds(1));
+                world.elect();
+            }
+            world.pass(seconds(1));
+            let Effect::Store(_, StoreCall::Delete(deletion)) = world.held_calls.remove(0) else { panic!() };
+            let Deletion { paths, obsoleted_by } = deletion;
+            let Some(left) = paths.get(left).cloned() else { break };
+            for batch in deletion_batches(paths, &ManifestName::parse(&obsoleted_by.unwrap()).unwrap()) {
+                world.store.retain(|path, _| *path == left || !batch.contains(path));
+                if batch.contains(&left) {
+                    break;
+                }
+            }
+            world.holds_call = |_| false;
+            let part = world.store.keys().rfind(|path| path.contains("/parts/")).unwrap().clone();
+            let file = world.store.remove_entry(&part);
+            lose_log_and_agents(&mut world);
+            world.pass(seconds(20));
+            world.store.extend(file);
+            assert_eq!(recovered_history(&mut world), ["a", "b"], "{left}");
+        }
+    }
 }
 
 #[test]
