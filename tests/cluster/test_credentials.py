@@ -7,6 +7,8 @@ import resource
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from test_masters import Counter, await_three_voters, kill
 from waiting import eventually
@@ -46,3 +48,10 @@ def test_a_first_start_that_ends_while_it_makes_credentials_blocks_no_later_one(
     assert any("credentials" in name for name in os.listdir(tmp_path))
     with sw.local(1, 1, data=tmp_path, tls=True) as cluster:
         assert cluster.session().variables() == []
+
+
+def test_threads_may_open_a_new_users_first_sessions_together():
+    with sw.local(1, 0, tls=True) as cluster, ThreadPoolExecutor(8) as pool:
+        for user in ("ada", "bob", "cy", "dee"):
+            for session in pool.map(partial(cluster.session, user=user), [f"{user}{n}" for n in range(8)]):
+                session.close()

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import os
+import threading
 import time
 import weakref
 from collections.abc import Mapping, Sequence
@@ -26,6 +27,8 @@ Memory = int | str | Sequence[int | str] | None
 Speed = float | Sequence[float] | None
 
 JOIN_PATIENCE_SECONDS = 120
+# A user's folder exists before its files do.
+_MAKING_CREDENTIALS = threading.Lock()
 
 
 def local(
@@ -133,8 +136,9 @@ class LocalCluster:
         if not self.credentials:
             raise LaunchError("only a cluster under TLS tells users apart; start it with tls=True")
         folder = self.credentials.with_name(user)
-        if not folder.exists():
-            run_command("credentials", self.data / "credentials", f"--user={user}")
+        with _MAKING_CREDENTIALS:
+            if not folder.exists():
+                run_command("credentials", self.data / "credentials", f"--user={user}")
         return folder
 
     def allow(
