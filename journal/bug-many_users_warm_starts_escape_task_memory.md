@@ -4,9 +4,9 @@
 
 **Cause.** [Warm starts take turns](bug-warm_starts_at_once_escape_task_memory.md), but each user could always have one, so that nobody waited for another's slow file.
 
-**Fix.** Only three users may have one beyond the allowance, which is enough to [pass two slow files](bug-two_users_silent_files_hold_up_a_third.md). A higher priority than theirs never waits, and nor does a small copy.
+**Fix.** Only two users may have one beyond the allowance, which is enough to pass one slow file. A higher priority than theirs never waits, and nor does a small copy.
 Those who wait share the progress and the store's failures of those who do not.
 
-**Test.** `only_three_users_copy_large_first_values_at_once_on_a_small_task` in `crates/worker/src/task/tests.rs`.
+**Test.** `only_two_users_copy_large_first_values_at_once_on_a_small_task` in `crates/worker/src/task/tests.rs`.
 
-**Cost.** On a task with little memory a fourth user's warm start waits for a range of another's to end, or for their reads to be given up if three users' files are silent.
+**Cost.** On a task with little memory a third user's warm start waits for a range of another's to end, or for their reads to be given up if two users' files fall silent in mid-copy.

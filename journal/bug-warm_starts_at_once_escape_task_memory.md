@@ -6,7 +6,7 @@
 eight bytes of id for each row, however narrow the rows.
 
 **Fix.** A source is loaded in windows of an eighth of the range, or 32 MiB. Copies begin only while their buffers fit in an eighth of the task's memory,
-though [three users](bug-many_users_warm_starts_escape_task_memory.md) may always have one each. Those that wait share the progress and the failures of their user's others, so no call waits in silence. A dense
+though [two users](bug-many_users_warm_starts_escape_task_memory.md) may always have one each. Those that wait share the progress and the failures of their user's others, so no call waits in silence. A dense
 draft keeps no ids. Reserving room at the leader would have left out copies from files, and refused sweeps that fit one after another.
 
 **Test.** `test_warm_starts_take_turns_on_a_task` and `test_a_source_that_is_loaded_in_windows_is_copied_exactly`, in `tests/cluster/test_memory_accounts.py`.

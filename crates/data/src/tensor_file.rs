@@ -52,7 +52,7 @@ pub struct TensorRead {
     pub dtype: DType,
     /// The variable's whole shape, which the tensor must fit in.
     pub shape: Vec<usize>,
-    /// The rows that are wanted. A scalar is row 0.
+    /// The rows that are wanted. A scalar is row 0. Asking for none, of a variable that has some, only shows that the file answers.
     pub rows: Range<usize>,
 }
 
@@ -141,6 +141,12 @@ impl TensorRead {
             Some(outage) => DataError::unreachable(&self.path, outage),
             None => DataError::file(&self.path, why),
         };
+        if self.rows.is_empty() && self.shape.first() != Some(&0) {
+            Header::length(&object).map_err(failure)?;
+            let shape = [&[0], self.shape.get(1..).unwrap_or_default()].concat();
+            let values = Tensor::zeros(self.dtype, &shape).map_err(|error| failure(error.to_string()))?;
+            return Ok(TensorRows { values, stamp: stamp_of(&object) });
+        }
         let crowded = || DataError::unreachable(&self.path, "too many of your files' headers are being read");
         let found = header.find(&object, &self.tensor).map_err(failure)?.ok_or_else(crowded)?;
         let values = self.read_from(&object, found).map_err(failure)?;
@@ -308,6 +314,8 @@ mod tests {
                 assert!(error.is_transient() && error.to_string().contains("too many"), "{error}");
             }
         });
+        let check = TensorRead { rows: 0..0, ..read.clone() }.perform(&roots, header.clone());
+        assert_eq!(check.unwrap().values.shape(), [0], "it needs no room");
         drop(others);
         assert_eq!(perform().unwrap().values.bytes(), [1]);
     }

@@ -241,7 +241,7 @@ impl Session {
                 // A save that has spent its patience on faults may only just have come to the store.
                 let has_waited = self.account.unvouched_for(now) >= waited.mul_f64(SHARE_FOR_STALLS / 2.0);
                 let what = match link.awaits_store && has_waited {
-                    true => "the checkpoint store made no headway",
+                    true => "the checkpoint store, or a warm start's file, made no headway",
                     false => "the cluster met one fault after another",
                 };
                 return self.give_up(format!("{what} for {waited:.0?}"));

@@ -29,8 +29,8 @@ const SMALL_SAVES_BYTES: usize = 4 << 20;
 const SAVE_BUFFERS_SHARE: usize = 8;
 /// The memory that saves may use for buffers, however small the task is.
 const LEAST_SAVE_BUFFER_BYTES: usize = 32 << 20;
-/// This many users may each copy a first value on a task, whatever the buffers take. So two users' slow files hold up nobody else.
-const IMPORTING_USERS: usize = 3;
+/// This many users may each copy a first value on a task, whatever the buffers take. So one user's slow file holds up nobody else.
+const IMPORTING_USERS: usize = 2;
 /// Any user may copy a first value whose buffers take no more than this, and keeps nobody out by that.
 const SMALL_IMPORT_BYTES: usize = 4 << 20;
 
@@ -473,7 +473,7 @@ impl Chores {
             _ if !job.is_wanted() => false,
             Work::Load(load, _) => load.is_ready(),
             Work::Import(import) if import.has_begun() => import.is_ready(),
-            Work::Import(_) => importing.admits(job),
+            Work::Import(import) => import.is_ready_to_begin(|| importing.admits(job)),
             Work::Save(save) => {
                 let (saves, bytes) = ahead.entry(job.tenant).or_default();
                 (*saves, *bytes) = (*saves + 1, *bytes + save.piece_bytes());
@@ -525,6 +525,14 @@ impl Chores {
             self.jobs.make_contiguous().sort_by_key(|job| job.tenant == served);
         }
         let position = self.first_ready()?;
+        if let Some(import) = self.jobs[position].import().filter(|import| import.is_check_due())
+            && (import.buffer_bytes() > SMALL_IMPORT_BYTES || !self.importing().admits(&self.jobs[position]))
+            && let Job { number, work: Work::Import(import), .. } = &mut self.jobs[position]
+        {
+            import.check_file(*number, outputs);
+            return None;
+        }
+        let had_turn = self.jobs[position].import().is_some_and(Import::has_begun);
         self.economize_if_crowded(position);
         let Job { number, chores, tenant, shard, version, work, .. } = &mut self.jobs[position];
         let progress = match work {
@@ -546,10 +554,11 @@ impl Chores {
                 }
                 Work::Import(import) => {
                     import.take_news().then_some(())?;
-                    // Those that wait for it have come nearer to their turn.
+                    // Those that wait for it have come nearer to their turn, which is no use to one whose file is silent.
                     let (own, tenant) = (chores.clone(), *tenant);
                     let importing = self.importing();
                     let waiting = self.jobs.iter().filter(|job| job.waits_for_import_of(tenant, &importing));
+                    let waiting = waiting.filter(|job| !job.import().is_some_and(Import::is_file_in_doubt));
                     let chores = own.iter().chain(waiting.flat_map(|job| &job.chores));
                     chores.map(|&chore| FromTask::Loading(chore, 0)).collect()
                 }
@@ -566,6 +575,9 @@ impl Chores {
         if let Err(ChoreError::Store(why)) = &outcome
             && (job.is_resumable() || job.import().is_some())
         {
+            if had_turn && job.import().is_some_and(|import| !import.has_begun()) {
+                self.doubt_files();
+            }
             self.hold_back(position, why, outputs);
             return None;
         }
@@ -575,6 +587,15 @@ impl Chores {
             self.saved.insert(job.shard, (save.folder().into(), job.version, output));
         }
         job.is_load().then_some((job.shard.0, job.shard.1, job.version))
+    }
+
+    /// One file has failed, and those of the imports that wait may have gone with it.
+    fn doubt_files(&mut self) {
+        for job in &mut self.jobs {
+            if let Work::Import(import) = &mut job.work {
+                import.doubt_file();
+            }
+        }
     }
 
     /// The jobs that have not begun share a failure that they would meet too. Otherwise each would fill its buffers and then wait.

@@ -21,7 +21,7 @@ const PART_BYTES: usize = 16 << 20;
 /// How many parts an import writes to the store at once.
 const WRITES_IN_FLIGHT: usize = 4;
 /// How many it writes at once if it has begun beside another user's, although the task had no room for its buffers.
-const WRITES_WITHOUT_ROOM: usize = 2;
+const WRITES_WITHOUT_ROOM: usize = 1;
 /// A source in a checkpoint is loaded in this many windows at most, since each reads again the parts that span several.
 const MOST_WINDOWS: usize = 8;
 /// A window of a source in a checkpoint has at least this size.
@@ -47,6 +47,16 @@ pub(super) struct Import {
     has_begun: bool,
     /// Whether `failure` is its file's, and not the checkpoint store's.
     has_file_failed: bool,
+    file_check: FileCheck,
+}
+
+/// An import that is large, or must wait for its turn, first asks its file for zero rows. So the silences of many files are found
+/// together, and hold up nobody.
+#[derive(Clone, Copy, PartialEq)]
+enum FileCheck {
+    Due,
+    Asked,
+    Passed,
 }
 
 /// The source's rows from `next_row` on.
@@ -93,12 +103,42 @@ impl Import {
             has_news,
             has_begun,
             has_file_failed: false,
+            file_check: FileCheck::Due,
         }
     }
 
     /// Whether it has a turn. It gives that up when its file fails, since it then keeps only its draft.
     pub(super) fn has_begun(&self) -> bool {
         self.has_begun
+    }
+
+    /// Whether it has something to do before it has begun. Rule: it takes no turn while its file has yet to answer.
+    pub(super) fn is_ready_to_begin(&self, has_turn: impl FnOnce() -> bool) -> bool {
+        self.failure.is_some() || self.is_check_due() || self.file_check != FileCheck::Asked && has_turn()
+    }
+
+    pub(super) fn is_check_due(&self) -> bool {
+        !self.has_begun
+            && self.failure.is_none()
+            && self.file_check == FileCheck::Due
+            && self.file().is_some()
+    }
+
+    /// Whether it has a file that has not answered its last check.
+    pub(super) fn is_file_in_doubt(&self) -> bool {
+        self.file_check != FileCheck::Passed && self.file().is_some()
+    }
+
+    pub(super) fn check_file(&mut self, job: u64, outputs: &mut Vec<TaskOutput>) {
+        self.file_check = FileCheck::Asked;
+        outputs.push(self.read_of(job, 0));
+    }
+
+    /// Has it check its file again before it takes a turn.
+    pub(super) fn doubt_file(&mut self) {
+        if self.file_check == FileCheck::Passed {
+            self.file_check = FileCheck::Due;
+        }
     }
 
     /// Has it make do with smaller buffers.
@@ -142,6 +182,11 @@ impl Import {
     }
 
     pub(super) fn file_read(&mut self, outcome: Result<TensorRows, ChoreError>) {
+        if self.file_check == FileCheck::Asked {
+            self.file_check = if outcome.is_ok() { FileCheck::Passed } else { FileCheck::Due };
+            self.failure = self.failure.take().or(outcome.err());
+            return;
+        }
         let unchanged = |TensorRows { values, stamp }| match *self.stamp.get_or_insert(stamp) == stamp {
             true => Ok(values),
             false => Err(ChoreError::Invalid("the file changed while it was being read".into())),
@@ -216,8 +261,7 @@ impl Import {
                 self.input = Input::Loading(Box::new(Load::new(narrowed(recipe, rows))?));
             }
             Input::Unread => {
-                let (folder, _) = self.order.prefix.rsplit_once('/').unwrap_or_default();
-                outputs.push(TaskOutput::ReadFile(job, self.next_read(), folder.into()));
+                outputs.push(self.read_of(job, self.rows_in(PART_BYTES)));
                 self.input = Input::Reading;
             }
             Input::Held { .. } if self.unwritten.len() < self.most_unwritten => self.copy_slice()?,
@@ -252,14 +296,16 @@ impl Import {
         self.row_shape().iter().product::<usize>() * self.order.dtype.size()
     }
 
-    fn next_read(&self) -> TensorRead {
+    /// Asks for at most so many of the file's next rows.
+    fn read_of(&self, job: u64, count: usize) -> TaskOutput {
         let ImportOrder { from: ImportFrom::File { path, tensor }, dtype, shape, rows, .. } =
             self.order.clone()
         else {
             unreachable!("only a file is read by ranges")
         };
-        let rows = self.next_row..rows.end.min(self.next_row + self.rows_in(PART_BYTES));
-        TensorRead { path, tensor, dtype, shape, rows }
+        let rows = self.next_row..rows.end.min(self.next_row + count);
+        let (folder, _) = self.order.prefix.rsplit_once('/').unwrap_or_default();
+        TaskOutput::ReadFile(job, TensorRead { path, tensor, dtype, shape, rows }, folder.into())
     }
 
     /// Lays the next few of the source's rows over the initializer's, and keeps those that this changes.

@@ -267,13 +267,18 @@ fn ask_to_import_as(
     give(task, (WORKSPACE, tenant, priority), ChoreId(id), Chore::Import(Box::new(order)));
 }
 
-/// Fails each read of the file "bad", and answers no other. Gives the files that were read, and the chores that ended.
+fn no_rows() -> Result<TensorRows, ChoreError> {
+    Ok(TensorRows { values: Tensor::zeros(DType::I64, &[0]).unwrap(), stamp: 0 })
+}
+
+/// Fails each read of rows of the file "bad", and answers no other. Gives the files that were read, and the chores that ended.
 fn fail_bad_file(task: &mut Task) -> (Vec<String>, Vec<u64>) {
     let (mut read, mut ended) = (Vec::new(), Vec::new());
     for _ in 0..20 {
         task.advance_chores();
         for output in task.outputs() {
             match output {
+                TaskOutput::ReadFile(job, read, _) if read.rows.is_empty() => task.file_read(job, no_rows()),
                 TaskOutput::ReadFile(job, TensorRead { path, .. }, _) => {
                     if path == "bad" {
                         task.file_read(job, Err(ChoreError::Store("it does not answer".into())));
@@ -300,8 +305,81 @@ fn a_file_that_fails_neither_fails_nor_holds_up_the_copies_of_other_files() {
     assert_eq!(fail_bad_file(&mut task), (vec![], vec![]), "it must wait for a turn again");
 }
 
+/// Lets one silence pass, after which each read of a file other than "good" fails. Gives the chores that have failed by then, and
+/// whether the rows of "good" were asked for.
+fn outlast_a_silence(task: &mut Task, reads: &mut Vec<(u64, TensorRead)>) -> (Vec<u64>, bool) {
+    for (job, _) in reads.drain(..) {
+        task.file_read(job, Err(ChoreError::Store("it does not answer".into())));
+    }
+    let (mut failed, mut is_good_read) = (Vec::new(), false);
+    while task.has_chores() {
+        task.advance_chores();
+        for output in task.outputs() {
+            match output {
+                TaskOutput::ReadFile(job, read, _) if read.path != "good" => reads.push((job, read)),
+                TaskOutput::ReadFile(job, read, _) if read.rows.is_empty() => task.file_read(job, no_rows()),
+                TaskOutput::ReadFile(..) => is_good_read = true,
+                TaskOutput::Agent(FromTask::Chore(id, Err(_))) => failed.push(id.0),
+                _ => {}
+            }
+        }
+    }
+    (failed, is_good_read)
+}
+
 #[test]
-fn only_three_users_copy_large_first_values_at_once_on_a_small_task() {
+fn the_silences_of_files_that_wait_for_turns_are_found_together() {
+    for (users, do_they_answer_at_first) in [(1, false), (3, false), (12, false), (1, true), (3, true)] {
+        let (mut task, mut reads) = (Task::default(), Vec::new());
+        task.chores.limit_memory(128 << 20);
+        for id in 0..12 {
+            ask_to_import_as(
+                &mut task,
+                (id as u32 % users, Priority::Normal),
+                id,
+                (&id.to_string(), 1 << 22),
+            );
+        }
+        outlast_a_silence(&mut task, &mut reads);
+        let mut failed = Vec::new();
+        if do_they_answer_at_first {
+            let checks = reads.extract_if(.., |(_, read)| read.rows.is_empty());
+            checks.for_each(|(job, _)| task.file_read(job, no_rows()));
+            outlast_a_silence(&mut task, &mut reads);
+            failed = outlast_a_silence(&mut task, &mut reads).0;
+            assert_eq!(failed.len(), users.min(2) as usize);
+        }
+        ask_to_import_as(&mut task, (0, Priority::Normal), 12, ("good", 1 << 22));
+        assert_eq!(outlast_a_silence(&mut task, &mut Vec::new()), (vec![], true), "it is not held up");
+        failed.extend(outlast_a_silence(&mut task, &mut reads).0);
+        failed.sort();
+        assert_eq!(failed, Vec::from_iter(0..12));
+    }
+}
+
+#[test]
+fn a_copy_whose_file_is_silent_does_not_share_the_progress_of_the_one_that_it_waits_for() {
+    let (mut task, mut progressing) = (Task::default(), std::collections::BTreeSet::new());
+    task.chores.limit_memory(128 << 20);
+    (1..).zip(["good", "good", "silent"]).for_each(|(id, path)| ask_to_import(&mut task, id, path));
+    while task.has_chores() {
+        (0..3).for_each(|_| task.advance_chores());
+        for output in task.outputs() {
+            match output {
+                TaskOutput::ReadFile(job, TensorRead { path, rows, .. }, _) if path == "good" => {
+                    let values = Tensor::from_slice(&[rows.len()], &vec![1i64; rows.len()]).unwrap();
+                    task.file_read(job, Ok(TensorRows { values, stamp: 0 }));
+                }
+                TaskOutput::Agent(FromTask::Loading(id, _)) => _ = progressing.insert(id.0),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(progressing, [1, 2].into());
+}
+
+#[test]
+fn only_two_users_copy_large_first_values_at_once_on_a_small_task() {
     let mut task = Task::default();
     task.chores.limit_memory(128 << 20);
     let mut begins = |tenant: u32, priority, rows| {
@@ -309,8 +387,8 @@ fn only_three_users_copy_large_first_values_at_once_on_a_small_task() {
         !fail_bad_file(&mut task).0.is_empty()
     };
     assert!((20..=25).all(|tenant| begins(tenant, Priority::Normal, 1)));
-    assert!((1..=3).all(|tenant| begins(tenant, Priority::Normal, 1 << 22)), "two do not hold up a third");
-    assert!(!(4..=9).any(|tenant| begins(tenant, Priority::Normal, 1 << 22)));
+    assert!((1..=2).all(|tenant| begins(tenant, Priority::Normal, 1 << 22)), "one does not hold up another");
+    assert!(!(3..=9).any(|tenant| begins(tenant, Priority::Normal, 1 << 22)));
     assert!(begins(10, Priority::Normal, 1000) && begins(11, Priority::High, 1 << 22));
     for tenant in [1, 10, 11] {
         let cancel = Chore::CancelImport(format!("{tenant}/"));
@@ -338,7 +416,7 @@ fn a_first_value_that_is_copied_beyond_the_allowance_writes_fewer_parts_at_once(
         }
         writes
     });
-    assert_eq!(writes, [4, 2]);
+    assert_eq!(writes, [4, 1]);
 }
 
 #[test]
