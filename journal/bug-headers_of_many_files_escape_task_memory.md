@@ -11,5 +11,4 @@ up another's.
 
 **Test.** `test_the_large_headers_of_many_files_are_not_all_held_at_once` in `tests/cluster/test_memory_accounts.py`.
 
-**Cost.** Files whose headers have tens of thousands of tensors are opened only one or two at a time on each task. A warm start of less than a mebibyte has only the client's
-25 s for that: 200 tiny variables, each from another file of 250,000 tensors, ended with `Unavailable`.
+**Cost.** Files whose headers have tens of thousands of tensors are opened only one or two at a time on each task. That [counts as work](bug-tiny_warm_start_fails_for_its_large_headers.md).

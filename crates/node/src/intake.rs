@@ -220,6 +220,18 @@ mod tests {
         assert!(failed.contains(&"w/d/1") && failed.contains(&"w/e/1"));
     }
 
+    #[test]
+    #[should_panic(expected = "known issue: three_workspaces_silent_parts_fail_a_fourth")]
+    fn three_workspaces_whose_parts_are_silent_do_not_fail_a_fourth() {
+        let (mut intake, start) = (Intake::new(10), Instant::now());
+        let turns = turns_beside_silence(&mut intake, start, &["w/a/1", "w/b/1", "w/c/1", "w/sound/1"]);
+        assert_eq!(turns[..3], [0, 41, 82]);
+        let now = start + Duration::from_secs(15);
+        intake.ended("a", 10, start, now);
+        let failed = intake.give_up("a", start, now);
+        assert!(!failed.contains(&"w/sound/1"), "known issue: three_workspaces_silent_parts_fail_a_fourth");
+    }
+
     /// The most reads that 80 tasks ever have in flight, from a store that serves so many a second, in order.
     fn most_in_flight(per_second: u32) -> usize {
         let (mut now, mut at_store, mut most) = (Instant::now(), VecDeque::new(), 0);

@@ -4,7 +4,7 @@ use stepwise_graph::{Graph, Import, ImportSource, Initializer, Op, Step, UpdateK
 use stepwise_program::Placer;
 use stepwise_protocol::Part;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, Submit};
-use stepwise_protocol::control::{Chore, ChoreError, ImportFrom, Liveness, Report};
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOutput, ImportFrom, Liveness, Report};
 use stepwise_protocol::stalls::Work;
 use stepwise_protocol::upload::UploadId;
 use stepwise_tensor::Tensor;
@@ -172,12 +172,12 @@ fn a_task_hears_of_each_attempt_at_a_range_that_is_given_up() {
     }
 }
 
-fn many_tiny_imports() -> Request {
+fn tiny_imports(count: usize) -> Request {
     let source = ImportSource::File { path: "/models/tiny.safetensors".into(), tensor: "t".into() };
     let import = Import { source, rest: Initializer::Value(Tensor::scalar(0i64)) };
     let like = adding("new", Tensor::scalar(0i64), 4).graph.variables()[0].clone();
     let (mut graph, mut reads) = (Graph::default(), Vec::new());
-    for index in 0..300 {
+    for index in 0..count {
         let init = Initializer::Import(Box::new(import.clone()));
         let variable =
             graph.declare(Variable { name: format!("new-{index}"), init, ..like.clone() }).unwrap();
@@ -194,7 +194,7 @@ fn ranges_that_the_store_has_failed_keep_their_turns() {
     let mut client = world.client("run");
     world.pass(seconds(5));
     world.loads = Some(Vec::new());
-    let call = world.send(&mut client, many_tiny_imports());
+    let call = world.send(&mut client, tiny_imports(300));
     world.pass(seconds(8));
     let failed = world.loads.replace(Vec::new()).unwrap();
     for (machine, order) in &failed {
@@ -214,7 +214,7 @@ fn many_tiny_ranges_are_copied_together_and_their_progress_renews_patience() {
     let mut client = world.client("run");
     world.pass(seconds(5));
     world.loads = Some(Vec::new());
-    let call = world.send(&mut client, many_tiny_imports());
+    let call = world.send(&mut client, tiny_imports(300));
     world.pass(seconds(8));
     assert_eq!(world.loads.as_ref().unwrap().len(), 2 * 32);
 
@@ -225,6 +225,46 @@ fn many_tiny_ranges_are_copied_together_and_their_progress_renews_patience() {
     assert!(matches!(ping, Work::Store(Some(age)) if age <= seconds(1)), "{ping:?}");
     world.release_loads();
     assert!(world.wait(&client, call).is_ok());
+}
+
+#[test]
+fn a_tiny_warm_start_renews_patience_once_its_file_has_answered() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.pass(seconds(5));
+    world.loads = Some(Vec::new());
+    world.send(&mut client, tiny_imports(10));
+    world.pass(seconds(8));
+    assert_eq!(world.headway(&mut client).work, Work::Store(None));
+
+    let (machine, order) = world.loads.as_mut().unwrap().remove(0);
+    let output = ChoreOutput::Imported { parts: Vec::new(), stamp: Some(7) };
+    world.report(machine, Report::Chore(order.id, Ok(output)));
+    world.pass(seconds(1));
+    let ping = world.headway(&mut client).work;
+    assert!(matches!(ping, Work::Store(Some(age)) if age <= seconds(1)), "{ping:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: warm_starts_crowd_each_other_out_with_large_headers")]
+fn a_warm_start_outwaits_the_headers_of_its_users_others() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.loads = Some(Vec::new());
+    let call = world.send(&mut client, tiny_imports(1));
+    world.pass(seconds(1));
+    assert!(!world.loads.as_ref().unwrap().is_empty());
+    let crowded = ChoreError::Store("too many of your files' headers are being read".into());
+    for _ in 0..15 {
+        for (machine, order) in world.loads.replace(Vec::new()).unwrap() {
+            world.report(machine, Report::Chore(order.id, Err(crowded.clone())));
+        }
+        world.pass(seconds(1));
+    }
+    assert!(
+        world.reply(&client, call).is_none(),
+        "known issue: warm_starts_crowd_each_other_out_with_large_headers"
+    );
 }
 
 #[test]

@@ -23,7 +23,7 @@ use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::durability::STORE_RETRY;
 use crate::planner::Fingerprint;
-use crate::wait::Wait;
+use crate::wait::{BULK_BYTES, Wait};
 
 /// How many ranges one task copies at once, whatever their size.
 const RANGES_A_TASK: usize = 4;
@@ -163,8 +163,11 @@ impl Imports {
     }
 
     /// The size of all the rows of the copies that have not ended.
+    ///
+    /// A file that has answered counts as bulk. However tiny its tensors are, its header may be large, and be read for each.
     pub fn bytes_under_way(&self) -> u64 {
-        self.unfinished().map(|job| job.bytes).fold(0, u64::saturating_add)
+        let bytes = |job: &Job| job.bytes.max(if job.stamps.is_empty() { 0 } else { BULK_BYTES });
+        self.unfinished().map(bytes).fold(0, u64::saturating_add)
     }
 
     /// How many shards those rows are of.
