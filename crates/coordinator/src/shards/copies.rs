@@ -115,16 +115,22 @@ impl Shards {
         (self.copies.reviewed_at, self.copies.unsettled_since) = (cx.now, None);
         self.forget_hopeless_destinations(cx);
         self.copies.displaced.retain(|shard, _| cx.metadata(self.id).catalog.contains_key(&shard.variable));
+        let is_delayed = self.moves.callers().next().is_some() && (needs.must_delay_moves)();
+        let delayed = if is_delayed { self.moves.asked_shards() } else { BTreeSet::new() };
         if cx.members.assembled && cx.quiet() >= QUIET && self.streams.can_open(cx.now) {
-            self.open_needed_streams(cx, needs);
+            self.open_needed_streams(cx, needs, &delayed);
         }
         let mut changes = self.reinstatements(cx);
         for (shard, entry) in shards(cx.metadata(self.id)).filter(|(at, it)| it.holders(at.index).count() > 1)
         {
             let holders: Vec<_> = entry.holders(shard.index).collect();
+            // A move to a standby needs no stream, so it waits here. One that has made a spare copy has begun already.
+            let must_wait = delayed.contains(&shard)
+                && holders.len() <= entry.copies as usize
+                && !cx.is_draining(holders[0].machine);
             let better = self
                 .surviving_holders(cx, needs, shard, &holders)
-                .or_else(|| self.preferred_holders(cx, needs, shard, entry, &holders));
+                .or_else(|| self.preferred_holders(cx, needs, shard, entry, &holders).filter(|_| !must_wait));
             changes.extend(better.filter(|better| *better != holders).map(|better| (shard, better)));
         }
         if changes.is_empty() {
@@ -313,11 +319,9 @@ impl Shards {
     }
 
     /// Opens a stream for each shard that has too few copies, has them all in one zone, or is to go where it has none.
-    fn open_needed_streams(&mut self, cx: &mut Context, needs: &Needs) {
+    fn open_needed_streams(&mut self, cx: &mut Context, needs: &Needs, delayed: &BTreeSet<ShardId>) {
         let (state, metadata, has_zones) = (cx.state(self.id), cx.metadata(self.id), cx.has_zones());
         let (mut streams, mut short, mut in_one_zone) = (Vec::new(), Vec::new(), BTreeSet::new());
-        let is_delayed = self.moves.callers().next().is_some() && (needs.must_delay_moves)();
-        let delayed = if is_delayed { self.moves.asked_shards() } else { BTreeSet::new() };
         for (shard, entry) in shards(metadata) {
             if streams.len() >= self.streams.room() {
                 break;

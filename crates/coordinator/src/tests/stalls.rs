@@ -833,6 +833,64 @@ fn a_long_step_finishes_beside_one_move_after_another() {
     }
 }
 
+/// Two sessions whose steps add to "v" and to "far", which has a copy on each of the first two machines.
+fn beside_copies() -> (World, Client, Client) {
+    let mut world = World::new();
+    let mut near = world.client("near");
+    let mut far = client_of(&mut world, "w", None, adding_with_copies("far", Tensor::scalar(0i64), 4, 2));
+    gather(&mut world, &mut far, "far", PARAMETER);
+    world.run(&mut near, "first").unwrap();
+    world.run(&mut far, "first").unwrap();
+    world.pass(seconds(20));
+    world.take_launches();
+    (world, near, far)
+}
+
+fn move_far(machine: usize) -> Request {
+    Request::Move(Move { shards: vec![("far".into(), 0)], to: Some(format!("task-{machine}")) })
+}
+
+#[test]
+fn a_long_step_finishes_beside_a_shard_that_is_moved_to_and_fro_between_its_copies() {
+    let (mut world, mut near, mut far) = beside_copies();
+    let (mut call, mut count) = (None, 0);
+    let (outcome, _) = step_beside(&mut world, &mut near, 60, |world| {
+        if call.is_none_or(|call| world.reply(&far, call).map(Result::unwrap).is_some()) {
+            count += 1;
+            call = Some(world.send(&mut far, move_far(count % 2)));
+        }
+    });
+    assert!(outcome.is_ok(), "{outcome:?}");
+    assert!(world.wait(&far, call.unwrap()).is_ok());
+}
+
+#[test]
+fn the_first_move_of_a_shard_with_copies_waits_for_no_step_and_the_next_not_for_ever() {
+    for machine in [1, COMPUTE] {
+        let (mut world, mut near, mut far) = beside_copies();
+        world.submit(&mut near, "endless");
+        // A stream waits 5 s for the step before it is sealed.
+        for (machine, most) in [(machine, 8), (PARAMETER, 20)] {
+            let call = world.send(&mut far, move_far(machine));
+            world.pass(seconds(most));
+            assert_eq!(world.reply(&far, call), Some(Ok(Reply::Done)));
+        }
+    }
+}
+
+#[test]
+fn a_move_that_waits_for_a_step_holds_up_no_failover() {
+    let (mut world, mut near, mut far) = beside_copies();
+    world.submit(&mut near, "endless");
+    world.call(&mut far, move_far(1)).unwrap();
+    let call = world.send(&mut far, move_far(PARAMETER));
+    world.pass(seconds(2));
+    assert_eq!(world.reply(&far, call), None);
+    world.disconnect(1);
+    world.pass(seconds(4));
+    assert_eq!(world.reply(&far, call), Some(Ok(Reply::Done)));
+}
+
 #[test]
 fn a_long_step_finishes_beside_one_reshard_after_another() {
     finish_beside_requests(|count| Request::Reshard(vec![("far".into(), 3 + count as u32 % 2)]));
