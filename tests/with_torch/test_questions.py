@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import logging
+import sys
 import threading
 
 import numpy as np
@@ -159,6 +160,31 @@ def shrink_until_small(_, h):
     return h
 
 
+def flip_if_negative(h, mean):
+    if mean < 0:
+        h.neg_()
+
+
+def branch_in_a_helper(_, h):
+    flip_if_negative(h, float(h.mean()))
+    return h
+
+
+def vote(_, h):
+    votes = []
+    if h.mean() > 1:
+        votes.append(1)
+    if h.mean() < -1:
+        votes.append(-1)
+    return h.relu() if sum(votes) else h
+
+
+def exit_on_nan(_, h):
+    if h.isnan().any():
+        sys.exit(1)
+    return h
+
+
 def in_a_try(middle, self, h):
     with contextlib.suppress(Exception):
         h = middle(self, h)
@@ -203,6 +229,9 @@ def test_values_may_be_read_only_to_be_logged_or_checked(guard, middle):
         double_if_valid,
         lose_patience,
         shrink_until_small,
+        branch_in_a_helper,
+        vote,
+        exit_on_nan,
     ],
 )
 def test_values_that_may_change_a_result_are_refused(guard, middle):
@@ -264,3 +293,29 @@ def test_a_path_that_is_only_guessed_writes_no_file(tmp_path):
 
     sw.torch.load(guarded(unless_compiled, dump), EXAMPLE, sw.Graph())
     assert not (tmp_path / "dump").exists()
+
+
+@known_issue("torch_load_logs_made_up_values")
+def test_nor_does_it_write_to_a_file_that_is_already_open(tmp_path):
+    def middle(_, h):
+        print(float(h.mean()), file=file)
+        return h
+
+    with (tmp_path / "means").open("a") as file:
+        sw.torch.load(guarded(once_warm, middle), EXAMPLE, sw.Graph())
+    expect_fixed(not (tmp_path / "means").read_text(), "the file has made-up numbers")
+
+
+@known_issue("torch_fallback_after_a_caught_check_is_dropped")
+def test_a_later_call_that_catches_its_own_failed_check_is_refused():
+    def middle(_, h):
+        try:
+            if h.max().item() > 0.1:
+                raise ValueError("too large")
+        except ValueError:
+            h = h.tanh()
+        return h
+
+    with contextlib.suppress(sw.torch.UnsupportedModel):
+        sw.torch.load(guarded(once_warm, middle), EXAMPLE, sw.Graph())
+        expect_fixed(False, "it was accepted, and no step would take the fallback")

@@ -157,7 +157,7 @@ def _trace(
     )
     refused += repeated_draws(program) if forward.seeds else []
     problems = [*forward.problems, *refused]
-    is_whole = not problems and not forward.accidents.has_raised
+    is_whole = not problems and not forward.accidents.has_raised and not forward.questions.has_gaps
     doubts = {*forward.questions.places, *[CAUGHT] * forward.accidents.has_raised}
     noted = forward.changes, forward.has_hidden_state, forward.has_drawn, is_whole, doubts
     return Trace(program, forward.results, *noted), problems

@@ -57,7 +57,7 @@ class Trace(NamedTuple):
     has_drawn: bool
     """Whether it used the global generator of Python or of NumPy."""
     is_whole: bool
-    """Whether nothing in it is refused, and it caught no error that was raised for want of values."""
+    """Whether nothing is refused, it caught no error for want of values, and its answers left no gaps."""
     doubts: set[Any]
     """What may have gone otherwise in PyTorch: each line that asked a question, and any caught error."""
 

@@ -47,6 +47,9 @@ _PASSES_IT_ON = re.compile(r"_?is_\w*(compil|export|trac)\w*")
 _COMPARISONS = (torch.allclose, torch.Tensor.allclose, torch.equal, torch.Tensor.equal)
 _READS = (torch.Tensor.__float__, torch.Tensor.__int__, torch.Tensor.numpy, torch.Tensor.__array__)
 _BRANCHES = (ast.BoolOp, ast.Compare, ast.IfExp, ast.NamedExpr)
+_LOGS = re.compile(
+    r"p?print|_?log(_\w+)?|debug|info|warn(ing)?|error|critical|write|add_(scalars?|histogram)"
+)
 
 
 class Questions(TorchFunctionMode):
@@ -62,6 +65,8 @@ class Questions(TorchFunctionMode):
         """Those of the latest call."""
         self.by_topic: dict[str, bool] = {}
         """The answer to all the questions on each topic, such as `NUMBERS`."""
+        self.has_gaps = False
+        """Whether an answer that stands for many reached a call which may do more than log."""
 
     @contextlib.contextmanager
     def answering(self) -> Iterator[None]:
@@ -127,6 +132,7 @@ class Questions(TorchFunctionMode):
             if asker.f_lineno not in _logging_lines(asker.f_code.co_filename):
                 raise
         self._note(asker)
+        self.has_gaps |= asker.f_lineno not in _logging_lines(asker.f_code.co_filename, by_name=True)
         number = 2**20 if self._answer(NUMBERS) else 0.125
         if name in ("__float__", "__int__"):
             return float(number) if name == "__float__" else int(number) + 1
@@ -138,7 +144,9 @@ class Questions(TorchFunctionMode):
         file, line = asker.f_code.co_filename, asker.f_lineno
         if line in validations(file):
             return validations(file)[line]
-        return self._answer("logs" if line in _logging_tests(file) else None)
+        topic = "logs" if line in _logging_tests(file) else None
+        self.has_gaps |= topic in self.by_topic and line not in _logging_tests(file, by_name=True)
+        return self._answer(topic)
 
     def _answer(self, topic: str | None = None) -> bool:
         if topic in self.by_topic:
@@ -160,6 +168,8 @@ def every_path(trace: Callable[..., T]) -> list[tuple[Questions, T]]:
         questions = Questions(True, script)
         try:
             found.append((questions, trace(questions=questions)))
+        except SystemExit:
+            return []
         except UnsupportedModel as refusal:
             # Its error may have hidden what follows from an answer that several questions share.
             if questions.by_topic or not _is_modules_own(refusal.__cause__):
@@ -212,12 +222,20 @@ def _nodes_in(file: str) -> Iterator[ast.AST]:
         yield from ast.walk(ast.parse("".join(linecache.getlines(file))))
 
 
+def _may_log(statement: ast.stmt, by_name: bool) -> bool:
+    """Whether its result is dropped and, if it is judged `by_name`, it calls something such as `print`."""
+    if not isinstance(statement, ast.Expr) or not by_name:
+        return isinstance(statement, ast.Expr)
+    call = statement.value
+    return isinstance(call, ast.Call) and bool(_LOGS.fullmatch(ast.unparse(call.func).rpartition(".")[2]))
+
+
 @functools.cache
-def _logging_tests(file: str) -> set[int]:
+def _logging_tests(file: str, by_name: bool = False) -> set[int]:
     """The lines of each `if` that only makes calls, and does if all its answers are yes, or if all are no."""
     found = set[int]()
     for node in _nodes_in(file):
-        if isinstance(node, ast.If) and not node.orelse and all(type(it) is ast.Expr for it in node.body):
+        if isinstance(node, ast.If) and not node.orelse and all(_may_log(it, by_name) for it in node.body):
             test = node.test.operand if isinstance(node.test, ast.UnaryOp) else node.test
             unclear = (ast.Not, ast.IfExp, ast.NamedExpr)
             if node.body[0].lineno > node.lineno and not any(
@@ -228,14 +246,14 @@ def _logging_tests(file: str) -> set[int]:
 
 
 @functools.cache
-def _logging_lines(file: str) -> set[int]:
+def _logging_lines(file: str, by_name: bool = False) -> set[int]:
     """The lines of calls whose results are dropped, and of assignments to locals that only such calls use."""
     found, others = set[int](), set[int]()
     for function in (it for it in _nodes_in(file) if isinstance(it, ast.FunctionDef)):
         nodes = list(ast.walk(function))
         statements = [it for it in nodes if isinstance(it, ast.stmt) and it is not function]
         plain = [it for it in statements if not any(isinstance(part, _BRANCHES) for part in ast.walk(it))]
-        logs: list[ast.stmt] = [it for it in plain if isinstance(it, ast.Expr)]
+        logs: list[ast.stmt] = [it for it in plain if _may_log(it, by_name)]
         logged = {part for it in logs for part in ast.walk(it)}
         used = {
             it.id
