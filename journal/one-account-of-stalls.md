@@ -60,7 +60,7 @@ Of about 22,000 further seeds of `relapses`, about one in 1,000 failed a judge. 
 | The judge of causes missed a fault that had broken an idle session's link, so that its next call was sent twice | 882001152, 882001942, 882006778 | It looks back to the session's last answer, for a true refusal that is told as `Unconfirmed` |
 | It missed that a failed step takes later ones along until its caller has looked | 882005151, 882005918 | It knows when that was |
 | It missed that restarted masters wait for their witnesses, and that a recovered shard needs a parameter machine | `slow-steps` 885009123, 885015453 | It counts those machines as needed |
-| The judge of time gave no credit for a step that was submitted later, but was ahead in the order | 882002993 | It does, for those that were ahead at the call's first launch |
+| The judge of time gave no credit for a step that was submitted later, but was ahead in the order | 882002993 | It does, for the one attempt that was ahead at the call's first launch |
 | A commit cleared the stalls of a step that was stuck | `backups` 913026887, `uploads` 33002108 | [Fixed](bug-commit_clears_the_stalls_of_a_step_that_is_stuck.md) |
 | A machine heard the leader only now and then | 75003674 | [Open](bug-machine_that_hears_late_passes_for_well.md) |
 
@@ -74,3 +74,13 @@ No judge's limit was raised. In 884010896 the judge of progress runs out while f
 
 In `flaky-stores` 33009865 a step failed because an earlier one of its streak had, 23 s before. Its caller had been waiting for a save, and had yet to look at that error, so the refusal was right.
 The judge of errors allowed 3 s from the first failure. It now allows them from the later step's submission, if that came before the caller had looked.
+
+### A review of the changes to the judges
+
+Someone who had written none of them ran the judges of before and after on the same seeds, with faults put into the product.
+
+- With every stall counted at 70%, the judge of time used to fail 4 of 250 seeds of `relapses`, and now passed one of those (5000153). It had excused every attempt of a later step that had once been ahead,
+  so under an election each second it let a step wait for 35.7 s. It now excuses only the attempt that was ahead. That seed fails again, and 882002993 still passes.
+- With six more rules of the account weakened or removed as well, the old judge failed 51 of 1,200 seeds, and the present one fails all of those. None of them had a cut between two machines, so that change was checked by
+  reading alone. It excuses only time in which a step ahead of the call is seen to compute or to commit, and in which the call needs no link that is cut.
+- With a leader that gives calls up after 9 s, the old judges failed 7 of 320 seeds, and the new ones fail the same.

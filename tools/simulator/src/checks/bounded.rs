@@ -7,7 +7,7 @@
 //!
 //! Where slow processes work in slices, a single step can take long. There the clock also stands still while tasks are seen to compute
 //! the call's own step, or an earlier one of its workspace, with all that the call needs within reach. A step is earlier if it was
-//! submitted earlier, or was ahead in the order when the call was first launched.
+//! submitted earlier. Of one that was submitted later, only an attempt that was ahead of the call's first in the order counts.
 //! Only one attempt at a step counts, and one more for each fault, so a system that starts steps again and again is not excused.
 //!
 //! A cut between two machines puts their shards out of reach, but not for a save or a pin, which cross no such link, nor for a step that
@@ -105,13 +105,12 @@ fn stop_clocks(
     turns: &Turns,
     is_within_reach: impl Fn(&Call) -> bool,
 ) {
-    let (workspace, attempts) = (history[step.call].workspace.clone(), history[step.call].attempts.clone());
+    let workspace = history[step.call].workspace.clone();
     for (at, call) in
         history.iter_mut().enumerate().filter(|(_, it)| it.ended.is_none() && it.workspace == workspace)
     {
         let is_ordered = matches!(call.ask, Ask::Submit(_) | Ask::Pin | Ask::Save | Ask::SaveFull);
-        let was_ahead =
-            |first: &StepKey| attempts.iter().any(|it| it.epoch == first.epoch && it.ticket < first.ticket);
+        let was_ahead = |first: &StepKey| attempt.epoch == first.epoch && attempt.ticket < first.ticket;
         let is_behind = at >= step.call || call.attempts.first().is_some_and(was_ahead);
         if is_ordered && is_behind && is_within_reach(call) {
             call.computed.entry(step).or_default().entry(attempt).or_default().extend(turns.iter().cloned());
@@ -323,7 +322,7 @@ mod tests {
     }
 
     #[test]
-    fn a_later_step_stops_the_clock_only_if_it_was_ahead_at_the_first_launch() {
+    fn a_later_step_stops_the_clock_only_in_an_attempt_that_was_ahead_of_the_first() {
         let key = |epoch, ticket| StepKey {
             workspace: WorkspaceId(0),
             epoch: Epoch(epoch),
@@ -331,7 +330,8 @@ mod tests {
         };
         for (other, is_excused) in [(key(1, 4), true), (key(1, 6), false), (key(2, 4), false)] {
             let mut history = [0, 1].map(|session| call("space", session, Ask::Pin, None, None));
-            (history[0].attempts, history[1].attempts) = ([key(1, 5), key(2, 5)].into(), [other].into());
+            history[0].attempts = [key(1, 5), key(2, 5)].into();
+            history[1].attempts = [key(1, 4), other].into();
             let turns = vec![Duration::ZERO..Duration::from_secs(10)];
             stop_clocks(&mut history, (Launched { call: 1, faults: 0 }, other), &turns, |_| true);
             assert_eq!(is_in_time(&history[0], Duration::from_secs(40)), is_excused);
