@@ -24,6 +24,9 @@ pub enum DataError {
     /// The file system under this folder has stopped answering. It may recover.
     #[error("{0}: the file system does not answer")]
     Hung(String),
+    /// This file must wait for its user's others, which are getting on.
+    #[error("{0}: the headers of your other files are being read")]
+    Crowded(String),
     /// A batch cannot be made, such as for want of memory.
     #[error(transparent)]
     Batch(#[from] TensorError),
@@ -50,7 +53,7 @@ pub enum DataError {
 impl DataError {
     /// Whether the same read may succeed later, with nothing mended by its user.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unreachable { .. } | Self::Hung(_))
+        matches!(self, Self::Unreachable { .. } | Self::Hung(_) | Self::Crowded(_))
     }
 
     pub(crate) fn no_thread(place: &str, refusal: std::io::Error) -> Self {

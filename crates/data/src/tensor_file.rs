@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -31,6 +31,10 @@ const HEADER_ROOM_BYTES: usize = 64 << 20;
 const LOOKS_FOR_ROOM: usize = 200;
 /// The pause between two looks for room for a header.
 const PAUSE_FOR_ROOM: Duration = Duration::from_millis(10);
+/// At most this many of one user's reads wait for room for a header on a task. Each holds one of the threads that all users' loads share.
+const MOST_WAITING_FOR_ROOM: usize = 64;
+/// A wait for room for a header counts as progress for this long after the room has changed hands.
+const HANDOVER_LASTS: Duration = Duration::from_secs(4);
 /// What a tensor's entry takes in memory, beside its text.
 const ENTRY_OVERHEAD_BYTES: usize = 112;
 /// The shortest text that makes an entry of a safetensors file's header.
@@ -77,15 +81,31 @@ pub struct HeaderCache {
 pub struct HeaderRoom {
     reading_bytes: Arc<AtomicUsize>,
     kept_bytes: Arc<AtomicUsize>,
+    waiting_reads: Arc<AtomicUsize>,
+    /// When a read that had found the room empty last gave its rows. That stops if a read hangs in the room, or if all fail.
+    changed_hands_at: Mutex<Option<Instant>>,
 }
 
 /// Part of one of a [`HeaderRoom`]'s counts, until it is dropped.
-struct Share(Arc<AtomicUsize>, usize);
+struct Share {
+    count: Arc<AtomicUsize>,
+    amount: usize,
+    /// Whether there was no other when it was taken.
+    was_alone: bool,
+}
+
+/// Where a tensor is in its file.
+struct Found {
+    entry: Entry,
+    data_start: u64,
+    /// Whether the header was read for it, in a room that had been empty.
+    had_empty_room: bool,
+}
 
 struct Header {
     /// That of the file which it was read from.
     stamp: u64,
-    _memory: Share,
+    memory: Share,
     entries: Entries,
     /// Where the data that the entries refer to starts.
     data_start: u64,
@@ -147,16 +167,21 @@ impl TensorRead {
             let values = Tensor::zeros(self.dtype, &shape).map_err(|error| failure(error.to_string()))?;
             return Ok(TensorRows { values, stamp: stamp_of(&object) });
         }
-        let crowded = || DataError::unreachable(&self.path, "too many of your files' headers are being read");
-        let found = header.find(&object, &self.tensor).map_err(failure)?.ok_or_else(crowded)?;
-        let values = self.read_from(&object, found).map_err(failure)?;
+        let Some(found) = header.find(&object, &self.tensor).map_err(failure)? else {
+            return Err(header.room.refusal(&self.path, Instant::now()));
+        };
+        let values = self.read_from(&object, found.entry, found.data_start).map_err(failure)?;
+        if found.had_empty_room {
+            *header.room.changed_hands_at() = Some(Instant::now());
+        }
         Ok(TensorRows { values, stamp: stamp_of(&object) })
     }
 
     fn read_from(
         &self,
         object: &Object,
-        (entry, data_start): (Entry, u64),
+        entry: Entry,
+        data_start: u64,
     ) -> std::result::Result<Tensor, String> {
         let name = &self.tensor;
         let dtype = match entry.dtype.as_str() {
@@ -201,53 +226,74 @@ impl HeaderCache {
         Self { last: Mutex::default(), room }
     }
 
-    /// A tensor's entry, and where the data starts. The header is read unless it has been kept. `None` if there is no room for that yet.
-    fn find(&self, object: &Object, tensor: &str) -> std::result::Result<Option<(Entry, u64)>, String> {
+    /// Looks a tensor up. The header is read unless it has been kept. `None` if there is no room for that yet.
+    fn find(&self, object: &Object, tensor: &str) -> std::result::Result<Option<Found>, String> {
         // Whoever has the lock may be hung.
         let lock = || blocking(|| self.last.lock()).unwrap_or_else(PoisonError::into_inner);
-        let look_up = |header: &Header| header.find(tensor).map(|entry| Some((entry, header.data_start)));
+        let look_up = |header: &Header, had_empty_room| {
+            Ok(Some(Found { entry: header.find(tensor)?, data_start: header.data_start, had_empty_room }))
+        };
         let is_current = |header: &&Header| header.stamp == stamp_of(object);
         if let Some(header) = lock().as_ref().filter(is_current) {
-            return look_up(header);
+            return look_up(header, false);
         }
         // Rule: nobody waits for room with the lock, since those behind would take the folder for hung, and for every user.
         let length = Header::length(object)?;
-        let Some(memory) = self.room.await_reading(length) else { return Ok(None) };
+        let Some(memory) = self.room.await_reading(length, std::thread::sleep) else { return Ok(None) };
         let mut last = lock();
         if let Some(header) = last.as_ref().filter(is_current) {
-            return look_up(header);
+            return look_up(header, false);
         }
         *last = None;
         let header = Header::read(object, length, memory)?;
-        let found = look_up(&header);
+        let found = look_up(&header, header.memory.was_alone);
         let bytes = header.data_start as usize + header.entries.0.len() * ENTRY_OVERHEAD_BYTES;
-        *last = Share::of(&self.room.kept_bytes, bytes).map(|_memory| Header { _memory, ..header });
+        *last = Share::of(&self.room.kept_bytes, bytes, HEADER_ROOM_BYTES)
+            .map(|memory| Header { memory, ..header });
         found
     }
 }
 
 impl HeaderRoom {
     /// Room to read a header whose text has this length, unless none comes free in time.
-    fn await_reading(&self, length: u64) -> Option<Share> {
+    fn await_reading(&self, length: u64, mut sleep: impl FnMut(Duration)) -> Option<Share> {
         let most_entries = MOST_TENSORS.min(length as usize / LEAST_ENTRY_BYTES);
         let most_bytes = 2 * length as usize + most_entries * ENTRY_OVERHEAD_BYTES;
-        (0..LOOKS_FOR_ROOM).find_map(|turn| {
-            std::thread::sleep(if turn == 0 { Duration::ZERO } else { PAUSE_FOR_ROOM });
-            Share::of(&self.reading_bytes, most_bytes)
+        let look = || Share::of(&self.reading_bytes, most_bytes, HEADER_ROOM_BYTES);
+        look().or_else(|| {
+            let _place = Share::of(&self.waiting_reads, 1, MOST_WAITING_FOR_ROOM)?;
+            (1..LOOKS_FOR_ROOM).find_map(|_| {
+                sleep(PAUSE_FOR_ROOM);
+                look()
+            })
         })
+    }
+
+    /// What a read of `path` is told if it has found no room.
+    fn refusal(&self, path: &str, now: Instant) -> DataError {
+        match *self.changed_hands_at() {
+            Some(at) if now - at < HANDOVER_LASTS => DataError::Crowded(path.into()),
+            _ => DataError::unreachable(path, "too many of your files' headers are being read"),
+        }
+    }
+
+    fn changed_hands_at(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.changed_hands_at.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Share {
-    fn of(count: &Arc<AtomicUsize>, bytes: usize) -> Option<Self> {
-        let add = |held| Some(held + bytes).filter(|&wanted| held == 0 || wanted <= HEADER_ROOM_BYTES);
-        count.fetch_update(Relaxed, Relaxed, add).is_ok().then(|| Self(count.clone(), bytes))
+    /// The first may be of more than `most`.
+    fn of(count: &Arc<AtomicUsize>, amount: usize, most: usize) -> Option<Self> {
+        let add = |held| Some(held + amount).filter(|&wanted| held == 0 || wanted <= most);
+        let held = count.fetch_update(Relaxed, Relaxed, add).ok()?;
+        Some(Self { count: count.clone(), amount, was_alone: held == 0 })
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
+        self.count.fetch_sub(self.amount, Relaxed);
     }
 }
 
@@ -267,12 +313,12 @@ impl Header {
         Ok(length)
     }
 
-    fn read(object: &Object, length: u64, _memory: Share) -> std::result::Result<Self, String> {
+    fn read(object: &Object, length: u64, memory: Share) -> std::result::Result<Self, String> {
         let data_start = LENGTH_BYTES + length;
         let text = object.read(LENGTH_BYTES..data_start).map_err(|error| error.to_string())?;
         let entries = serde_json::from_slice(&text)
             .map_err(|error| format!("{FOREIGN}: {:.200}", error.to_string()))?;
-        Ok(Self { stamp: stamp_of(object), _memory, entries, data_start })
+        Ok(Self { stamp: stamp_of(object), memory, entries, data_start })
     }
 
     fn find(&self, tensor: &str) -> std::result::Result<Entry, String> {
@@ -295,19 +341,57 @@ fn stamp_of(object: &Object) -> u64 {
 mod tests {
     use super::*;
 
-    #[test]
-    fn reads_that_wait_for_room_for_a_header_do_not_take_their_folder_for_hung() {
-        let folder = tempfile::tempdir().unwrap();
+    /// Makes a file with one tiny tensor, and gives a read of that.
+    fn tiny_file(folder: &tempfile::TempDir) -> (TensorRead, Arc<Roots>) {
         let (root, text) =
             (folder.path().to_str().unwrap(), br#"{"t":{"dtype":"BOOL","shape":[1],"data_offsets":[0,1]}}"#);
         let path = format!("{root}/file");
         std::fs::write(&path, [&(text.len() as u64).to_le_bytes()[..], text, &[1]].concat()).unwrap();
         let roots = Arc::new(Roots::default().allow(&[root.into()]).unwrap());
-        let read = TensorRead { path, tensor: "t".into(), dtype: DType::Bool, shape: vec![1], rows: 0..1 };
+        (TensorRead { path, tensor: "t".into(), dtype: DType::Bool, shape: vec![1], rows: 0..1 }, roots)
+    }
+
+    #[test]
+    fn a_wait_for_room_is_excused_only_while_the_room_changes_hands() {
+        let folder = tempfile::tempdir().unwrap();
+        let ((read, roots), room) = (tiny_file(&folder), Arc::new(HeaderRoom::default()));
+        let perform =
+            |read: &TensorRead| read.clone().perform(&roots, HeaderCache::within(room.clone()).into());
+        let is_excused = |now| matches!(room.refusal("file", now), DataError::Crowded(_));
+
+        let hung = Share::of(&room.reading_bytes, 1, HEADER_ROOM_BYTES);
+        perform(&read).unwrap();
+        drop(hung);
+        perform(&TensorRead { dtype: DType::I64, ..read.clone() }).unwrap_err();
+        let began = Instant::now();
+        assert!(!is_excused(began));
+
+        perform(&read).unwrap();
+        assert!(is_excused(began) && !is_excused(Instant::now() + HANDOVER_LASTS));
+    }
+
+    #[test]
+    fn only_so_many_of_a_users_reads_hold_threads_while_they_wait_for_room() {
+        /// Begins another read while each waits, and gives how many then wait.
+        fn waiting(room: &HeaderRoom, reads: usize) -> usize {
+            let mut count = 0;
+            let sleep = |_| count = if count > 0 { count } else { 1 + waiting(room, reads - 1) };
+            assert!(reads == 0 || room.await_reading(100, sleep).is_none());
+            count
+        }
+        let room = HeaderRoom::default();
+        let _others = Share::of(&room.reading_bytes, HEADER_ROOM_BYTES, HEADER_ROOM_BYTES);
+        assert_eq!([waiting(&room, 100), waiting(&room, 3)], [MOST_WAITING_FOR_ROOM, 3]);
+    }
+
+    #[test]
+    fn reads_that_wait_for_room_for_a_header_do_not_take_their_folder_for_hung() {
+        let folder = tempfile::tempdir().unwrap();
+        let (read, roots) = tiny_file(&folder);
         let header = Arc::new(HeaderCache::default());
         let perform = || read.clone().perform(&roots, header.clone());
 
-        let others = Share::of(&header.room.reading_bytes, HEADER_ROOM_BYTES);
+        let others = Share::of(&header.room.reading_bytes, HEADER_ROOM_BYTES, HEADER_ROOM_BYTES);
         std::thread::scope(|scope| {
             for reader in Vec::from_iter((0..12).map(|_| scope.spawn(perform))) {
                 let error = reader.join().unwrap().unwrap_err();

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use stepwise_checkpoint::Store;
-use stepwise_data::{HeaderCache, HeaderRoom, Roots, TensorRead, TensorRows};
+use stepwise_data::{DataError, HeaderCache, HeaderRoom, Roots, TensorRead, TensorRows};
 use stepwise_protocol::control::{ChoreError, StoreShare};
 use stepwise_protocol::{Part, Piece, StoreId, without_file_names};
 use stepwise_worker::PartId;
@@ -219,6 +219,7 @@ impl StoreThreads {
             let reading = tokio::task::spawn_blocking(move || read.perform(&roots, header));
             let outcome = match tokio::time::timeout(FILE_READ_TIMEOUT, reading).await {
                 Ok(Ok(Ok(rows))) => Ok(rows),
+                Ok(Ok(Err(DataError::Crowded(_)))) => Err(ChoreError::Crowded),
                 Ok(Ok(Err(error))) if error.is_transient() => Err(ChoreError::Store(error.to_string())),
                 Ok(Ok(Err(error))) => Err(ChoreError::Invalid(error.to_string())),
                 Ok(Err(panic)) => Err(ChoreError::Invalid(panic.to_string())),

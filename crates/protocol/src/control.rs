@@ -699,7 +699,8 @@ pub enum ChoreError {
     /// The chore cannot be done, such as for want of memory.
     #[error("{0}")]
     Invalid(String),
-    /// Too many reads are waiting on the task, so this one must be given again later.
+    /// Too many reads are waiting on the task, so this one must be given again later. For an import, those are reads of its user's
+    /// other files, and they are getting on.
     #[error("too many reads are waiting")]
     Crowded,
 }

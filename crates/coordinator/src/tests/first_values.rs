@@ -246,7 +246,6 @@ fn a_tiny_warm_start_renews_patience_once_its_file_has_answered() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: warm_starts_crowd_each_other_out_with_large_headers")]
 fn a_warm_start_outwaits_the_headers_of_its_users_others() {
     let mut world = World::new();
     let mut client = world.client("run");
@@ -254,17 +253,21 @@ fn a_warm_start_outwaits_the_headers_of_its_users_others() {
     let call = world.send(&mut client, tiny_imports(1));
     world.pass(seconds(1));
     assert!(!world.loads.as_ref().unwrap().is_empty());
-    let crowded = ChoreError::Store("too many of your files' headers are being read".into());
-    for _ in 0..15 {
-        for (machine, order) in world.loads.replace(Vec::new()).unwrap() {
-            world.report(machine, Report::Chore(order.id, Err(crowded.clone())));
+    let refuse_for = |world: &mut World, count, error: ChoreError| {
+        for _ in 0..count {
+            for (machine, order) in world.loads.replace(Vec::new()).unwrap() {
+                world.report(machine, Report::Chore(order.id, Err(error.clone())));
+            }
+            world.pass(seconds(1));
         }
-        world.pass(seconds(1));
-    }
-    assert!(
-        world.reply(&client, call).is_none(),
-        "known issue: warm_starts_crowd_each_other_out_with_large_headers"
-    );
+    };
+    refuse_for(&mut world, 40, ChoreError::Crowded);
+    assert!(world.reply(&client, call).is_none());
+    let ping = world.headway(&mut client).work;
+    assert!(matches!(ping, Work::Store(Some(age)) if age <= seconds(3)), "{ping:?}");
+
+    refuse_for(&mut world, 15, ChoreError::Store("the room no longer changes hands".into()));
+    assert!(matches!(world.reply(&client, call), Some(Err(Error::Unavailable(_)))));
 }
 
 #[test]

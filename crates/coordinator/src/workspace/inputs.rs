@@ -228,6 +228,9 @@ impl Workspace {
         if self.shards.awaits_chore(chore) {
             self.shards.chore_ended(chore, outcome.err(), cx.now);
         } else if self.plans.first_values().awaits_chore(chore) {
+            if outcome == Err(ChoreError::Crowded) {
+                self.store_waits.note_rows_moved(cx.now);
+            }
             self.plans.first_values_mut().chore_ended(chore, outcome, cx.now);
         } else {
             self.snapshots.chore_ended(cx, chore, outcome);

@@ -572,6 +572,10 @@ impl Chores {
         };
         answer(&std::mem::take(chores), &outcome, outputs);
         let job = &self.jobs[position];
+        if outcome == Err(ChoreError::Crowded) {
+            // Nothing has failed. The import keeps what it has, until it is asked for again.
+            return None;
+        }
         if let Err(ChoreError::Store(why)) = &outcome
             && (job.is_resumable() || job.import().is_some())
         {

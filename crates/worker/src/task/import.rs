@@ -166,9 +166,9 @@ impl Import {
         &self.order
     }
 
-    /// It is asked for again after the store has failed.
+    /// It is asked for again after the store has failed, or its file has found no room.
     pub(super) fn resume(&mut self) {
-        self.failure.take_if(|failure| matches!(failure, ChoreError::Store(_)));
+        self.failure.take_if(|failure| matches!(failure, ChoreError::Store(_) | ChoreError::Crowded));
         self.has_file_failed = false;
         if let Input::Loading(load) = &mut self.input {
             load.resume();

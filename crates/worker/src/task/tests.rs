@@ -305,6 +305,20 @@ fn a_file_that_fails_neither_fails_nor_holds_up_the_copies_of_other_files() {
     assert_eq!(fail_bad_file(&mut task), (vec![], vec![]), "it must wait for a turn again");
 }
 
+#[test]
+fn a_copy_that_finds_no_room_for_its_header_gives_up_its_turn_and_fails_no_other() {
+    let mut task = Task::default();
+    task.chores.limit_memory(128 << 20);
+    (1..=2).for_each(|id| ask_to_import(&mut task, id, "file"));
+    assert_eq!(fail_bad_file(&mut task), (vec!["file".into()], vec![]));
+    task.file_read(1, Err(ChoreError::Crowded));
+    assert_eq!(fail_bad_file(&mut task), (vec!["file".into()], vec![1]));
+    ask_to_import(&mut task, 1, "file");
+    task.file_read(2, Err(ChoreError::Crowded));
+    assert_eq!(fail_bad_file(&mut task), (vec!["file".into()], vec![2]));
+    assert_eq!([1, 2, 3].map(|job| task.tenant_of_job(job).is_some()), [true, true, false], "both are kept");
+}
+
 /// Lets one silence pass, after which each read of a file other than "good" fails. Gives the chores that have failed by then, and
 /// whether the rows of "good" were asked for.
 fn outlast_a_silence(task: &mut Task, reads: &mut Vec<(u64, TensorRead)>) -> (Vec<u64>, bool) {

@@ -68,6 +68,8 @@ struct Job {
     running: BTreeMap<TaskId, Running>,
     /// What the first range to be done found each file to be.
     stamps: BTreeMap<String, u64>,
+    /// Whether a range has had to wait for the headers of other files.
+    was_crowded: bool,
     wanted_at: Duration,
     progress_at: Duration,
     /// What has gone wrong since then, if it may pass.
@@ -166,7 +168,8 @@ impl Imports {
     ///
     /// A file that has answered counts as bulk. However tiny its tensors are, its header may be large, and be read for each.
     pub fn bytes_under_way(&self) -> u64 {
-        let bytes = |job: &Job| job.bytes.max(if job.stamps.is_empty() { 0 } else { BULK_BYTES });
+        let is_bulk = |job: &Job| job.was_crowded || !job.stamps.is_empty();
+        let bytes = |job: &Job| job.bytes.max(if is_bulk(job) { BULK_BYTES } else { 0 });
         self.unfinished().map(bytes).fold(0, u64::saturating_add)
     }
 
@@ -191,7 +194,7 @@ impl Imports {
     }
 
     pub fn chore_ended(&mut self, chore: ChoreId, outcome: Result<ChoreOutput, ChoreError>, now: Duration) {
-        if outcome.is_ok() {
+        if matches!(outcome, Ok(_) | Err(ChoreError::Crowded)) {
             self.note_progress(chore, now);
         }
         let (step, index) = self.chores.remove(&chore).expect("it is awaited");
@@ -208,6 +211,10 @@ impl Imports {
             }
             Err(ChoreError::Invalid(why)) => Some(Error::Graph(blame(job, why))),
             Err(ChoreError::Damaged(why)) => Some(Error::Checkpoint(blame(job, why).to_string())),
+            Err(ChoreError::Crowded) => {
+                job.was_crowded = true;
+                return job.paused.push_back((now + STORE_RETRY, index));
+            }
             other => {
                 job.paused.push_back((now + STORE_RETRY, index));
                 job.trouble = other.err().map(|error| match (error, &job.ranges[index].order.from) {
@@ -298,6 +305,7 @@ impl Job {
             paused,
             running,
             stamps,
+            was_crowded: false,
             wanted_at: now,
             progress_at: now,
             trouble: None,
