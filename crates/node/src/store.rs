@@ -22,12 +22,15 @@ type Niceness = i32;
 const WRITING: Niceness = 10;
 const READING: Niceness = 0;
 /// Smaller writes are no load on the store or the link, and go at once.
-const LARGE_BYTES: usize = 1 << 20;
+const LARGE_BYTES: u64 = 1 << 20;
 
 /// The parts that are being read take no more than this share of the task's memory, or the least if that is more.
 const READING_SHARE: u64 = 8;
 /// The memory that a task may use for parts that are being read, however small the task is.
 const LEAST_READING_BYTES: u64 = 32 << 20;
+
+/// The large parts that are being written take no more than this many times as much: once for saves, and once for imports.
+const WRITING_ALLOWANCES: u64 = 2;
 
 /// How often a part that waits behind other workspaces' is looked at again, in case those are overdue.
 const OVERDUE_POLL: Duration = Duration::from_millis(250);
@@ -66,7 +69,7 @@ impl Request for Write {
     }
 
     fn bytes(&self) -> u64 {
-        0
+        self.2.values.bytes().len() as u64
     }
 }
 
@@ -84,6 +87,8 @@ pub(super) struct StoreThreads {
     /// Who waits for each part of an upload. Thousands of small shards may all want the same, and it is read once for them.
     upload_readers: HashMap<Part, Vec<PartId>>,
     large_writes: Intake<Write>,
+    /// The large writes that have begun, and their sizes.
+    writing: Vec<(PartId, u64)>,
     shares: StoreShares,
     /// Until then a request may be waiting for its share, and not for another request to end.
     shared_until: Option<Instant>,
@@ -100,6 +105,7 @@ impl StoreThreads {
     /// They wake `fd_waker` after each outcome.
     pub(super) fn new(fd_waker: FdWaker, memory_bytes: u64) -> Self {
         let (location, runtimes, reading, upload_readers, headers, settled) = Default::default();
+        let reading_bytes = LEAST_READING_BYTES.max(memory_bytes / READING_SHARE);
         Self {
             location,
             identity: None,
@@ -107,10 +113,11 @@ impl StoreThreads {
             runtimes,
             outcomes: mpsc::channel(),
             outstanding: 0,
-            intake: Intake::new(LEAST_READING_BYTES.max(memory_bytes / READING_SHARE)),
+            intake: Intake::new(reading_bytes),
             reading,
             upload_readers,
-            large_writes: Intake::new(0),
+            large_writes: Intake::new(WRITING_ALLOWANCES * reading_bytes),
+            writing: Vec::new(),
             shares: StoreShares::default(),
             shared_until: None,
             headers,
@@ -156,11 +163,13 @@ impl StoreThreads {
         self.begin_large_writes()
     }
 
-    pub(super) fn write(&mut self, id: PartId, name: String, piece: Piece) -> io::Result<()> {
-        if piece.values.bytes().len() < LARGE_BYTES {
-            return self.begin_write((id, name, piece), None);
+    /// Rule: a chore that is given up frees its turn at once, so its pieces must not go on waiting beside the next one's.
+    pub(super) fn write(&mut self, write: Write, is_awaited: impl Fn(PartId) -> bool) -> io::Result<()> {
+        if write.bytes() < LARGE_BYTES {
+            return self.begin_write(write, None);
         }
-        self.large_writes.push((id, name, piece), Instant::now());
+        self.large_writes.keep_only(|&(id, ..)| is_awaited(id));
+        self.large_writes.push(write, Instant::now());
         self.begin_large_writes()
     }
 
@@ -168,6 +177,7 @@ impl StoreThreads {
         let now = Instant::now();
         while let Some(write) = self.large_writes.admit(now, |folder| self.shares.admits(folder, now)) {
             let folder = write.folder().into();
+            self.writing.push((write.0, write.bytes()));
             self.begin_write(write, Some(folder))?;
         }
         Ok(())
@@ -294,8 +304,10 @@ impl StoreThreads {
                 self.begin_reads()?;
                 return Ok(self.settled.pop_front());
             }
-            (Some((folder, began)), Outcome::Written(_, part)) => {
-                self.large_writes.ended(&folder, 0, began, Instant::now());
+            (Some((folder, began)), Outcome::Written(id, part)) => {
+                let position = self.writing.iter().position(|(other, _)| other == id).expect("it had begun");
+                let (_, bytes) = self.writing.swap_remove(position);
+                self.large_writes.ended(&folder, bytes, began, Instant::now());
                 if let Err(ChoreError::Store(why)) = part {
                     let refuse =
                         |(id, name, _): Write| Outcome::Written(id, Err(shared_failure(&folder, why, &name)));
@@ -378,6 +390,33 @@ mod tests {
     }
 
     #[test]
+    fn the_writes_of_chores_that_were_given_up_take_only_so_much_memory() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut threads = StoreThreads::new(FdWaker::new().unwrap(), 128 << 20);
+        threads.locate(folder.path().to_str().unwrap().into());
+        let values = Tensor::zeros(stepwise_tensor::DType::Bool, &[1, 16 << 20]).unwrap();
+        // The store refuses this name, but no outcome is taken. So it is like one that has yet to answer.
+        let write = |job, position| {
+            let piece = Piece { rows: Rows::Range(0..1), values: values.clone() };
+            (PartId::Job { job, position }, "workspaces/ada/..".into(), piece)
+        };
+        // Quick writes have made room for many more. Their times are ahead, so that the room is kept however slowly this runs.
+        let later = Instant::now() + Duration::from_secs(3600);
+        for _ in 0..20 {
+            threads.large_writes.push(write(0, 0), later);
+            let quick = threads.large_writes.admit(later, |_| true).unwrap();
+            threads.large_writes.ended("ada", quick.bytes(), later, later);
+        }
+        for job in 1..=10 {
+            let is_awaited = |id| matches!(id, PartId::Job { job: other, .. } if other == job);
+            (0..4).for_each(|position| threads.write(write(job, position), is_awaited).unwrap());
+        }
+        let waiting = threads.large_writes.give_up("ada", later, later);
+        assert_eq!(threads.outstanding, 4);
+        assert_eq!(Vec::from_iter(waiting.iter().map(|it| it.0)), [0, 1, 2, 3].map(|at| write(10, at).0));
+    }
+
+    #[test]
     fn a_read_that_fails_with_a_silent_one_names_no_file_of_another_workspace() {
         let (mut threads, began) =
             (StoreThreads::new(FdWaker::new().unwrap(), 0), Instant::now() - Duration::from_secs(12));
@@ -408,7 +447,7 @@ mod tests {
         threads.locate(folder.path().to_str().unwrap().into());
         let id = |job| PartId::Job { job, position: 0 };
         let piece = Piece { rows: Rows::Range(0..1), values: Tensor::scalar(1i64).reshaped(&[1]).unwrap() };
-        threads.write(id(0), "workspaces/ada/part".into(), piece.clone()).unwrap();
+        threads.write((id(0), "workspaces/ada/part".into(), piece.clone()), |_| true).unwrap();
         let Outcome::Written(_, Ok(sound)) = next_outcome(&mut threads) else { panic!() };
 
         // A name that goes through a loop of links fails as an outage does, and at once.

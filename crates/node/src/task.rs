@@ -303,7 +303,9 @@ impl TaskProcess {
             TaskOutput::UseStore(location) => self.store.locate(location),
             TaskOutput::ExpectStore(identity) => self.store.expect(identity),
             TaskOutput::ShareStore(share) => self.store.share(share),
-            TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,
+            TaskOutput::WritePart(id, name, piece) => {
+                self.store.write((id, name, piece), |id| self.task.awaits_part(id))?
+            }
             TaskOutput::ReadFile(job, read, folder) => {
                 self.store.read_file((job, self.task.tenant_of_job(job)), read, folder, self.data.roots())?
             }

@@ -218,9 +218,13 @@ impl Task {
         self.upload_read(finished);
     }
 
-    /// Whether a [`TaskOutput::ReadPart`] may still be wanted.
+    /// Whether a [`TaskOutput::ReadPart`] or a [`TaskOutput::WritePart`] may still be wanted.
     pub fn awaits_part(&self, id: PartId) -> bool {
-        !matches!(id, PartId::Upload { read, .. } if !self.uploads.has(read))
+        match id {
+            PartId::Job { job, .. } => self.tenant_of_job(job).is_some(),
+            PartId::Upload { read, .. } => self.uploads.has(read),
+            PartId::Verification { .. } => true,
+        }
     }
 
     /// Whose a [`TaskOutput::ReadFile`] is, unless it has been given up.

@@ -404,11 +404,14 @@ fn only_two_users_copy_large_first_values_at_once_on_a_small_task() {
     assert!((1..=2).all(|tenant| begins(tenant, Priority::Normal, 1 << 22)), "one does not hold up another");
     assert!(!(3..=9).any(|tenant| begins(tenant, Priority::Normal, 1 << 22)));
     assert!(begins(10, Priority::Normal, 1000) && begins(11, Priority::High, 1 << 22));
+    let is_awaited = |task: &Task| task.awaits_part(PartId::Job { job: 7, position: 0 });
+    assert!(is_awaited(&task));
     for tenant in [1, 10, 11] {
         let cancel = Chore::CancelImport(format!("{tenant}/"));
         give(&mut task, (WORKSPACE, tenant, Priority::Normal), ChoreId(0), cancel);
     }
     assert_eq!(fail_bad_file(&mut task).0.len(), 1, "the next has its turn");
+    assert!(!is_awaited(&task), "its pieces need no writing");
 }
 
 #[test]
