@@ -7,6 +7,8 @@
 the whole store for silent, and fails those that have had no turn for 10 s.
 
 **Still open.** Letting every workspace try would take the task past its memory, and letting them try in turn would tell them of a silent store too late. A fix needs a request that tries a
-part without reading it, as [warm starts have for their files](bug-warm_starts_from_silent_files_fail_in_turn.md). No user can make a part silent.
+part without reading it, as [warm starts have for their files](bug-warm_starts_from_silent_files_fail_in_turn.md).
+That was weighed and not built. Opening a part does not show that its bytes will come, so both kinds of store would need reads of ranges. In a folder, each silent try would also
+leave a thread behind, and at 128 of those the task fails every workspace's reads. No user can make a part silent.
 
 **Test.** `three_workspaces_whose_parts_are_silent_do_not_fail_a_fourth`, in `crates/node/src/intake.rs`, is expected to fail.

@@ -198,7 +198,10 @@ impl Import {
                 Input::Held { rows, is_last }
             }
             Err(error) => {
-                (self.failure, self.has_file_failed) = (Some(error), true);
+                // Rule: a wait for room may be long, so a draft keeps its turn. Those that wait behind it share its progress.
+                let keeps_turn = error == ChoreError::Crowded && self.draft.count > 0;
+                self.has_news |= keeps_turn;
+                (self.failure, self.has_file_failed) = (Some(error), !keeps_turn);
                 Input::Unread
             }
         };

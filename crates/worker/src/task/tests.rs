@@ -319,6 +319,24 @@ fn a_copy_that_finds_no_room_for_its_header_gives_up_its_turn_and_fails_no_other
     assert_eq!([1, 2, 3].map(|job| task.tenant_of_job(job).is_some()), [true, true, false], "both are kept");
 }
 
+#[test]
+fn a_copy_that_holds_a_draft_keeps_its_turn_while_it_waits_for_room_for_its_header() {
+    let mut task = Task::default();
+    task.chores.limit_memory(128 << 20);
+    (1..=2).for_each(|id| ask_to_import(&mut task, id, "file"));
+    fail_bad_file(&mut task);
+    let sparse = Vec::from_iter((0..1 << 21).map(|row| i64::from(row % 100 == 0)));
+    task.file_read(1, Ok(TensorRows { values: Tensor::from_slice(&[1 << 21], &sparse).unwrap(), stamp: 0 }));
+    while task.has_chores() {
+        fail_bad_file(&mut task);
+    }
+    task.file_read(1, Err(ChoreError::Crowded));
+    assert_eq!(fail_bad_file(&mut task), (vec![], vec![1]));
+    ask_to_import(&mut task, 1, "file");
+    task.advance_chores();
+    assert!(task.outputs().contains(&TaskOutput::Agent(FromTask::Loading(ChoreId(2), 0))));
+}
+
 /// Lets one silence pass, after which each read of a file other than "good" fails. Gives the chores that have failed by then, and
 /// whether the rows of "good" were asked for.
 fn outlast_a_silence(task: &mut Task, reads: &mut Vec<(u64, TensorRead)>) -> (Vec<u64>, bool) {
