@@ -1,11 +1,17 @@
-# Loading a module writes made-up values to its open log
+# Loading a module wrote made-up values to its open log
 
 **How it showed.** A forward pass printed its count and `float(h.mean())` to a file that was already open. After `sw.torch.load`, the file had lines such as
-`806400000 1048576.0`. A write goes wherever the module sends it, so a module that seeks first would overwrite what was there.
+`806400000 1048576.0`. A module that seeks first overwrote what was there. Databases and tracking services got such values too, and temporary files were left behind.
 
 **Cause.** To see whether a counter or a tensor's values matter, the module's code is run with made-up ones. Only `torch.save`, Python's `open` and the calls that
-make, rename or remove a path are replaced meanwhile. As removal is skipped, a temporary file is left behind.
+make, rename or remove a path were replaced meanwhile.
 
-**Still open.** The methods of an open file cannot be replaced, and neither can all the ways to reach a database or a service. Turn such logging off while loading.
+**Fix.** In such a call, and in its thread only, every open file drops what is written, and `os.open` gives the null device. A socket, a pipe, a queue, a pool,
+a new process or a database's query stops the call before anything is sent. It is then traced again without the library's function that was logging, or without
+the nearest one that is named as a log, so that what follows is still judged. If there is neither, the module is refused.
 
-**Test.** `test_nor_does_it_write_to_a_file_that_is_already_open`, in `tests/with_torch/test_questions.py`.
+**Test.** `tests/with_torch/test_made_up_calls.py`.
+
+**Cost.** One search of the heap for open files, and one more trace for each function that is skipped. A counting module that queries a database directly is refused.
+The guard does not reach a thread that the forward pass starts or that polls its attributes, nor native code that writes by itself. Only another process could contain those,
+and a program with PyTorch's threads cannot be forked safely.

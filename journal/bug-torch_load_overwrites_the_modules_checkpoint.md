@@ -6,6 +6,6 @@
 
 **Fix.** `torch.save` does nothing while a module is traced or compared. In a call that is far ahead, files that are opened for writing are the null
 device, none is removed or renamed, and no folder is made: an empty `step-806400000` would pass for the latest checkpoint. Other threads are not affected.
-A file that is already open still gets what the module logs, and a temporary file is left behind.
+What it logs in other ways [is held back too](bug-torch_load_logs_made_up_values.md).
 
 **Test.** `test_a_checkpoint_that_the_module_writes_now_and_then_is_left_alone`, in `tests/with_torch/test_plain_state.py`.

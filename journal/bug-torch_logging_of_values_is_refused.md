@@ -13,5 +13,5 @@ The same is done for a later call that catches such an error, or asks anything, 
 **Test.** `test_values_may_be_read_only_to_be_logged_or_checked`, `test_values_that_may_change_a_result_are_refused` and
 `test_so_is_a_branch_that_only_an_occasional_call_takes`, in `tests/with_torch/test_questions.py`.
 
-**Cost.** Up to 16 traces where there was one that failed. What a module prints in them is made up. A module with more paths than that, or that keeps such a number in
+**Cost.** Up to 16 traces where there was one that failed. A module with more paths than that, or that keeps such a number in
 an attribute, is still refused, unless only an occasional call does so, which is taken for logging. `x.item()` can be kept.

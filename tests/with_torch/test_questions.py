@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import json
 import logging
 import sys
 import threading
@@ -295,27 +296,167 @@ def test_a_path_that_is_only_guessed_writes_no_file(tmp_path):
     assert not (tmp_path / "dump").exists()
 
 
-@known_issue("torch_load_logs_made_up_values")
-def test_nor_does_it_write_to_a_file_that_is_already_open(tmp_path):
-    def middle(_, h):
-        print(float(h.mean()), file=file)
+def check_item(h):
+    if h.max().item() > 100:
+        raise ValueError(f"{float(h.max())} is too large")
+
+
+def check_tensor(h):
+    if not h.max() < 100:
+        raise AssertionError(f"{h} is too large")
+
+
+def check_symbolically(h):
+    try:
+        torch._check(h.max().item() < 100)
+    except RuntimeError as error:
+        raise ValueError("too large") from error
+
+
+def check_by_pytorch(h):
+    torch.distributions.Normal(h, h.abs() + 1, validate_args=True)
+
+
+def falling_back(check, _, h):
+    try:
+        check(h)
+    except (AssertionError, ValueError):
+        h = h.tanh()
+    return h
+
+
+def warning(check, _, h):
+    try:
+        check(h)
+    except (AssertionError, ValueError) as error:
+        log(error)
+    return h
+
+
+def explaining(check, _, h):
+    try:
+        check(h)
+    except (AssertionError, ValueError) as error:
+        raise RuntimeError("a bad batch") from error
+    return h
+
+
+def skip_if_invalid(_, h):
+    with contextlib.suppress(AssertionError):
+        check_tensor(h)
         return h
-
-    with (tmp_path / "means").open("a") as file:
-        sw.torch.load(guarded(once_warm, middle), EXAMPLE, sw.Graph())
-    expect_fixed(not (tmp_path / "means").read_text(), "the file has made-up numbers")
+    return h.tanh()
 
 
-@known_issue("torch_fallback_after_a_caught_check_is_dropped")
-def test_a_later_call_that_catches_its_own_failed_check_is_refused():
-    def middle(_, h):
-        try:
-            if h.max().item() > 0.1:
-                raise ValueError("too large")
-        except ValueError:
-            h = h.tanh()
-        return h
+def forgive_in_training(self, h):
+    if h.max() > 100:
+        if self.training:
+            return h.tanh()
+        raise ValueError("too large")
+    return h
 
-    with contextlib.suppress(sw.torch.UnsupportedModel):
-        sw.torch.load(guarded(once_warm, middle), EXAMPLE, sw.Graph())
-        expect_fixed(False, "it was accepted, and no step would take the fallback")
+
+def fall_back_if_several_fail(_, h):
+    passed = 0
+    for column in h.unbind(1):
+        with contextlib.suppress(AssertionError):
+            check_tensor(column)
+            passed += 1
+    return h.tanh() if passed == 1 else h
+
+
+def after_the_first(middle, self, h):
+    is_first, self.is_used = not hasattr(self, "is_used"), True
+    return h if is_first else middle(self, h)
+
+
+CHECKS = [check_item, check_tensor, check_symbolically, check_by_pytorch]
+FALLBACKS = [functools.partial(falling_back, it) for it in CHECKS]
+
+
+@pytest.mark.parametrize(
+    "middle", [*FALLBACKS, skip_if_invalid, forgive_in_training, fall_back_if_several_fail]
+)
+def test_a_later_call_that_catches_its_own_failed_check_is_refused(middle):
+    assert_refused(guarded(once_warm, middle), "later calls differ")
+
+
+@pytest.mark.parametrize("middle", [FALLBACKS[1], functools.partial(in_a_try, branch)])
+def test_so_is_one_that_only_a_flag_tells_from_the_first(middle):
+    assert_refused(guarded(after_the_first, middle), "later calls differ")
+
+
+@pytest.mark.parametrize("example", [EXAMPLE, torch.ones(5, 4)], ids=["meta", "real"])
+@pytest.mark.parametrize("middle", [FALLBACKS[0], functools.partial(once_warm, branch)])
+def test_so_is_what_no_comparison_would_show_and_is_left_out_when_compiled(middle, example):
+    with pytest.raises(
+        sw.torch.UnsupportedModel, match=r"being compiled|a check of its own|later calls differ"
+    ):
+        sw.torch.load(guarded(unless_compiled, middle), example, sw.Graph())
+
+
+@pytest.mark.parametrize("handler", [warning, explaining])
+@pytest.mark.parametrize("check", CHECKS)
+def test_a_failed_check_may_be_caught_to_be_logged_or_explained(handler, check):
+    sw.torch.load(guarded(once_warm, functools.partial(handler, check)).eval(), EXAMPLE, sw.Graph())
+
+
+def test_a_caught_check_that_every_call_makes_fails_the_step():
+    model = sw.torch.load(
+        Around(functools.partial(falling_back, lambda h: check_tensor(h + 200))), EXAMPLE, sw.Graph()
+    )
+    with pytest.raises(sw.Error, match="the module's check"):
+        run(model(torch.ones(5, 4)))
+
+
+def branch_on_an_item(_, h):
+    return h.relu() if h.mean().item() > 0 else h
+
+
+def look_an_item_up(_, h):
+    return h * {0: 2.0, 1: 3.0, 2: 4.0, 3: 5.0}[h[0].argmax().item()]
+
+
+def log_and_go_on(_, h):
+    log(f"{h.mean().item():.3f}")
+    return h.tanh()
+
+
+def log_json(_, h):
+    log(json.dumps({"mean": h.mean().item()}))
+    return h
+
+
+@pytest.mark.parametrize("middle", [branch_on_an_item, look_an_item_up, log_and_go_on])
+def test_an_error_that_is_caught_from_the_use_of_an_item_is_noticed(middle):
+    assert_refused(guarded(in_a_try, middle), "catches an error")
+
+
+def assign_data(self, h):
+    self.above.weight.data = 0.9 * self.above.weight.data
+    return h
+
+
+def freeze_after_use(self, h):
+    self.below.requires_grad_(False)
+    return h
+
+
+def clip_gradient(_, h):
+    h.register_hook(lambda gradient: gradient.clamp(-0.1, 0.1))
+    return h
+
+
+@pytest.mark.parametrize("middle", [log_and_go_on, assign_data, freeze_after_use, clip_gradient])
+def test_a_later_call_that_cannot_be_traced_is_not_taken_to_be_the_same(middle):
+    assert_refused(guarded(once_warm, middle), "later calls differ")
+
+
+def test_an_item_may_be_logged_as_json():
+    sw.torch.load(guarded(once_warm, log_json), EXAMPLE, sw.Graph())
+
+
+def test_an_item_may_be_rounded():
+    assert_trains_as_in_pytorch(
+        lambda: Around(lambda _, h: h * round(h.std().item(), 1) + round(h.sum().item()) / 9)
+    )

@@ -37,13 +37,15 @@ from stepwise.torch._later_calls import (
     MarkedDraws,
     Trace,
     answers_matter,
+    answers_matter_beyond_the_example,
     frozen_state,
     global_draws,
     repeated_draws,
 )
+from stepwise.torch._outlets import Outlets, Stopped
 from stepwise.torch._patches import noting_seeds, sparing_files
 from stepwise.torch._program import Program, UnsupportedModel
-from stepwise.torch._questions import ASKED, Questions
+from stepwise.torch._questions import ASKED, FALLS_BACK, Questions
 from stepwise.torch._rules import RULES
 from stepwise.torch._selections import SqueezedSelections, Squeezes
 from stepwise.torch._short_lengths import NotingCalls, TracedCall, agree
@@ -95,8 +97,13 @@ def export(
     """
 
     def retrace(advanced: Ahead | None, questions: Questions | None = None, **options: Any) -> Trace:
-        forward = _Forward(module, arguments, advanced, questions or Questions(is_eager), **options)
-        return _trace(forward, weights, specs, foldable)[0]
+        def attempt() -> Trace:
+            forward = _Forward(
+                module, arguments, advanced, questions or Questions(is_eager), outlets, **options
+            )
+            return _trace(forward, weights, specs, foldable)[0]
+
+        return outlets.retrying(attempt)
 
     def evaluate(advanced: Ahead | None, questions: Questions | None = None) -> Trace:
         with in_mode(module, False if advanced is None else None):
@@ -115,14 +122,19 @@ def export(
             return agree(squeezed(Squeezes.ONE_ROW_KEPT), exact, arguments, specs, weights)
         return False
 
-    questions = Questions(is_eager)
-    forward = _Forward(module, arguments, None, questions)
+    questions, outlets = Questions(is_eager), Outlets()
+    forward = _Forward(module, arguments, None, questions, outlets)
     first, problems = _trace(forward, weights, specs, foldable)
     trained = [name for name, it in weights.items() if it.tensor.requires_grad and module.training]
     retraces = retrace, evaluate if module.training else None
-    problems = problems or frozen_state(first, *retraces, trained)
-    if first.doubts and not problems and not is_compared and answers_matter(first, *retraces, trained):
-        problems = [ASKED if questions.places else CAUGHT]
+    matter = answers_matter_beyond_the_example if is_compared else answers_matter
+    try:
+        problems = problems or frozen_state(first, *retraces, trained)
+        has_doubts = first.doubts and not problems and matter(first, *retraces, trained)
+    except Stopped as stop:
+        problems, has_doubts = [str(stop)], False
+    if has_doubts:
+        problems = [FALLS_BACK if is_compared else ASKED if questions.places else CAUGHT]
         if questions.places and not is_eager:
             with contextlib.suppress(UnsupportedModel):
                 return export(module, weights, arguments, specs, foldable, is_compared, is_eager=True)
@@ -160,7 +172,8 @@ def _trace(
     is_whole = not problems and not forward.accidents.has_raised and not forward.questions.has_gaps
     doubts = {*forward.questions.places, *[CAUGHT] * forward.accidents.has_raised}
     noted = forward.changes, forward.has_hidden_state, forward.has_drawn, is_whole, doubts
-    return Trace(program, forward.results, *noted), problems
+    unmarked = forward.questions.has_catchable_checks, LEFT_FROZEN in problems
+    return Trace(program, forward.results, *noted, *unmarked), problems
 
 
 class _Forward:
@@ -172,11 +185,12 @@ class _Forward:
         arguments: Mapping[str, Any],
         advanced: Ahead | None,
         questions: Questions,
+        outlets: Outlets,
         squeezes: Squeezes = Squeezes.AS_WRITTEN,
         evaluates: bool = False,
     ) -> None:
         """`advanced` is as in `Retrace`. If it `evaluates`, the mode is changed after the earlier call."""
-        self._evaluates, self.questions = evaluates, questions
+        self._evaluates, self.questions, self._outlets = evaluates, questions, outlets
         self.module, self._arguments, self._advanced = module, arguments, advanced
         holders = [it for part in module.modules() for it in (part._parameters, part._buffers)]
         self._places = [
@@ -206,8 +220,8 @@ class _Forward:
             if self._evaluates:
                 self.module.eval()
         assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
-        idioms = Idioms(stand_ins, self.compared)
-        with NotingCalls(self.calls), self.selections, self.questions.answering(), self.accidents:
+        idioms = Idioms(stand_ins, self.compared, self.questions.passes)
+        with NotingCalls(self.calls), self.selections, self.questions.answering(), self.accidents.noting():
             returned = self._call(tensors, idioms)
         if not idioms.frozen.isdisjoint(self.accidents.differentiated):
             self.problems.append(LEFT_FROZEN)
@@ -226,7 +240,7 @@ class _Forward:
         copies = {id(x): x.clone() for x in stand_ins.values()}
         copies |= {weight: copies[id(x)] for weight, x in stand_ins.items()}
         with MarkedDraws(), self.questions.answering():
-            self._call([x.clone() for x in tensors], Idioms(copies, []))
+            self._call([x.clone() for x in tensors], Idioms(copies, [], self.questions.passes))
 
     def _call(self, tensors: Sequence[torch.Tensor], idioms: Idioms) -> Any:
         module = self.module
@@ -240,6 +254,7 @@ class _Forward:
             inference_as_no_grad(),
             custom_gradients(lambda: idioms.is_grad_enabled, self.problems),
             idioms,
+            self._outlets.closed() if is_made_up else contextlib.nullcontext(),
         ):
             return module(*bound.args, **bound.kwargs)
 

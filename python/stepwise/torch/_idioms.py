@@ -21,6 +21,7 @@ from stepwise.torch._convert import is_torchs_own
 
 TRUSTED = ("torch", "torchrec", "fbgemm_gpu", "tensordict", "torchvision", "transformers")
 """These packages ask whether they are traced only to take an equivalent path that can be."""
+HOOKED = "a backward hook has no translation"
 _ON_THE_WAY_TO_MAX = ("handle_torch_function", "sym_max", "sym_min", "_tensor_min_max")
 
 
@@ -30,11 +31,17 @@ class Idioms(TorchFunctionMode):
     `stand_ins` has the tensor that is traced for each weight, by the weight's id. The exporter puts those
     only where weights are registered, and a list or a closure would still give the weight itself.
     What `max`, `min` and `squeeze` assume of lengths is added to `compared`, as in `noting_comparisons`.
+    `passes` says whether the check that a frame is making is traced as one that passes.
     """
 
-    def __init__(self, stand_ins: Mapping[int, torch.Tensor], compared: list[tuple[str, Any, Any]]) -> None:
+    def __init__(
+        self,
+        stand_ins: Mapping[int, torch.Tensor],
+        compared: list[tuple[str, Any, Any]],
+        passes: Callable[[FrameType], bool],
+    ) -> None:
         super().__init__()
-        self._stand_ins = stand_ins
+        self._stand_ins, self._passes = stand_ins, passes
         self.frozen: set[int] = set()
         """The ids of the traced weights that the module has frozen for now."""
         self._compared = compared
@@ -81,7 +88,7 @@ class Idioms(TorchFunctionMode):
         if function == torch.Tensor.data.__set__:
             raise NotImplementedError("assigning to .data has no translation")
         if function is torch.Tensor.register_hook:
-            raise NotImplementedError("a backward hook has no translation")
+            raise NotImplementedError(HOOKED)
         if function in (torch.Tensor.backward, torch.autograd.backward):
             raise NotImplementedError("its forward pass calls backward: return the loss instead")
         if function is torch.autograd.grad and not (kwargs or {}).get("create_graph"):
@@ -91,6 +98,8 @@ class Idioms(TorchFunctionMode):
             file, line = caller.f_code.co_filename, caller.f_lineno
             # Input validation branches on values, but one branch only raises, so it can be a check.
             if (required := validations(file).get(line)) is not None:
+                if not self._passes(caller):
+                    return not required
                 torch._assert_async(args[0].bool() == required, f"the module's check at {file}:{line} failed")
                 return required
         if torch.is_grad_enabled() or _needs_the_tensor_itself(function):

@@ -23,6 +23,7 @@ from torch.overrides import TorchFunctionMode
 from stepwise._graph.origin import user_line
 from stepwise.torch._accidents import is_for_want_of_values
 from stepwise.torch._attributes import Ahead, Changes, is_length
+from stepwise.torch._idioms import HOOKED
 from stepwise.torch._program import Node, Program, Ref, Type, UnsupportedModel, evaluate
 from stepwise.torch._questions import NUMBERS, Questions, every_path
 
@@ -60,6 +61,15 @@ class Trace(NamedTuple):
     """Whether nothing is refused, it caught no error for want of values, and its answers left no gaps."""
     doubts: set[Any]
     """What may have gone otherwise in PyTorch: each line that asked a question, and any caught error."""
+    has_catchable_checks: bool
+    leaves_frozen: bool
+    """Whether it used a parameter and then froze it."""
+
+
+class _Digest(NamedTuple):
+    effects: Any
+    """Of the outputs and the new values of buffers."""
+    checks: set[bytes]
 
 
 class Retrace(Protocol):
@@ -80,6 +90,21 @@ def answers_matter(
         if frozen_state(path, again, evaluate and functools.partial(evaluate, questions=questions), trained):
             return True
     return not paths
+
+
+def answers_matter_beyond_the_example(
+    first: Trace, retrace: Retrace, evaluate: Retrace | None, trained: Collection[str]
+) -> bool:
+    """As `answers_matter`, for what no comparison shows: a fallback after a failed check, or a later call."""
+    paths = every_path(functools.partial(retrace, None))
+    passing = [path for questions, path in paths if not questions.failed]
+    for questions, path in paths:
+        if questions.failed and all(_differ(it, path, trained) for it in passing):
+            return True
+        again = functools.partial(retrace, questions=questions)
+        if frozen_state(path, again, evaluate and functools.partial(evaluate, questions=questions), trained):
+            return True
+    return False
 
 
 def frozen_state(
@@ -105,14 +130,17 @@ def frozen_state(
         return [_refusal(first.changes)]
     kept_lengths = {name: (new, new) for name, (_, new) in first.changes.items() if is_length(new)}
     moving = {**kept_lengths, **second.changes}
-    if _differs_later(first, retrace, moving, trained):
-        return [_refusal(moving)]
+    if (moving or _has_new_doubts(first, second, trained)) and _differs_later(
+        first, retrace, moving, trained
+    ):
+        return [_refusal(moving or first.changes)]
     if evaluate is not None and first.changes:
         # A module that cannot evaluate with these arguments has nothing to compare.
         with contextlib.suppress(UnsupportedModel):
-            untrained = evaluate(None)
-            if _differ(untrained, evaluate(_NEXT), trained) or _differs_later(
-                untrained, evaluate, moving, trained
+            untrained, after = evaluate(None), evaluate(_NEXT)
+            may_differ = moving or _has_new_doubts(untrained, after, trained)
+            if _differ(untrained, after, trained) or (
+                may_differ and _differs_later(untrained, evaluate, moving, trained)
             ):
                 return [_READ_IN_EVALUATION.format(list(first.changes)[:_MOST_LISTED])]
     advancing = [name for name, it in second.changes.items() if all(map(_is_plain, it))]
@@ -133,26 +161,29 @@ def _differs_later(first: Trace, retrace: Retrace, moving: Changes, trained: Col
         later = functools.partial(retrace, Ahead(moving, count, bounds))
         try:
             trace = later()
-            if (differs := _differ(first, trace, trained)) or trace.doubts <= first.doubts:
+            if (differs := _differ(first, trace, trained)) or not _has_new_doubts(first, trace, trained):
                 return differs
         except UnsupportedModel as refusal:
+            # This is how what has no translation is refused, such as unfreezing. A hook may only log.
+            if isinstance(refusal.__cause__, NotImplementedError):
+                return None if str(refusal.__cause__) == HOOKED else True
             # A number that is no count, such as a position in a log, may be unable to go far ahead.
             if not is_for_want_of_values(refusal.__cause__):
                 return False
         paths = [path for _, path in every_path(later)]
         if any(_differ(first, path, trained) for path in paths):
             return True
-        only_logs = all(path.is_whole and path.changes.keys() <= {*moving, *first.changes} for path in paths)
+        # With a single path, nothing that it changes follows from an answer.
+        known = {*moving, *first.changes}
+        only_logs = all(path.is_whole and (len(paths) == 1 or path.changes.keys() <= known) for path in paths)
         return False if paths and only_logs else None
 
-    if not moving:
-        return False
     has_counts = any(
         (_is_plain(new) or is_length(new)) and str(old) != str(new) for old, new in moving.values()
     )
     far = [outcome(count) for count in _FAR_COUNTS[: 1 + has_counts]]
     # What only an occasional call cannot trace is taken for logging.
-    if any(far) or far == [None, None]:
+    if any(far) or False not in far:
         return True
     reached = max((old for old, _ in moving.values() if type(old) is int), default=0)
     ahead = sorted(bound for bound in bounds if reached < bound < min(_FAR_COUNTS) - 1)[:_MOST_BOUNDS]
@@ -160,7 +191,18 @@ def _differs_later(first: Trace, retrace: Retrace, moving: Changes, trained: Col
 
 
 def _differ(a: Trace, b: Trace, trained: Collection[str]) -> bool:
-    return a.results != b.results or _digest(a.program, trained) != _digest(b.program, trained)
+    return (a.results, a.leaves_frozen) != (b.results, b.leaves_frozen) or _digest(
+        a.program, trained
+    ).effects != _digest(b.program, trained).effects
+
+
+def _has_new_doubts(first: Trace, later: Trace, trained: Collection[str]) -> bool:
+    """A check that the first call makes too is no doubt, since it fails the step."""
+    if later.doubts - first.doubts:
+        return True
+    return later.has_catchable_checks and bool(
+        _digest(later.program, trained).checks - _digest(first.program, trained).checks
+    )
 
 
 def repeated_draws(program: Program) -> list[str]:
@@ -210,7 +252,7 @@ def _seeded(python: int, numpy: int) -> Iterator[None]:
         np.random.set_state(states[1])
 
 
-def _digest(program: Program, trained: Collection[str]) -> Any:
+def _digest(program: Program, trained: Collection[str]) -> _Digest:
     """Equal for programs that compute their results in the same way, whatever their nodes are called.
 
     An earlier call is given copies of the inputs and the weights, so what is kept from it shows, unless it
@@ -237,7 +279,9 @@ def _digest(program: Program, trained: Collection[str]) -> Any:
             digests[node.name] = _hash(node.op, shape)
         else:
             digests[node.name] = _hash(node.op, resolved(node.args))
-    return resolved(program.outputs), {name: resolved(value) for name, value in program.mutations.items()}
+    mutations = {name: resolved(value) for name, value in program.mutations.items()}
+    checks = {digests[node.name] for node in program.nodes if node.op.startswith("aten._assert_")}
+    return _Digest((resolved(program.outputs), mutations), checks)
 
 
 def _shape_taken(node: Node, types: Mapping[str, Any]) -> tuple[Any, ...] | None:

@@ -16,6 +16,8 @@ from unittest import mock
 
 import torch
 
+_CHANGE_A_PATH = ("link", "mkdir", "remove", "rename", "replace", "rmdir", "symlink", "truncate", "unlink")
+
 
 @contextlib.contextmanager
 def replacing(home: Any, name: str, patch: Callable[..., Any]) -> Iterator[None]:
@@ -52,11 +54,19 @@ def sparing_files(is_made_up: bool) -> Iterator[None]:
 
     A made-up call, such as a thousandth that writes a checkpoint, also cannot make, change or remove a file.
     """
-    real_open = io.open
+    real_open, real_os_open = io.open, os.open
 
     def harmless_open(file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
         is_written = not set(mode).isdisjoint("wax+") and not isinstance(file, int)
         return real_open(os.devnull if is_written else file, mode.replace("x", "w"), *args, **kwargs)
+
+    def harmless_os_open(path: Any, flags: int, *args: Any, **kwargs: Any) -> int:
+        if flags & (os.O_WRONLY | os.O_RDWR | os.O_CREAT):
+            return real_os_open(os.devnull, os.O_RDWR)
+        return real_os_open(path, flags, *args, **kwargs)
+
+    def harmless_write(_: int, data: bytes) -> int:
+        return len(data)
 
     def skip(*_: Any, **__: Any) -> None:
         pass
@@ -64,7 +74,8 @@ def sparing_files(is_made_up: bool) -> Iterator[None]:
     patches: list[tuple[Any, str, Any]] = [(torch, "save", skip)]
     if is_made_up:
         patches += [(builtins, "open", harmless_open), (io, "open", harmless_open), (shutil, "rmtree", skip)]
-        patches += [(os, name, skip) for name in ("mkdir", "remove", "rename", "replace", "unlink")]
+        patches += [(os, "open", harmless_os_open), (os, "write", harmless_write)]
+        patches += [(os, name, skip) for name in _CHANGE_A_PATH]
     with contextlib.ExitStack() as stack:
         for patch in patches:
             stack.enter_context(replacing(*patch))

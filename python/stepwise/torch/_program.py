@@ -85,6 +85,12 @@ def _rounded(on_number: Callable[[float], int], on_tensor: Callable[[sw.Tensor],
     return _on_numbers_or_tensors(on_number, lambda x: on_tensor(x).astype("int64"))
 
 
+def _round(x: sw.Tensor, digits: int | None = None) -> sw.Tensor:
+    if digits is None:
+        return sw.round(x).astype("int64")
+    return sw.round(x.astype("float64") * 10.0**digits) / 10.0**digits
+
+
 _PLAIN = ["add", "sub", "mul", "truediv", "floordiv", "mod", "pow", "neg", "pos", "and_", "or_"]
 _COMPARISONS = ["eq", "ne", "lt", "le", "gt", "ge"]
 OPERATORS: dict[str, Callable[..., Any]] = {
@@ -100,7 +106,7 @@ OPERATORS: dict[str, Callable[..., Any]] = {
     "trunc": _rounded(int, sw.identity),
     "floor": _rounded(math.floor, sw.floor),
     "ceil": _rounded(math.ceil, sw.ceil),
-    "round": _rounded(round, sw.round),
+    "round": _on_numbers_or_tensors(round, _round),
 }
 """Python's arithmetic on lengths, which are numbers if they are fixed and scalar tensors if they vary."""
 

@@ -15,7 +15,7 @@ import re
 import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any, TypeVar
 
 import numpy as np
@@ -35,11 +35,15 @@ ASKED = (
     "something else than in PyTorch: keep only the branch that is meant, log by .item(), or load it with "
     "real values"
 )
+FALLS_BACK = (
+    "on a path that tracing does not take, the forward pass computes something else after a check of its own "
+    "fails, or in a later call: choose with torch.where, and keep such state in a buffer"
+)
 
 NUMBERS = "numbers"
 """The topic of the questions for which numbers are made up."""
 
-_MOST_PATHS = 16
+_MOST_PATHS, _MOST_FAILING_PATHS = 16, 128
 # A loop may ask until it gets another answer.
 _MOST_ANSWERS = 64
 _BETWEEN = re.compile(r"stepwise\..*|torch\.overrides|torch\._tensor|typing_extensions")
@@ -47,9 +51,12 @@ _PASSES_IT_ON = re.compile(r"_?is_\w*(compil|export|trac)\w*")
 _COMPARISONS = (torch.allclose, torch.Tensor.allclose, torch.equal, torch.Tensor.equal)
 _READS = (torch.Tensor.__float__, torch.Tensor.__int__, torch.Tensor.numpy, torch.Tensor.__array__)
 _BRANCHES = (ast.BoolOp, ast.Compare, ast.IfExp, ast.NamedExpr)
-_LOGS = re.compile(
-    r"p?print|_?log(_\w+)?|debug|info|warn(ing)?|error|critical|write|add_(scalars?|histogram)"
+_JUMPS = (ast.Return, ast.Break, ast.Continue)
+_SUPPRESSES_NOTHING = re.compile(
+    r".*\b(\w+_grad|set_grad_enabled|inference_mode|autocast|record_function)\(.*"
 )
+LOGS = re.compile(r"p?print|_?log(_\w+)?|debug|info|warn(ing)?|error|critical|write|add_(scalars?|histogram)")
+"""The names of functions that are trusted only to log."""
 
 
 class Questions(TorchFunctionMode):
@@ -65,16 +72,21 @@ class Questions(TorchFunctionMode):
         """Those of the latest call."""
         self.by_topic: dict[str, bool] = {}
         """The answer to all the questions on each topic, such as `NUMBERS`."""
+        self.failed: list[CodeType] = []
+        """The code of each check that was made to fail."""
+        self.has_catchable_checks = False
+        """Whether it made a check after whose failure it might have gone on."""
         self.has_gaps = False
         """Whether an answer that stands for many reached a call which may do more than log."""
 
     @contextlib.contextmanager
     def answering(self) -> Iterator[None]:
         """Holds for one call of the module."""
-        self.answers, self.by_topic = [], {}
+        self.answers, self.by_topic, self.failed = [], {}, []
         with contextlib.ExitStack() as stack:
             stack.enter_context(_answered_by(torch.compiler.is_compiling, self._is_compiled))
             stack.enter_context(_answered_by(torch.compiler.is_exporting, self._is_compiled))
+            stack.enter_context(replacing(torch, "_check", functools.partial(self._check, torch._check)))
             if self.script is not None:
                 for kind, name in (
                     (torch.SymBool, "__bool__"),
@@ -92,12 +104,21 @@ class Questions(TorchFunctionMode):
             yield
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if function == torch.Tensor.grad.__get__ and args[0].requires_grad and _package(_asker()) != "torch":
+        if (
+            function == torch.Tensor.grad.__get__
+            and args[0].requires_grad
+            and package_of(_asker()) != "torch"
+        ):
             self._note(_asker())
             if self.script is not None and self._answer("gradients"):
                 return torch.rand_like(args[0].detach())
         if self.script is not None and function is torch.Tensor.__format__:
             return "a tensor"
+        if self.script is not None and function is torch.Tensor.item:
+            # A log may need a real number, as JSON does.
+            asker = _asker()
+            if asker.f_lineno in _logging_lines(asker.f_code.co_filename, by_name=True):
+                return np.ones((), dtype_name(args[0].dtype)).item()
         if self.script is not None and function in _COMPARISONS and len(self.answers) < _MOST_ANSWERS:
             # Even a call of these that fails would stay in the program.
             return self._decide(_asker())
@@ -105,11 +126,30 @@ class Questions(TorchFunctionMode):
             return self._read(function, *args, **(kwargs or {}))
         return function(*args, **(kwargs or {}))
 
+    def passes(self, asker: FrameType) -> bool:
+        """Whether a check does. It is a question only if the module may go on after it has failed."""
+        if not _may_go_on(asker):
+            return True
+        self.has_catchable_checks = True
+        if self.script is None or len(self.failed) >= _MOST_ANSWERS:
+            return True
+        # Those after the first failure share an answer, which still tries each number of failures.
+        if fails := self._answer("checks" if self.failed else None):
+            self.failed.append(asker.f_code)
+        return not fails
+
+    def _check(self, check: Any, condition: Any, *args: Any, **kwargs: Any) -> None:
+        asker = _asker()
+        is_open = isinstance(condition, torch.SymBool) and condition.node.hint is None
+        if is_open and package_of(asker) != "torch" and not self.passes(asker):
+            self.failed[-1], condition = torch._check_with.__code__, False
+        check(condition, *args, **kwargs)
+
     def _is_compiled(self) -> bool:
         asker = _asker()
         while asker.f_back and _PASSES_IT_ON.fullmatch(asker.f_code.co_name):
             asker = _asker(asker.f_back)
-        if _package(asker) in TRUSTED:
+        if package_of(asker) in TRUSTED:
             return True
         if not self._is_eager:
             self._note(asker)
@@ -124,7 +164,7 @@ class Questions(TorchFunctionMode):
         except Exception as error:
             asker, name = _asker(), function.__name__
             is_open = is_for_want_of_values(error) and len(self.answers) < _MOST_ANSWERS
-            if not is_open or _package(asker) == "torch":
+            if not is_open or package_of(asker) == "torch":
                 raise
             if name == "__bool__":
                 return self._decide(asker)
@@ -143,7 +183,7 @@ class Questions(TorchFunctionMode):
         self._note(asker)
         file, line = asker.f_code.co_filename, asker.f_lineno
         if line in validations(file):
-            return validations(file)[line]
+            return validations(file)[line] == self.passes(asker)
         topic = "logs" if line in _logging_tests(file) else None
         self.has_gaps |= topic in self.by_topic and line not in _logging_tests(file, by_name=True)
         return self._answer(topic)
@@ -159,12 +199,10 @@ class Questions(TorchFunctionMode):
 
 def every_path(trace: Callable[..., T]) -> list[tuple[Questions, T]]:
     """A trace for each way to answer, but those on which the module raises. Empty if that is not all."""
-    found, tried = [], 0
+    found, tried, failing = [], 0, 0
     scripts: list[list[bool]] = [[]]
     while scripts:
-        if tried + len(scripts) > _MOST_PATHS:
-            return []
-        script, tried = scripts.pop(), tried + 1
+        script = scripts.pop()
         questions = Questions(True, script)
         try:
             found.append((questions, trace(questions=questions)))
@@ -172,21 +210,45 @@ def every_path(trace: Callable[..., T]) -> list[tuple[Questions, T]]:
             return []
         except UnsupportedModel as refusal:
             # Its error may have hidden what follows from an answer that several questions share.
-            if questions.by_topic or not _is_modules_own(refusal.__cause__):
+            may_hide = questions.by_topic and not questions.failed
+            if may_hide or not _is_modules_own(refusal.__cause__, questions.failed):
                 return []
+        tried, failing = tried + (not questions.failed), failing + bool(questions.failed)
+        if tried > _MOST_PATHS or failing > _MOST_FAILING_PATHS:
+            return []
         answers = questions.answers
         scripts += [[*answers[:at], True] for at in range(len(script), len(answers))]
     return found
 
 
-def _is_modules_own(error: BaseException | None) -> bool:
+def _is_modules_own(error: BaseException | None, failed: Sequence[CodeType]) -> bool:
     """Whether the module's code raised it by itself, as it does for input that it finds invalid."""
-    if error is None or error.__context__ is not None or (last := error.__traceback__) is None:
+    if error is None or (last := error.__traceback__) is None:
+        return False
+    if error.__context__ is not None and not _is_modules_own(error.__context__, failed):
         return False
     while last.tb_next:
         last = last.tb_next
     is_raise = dis.opname[last.tb_frame.f_code.co_code[last.tb_lasti]] == "RAISE_VARARGS"
-    return is_raise and _package(last.tb_frame) not in (*TRUSTED, "stepwise")
+    is_own = last.tb_frame.f_code in failed or package_of(last.tb_frame) not in (*TRUSTED, "stepwise")
+    return is_raise and is_own
+
+
+def _may_go_on(check: FrameType) -> bool:
+    """Whether the error of a check may never be raised, or be caught before it leaves the module."""
+    for frame in callers(check):
+        file = frame.f_code.co_filename
+        is_modules = package_of(frame) not in ("torch", "stepwise")
+        if is_modules and (not linecache.getlines(file) or frame.f_lineno in _handled_lines(file)):
+            return True
+    return False
+
+
+def callers(frame: FrameType | None) -> Iterator[FrameType]:
+    """The frame and those that led to it, as far as the call of the module that is traced."""
+    while frame and frame.f_globals.get("__name__") != "stepwise.torch._export":
+        yield frame
+        frame = frame.f_back
 
 
 @contextlib.contextmanager
@@ -213,7 +275,7 @@ def _asker(frame: FrameType | None = None) -> FrameType:
     return frame
 
 
-def _package(frame: FrameType) -> str:
+def package_of(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__")).partition(".")[0]
 
 
@@ -222,12 +284,28 @@ def _nodes_in(file: str) -> Iterator[ast.AST]:
         yield from ast.walk(ast.parse("".join(linecache.getlines(file))))
 
 
+@functools.cache
+def _handled_lines(file: str) -> set[int]:
+    """The lines of each `try`, of each `with` that may suppress an error, and of checks with a way out."""
+    found = set[int]()
+    for node in _nodes_in(file):
+        if isinstance(node, ast.If) and isinstance(node.body[-1], ast.Raise):
+            if any(isinstance(it, _JUMPS) for it in ast.walk(node)):
+                found.update(range(node.lineno, (node.test.end_lineno or node.lineno) + 1))
+        elif isinstance(node, ast.With):
+            if not all(_SUPPRESSES_NOTHING.fullmatch(ast.unparse(it)) for it in node.items):
+                found.update(range(node.lineno, (node.end_lineno or node.lineno) + 1))
+        elif isinstance(node, ast.stmt) and "handlers" in node._fields:
+            found.update(range(node.lineno, (node.end_lineno or node.lineno) + 1))
+    return found
+
+
 def _may_log(statement: ast.stmt, by_name: bool) -> bool:
     """Whether its result is dropped and, if it is judged `by_name`, it calls something such as `print`."""
     if not isinstance(statement, ast.Expr) or not by_name:
         return isinstance(statement, ast.Expr)
     call = statement.value
-    return isinstance(call, ast.Call) and bool(_LOGS.fullmatch(ast.unparse(call.func).rpartition(".")[2]))
+    return isinstance(call, ast.Call) and bool(LOGS.fullmatch(ast.unparse(call.func).rpartition(".")[2]))
 
 
 @functools.cache
@@ -253,7 +331,7 @@ def _logging_lines(file: str, by_name: bool = False) -> set[int]:
         nodes = list(ast.walk(function))
         statements = [it for it in nodes if isinstance(it, ast.stmt) and it is not function]
         plain = [it for it in statements if not any(isinstance(part, _BRANCHES) for part in ast.walk(it))]
-        logs: list[ast.stmt] = [it for it in plain if _may_log(it, by_name)]
+        logs: list[ast.stmt] = [it for it in plain if _may_log(it, by_name) or isinstance(it, ast.Raise)]
         logged = {part for it in logs for part in ast.walk(it)}
         used = {
             it.id
