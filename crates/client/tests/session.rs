@@ -541,6 +541,16 @@ fn connecting_is_unconfirmed_if_an_attempt_may_have_made_the_workspace_or_the_ru
 }
 
 #[test]
+fn so_it_is_if_the_leader_goes_just_after_it_has_opened_the_session() {
+    let mut world = World::new();
+    let connecting = world.call(Request::Stranger);
+    world.frozen = vec!["a", "b", "c"];
+    world.pass(30);
+    let outcome = &world.outcomes[&connecting];
+    assert!(matches!(outcome, Err(Error::Unconfirmed(_))), "{outcome:?}");
+}
+
+#[test]
 fn a_resent_step_that_is_turned_away_unread_may_have_committed() {
     let mut world = World::new();
     let step = world.submit("first");

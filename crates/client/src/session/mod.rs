@@ -224,7 +224,7 @@ impl Session {
         self.drop_link();
         self.refusal = None;
         self.search.stop(&mut self.outputs);
-        if self.is_opening_in_doubt && self.workspace.is_none() {
+        if self.is_opening_in_doubt || self.workspace.is_some() {
             self.calls.doubt_connecting(&reason);
         }
         self.calls.abandon_all(&Error::OutcomeUnknown(String::new()), &Error::Unavailable(reason));

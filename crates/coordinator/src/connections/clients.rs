@@ -353,6 +353,9 @@ impl Coordinator {
         let owner =
             user.or_else(|| open.owner.clone()).or_else(|| self.cx.reserved_for(&name).map(Into::into));
         self.cx.check_new_workspace(&name, owner.as_deref())?;
+        if let Some(owner) = owner.as_ref().filter(|_| open.keeps_run()) {
+            self.cx.check_first_run(owner)?;
+        }
         Ok(owner)
     }
 

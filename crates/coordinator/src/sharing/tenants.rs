@@ -153,10 +153,14 @@ impl Tenants {
     }
 }
 
+fn tenant_named(name: &str) -> u32 {
+    XxHash3_128::oneshot(name.as_bytes()) as u32
+}
+
 impl Context {
     pub fn tenant_id(&self, id: WorkspaceId) -> u32 {
         let metadata = self.metadata(id);
-        XxHash3_128::oneshot(metadata.owner.as_ref().unwrap_or(&metadata.folder).as_bytes()) as u32
+        tenant_named(metadata.owner.as_ref().unwrap_or(&metadata.folder))
     }
 
     /// Whether a workspace's owner may have more work done before the next tick.
@@ -263,6 +267,14 @@ impl Context {
         }
         let owned = self.ledger.workspaces.values().filter(|state| state.metadata.owner.as_deref() == user);
         Ok(Limit::Workspaces.check(owned.count() as u64 + 1, self.limit(user, Limit::Workspaces))?)
+    }
+
+    /// Checks that a user's records leave room for a run, before a workspace is made for it.
+    pub fn check_first_run(&self, owner: &str) -> Result<(), Exceeded> {
+        let own = self.tenants.of_user(tenant_named(owner));
+        let own = own.filter(|(id, _)| self.ledger.workspaces.contains_key(id));
+        let used = own.map(|(_, usage)| usage.record_bytes).sum();
+        Limit::RecordBytes.check(used, self.limit(Some(owner), Limit::RecordBytes))
     }
 
     /// Checks that a plan's tasks have room for its programs, beside any but the same step's.

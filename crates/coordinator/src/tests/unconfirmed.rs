@@ -1,10 +1,11 @@
 //! Which calls need the store, and what those are told that have made something by the time that they fail.
 
 use stepwise_program::{MachineId, Placer};
-use stepwise_protocol::client::{CompiledId, Error, Request};
+use stepwise_protocol::client::{Allowance, CompiledId, Error, Request, Subject};
+use stepwise_protocol::limits::Limit;
 
 use super::old_disks::busy;
-use super::sharing::{adding_to, reading};
+use super::sharing::{adding_to, client_of, reading};
 use super::world::{PARAMETER, World, seconds};
 
 fn has_variable(world: &World, name: &str) -> bool {
@@ -86,4 +87,21 @@ fn an_opening_that_has_made_a_workspace_or_a_run_is_unconfirmed() {
     client.open.workspace = "new".into();
     assert!(matches!(world.open(&mut client), Err(Error::Unavailable(_))));
     assert_eq!(world.ledger.workspaces.len(), 1);
+}
+
+#[test]
+fn an_opening_whose_run_is_beyond_its_owners_limit_makes_no_workspace() {
+    let mut world = World::new();
+    client_of(&mut world, "w", Some("ada"), adding_to("v"));
+    let limits = Allowance { limits: [(Limit::RecordBytes, 1)].into(), ..Allowance::default() };
+    let mut operator = world.connection_of(None);
+    world.call(&mut operator, Request::Allow(Subject::User("ada".into()), limits)).unwrap();
+    world.pass(seconds(1));
+    for (run, is_made) in [("named", false), ("unnamed-1", true)] {
+        let mut client = world.stranger(run, Some("ada"));
+        client.open.workspace = "new".into();
+        let outcome = world.open(&mut client);
+        assert_eq!(matches!(outcome, Err(Error::Limit(_))), !is_made, "{outcome:?}");
+        assert_eq!(world.ledger.workspace_named("new").is_some(), is_made);
+    }
 }
