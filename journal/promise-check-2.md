@@ -45,6 +45,24 @@ Every change to an existing judge or fault test from `3d470bd` to `92216eb5` was
 
 Two tests of open bugs became tests of a refusal, and give no wrong answer: the paused program's, and that of a buffer which another graph changes. The four seeds that were pinned for open bugs were removed, and pass at `7a1150c2`.
 
+Someone else read every such change from `92216eb5` to `c0296ff9`. Two were wider than their reasons, and have been narrowed.
+
+| Change | Was the test wrong? | Is the new one as strict? |
+|---|---|---|
+| `8676c05b`: a failed step takes later ones along until its caller has looked | Yes | It is now. It ignored that looking at a later failure, or acknowledging a loss, also ends the streak |
+| `8676c05b`: a loss dates from the log's | Yes | Yes. It still needs a fault of the log, and applies only on a slow store |
+| `146c809f`: a read's fault may lie in its first attempt | Yes | It is now. It excused any error of a read that had lasted 25 s, and now only the client's giving up |
+| `10a5c925`: idle links, witnesses and first compiles | Yes | Yes. Each needs a fault of a node that the call needed, and first compiles need more than before |
+| `b480e8cc`, `c0296ff9`: which calls a cut concerns, and which steps are ahead | Yes | Yes, but for honest work. With every error 15 s late, on 500 seeds that all cut two machines apart, the old rule failed three and the new one two. In the third, steps ahead computed for over 10 s on plans that avoided the cut |
+| `8c1f07a7`: `OutcomeUnknown` from a compile or an opening | Yes. It demanded an untrue `Unavailable` | Yes. The new error needs the same cause |
+| `d38ce3b1`, `9b1b6503`, `bf29f1f1`, `2e459876` and the changes to `tests/repairs.rs` | They only add cases or lower limits | Stricter |
+| `96a47d55`: two users copy at once, and not three | Yes. Three broke the limit on memory | Yes. The test is again as it was at `92216eb5`, and another covers silent files |
+| `e1a97818` | It only renames a helper | The same |
+| `2888f010`: another test for the open bug of slow saves | Yes. What the old one asked for broke the bound of 30 s | It fails for what is left of the bug |
+| `86427f50`, `3c3079e3`: two open bugs of the loaders | The cases were fixed | They are now compared with PyTorch, and a harder case is expected to fail |
+
+The narrowing rests on reading. A client that ended a streak only at its first failure passed both the old judge and the new, on 300 seeds.
+
 The round began with five additions to make. Backups with freezes and crashes, a family whose fault repeats, and causes are done. Random programs are compared with NumPy, but only fixed ones with PyTorch. The runbook's procedures
 are done, the ceiling on memory is missing from independent, stored and turnover, and only the recorder and single tests stall one kind of request to S3. These allowances remain:
 

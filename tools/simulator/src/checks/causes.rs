@@ -227,7 +227,7 @@ fn spell_at<'a>(
 /// The call that began what this one is a part of: a read needs its snapshot to have lasted, and a piece its upload.
 fn first_of_series<'a>(history: &'a [Call], call: &'a Call) -> &'a Call {
     match call.ask {
-        // A read that is told to start again, and does so at once, keeps its account. That matters only if it has had time to run out.
+        // A read that is told to start again, and does so at once, keeps its account. That matters only if its client has given it up.
         Ask::Pin | Ask::Read { .. } => {
             let pin_of =
                 |call: &'a Call| if let Ask::Read { pin, .. } = call.ask { &history[pin] } else { call };
@@ -240,7 +240,10 @@ fn first_of_series<'a>(history: &'a [Call], call: &'a Call) -> &'a Call {
                 history.iter().find(is_interrupted).map(pin_of).filter(|it| it.began < pin.began)
             };
             let first = std::iter::successors(Some(pin_of(call)), earlier_pin).last();
-            first.filter(|first| call.ended >= Some(first.began + PATIENCE)).unwrap_or(pin_of(call))
+            let is_given_up =
+                call.error().is_some_and(|it| it.to_string().contains(&format!(" {PATIENCE:?}")));
+            let has_run_out = |first: &&Call| is_given_up && call.ended >= Some(first.began + PATIENCE);
+            first.filter(has_run_out).unwrap_or(pin_of(call))
         }
         Ask::UploadPiece(id, _) | Ask::EndUpload(id) => {
             history.iter().find(|it| matches!(it.ask, Ask::Upload(other) if other == id)).unwrap_or(call)

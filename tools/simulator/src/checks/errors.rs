@@ -82,13 +82,17 @@ fn known_issue(causes: &Causes, call: &Call) -> Option<&'static str> {
 }
 
 /// Whether the step before it in its session failed for the cluster's reasons, and so took it along. That holds until its
-/// caller has looked at the error, since a step that is submitted before then would overtake the retry.
+/// caller has looked at that error or a later one, or has acknowledged a loss, since a step that is submitted before then would
+/// overtake the retry.
 fn follows_a_failure(evidence: &Evidence, call: &Call) -> bool {
     let earlier = evidence.calls.iter().take_while(|other| !std::ptr::eq(**other, call));
+    let earlier: Vec<_> = earlier.filter(|it| it.session == call.session).collect();
     let mut ahead =
-        earlier.filter(|it| it.session == call.session && matches!(it.ask, Ask::Submit(_) | Ask::Misuse(_)));
-    ahead.any(|it| {
-        let is_unnoticed = it.noticed.is_none_or(|noticed| call.began <= noticed);
+        earlier.iter().enumerate().filter(|(_, it)| matches!(it.ask, Ask::Submit(_) | Ask::Misuse(_)));
+    let looked_at = |it: &&&Call| if let Ask::Acknowledge(_) = it.ask { Some(it.began) } else { it.noticed };
+    ahead.any(|(position, it)| {
+        let mut looks = earlier[position..].iter().filter_map(looked_at);
+        let is_unnoticed = !looks.any(|at| it.ended <= Some(at) && at < call.began);
         let due = it.ended.map(|ended| if is_unnoticed { ended.max(call.began) } else { ended });
         matches!(
             it.error(),
