@@ -9,4 +9,4 @@ It did not have to use that shard. Reshards did the same to a step that only rea
 
 **Test.** `a_long_step_finishes_beside_one_move_after_another` and `a_long_step_finishes_beside_one_reshard_after_another`, in the coordinator's `tests/stalls.rs`.
 
-**Cost.** Beside a very long step, each further move or reshard can wait twice as long as the one before. A drain, and a copy that restores safety, never wait. So a long step is still charged for those as for faults.
+**Cost.** Beside a very long step, each further move or reshard can wait twice as long as the one before. A copy that restores safety never waits, and a long step is charged for it as for a fault. [Nor does a drain wait](bug-one_drain_after_another_fails_a_long_step.md).

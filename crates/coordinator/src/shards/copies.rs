@@ -149,9 +149,19 @@ impl Shards {
             let before = cx.metadata(self.id).catalog[&shard.variable].holders(shard.index);
             before.filter(|task| cx.members.connection(task.machine).is_some()).eq(holders.iter().copied())
         });
+        let is_for_drain = changes.iter().any(|(shard, holders)| {
+            let entry = &cx.metadata(self.id).catalog[&shard.variable];
+            let former_home = Some(entry.homes[shard.index as usize]).filter(|&home| home != holders[0]);
+            let dropped = entry.holders(shard.index).filter(|task| !holders.contains(task));
+            dropped.chain(former_home).any(|task| cx.is_draining(task.machine))
+        });
         changes.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
         self.note_new_holders(cx.now);
-        Some(if is_failover { Interruption::FewerHolders } else { Interruption::NewHolders })
+        Some(match (is_failover, is_for_drain) {
+            (true, _) => Interruption::FewerHolders,
+            (false, true) => Interruption::DrainsHolders,
+            (false, false) => Interruption::NewHolders,
+        })
     }
 
     /// New holders for the shards that have a lagging copy which has missed no step.

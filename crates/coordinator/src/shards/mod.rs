@@ -74,6 +74,10 @@ pub enum Interruption {
     NewCuts,
     /// New copies have waited too long for the running steps to stop writing.
     SlowWriters,
+    /// The same as [`Self::NewHolders`], for a drain.
+    DrainsHolders,
+    /// The same as [`Self::SlowWriters`], for a drain.
+    DrainsSlowWriters,
     /// A rollback was put off for a lagging copy whose machine has not come, so the tasks must be asked again.
     CopyNeverCame,
 }

@@ -29,6 +29,8 @@ pub(super) struct Streams {
     open: BTreeMap<ShardId, Stream>,
     phase: Phase,
     retry_at: Duration,
+    /// Whether one has failed since copies were last made. The next may do so too, for ever.
+    has_failed: bool,
     /// The last ticket before the newest copies were made. They cannot answer for an earlier pin.
     pub sealed_at: Ticket,
 }
@@ -184,17 +186,34 @@ impl Shards {
             self.streams.open.iter().all(|(&shard, at)| self.states.is_held(shard, at.from));
         match self.streams.phase {
             Phase::Sealing => {
+                let is_for_drain = self.are_streams_for_drain(cx);
                 self.record_new_copies(cx);
-                return Some(Interruption::NewHolders);
+                return Some(if is_for_drain {
+                    Interruption::DrainsHolders
+                } else {
+                    Interruption::NewHolders
+                });
             }
             _ if self.streams.open.is_empty() => self.streams.phase = Phase::Idle,
             _ if !has_writers && are_sources_sure => self.begin_round(cx, Phase::Sealing),
             Phase::Settling(since) if has_writers && cx.now - since >= LONGEST_SETTLING => {
-                return Some(Interruption::SlowWriters);
+                let is_for_drain = self.are_streams_for_drain(cx) && !self.streams.has_failed;
+                return Some(if is_for_drain {
+                    Interruption::DrainsSlowWriters
+                } else {
+                    Interruption::SlowWriters
+                });
             }
             _ => {}
         }
         None
+    }
+
+    fn are_streams_for_drain(&self, cx: &Context) -> bool {
+        self.streams.open.keys().any(|shard| {
+            let mut holders = cx.metadata(self.id).catalog[&shard.variable].holders(shard.index);
+            holders.any(|task| cx.is_draining(task.machine))
+        })
     }
 
     /// Gives up every stream. The caller starts a new epoch.
@@ -214,7 +233,7 @@ impl Shards {
             stream.failure.is_some() || !holds(stream.from) || holds(stream.to)
         };
         for (shard, stream) in self.streams.open.extract_if(.., has_failed).collect::<Vec<_>>() {
-            self.streams.retry_at = cx.now + RETRY_AFTER;
+            (self.streams.retry_at, self.streams.has_failed) = (cx.now + RETRY_AFTER, true);
             self.close_stream(cx, shard, &stream);
             self.moves.note_failed_stream(shard, stream.to, stream.opened_at);
             if let Some(ChoreError::Invalid(why)) = stream.failure {
@@ -265,6 +284,7 @@ impl Shards {
         let sealed: Vec<_> = self.streams.open.iter().map(|(&shard, stream)| (shard, stream.to)).collect();
         self.close_streams(cx);
         self.streams.sealed_at = cx.state(self.id).ticket;
+        self.streams.has_failed &= sealed.is_empty();
         tracing::info!(workspace = cx.metadata(self.id).name, shards = sealed.len(), "made new copies");
         for (shard, to) in sealed {
             let holders =

@@ -52,8 +52,8 @@ impl RestartCosts {
         (self.longest_attempt, self.restarted_at) = (self.longest_attempt.max(ran_for), now);
     }
 
-    pub fn is_first_attempt(&self) -> bool {
-        self.restarts == 0
+    pub fn restarts(&self) -> u32 {
+        self.restarts
     }
 
     pub fn restarted_at(&self) -> Duration {

@@ -63,13 +63,13 @@ impl Steps {
         self.is_epoch_broken
     }
 
-    /// The first running step of each session: its caller, when it was launched, and whether that was for the first time.
-    pub fn first_attempts_of_sessions(&self) -> impl Iterator<Item = (Caller, Duration, bool)> {
+    /// The first running step of each session: its caller, when it was launched, and how often it had been restarted.
+    pub fn first_attempts_of_sessions(&self) -> impl Iterator<Item = (Caller, Duration, u32)> {
         let mut sessions = BTreeSet::new();
         self.order.slots.iter().filter_map(move |Slot { pending, attempt }| {
             let (step, attempt) = pending.step().zip(attempt.as_ref())?;
-            let is_first_attempt = step.restart_costs.is_first_attempt();
-            sessions.insert(pending.session).then_some((pending.caller, attempt.launched, is_first_attempt))
+            let restarts = step.restart_costs.restarts();
+            sessions.insert(pending.session).then_some((pending.caller, attempt.launched, restarts))
         })
     }
 

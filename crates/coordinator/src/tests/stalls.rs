@@ -12,6 +12,7 @@ use stepwise_protocol::stalls::{Headway, Waiter, Work};
 use stepwise_protocol::step::{Failure, Launch};
 use stepwise_tensor::{DType, Tensor};
 
+use super::health::holders;
 use super::sharing::{adding_to, client_of, reading, reading_v};
 use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, adding, adding_with_copies, number, seconds};
 
@@ -889,6 +890,57 @@ fn a_move_that_waits_for_a_step_holds_up_no_failover() {
     world.disconnect(1);
     world.pass(seconds(4));
     assert_eq!(world.reply(&far, call), Some(Ok(Reply::Done)));
+}
+
+fn drain_only(world: &mut World, client: &mut Client, drained: Option<usize>) {
+    for machine in [PARAMETER, 1, COMPUTE] {
+        world.call(client, Request::Drain(format!("machine-{machine}"), drained == Some(machine))).unwrap();
+    }
+}
+
+#[test]
+fn a_long_step_outlasts_one_drain_after_another_and_holds_none_up() {
+    for (has_copies, is_writer) in [(false, true), (false, false), (true, true), (true, false)] {
+        let (mut world, mut near, mut far) = if has_copies { beside_copies() } else { apart() };
+        if !is_writer {
+            near = client_of(&mut world, "w", None, reading_v());
+        }
+        let mut second = 0;
+        let (outcome, _) = step_beside(&mut world, &mut near, 60, |world| {
+            let (round, into_it) = (second / 10, second % 10);
+            second += 1;
+            if into_it == 0 {
+                drain_only(world, &mut far, (round < 6).then_some(round % 2));
+            } else if into_it == 9 && round < 6 {
+                assert!(!holders(world).concat().contains(&&*format!("machine-{}", round % 2)));
+            }
+        });
+        assert!(outcome.is_ok(), "{outcome:?}");
+    }
+}
+
+#[test]
+fn drains_that_never_end_fail_a_long_step_in_the_end() {
+    let (mut world, mut near, mut far) = apart();
+    let mut second = 0;
+    let (outcome, _) = step_beside(&mut world, &mut near, 60, |world| {
+        drain_only(world, &mut far, Some(second / 10 % 2));
+        second += 1;
+    });
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+}
+
+#[test]
+fn a_drain_whose_copies_keep_failing_at_the_last_pass_does_not_restart_a_step_for_ever() {
+    let (mut world, mut near, mut far) = apart();
+    world.fails_last_passes = true;
+    let mut is_draining = false;
+    let (outcome, took) = step_beside(&mut world, &mut near, 60, |world| {
+        if !std::mem::replace(&mut is_draining, true) {
+            drain_only(world, &mut far, Some(1));
+        }
+    });
+    assert!(matches!(outcome, Err(Error::Unavailable(_))) && took < seconds(45), "{outcome:?} {took:?}");
 }
 
 #[test]

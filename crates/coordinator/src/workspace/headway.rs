@@ -212,10 +212,12 @@ impl Workspace {
         }
     }
 
-    /// Charges the running steps with the end of their epoch.
-    pub(super) fn note_restarts(&mut self, cx: &Context) {
-        for (caller, launched, is_first_attempt) in self.steps.first_attempts_of_sessions() {
-            self.accounts.note_restart(caller, launched, is_first_attempt, cx.now);
+    /// Charges the running steps with the end of their epoch, unless they have been restarted fewer times than are `free`.
+    pub(super) fn note_restarts(&mut self, cx: &Context, free: usize) {
+        for (caller, launched, restarts) in self.steps.first_attempts_of_sessions() {
+            if restarts as usize >= free {
+                self.accounts.note_restart(caller, launched, restarts == 0, cx.now);
+            }
         }
     }
 

@@ -18,6 +18,9 @@ use crate::durability::{Verdict, blind_generation};
 use crate::shards::{Interruption, Rehoming};
 use crate::snapshots::Voided;
 
+/// A drain is no fault, and waits for no step. So drains may restart a step this often for each machine before they count against it.
+const RESTARTS_FOR_A_DRAIN: usize = 8;
+
 impl Workspace {
     /// Tells every part of a fault. `is_shared` says whether it hit several workspaces.
     pub fn note_fault(&mut self, cx: &mut Context, fault: Fault, is_shared: bool) {
@@ -79,7 +82,7 @@ impl Workspace {
 
     /// Drops all uncommitted work, and charges the running steps with that. They go back to their queues.
     pub(super) fn end_epoch(&mut self, cx: &mut Context) {
-        self.note_restarts(cx);
+        self.note_restarts(cx, 0);
         self.end_epoch_for_free(cx);
     }
 
@@ -99,7 +102,7 @@ impl Workspace {
     /// Ends the epoch for the shards, if they have asked.
     pub(super) fn interrupt_for_shards(&mut self, cx: &mut Context, interruption: Option<Interruption>) {
         let Some(interruption) = interruption else { return };
-        if interruption != Interruption::SlowWriters {
+        if !matches!(interruption, Interruption::SlowWriters | Interruption::DrainsSlowWriters) {
             self.plans.check_variables(cx);
         }
         // A step that needed one of those machines was taken back when it was lost.
@@ -107,9 +110,18 @@ impl Workspace {
             if self.shards.callers().next().is_some() {
                 self.steps.note_yielding();
             }
-            self.end_epoch(cx);
+            let is_for_drain =
+                matches!(interruption, Interruption::DrainsHolders | Interruption::DrainsSlowWriters);
+            self.note_restarts(
+                cx,
+                if is_for_drain { RESTARTS_FOR_A_DRAIN * cx.ledger.machines.len() } else { 0 },
+            );
+            self.end_epoch_for_free(cx);
         }
-        if matches!(interruption, Interruption::NewHolders | Interruption::FewerHolders) {
+        if matches!(
+            interruption,
+            Interruption::NewHolders | Interruption::FewerHolders | Interruption::DrainsHolders
+        ) {
             // In the same record, or a new copy's zone could count as safe while both witnesses are in the other.
             self.appoint_witnesses(cx);
         }

@@ -190,6 +190,7 @@ impl World {
         self.chores.push(order.clone());
         let ChoreOrder { id, shard, version, chore, .. } = order;
         let outcome = match chore {
+            Chore::Copy(ref pass) if pass.is_last && self.fails_last_passes => Err(ChoreError::Gone),
             Chore::Load(ref recipe) | Chore::LoadSuccessor(ref recipe)
                 if let Some(part) = parts_of(recipe).find(|part| !self.store.contains_key(&part.path)) =>
             {

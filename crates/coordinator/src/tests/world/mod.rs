@@ -117,6 +117,8 @@ pub struct World {
     pub plans: Option<Vec<Input>>,
     /// No pass of a stream ever ends.
     pub holds_copies: bool,
+    /// Whether the pass that would seal a new copy fails.
+    pub fails_last_passes: bool,
     pub chores: Vec<ChoreOrder>,
     /// Every record that the log has taken at once.
     pub records: Vec<Record>,
@@ -206,6 +208,7 @@ impl World {
             held_calls: Vec::new(),
             plans: None,
             holds_copies: false,
+            fails_last_passes: false,
             chores: Vec::new(),
             records: Vec::new(),
             closed: Vec::new(),
