@@ -17,6 +17,8 @@ from safetensors.numpy import load_file
 import stepwise as sw
 from stepwise._local import executable
 
+ACCESS_LIST, DEFAULT_LIST = "system.posix_acl_access", "system.posix_acl_default"
+
 
 @contextlib.contextmanager
 def room_for(size):
@@ -109,6 +111,38 @@ def test_an_export_keeps_the_group_of_the_file_that_it_replaces(tmp_path):
     train_once(data=tmp_path / "data")
     subprocess.run([executable(), "export", "night", path, f"--data={tmp_path / 'data'}"], check=True)
     assert (path.stat().st_gid, stat.S_IMODE(path.stat().st_mode)) == (group, 0o640)
+
+
+def access_list(path):
+    return os.getxattr(path, ACCESS_LIST) if ACCESS_LIST in os.listxattr(path) else None
+
+
+@pytest.mark.parametrize("holder", ["file", "folder"])
+@pytest.mark.parametrize("by", ["session", "command"])
+def test_an_export_keeps_the_access_list_of_the_file_that_it_replaces(tmp_path, holder, by):
+    train_once(data=tmp_path / "data")
+    (path := tmp_path / "model.safetensors").touch(0o640)
+    # The owner may read and write, one named user may read, and the group and the rest may do nothing.
+    entries = [(1, 6, -1), (2, 4, os.getuid()), (4, 0, -1), (16, 4, -1), (32, 0, -1)]
+    packed = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    try:
+        os.setxattr(*((path, ACCESS_LIST) if holder == "file" else (tmp_path, DEFAULT_LIST)), packed)
+    except OSError:
+        pytest.skip("this file system has no access lists")
+    before = access_list(path)
+    if by == "session":
+        sw.serial().export(path)
+    else:
+        subprocess.run([executable(), "export", "night", path, f"--data={tmp_path / 'data'}"], check=True)
+    assert (access_list(path), stat.S_IMODE(path.stat().st_mode)) == (before, 0o640)
+
+
+def test_an_exports_draft_is_never_open_to_more_users_than_the_file_that_it_replaces(tmp_path, monkeypatch):
+    (path := tmp_path / "model.safetensors").touch(0o600)
+    modes = []
+    monkeypatch.setattr(os, "fchown", lambda descriptor, *_: modes.append(os.fstat(descriptor).st_mode))
+    sw.serial().export(path)
+    assert list(map(stat.S_IMODE, modes)) == [0o600]
 
 
 @pytest.mark.parametrize("slip", ["nowhere", "another cluster's"])

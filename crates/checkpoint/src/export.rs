@@ -5,10 +5,11 @@ use std::fs::{
     File, {self},
 };
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use futures_util::{StreamExt, stream};
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 use serde_json::json;
 use stepwise_graph::Variable;
 use stepwise_ledger::saved::{
@@ -106,9 +107,11 @@ impl Export {
     pub async fn write(&self, path: &Path, progress: impl Fn(u64)) -> Result<()> {
         let draft = PathBuf::from(format!("{}.{}.unfinished", path.display(), std::process::id()));
         let write = async {
-            let file = File::options().read(true).write(true).create_new(true).open(&draft)?;
+            // Whoever opened the draft before it had the old file's mode could go on reading it.
+            let mode = if path.exists() { 0o600 } else { 0o666 };
+            let file = File::options().read(true).write(true).create_new(true).mode(mode).open(&draft)?;
             // A file that was kept from other users must stay so. Some file systems have no modes.
-            let _ = fs::metadata(path).and_then(|old| copy_access(&old, &file));
+            let _ = copy_access(path, &file);
             self.fill(&file, &progress).await?;
             file.sync_all()?;
             fs::rename(&draft, path)?;
@@ -176,10 +179,19 @@ impl Export {
     }
 }
 
-/// Gives a file the old one's group and mode. Any other group gets no more than everybody does.
-fn copy_access(old: &fs::Metadata, file: &File) -> io::Result<()> {
+/// Gives a file the old one's group, mode and access list. Any other group gets no more than everybody does.
+fn copy_access(path: &Path, file: &File) -> io::Result<()> {
+    const ACCESS_LIST: &str = "system.posix_acl_access";
+    const MOST_ATTRIBUTE_BYTES: usize = 64 << 10;
+    let (old, mut entries) = (fs::metadata(path)?, vec![0; MOST_ATTRIBUTE_BYTES]);
+    let _ = fremovexattr(file, ACCESS_LIST);
     let _ = fchown(file, None, Some(old.gid()));
-    let allowed = if file.metadata()?.gid() == old.gid() { !0 } else { !0o070 | (old.mode() << 3) };
+    let is_same_group = file.metadata()?.gid() == old.gid();
+    if is_same_group && let Ok(length) = getxattr(path, ACCESS_LIST, &mut entries[..]) {
+        // With such a list, the mode's bits for the group are only a bound on its entries.
+        fsetxattr(file, ACCESS_LIST, &entries[..length], XattrFlags::empty())?;
+    }
+    let allowed = if is_same_group { !0 } else { !0o070 | (old.mode() << 3) };
     file.set_permissions(fs::Permissions::from_mode(old.mode() & allowed))
 }
 

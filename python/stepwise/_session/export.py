@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import functools
 import json
 import math
 import os
@@ -20,6 +21,7 @@ from stepwise._session.snapshot import Snapshot
 from stepwise.errors import InvalidRequest
 
 DTYPES = {"bool": "BOOL", "int32": "I32", "int64": "I64", "float32": "F32", "float64": "F64"}
+_ACCESS_LIST = "system.posix_acl_access"
 
 
 def write(
@@ -32,11 +34,13 @@ def write(
     ordered = dict(sorted(named.items(), key=lambda item: -item[1].dtype.itemsize))
     header, total = _header(ordered)
     draft = Path(f"{os.fspath(path)}.{secrets.token_hex(4)}.unfinished")
+    # Whoever opened the draft before it had the old file's mode could go on reading it.
+    create = functools.partial(os.open, mode=0o600 if os.path.exists(path) else 0o666)
     try:
-        with draft.open("xb") as file, bytes_bar("Exporting", total, progress) as bar:
+        with open(draft, "xb", opener=create) as file, bytes_bar("Exporting", total, progress) as bar:
             with contextlib.suppress(OSError):
                 # A file that was kept from other users must stay so. Some file systems have no modes.
-                _copy_access(os.stat(path), file.fileno())
+                _copy_access(path, file.fileno())
             file.write(header)
             for info in ordered.values():
                 for chunk in snapshot.chunks(info, range(info.shape[0] if info.shape else 1)):
@@ -51,12 +55,20 @@ def write(
         draft.unlink(missing_ok=True)
 
 
-def _copy_access(old: os.stat_result, descriptor: int) -> None:
-    """Gives a file the old one's group and mode. Any other group gets no more than everybody does."""
+def _copy_access(path: str | os.PathLike[str], descriptor: int) -> None:
+    """Gives a file the old one's group, mode and access list. Another group gets no more than everybody."""
+    old, entries = os.stat(path), None
+    with contextlib.suppress(OSError):
+        entries = os.getxattr(path, _ACCESS_LIST)
+    with contextlib.suppress(OSError):
+        os.removexattr(descriptor, _ACCESS_LIST)
     with contextlib.suppress(OSError):
         os.fchown(descriptor, -1, old.st_gid)
     mode = stat.S_IMODE(old.st_mode)
     is_same_group = os.fstat(descriptor).st_gid == old.st_gid
+    if is_same_group and entries:
+        # With such a list, the mode's bits for the group are only a bound on its entries.
+        os.setxattr(descriptor, _ACCESS_LIST, entries)
     os.fchmod(descriptor, mode if is_same_group else mode & (~stat.S_IRWXG | mode << 3))
 
 
