@@ -4,6 +4,6 @@
 
 **Cause.** A thread that found the user's folder took it for complete, while another was still filling it.
 
-**Fix.** Threads look for the folder, and make it, under a lock.
+**Fix.** Threads look for the folder, and make it, under a lock. It is on a file, since with one in memory a program's forks still raced, and hung if they inherited it held.
 
-**Test.** `test_threads_may_open_a_new_users_first_sessions_together`, in `tests/cluster/test_credentials.py`.
+**Test.** `test_threads_may_open_a_new_users_first_sessions_together` and the one after it, in `tests/cluster/test_credentials.py`.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import multiprocessing
 import os
 import resource
 import signal
@@ -14,6 +15,7 @@ from test_masters import Counter, await_three_voters, kill
 from waiting import eventually
 
 import stepwise as sw
+from stepwise._local import cluster as local_cluster
 from stepwise._local import executable, run_command
 
 
@@ -55,3 +57,19 @@ def test_threads_may_open_a_new_users_first_sessions_together():
         for user in ("ada", "bob", "cy", "dee"):
             for session in pool.map(partial(cluster.session, user=user), [f"{user}{n}" for n in range(8)]):
                 session.close()
+
+
+def test_a_fork_waits_for_the_credentials_that_its_parent_is_making(monkeypatch):
+    with sw.local(1, 0, tls=True) as cluster:
+        child = multiprocessing.get_context("fork").Process(target=cluster.credentials_of, args=["ada"])
+        run_command = local_cluster.run_command
+
+        def fork_and_run(*arguments):
+            child.start()
+            run_command(*arguments)
+
+        monkeypatch.setattr(local_cluster, "run_command", fork_and_run)
+        cluster.credentials_of("ada")
+        child.join(60)
+        child.kill()
+        assert child.exitcode == 0

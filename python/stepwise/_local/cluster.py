@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import fcntl
 import os
-import threading
 import time
 import weakref
 from collections.abc import Mapping, Sequence
@@ -27,8 +27,6 @@ Memory = int | str | Sequence[int | str] | None
 Speed = float | Sequence[float] | None
 
 JOIN_PATIENCE_SECONDS = 120
-# A user's folder exists before its files do.
-_MAKING_CREDENTIALS = threading.Lock()
 
 
 def local(
@@ -136,9 +134,15 @@ class LocalCluster:
         if not self.credentials:
             raise LaunchError("only a cluster under TLS tells users apart; start it with tls=True")
         folder = self.credentials.with_name(user)
-        with _MAKING_CREDENTIALS:
-            if not folder.exists():
-                run_command("credentials", self.data / "credentials", f"--user={user}")
+        # A user's folder exists before its files do, and the program's forks may be making it too.
+        with open(self.data / "credentials.lock", "a") as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                if not folder.exists():
+                    run_command("credentials", self.data / "credentials", f"--user={user}")
+            finally:
+                # A fork may have the file open, so closing it is not enough.
+                fcntl.flock(lock, fcntl.LOCK_UN)
         return folder
 
     def allow(
