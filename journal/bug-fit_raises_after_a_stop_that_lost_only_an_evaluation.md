@@ -7,9 +7,9 @@ The evaluation came after the last save, and nothing in the history showed that 
 
 **Fix.** The key that is made up for a step says if it updates nothing, or only datasets' positions and `StreamingAUC` counts. A loop accepts an earlier session's loss of such steps and of their dataset's restarts, with a warning, unless it uses
 one of those variables itself or a drop was undone with them. It does so too if the whole cluster was stopped, and the masters' disks list those steps and no others.
-A later loop finds those positions and counts as they were saved. Evaluations that still stand are saved before a loop, like any step, since a drop that followed one would be undone with it.
+Those positions and counts are then as they were saved, so [a later loop that uses them raises](bug-later_loop_begins_where_a_lost_evaluation_left_it.md). Evaluations that still stand are saved before a loop, like any step, since a drop that followed one would be undone with it.
 
-That takes the disks' word, which no witness is left to confirm. It is [wrong if they were also put back](bug-fit_trusts_disks_that_were_put_back_to_an_evaluation.md) to a moment between the evaluation and an unsaved write, with no manifest since. A loop that is resumed already
+That takes the disks' word, which no witness is left to confirm. It is [wrong if they were also put back](bug-fit_trusts_disks_that_were_put_back_to_an_evaluation.md) to a moment between the evaluation and an unsaved write, and the store has taken no manifest since. A loop that is resumed already
 accepts as much. The loss of the log itself still raises. To save when a session closes was rejected, since it would push out a kept checkpoint and miss programs that never close.
 
 **Test.** `tests/client/test_fit_after_evaluations.py`.

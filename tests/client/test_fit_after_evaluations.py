@@ -13,6 +13,7 @@ import signals
 from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
+from harness import inject
 
 pytestmark = pytest.mark.filterwarnings("ignore:a rollback also undid")
 
@@ -139,23 +140,66 @@ def test_a_drop_that_followed_an_earlier_programs_evaluation_is_saved_first(clus
         assert not losses[0].undone_drops and session.read("seen").tolist() == [3] * 40 + [2] * 80
 
 
-@known_issue("fit_trusts_disks_that_were_put_back_to_an_evaluation")
-def test_it_raises_if_the_masters_disks_were_put_back_to_before_an_unsaved_write(root, tmp_path):
-    data, disk = tmp_path / "data", tmp_path / "disk"
-    with sw.local(1, 1, data=data, read_roots=root) as cluster, cluster.session(run="run") as session:
+@pytest.mark.filterwarnings("ignore:.*dataset 'held_out'")
+@pytest.mark.parametrize(("then", "rows"), [("restart", 40), ("acknowledge", 20), ("new_files", 40)])
+def test_a_later_loop_does_not_begin_where_a_lost_evaluation_left_its_dataset(cluster, root, then, rows):
+    with cluster.session(f"later-{then}", run="run") as session, cluster.session(f"later-{then}") as operator:
+        night = Night(session, root / "monday")
+        session.compile(night.score).run()
+        night.train()
+        night.evaluate()
+        night.restart()
+        operator.restore(operator.checkpoints()[-1])
+    with cluster.session(f"later-{then}", run="run") as session:
+        night = Night(session, root / "tuesday")
+        night.train()
+        g, folder = sw.Graph(), root / ("monday" if then == "new_files" else "held_out")
+        data = sw.data.parquet(g, "held_out", folder, {"id": "int64"}, 20)
+        step = session.compile(
+            updates=g.variable("later", (120,), "int64").scatter_add(data.batch()["id"], 1)
+        )
+        for _ in range(0 if then == "new_files" else 2):
+            with pytest.raises(sw.StepsLost, match="undid an evaluation") as raised:
+                sw.fit(step, data)
+        if then == "restart":
+            data.restart(session)
+        elif then == "acknowledge":
+            session.acknowledge(raised.value)
+        sw.fit(step, data)
+        assert session.read("later").sum() == rows
+
+
+def fit_after_a_write_that_old_disks_lack(root, folder, has_store):
+    """The next night's report, or None if it raises; its warnings; and the seconds that the write took."""
+    data, disk, options = folder / "data", folder / "disk", {"store": folder / "store", "read_roots": root}
+    with sw.local(1, 1, data=data, **options) as cluster, cluster.session(run="run") as session:
         night = Night(session, root / "monday")
         night.train()
         night.evaluate()
+        heal = (lambda: None) if has_store else inject.unmount_store(folder / "store")
         signals.send(pid := cluster.nodes("master")[0].pid, signal.SIGSTOP)
         shutil.copytree(data / "master-0", disk)
         signals.send(pid, signal.SIGCONT)
-        session.write("seen", 5)
+        seconds = session.write("seen", 5).seconds
+    heal()
     shutil.rmtree(data / "master-0")
     disk.rename(data / "master-0")
-    with sw.local(1, 1, data=data, read_roots=root) as cluster, cluster.session(run="run") as session:
+    with sw.local(1, 1, data=data, **options) as cluster, cluster.session(run="run") as session:
         night, report = Night(session, root / "tuesday"), None
         with warnings.catch_warnings(record=True) as told, contextlib.suppress(sw.StepsLost):
             warnings.simplefilter("always")
             report = sw.fit(night.step, night.data)
-    assert report is None or any("perhaps later ones" in str(it.message) for it in told)
+    return report, [str(it.message) for it in told], seconds
+
+
+def test_it_raises_if_the_masters_disks_were_put_back_to_before_an_unsaved_write(root, tmp_path):
+    report, _, seconds = fit_after_a_write_that_old_disks_lack(root, tmp_path, has_store=True)
+    # After five seconds the store counts as away, which is the case below.
+    assert report is None or seconds >= 5
+
+
+@known_issue("fit_trusts_disks_that_were_put_back_to_an_evaluation")
+def test_it_raises_too_if_the_store_was_away_from_that_write_to_the_stop(root, tmp_path):
+    report, told, _ = fit_after_a_write_that_old_disks_lack(root, tmp_path, has_store=False)
+    assert report is None or any("perhaps later ones" in it for it in told)
     expect_fixed(report is None, "fit trained on without the write")

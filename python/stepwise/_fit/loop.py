@@ -342,7 +342,7 @@ class Loop:
     def _recover(self) -> None:
         if not self.unsure:
             return
-        session, history = self.step.session, self.step.session.history()
+        history = self.step.session.history()
         start = self.start = self.start or Start(
             self.step, self.prefix, history, self.is_nested, self._limit()
         )
@@ -364,8 +364,16 @@ class Loop:
                     "that name. Call session.acknowledge(error), and drop it again"
                 )
                 return
-            session.acknowledge(self.unacknowledged)
+            start.accept(self.unacknowledged)
             self.unacknowledged = None
+        if self.reached is None and (waived := start.find_waived(history)):
+            name, loss = waived
+            self.report.losses += self._unknown([loss])
+            self.fatal = (
+                f"a rollback to step {loss.restored_step} undid an evaluation from before this loop, and so "
+                f"took {name!r} back: {loss.reason}. Call session.acknowledge(error), or set it again"
+            )
+            return
         if self.reached is None:
             start.check_writes(history)
             start.secure(history, self.saver)

@@ -15,7 +15,7 @@ from stepwise._session import claims, evaluations
 from stepwise._session.records import BegunLoop, Commit
 from stepwise._session.step import CompiledStep
 from stepwise.data import Dataset
-from stepwise.errors import InvalidRequest, KeyConflict, Loss
+from stepwise.errors import InvalidRequest, KeyConflict, Loss, StepsLost
 
 _STOPPED = "the cluster stopped while steps were running"
 """How the reason begins of a loss that is inexact only because nobody can vouch for the masters' disks."""
@@ -119,13 +119,46 @@ class Start:
         # A drop that followed an evaluation is undone with it.
         idle = set() if loss.undone_drops else self._evaluations(loss.keys)
         to_redo = set(loss.keys_to_redo) - idle
-        earlier = itertools.takewhile(lambda key: not key.startswith(self._prefix), loss.keys)
-        return any(key in to_redo and not claims.is_claim(key) for key in earlier)
+        return any(key in to_redo and not claims.is_claim(key) for key in self._earlier_keys(loss))
+
+    def _earlier_keys(self, loss: Loss) -> Iterable[str]:
+        return itertools.takewhile(lambda key: not key.startswith(self._prefix), loss.keys)
+
+    def accept(self, error: StepsLost) -> None:
+        """Acknowledges losses. This loop can do without their evaluations, but a later one may not."""
+        self._session.acknowledge(error)
+        for loss in error.losses:
+            idle = self._evaluations(loss.keys).intersection(self._earlier_keys(loss), loss.keys_to_redo)
+            self._session._notes.waived.update(dict.fromkeys(evaluations.changed_by(idle), loss))
+
+    def find_waived(self, history: list[Commit]) -> tuple[str, Loss] | None:
+        """A variable of a new loop's that is as a loss left it, if only another loop has accepted that."""
+        waived = self._session._notes.waived
+        # The order of a dataset matters only with its position.
+        names = self._variables().difference(f"{data.name}/order" for data in self._step._datasets())
+        for name in sorted(names) if waived and not self._last_batch else ():
+            for label in evaluations.labels_of(name).intersection(waived):
+                later = [commit for commit in history if commit.step > waived[label].restored_step]
+                is_changed = label in evaluations.changed_by(key for _, key in later)
+                if not is_changed and not self._is_set(name, {step for step, _ in later}):
+                    return name, waived[label]
+        return None
+
+    def _is_set(self, name: str, steps: set[int]) -> bool:
+        """Whether a variable begins afresh: by one of these steps, a drop, or a dataset's new files."""
+        session, notes = self._session, self._session._notes
+        if name in notes.drops or steps & {notes.writes.get(name), notes.assignments.get(name)}:
+            return True
+        datasets = (data for data in self._step._datasets() if data.name == name.rpartition("/")[0])
+        return any(not data._is_alike(data._last_pass(session)) for data in datasets)
+
+    def _variables(self) -> set[str]:
+        native = self._step._plain.built.native
+        return {*native.read_variables(), *native.updated_variables()}
 
     def _evaluations(self, keys: Iterable[str]) -> set[str]:
         """Those whose steps only evaluated, and changed no variable that the loop uses."""
-        native = self._step._plain.built.native
-        return evaluations.among(keys, spared={*native.read_variables(), *native.updated_variables()})
+        return evaluations.among(keys, spared=self._variables())
 
     def secure(self, history: list[Commit], saver: Saver) -> None:
         """Saves the steps before the loop, so that no failure can undo them."""

@@ -261,6 +261,7 @@ class Session(ABC):
         notes, generation = self._notes, max((loss.generation for loss in losses), default=0)
         notes.tell_listeners(losses)
         self._acknowledge(generation)
+        notes.waived = {label: loss for label, loss in notes.waived.items() if loss not in losses}
         news = [loss for loss in losses if loss.generation > notes.acknowledged]
         notes.drops.difference_update(name for loss in news for name in loss.undone_drops)
         notes.acknowledged = max(notes.acknowledged, generation)

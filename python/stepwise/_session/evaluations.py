@@ -1,7 +1,8 @@
 """Tells by their keys the steps that only evaluated a model, on which no later training depends.
 
 Such a step updates nothing but datasets' positions and metrics' counts, if those. The key that is made up for
-it has a label for each, since the history has nothing else from which a later program could tell.
+it has a label for each, since the history has nothing else from which a later program could tell. The leader
+knows these keys too, in `coordinator::durability::evaluations`.
 """
 
 from __future__ import annotations
@@ -23,10 +24,20 @@ def kind_of(names: list[str]) -> str:
     return f"evaluation-{labels}" if len(names) <= _MOST_LABELS else ""
 
 
+def labels_of(variable: str) -> set[str]:
+    """Those that may stand for a variable. A dataset's are `NAME/position` and `NAME/order`."""
+    return {_label_of(variable), _label_of(variable.rpartition("/")[0])}
+
+
+def changed_by(keys: Iterable[str]) -> set[str]:
+    """The labels of all that the evaluations and restarts among these steps changed."""
+    matches = (_EVALUATION.fullmatch(key) or _RESTART.search(key) for key in keys)
+    return {label for labels in {it[1] for it in matches if it} for label in labels.split("-") if label}
+
+
 def among(keys: Iterable[str], spared: Iterable[str]) -> set[str]:
     """The keys of evaluations and of their datasets' restarts, unless they change a `spared` variable."""
-    # A dataset's variables are `NAME/position` and `NAME/order`.
-    used = {_label_of(name) for variable in spared for name in (variable, variable.rpartition("/")[0])}
+    used = {label for variable in spared for label in labels_of(variable)}
     evaluations: dict[str, str] = {}
     restarts: dict[str, str] = {}
     for key in keys:

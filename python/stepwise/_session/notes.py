@@ -28,6 +28,8 @@ class Notes:
     """The variables that it has dropped, unless a loss that it has acknowledged brought them back."""
     refused: dict[str, int] = field(default_factory=dict)
     """For a loop's prefix, the generation of the last loss that undid steps from before that loop."""
+    waived: dict[str, Loss] = field(default_factory=dict)
+    """By a dataset's or a metric's label, a loss of its evaluations that only a loop has acknowledged."""
     restarts: Counter[str] = field(default_factory=Counter)
     """How often the program has restarted each dataset."""
     claims: dict[str, Claim] = field(default_factory=dict)

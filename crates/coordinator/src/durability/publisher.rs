@@ -101,6 +101,11 @@ impl Publisher {
         self.answered_at
     }
 
+    /// Whether a write has just failed, and is yet to be tried again.
+    pub fn has_just_failed(&self, now: Duration) -> bool {
+        now < self.retry_at
+    }
+
     pub fn note_change(&mut self) {
         self.has_changed = true;
     }

@@ -7,6 +7,7 @@ mod copies;
 mod departures;
 mod drops;
 mod duplicates;
+mod evaluations;
 mod faults;
 mod fence;
 mod first_values;

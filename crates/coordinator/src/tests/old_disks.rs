@@ -157,7 +157,7 @@ fn an_epoch_that_the_disks_lack_is_not_begun_a_second_time() {
     expect_loss(&mut world, client.open.seen.0);
 }
 
-fn restore_of_first_checkpoint(world: &mut World, client: &mut Client) -> Request {
+pub fn restore_of_first_checkpoint(world: &mut World, client: &mut Client) -> Request {
     let Ok(Reply::Checkpoints(kept)) = world.call(client, Request::Checkpoints) else { panic!() };
     Request::Restore(kept[0].id.clone())
 }

@@ -1,0 +1,91 @@
+//! A write that follows nothing but evaluations must not hide behind them on old disks.
+
+use std::time::Duration;
+
+use stepwise_program::Placer;
+use stepwise_protocol::client::{CompiledId, Error, Request};
+use stepwise_tensor::Tensor;
+
+use super::old_disks::{busy, resting};
+use super::world::{Client, World, adding, seconds, step};
+
+const STOPPED: &str = "the cluster stopped while steps were running";
+
+/// A world where only an evaluation has followed the save, with no manifest still to come.
+fn evaluated() -> (World, Client) {
+    let (mut world, mut client) = resting();
+    let other = Box::new(adding("other", Tensor::scalar(0i64), 4));
+    world.call(&mut client, Request::Compile(CompiledId(1), other, Placer::Cost)).unwrap();
+    world.run(&mut client, "t-evaluation-0").unwrap();
+    world.pass(seconds(2));
+    (world, client)
+}
+
+/// Whether the disks from before the `work` pass for those of a plain stop that came just after it.
+fn is_hidden(mut world: World, work: impl FnOnce(&mut World)) -> bool {
+    let old = world.ledger.clone();
+    work(&mut world);
+    (0..3).for_each(|machine| world.reboot(machine));
+    world.resume(old);
+    let mut client = world.client("run");
+    let Err(Error::StepsLost(losses)) = world.run(&mut client, "probe") else { panic!("no loss was told") };
+    losses.last().unwrap().reason.starts_with(STOPPED)
+}
+
+fn time_to_run(world: &mut World, client: &mut Client, key: &str) -> Duration {
+    let began = world.now;
+    world.run(client, key).unwrap();
+    world.now - began
+}
+
+#[test]
+fn the_store_shows_a_write_that_followed_only_evaluations() {
+    let (world, mut client) = evaluated();
+    assert!(is_hidden(world, |world| _ = world.run(&mut client, "t-evaluation-1").unwrap()));
+    let (world, mut client) = evaluated();
+    assert!(!is_hidden(world, |world| _ = world.run(&mut client, "b").unwrap()));
+}
+
+#[test]
+fn the_store_shows_a_restart_of_what_no_evaluation_had_written() {
+    let (world, mut client) = evaluated();
+    let mut restart = step("run/restart-0", 1, client.streak);
+    let Request::Submit(request) = &mut restart else { unreachable!() };
+    request.compiled = CompiledId(1);
+    assert!(!is_hidden(world, |world| _ = world.call(&mut client, restart).unwrap()));
+}
+
+#[test]
+fn a_new_leader_knows_that_only_evaluations_have_run() {
+    let (mut world, _) = evaluated();
+    world.elect();
+    let mut client = world.client("run");
+    world.pass(seconds(2));
+    assert!(!is_hidden(world, |world| _ = world.run(&mut client, "b").unwrap()));
+}
+
+#[test]
+fn steps_that_a_rollback_undid_do_not_count() {
+    let (mut world, mut client) = busy();
+    let restore = super::old_disks::restore_of_first_checkpoint(&mut world, &mut client);
+    world.call(&mut client, restore).unwrap();
+    client.open.generation = None;
+    world.acknowledge(&mut client, world.ledger.workspaces.values().next().unwrap().metadata.generation());
+    world.run(&mut client, "t-evaluation-0").unwrap();
+    world.pass(seconds(2));
+    assert!(!is_hidden(world, |world| _ = world.run(&mut client, "c").unwrap()));
+}
+
+#[test]
+fn training_follows_an_evaluation_without_the_store() {
+    let (mut world, mut client) = evaluated();
+    world.store_is_down = true;
+    assert_eq!(time_to_run(&mut world, &mut client, "b"), Duration::ZERO);
+
+    let (mut world, mut client) = evaluated();
+    world.store_is_hung = true;
+    assert_eq!(time_to_run(&mut world, &mut client, "b"), seconds(5));
+    for key in ["c", "t-evaluation-1", "d"] {
+        assert_eq!(time_to_run(&mut world, &mut client, key), Duration::ZERO, "{key}");
+    }
+}
