@@ -27,4 +27,4 @@ The disks and the store are the same after both, and no agent remembers anything
 `test_it_raises_too_if_the_store_was_away_from_that_write_to_the_stop` is expected to fail. It checks the warning.
 
 **Cost.** After a save that evaluations follow directly, one more manifest for the next write, and one for each further dataset's or metric's variable that they write. The workspace's answers wait for each,
-five seconds at most. Evaluations beside unsaved training cost nothing.
+but for a silent store only once, for five seconds. Evaluations beside unsaved training cost nothing.

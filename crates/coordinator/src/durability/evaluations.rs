@@ -26,6 +26,8 @@ pub(super) struct Evaluations {
     written: BTreeMap<VariableId, StepNumber>,
     /// For each write that waits for a manifest, oldest first, the change count just after it and when it committed.
     unpublished: VecDeque<(ChangeCount, Duration)>,
+    /// The change count of the last write that stopped waiting. No other waits until a manifest has followed that.
+    given_up: ChangeCount,
 }
 
 impl Evaluations {
@@ -61,17 +63,21 @@ impl Evaluations {
             self.last_evaluation = step;
         }
         let needs_manifest = is_news && follows_only_evaluations;
-        if needs_manifest {
+        if needs_manifest && self.given_up <= state.published_change_count {
             self.unpublished.push_back((state.change_count, now));
         }
         needs_manifest
     }
 
-    /// Stops waiting for the writes that a manifest has followed, and for those that have waited long enough.
+    /// Stops waiting for the writes that a manifest has followed, and for all if it has failed or is late.
     pub fn end_waits(&mut self, state: &WorkspaceState, now: Duration, has_manifest_failed: bool) {
-        self.unpublished.retain(|&(change_count, since)| {
-            change_count > state.published_change_count && now - since < LONGEST_WAIT && !has_manifest_failed
-        });
+        self.unpublished.retain(|&(change_count, _)| change_count > state.published_change_count);
+        if let Some(&(change_count, since)) = self.unpublished.front()
+            && (has_manifest_failed || now - since >= LONGEST_WAIT)
+        {
+            self.given_up = change_count;
+            self.unpublished.clear();
+        }
     }
 
     /// The highest change count that replies may tell of, if a write waits for a manifest.

@@ -32,6 +32,13 @@ fn is_hidden(mut world: World, work: impl FnOnce(&mut World)) -> bool {
     losses.last().unwrap().reason.starts_with(STOPPED)
 }
 
+fn restart_other(world: &mut World, client: &mut Client) {
+    let mut restart = step("run/restart-0", 1, client.streak);
+    let Request::Submit(request) = &mut restart else { unreachable!() };
+    request.compiled = CompiledId(1);
+    world.call(client, restart).unwrap();
+}
+
 fn time_to_run(world: &mut World, client: &mut Client, key: &str) -> Duration {
     let began = world.now;
     world.run(client, key).unwrap();
@@ -49,10 +56,7 @@ fn the_store_shows_a_write_that_followed_only_evaluations() {
 #[test]
 fn the_store_shows_a_restart_of_what_no_evaluation_had_written() {
     let (world, mut client) = evaluated();
-    let mut restart = step("run/restart-0", 1, client.streak);
-    let Request::Submit(request) = &mut restart else { unreachable!() };
-    request.compiled = CompiledId(1);
-    assert!(!is_hidden(world, |world| _ = world.call(&mut client, restart).unwrap()));
+    assert!(!is_hidden(world, |world| restart_other(world, &mut client)));
 }
 
 #[test]
@@ -88,4 +92,12 @@ fn training_follows_an_evaluation_without_the_store() {
     for key in ["c", "t-evaluation-1", "d"] {
         assert_eq!(time_to_run(&mut world, &mut client, key), Duration::ZERO, "{key}");
     }
+}
+
+#[test]
+fn a_silent_store_is_waited_for_only_once() {
+    let (mut world, mut client) = evaluated();
+    world.store_is_hung = true;
+    restart_other(&mut world, &mut client);
+    assert_eq!(time_to_run(&mut world, &mut client, "b"), Duration::ZERO);
 }
