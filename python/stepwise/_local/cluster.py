@@ -135,7 +135,7 @@ class LocalCluster:
             raise LaunchError("only a cluster under TLS tells users apart; start it with tls=True")
         folder = self.credentials.with_name(user)
         # A user's folder exists before its files do, and the program's forks may be making it too.
-        with open(self.data / "credentials.lock", "a") as lock:
+        with open(os.open(self.data / "credentials.lock", os.O_WRONLY | os.O_CREAT, 0o600), "w") as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX)
                 if not folder.exists():
