@@ -90,7 +90,7 @@ pub(super) fn resign(cx: &mut Context) {
     cx.is_resigning = true;
 }
 
-fn read_fence(cx: &mut Context, listener: Option<WorkspaceId>, token: Token) -> StoreCallId {
+pub(super) fn read_fence(cx: &mut Context, listener: Option<WorkspaceId>, token: Token) -> StoreCallId {
     cx.read_store(listener, StoreCall::Get(fence_path(token)), true)
 }
 

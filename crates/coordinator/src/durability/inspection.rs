@@ -22,6 +22,7 @@ use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::{VariableId, WorkspaceId};
 
+use super::fence::read_fence;
 use super::missing::{
     Listing, {self},
 };
@@ -53,8 +54,8 @@ pub(super) struct Inspector {
     sweeps: Sweeps,
     /// The calls that delete older manifests, each with the proven one whose saves wait for it.
     deletions: BTreeMap<StoreCallId, ManifestName>,
-    /// The same for the calls that mark a proven manifest, because that deletion has failed.
-    markings: BTreeMap<StoreCallId, Serial>,
+    /// Whether the last of those to be answered has failed.
+    has_deletion_failed: bool,
 }
 
 /// A manifest that counts.
@@ -80,6 +81,16 @@ struct Proven {
     name: ManifestName,
     newest_checkpoint: Option<Serial>,
     next_variable: VariableId,
+    mark: Mark,
+}
+
+/// How far a proven manifest has been marked, which it is only while deletions fail.
+#[derive(Debug, PartialEq)]
+enum Mark {
+    NotBegun,
+    /// This call writes it, or then looks for the next fence.
+    UnderWay(StoreCallId),
+    Ended,
 }
 
 #[derive(Debug)]
@@ -126,8 +137,7 @@ struct Salvage {
 
 impl Inspector {
     pub fn new(id: WorkspaceId) -> Self {
-        let (proven, inspection, waiting, retry_at, failed_reads, sweeps, deletions, markings) =
-            Default::default();
+        let (proven, inspection, waiting, retry_at, failed_reads, sweeps, deletions) = Default::default();
         Self {
             id,
             proven,
@@ -138,7 +148,7 @@ impl Inspector {
             failed_reads,
             sweeps,
             deletions,
-            markings,
+            has_deletion_failed: false,
         }
     }
 
@@ -162,7 +172,7 @@ impl Inspector {
 
     /// Begins the next inspection, if one is due.
     pub fn advance(&mut self, cx: &mut Context) {
-        if self.inspection.is_some() || cx.now < self.retry_at {
+        if self.inspection.is_some() || self.advance_mark(cx) || cx.now < self.retry_at {
             return;
         }
         let Some(candidate) = self.waiting.take() else { return };
@@ -224,11 +234,8 @@ impl Inspector {
         if let Some(manifest) = self.deletions.remove(&call) {
             self.follow_deletion(cx, &manifest, answer);
         }
-        if let Some(manifest) = self.markings.remove(&call) {
-            if answer.is_err() {
-                return Some(Setback { needs_manifest: true, ..Setback::default() });
-            }
-            self.answer_saves(cx, manifest, None);
+        if self.proven.as_ref().is_some_and(|proven| proven.mark == Mark::UnderWay(call)) {
+            return self.follow_mark(cx, answer);
         }
         if let Some(proven) = &self.proven {
             self.sweeps.on_answer(cx, self.id, &proven.name, call, answer);
@@ -272,17 +279,43 @@ impl Inspector {
         }
     }
 
-    /// A store that refuses deletions can still take saves. A mark then tells the older manifests from a backup's.
-    fn follow_deletion(&mut self, cx: &mut Context, proven: &ManifestName, answer: &StoreResult) {
+    fn follow_deletion(&mut self, cx: &mut Context, manifest: &ManifestName, answer: &StoreResult) {
+        self.has_deletion_failed = answer.is_err();
         match answer {
             // The store no longer has this manifest, so its saves wait for the next.
-            Ok(StoreOutput::Spared) => {}
-            Ok(_) => self.answer_saves(cx, proven.serial, None),
-            Err(_) => {
-                let mark = StoreCall::Create(proven.mark_path(), Vec::new());
-                self.markings.insert(cx.store(Some(self.id), mark), proven.serial);
+            Ok(StoreOutput::Spared) => {
+                self.proven.iter_mut().filter(|it| it.name == *manifest).for_each(|it| it.mark = Mark::Ended);
             }
+            Ok(_) => self.answer_saves(cx, manifest.serial, None),
+            Err(_) => {}
         }
+    }
+
+    /// A store that refuses deletions can still take saves. A mark then tells the older manifests from a backup's. True while one
+    /// is under way.
+    ///
+    /// Rule: a mark is written before any later inspection begins. A deletion that did not know of it could take its manifest first.
+    fn advance_mark(&mut self, cx: &mut Context) -> bool {
+        let Some(Proven { name, mark, .. }) = &mut self.proven else { return false };
+        if self.has_deletion_failed && *mark == Mark::NotBegun {
+            *mark = Mark::UnderWay(cx.store(Some(self.id), StoreCall::Create(name.mark_path(), Vec::new())));
+        }
+        matches!(mark, Mark::UnderWay(_))
+    }
+
+    /// Like a manifest, a mark counts only if the next fence is still absent after it was written. Later leaders then know of it.
+    fn follow_mark(&mut self, cx: &mut Context, answer: &StoreResult) -> Option<Setback> {
+        let Proven { name: ManifestName { serial, .. }, mark, .. } = self.proven.as_mut()?;
+        let serial = *serial;
+        *mark = Mark::Ended;
+        match answer {
+            Ok(StoreOutput::Created(_)) => {
+                *mark = Mark::UnderWay(read_fence(cx, Some(self.id), serial.token.next()));
+            }
+            Ok(StoreOutput::Got(None)) => self.answer_saves(cx, serial, None),
+            _ => return Some(Setback { needs_manifest: true, ..Setback::default() }),
+        }
+        None
     }
 
     fn list_manifests_after_files(&mut self, cx: &mut Context, mut inspection: Inspection) {
@@ -380,7 +413,8 @@ impl Inspector {
         }
         garbage.into_iter().for_each(|garbage| self.sweeps.start(cx, self.id, garbage));
         let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);
-        self.proven = Some(Proven { name, newest_checkpoint, next_variable: metadata.next_variable });
+        let next_variable = metadata.next_variable;
+        self.proven = Some(Proven { name, newest_checkpoint, next_variable, mark: Mark::NotBegun });
     }
 
     /// Reads the next older manifest, or else records the repair that is owed.

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use stepwise_ledger::manifest::{MANIFESTS, ManifestName, deletion_batches};
+use stepwise_ledger::manifest::{MANIFESTS, ManifestName, deletion_batches, fence_path};
 use stepwise_ledger::saved;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{Allowance, Checkpoint, CompiledId, Error, Reply, Request, Subject};
@@ -63,6 +63,14 @@ fn put_back_before(
 
 fn writes_manifest(call: &StoreCall) -> bool {
     matches!(call, StoreCall::Create(path, _) if path.starts_with(MANIFESTS))
+}
+
+fn writes_mark(call: &StoreCall) -> bool {
+    matches!(call, StoreCall::Create(path, _) if path.ends_with(".whole"))
+}
+
+fn deletes(call: &StoreCall) -> bool {
+    matches!(call, StoreCall::Delete(_))
 }
 
 fn restart_everything(world: &mut World) {
@@ -670,6 +678,110 @@ fn nor_after_a_deletion_of_leftovers_that_was_cut_short() {
             world.store.extend(file);
             assert_eq!(recovered_history(&mut world), ["a", "b"], "{left}");
         }
+    }
+}
+
+/// The next manifest is proven while the save's deletion or its mark is on its way. One leftover can never be deleted.
+#[test]
+fn a_save_is_acknowledged_by_no_mark_whose_manifest_a_later_deletion_may_take_first() {
+    for is_late in [deletes, writes_mark] {
+        let (mut world, mut client) = busy();
+        let leftover = world.store.keys().rfind(|path| path.starts_with(MANIFESTS)).unwrap().clone();
+        (world.refuses_deletions, world.holds_call) = (true, is_late);
+        let call = world.send(&mut client, Request::Save);
+        let late = world.held_calls.remove(0);
+        world.holds_call = deletes;
+        let mut other = world.client("other");
+        let step = Box::new(adding("later", Tensor::scalar(0i64), 4));
+        world.send(&mut other, Request::Compile(CompiledId(1), step, Placer::Cost));
+        world.pass(seconds(1));
+        let mut deletions = std::mem::replace(&mut world.held_calls, vec![late]);
+        world.release_calls();
+        world.pass(seconds(1));
+        deletions.append(&mut world.held_calls);
+        assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
+        for effect in deletions {
+            let Effect::Store(_, StoreCall::Delete(deletion)) = effect else { panic!() };
+            let newest = ManifestName::parse(&deletion.obsoleted_by.unwrap()).unwrap();
+            let first = deletion_batches(deletion.paths, &newest).remove(0);
+            world
+                .store
+                .retain(|path, _| *path == leftover || !path.starts_with(MANIFESTS) || !first.contains(path));
+        }
+        world.refuses_deletions = false;
+        world.holds_call = |_| false;
+        let part = world.store.keys().rfind(|path| path.contains("/parts/")).unwrap().clone();
+        let file = world.store.remove_entry(&part);
+        lose_log_and_agents(&mut world);
+        world.pass(seconds(20));
+        world.store.extend(file);
+        assert_eq!(recovered_history(&mut world), ["a", "b"]);
+    }
+}
+
+#[test]
+fn a_stream_of_manifests_does_not_put_off_a_saves_mark() {
+    let (mut world, mut client) = busy();
+    (world.refuses_deletions, world.holds_call) = (true, deletes);
+    let (call, mut other) = (world.send(&mut client, Request::Save), world.client("other"));
+    let is_saved = (1..10).any(|number| {
+        let step = Box::new(adding(&format!("later-{number}"), Tensor::scalar(0i64), 4));
+        world.send(&mut other, Request::Compile(CompiledId(number), step, Placer::Cost));
+        world.pass(seconds(1));
+        let oldest = world.held_calls.remove(0);
+        let rest = std::mem::replace(&mut world.held_calls, vec![oldest]);
+        world.release_calls();
+        world.held_calls.splice(..0, rest);
+        matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_))))
+    });
+    assert!(is_saved);
+}
+
+#[test]
+fn once_a_deletion_has_failed_no_save_waits_for_one_that_hangs() {
+    let mut world = saved_without_deletions();
+    let mut client = world.client("run");
+    world.holds_call = deletes;
+    save_steps(&mut world, &mut client, &["c", "d"]);
+    assert_eq!(recovered_history(&mut world), ["a", "b", "c", "d"]);
+}
+
+#[test]
+fn a_mark_that_hangs_holds_up_saves_only_until_it_fails() {
+    let mut world = saved_without_deletions();
+    let mut client = world.client("run");
+    world.holds_call = writes_mark;
+    world.run(&mut client, "c").unwrap();
+    let began = world.now;
+    assert!(matches!(world.call(&mut client, Request::Save), Err(Error::SaveUnfinished(_))));
+    assert!(world.now - began < seconds(30));
+    world.holds_call = |_| false;
+    world.store_is_full = true;
+    world.release_calls();
+    world.store_is_full = false;
+    save_steps(&mut world, &mut client, &["d"]);
+}
+
+/// A later leader may have listed the manifests without the mark, and a backup has only the mark and not its manifest.
+#[test]
+fn a_mark_acknowledges_nothing_in_a_store_that_has_been_taken_over_or_found_to_have_gone_back() {
+    for is_taken_over in [true, false] {
+        let (mut world, mut client) = busy();
+        let backup = world.store.clone();
+        (world.refuses_deletions, world.holds_call) = (true, writes_mark);
+        let call = world.send(&mut client, Request::Save);
+        let mark = std::mem::take(&mut world.held_calls);
+        if is_taken_over {
+            world.store.insert(fence_path(world.ledger.serial.token.next()), Vec::new());
+        } else {
+            world.store = backup;
+            world.holds_call = writes_manifest;
+            world.pass(seconds(7));
+        }
+        world.held_calls = mark;
+        world.holds_call = |_| false;
+        world.release_calls();
+        assert!(!matches!(world.reply(&client, call), Some(Ok(_))), "{is_taken_over}");
     }
 }
 
