@@ -5,7 +5,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::{Error, Peer, Result};
 
 /// Changes whenever any message does. Processes talk only to their own version.
-pub const PROTOCOL_VERSION: u16 = 9;
+pub const PROTOCOL_VERSION: u16 = 10;
 
 const MAGIC: [u8; 5] = *b"STPWS";
 

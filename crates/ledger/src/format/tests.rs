@@ -183,6 +183,22 @@ fn a_drop_in_a_manifest_of_version_3_stands_if_no_step_has_followed_the_checkpoi
 }
 
 #[test]
+fn what_the_first_builds_of_version_4_wrote_is_still_read() {
+    let expected = Metadata { drops: VariableDrops::default(), ..metadata() };
+    assert_eq!(decode_manifest(include_bytes!("golden/manifest-with-standing-drops.4")), Ok(expected));
+    for standing in [vec![0], Vec::new()] {
+        let mut metadata = metadata();
+        metadata.catalog.remove(&VariableId(0));
+        let mut body: serde_json::Value =
+            decode("manifest", &encode_manifest(&metadata, metadata.committed)).unwrap();
+        body.as_object_mut().unwrap().remove("drops").unwrap();
+        body["standing_drops"] = standing.clone().into();
+        let decoded = decode_manifest(&encode("manifest", &body)).unwrap();
+        assert_eq!(decoded.undoable_drops().is_empty(), !standing.is_empty());
+    }
+}
+
+#[test]
 fn an_initializers_zero_row_is_stored() {
     for init in [
         Initializer::Uniform { low: 0.0, high: 1.0, seed: 1, zero_row: Some(0) },

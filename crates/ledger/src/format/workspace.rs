@@ -48,6 +48,9 @@ struct StoredManifest {
     /// Version 3 has none.
     #[serde(default)]
     drops: Option<StoredDrops>,
+    /// The first builds of version 4 wrote this in its place: the ids of the variables whose drops directly followed the base checkpoint.
+    #[serde(default, skip_serializing)]
+    standing_drops: Vec<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -189,6 +192,7 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         checkpoints,
         base: metadata.base.map(|serial| serial.to_string()),
         drops: Some(StoredDrops { kept: kept.iter().map(store_drop).collect(), forgotten: forgotten.0 }),
+        standing_drops: Vec::new(),
     };
     encode("manifest", &stored)
 }
@@ -248,7 +252,7 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
             kept: kept.into_iter().map(load_drop).collect(),
             forgotten: StepNumber(forgotten),
         },
-        None => evident_drops(&metadata),
+        None => evident_drops(&metadata, &stored.standing_drops),
     };
     if !is_consistent(&metadata) {
         return Err("it contradicts itself".into());
@@ -256,13 +260,13 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
     Ok(metadata)
 }
 
-/// If no step has followed the base checkpoint, none came before any drop.
-fn evident_drops(metadata: &Metadata) -> VariableDrops {
-    let base = metadata.base().filter(|base| base.step == metadata.head);
-    let dropped = base.into_iter().flat_map(|base| metadata.dropped_since(base));
-    let kept = dropped.map(|(variable, saved)| {
+/// The drops that directly followed the base checkpoint: those that are `listed`, or all if no step has followed it.
+fn evident_drops(metadata: &Metadata, listed: &[u32]) -> VariableDrops {
+    let Some(base) = metadata.base() else { return VariableDrops::default() };
+    let stands = |id: &VariableId| base.step == metadata.head || listed.contains(&id.0);
+    let kept = metadata.dropped_since(base).filter(|(id, _)| stands(id)).map(|(variable, saved)| {
         let name = saved.declaration.variable.name.as_str().into();
-        VariableDrop { variable, name, after: metadata.head, was_used: true }
+        VariableDrop { variable, name, after: base.step, was_used: true }
     });
     VariableDrops { kept: kept.collect(), ..VariableDrops::default() }
 }
