@@ -4,7 +4,7 @@
 //! fences/TOKEN                                   one for each leader, never deleted
 //! manifests/STEM/SERIAL                          the newest describes the workspace with that name,
 //! manifests/STEM/SERIAL.dropped                  or is a tombstone, which says that there is none
-//! manifests/STEM/SERIAL.whole                    says that one was whole, if the older ones could not be deleted
+//! manifests/STEM/SERIAL.whole                    says that one was whole, if older ones could not be deleted or came back
 //! manifests/tombstones/SERIAL                    the newest drops every older workspace that it does not name
 //! manifests/allowances/SERIAL                    the newest has every quota and priority
 //! workspaces/FOLDER/history/SERIAL.FIRST-LAST    steps and their keys

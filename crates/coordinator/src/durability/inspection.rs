@@ -84,10 +84,12 @@ struct Proven {
     mark: Mark,
 }
 
-/// How far a proven manifest has been marked, which it is only while deletions fail.
+/// How far a proven manifest has been marked, which it is only if older ones stay beside it or come back.
 #[derive(Debug, PartialEq)]
 enum Mark {
     NotBegun,
+    /// The older manifests had gone before the audit began the listing with this number.
+    Needless(u64),
     /// This call writes it, or then looks for the next fence.
     UnderWay(StoreCallId),
     Ended,
@@ -281,13 +283,17 @@ impl Inspector {
 
     fn follow_deletion(&mut self, cx: &mut Context, manifest: &ManifestName, answer: &StoreResult) {
         self.has_deletion_failed = answer.is_err();
-        match answer {
+        let mark = self.proven.as_mut().filter(|it| it.name == *manifest).map(|it| &mut it.mark);
+        match (answer, mark) {
             // The store no longer has this manifest, so its saves wait for the next.
-            Ok(StoreOutput::Spared) => {
-                self.proven.iter_mut().filter(|it| it.name == *manifest).for_each(|it| it.mark = Mark::Ended);
+            (Ok(StoreOutput::Spared), Some(mark)) => *mark = Mark::Ended,
+            (Ok(StoreOutput::Spared), None) | (Err(_), _) => {}
+            (Ok(_), mark) => {
+                if let Some(mark @ Mark::NotBegun) = mark {
+                    *mark = Mark::Needless(cx.audit.next_number());
+                }
+                self.answer_saves(cx, manifest.serial, None);
             }
-            Ok(_) => self.answer_saves(cx, manifest.serial, None),
-            Err(_) => {}
         }
     }
 
@@ -297,7 +303,13 @@ impl Inspector {
     /// Rule: a mark is written before any later inspection begins. A deletion that did not know of it could take its manifest first.
     fn advance_mark(&mut self, cx: &mut Context) -> bool {
         let Some(Proven { name, mark, .. }) = &mut self.proven else { return false };
-        if self.has_deletion_failed && *mark == Mark::NotBegun {
+        let is_due = match *mark {
+            Mark::NotBegun => self.has_deletion_failed,
+            // A write that was sent twice, or by a deposed leader, can land after the deletion.
+            Mark::Needless(listing) => cx.audit.has_found_older(name, listing),
+            Mark::UnderWay(_) | Mark::Ended => false,
+        };
+        if is_due {
             *mark = Mark::UnderWay(cx.store(Some(self.id), StoreCall::Create(name.mark_path(), Vec::new())));
         }
         matches!(mark, Mark::UnderWay(_))
@@ -405,6 +417,7 @@ impl Inspector {
         // Rule: a save waits for the older manifests to be deleted, or for a mark. One that was left would pass for a backup's if a part
         // then went missing, and its checkpoint would stand in unasked.
         let older = Garbage::manifests_before(&name).among(manifests);
+        let mark = if older.is_empty() { Mark::Needless(cx.audit.next_number()) } else { Mark::NotBegun };
         if older.is_empty() {
             self.answer_saves(cx, metadata.serial, None);
         } else {
@@ -413,8 +426,7 @@ impl Inspector {
         }
         garbage.into_iter().for_each(|garbage| self.sweeps.start(cx, self.id, garbage));
         let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);
-        let next_variable = metadata.next_variable;
-        self.proven = Some(Proven { name, newest_checkpoint, next_variable, mark: Mark::NotBegun });
+        self.proven = Some(Proven { name, newest_checkpoint, next_variable: metadata.next_variable, mark });
     }
 
     /// Reads the next older manifest, or else records the repair that is owed.

@@ -785,6 +785,37 @@ fn a_mark_acknowledges_nothing_in_a_store_that_has_been_taken_over_or_found_to_h
     }
 }
 
+/// A second copy of the manifest before a save lands after that save. So much later, the cluster restarts while a file is away.
+fn history_after_a_late_manifest(pause: u64, folder: &str, restart: Fault) -> Vec<String> {
+    let (mut world, _, mut late) = saved_since_backup();
+    world.pass(seconds(20));
+    assert_eq!(world.store.keys().filter(|path| path.starts_with(MANIFESTS)).count(), 1);
+    world.store.extend(late.extract_if(.., |path, _| path.starts_with(MANIFESTS)));
+    world.pass(seconds(pause));
+    let newest = world.store.keys().rfind(|path| path.contains(folder)).unwrap().clone();
+    let file = world.store.remove_entry(&newest);
+    restart(&mut world);
+    world.pass(seconds(20));
+    world.store.extend(file);
+    recovered_history(&mut world)
+}
+
+#[test]
+fn a_manifest_that_lands_late_does_not_pass_for_a_backup_once_the_leader_has_listed_it() {
+    for folder in ["/parts/", "/history/"] {
+        for restart in [restart_everything as Fault, lose_log_and_agents] {
+            assert_eq!(history_after_a_late_manifest(6, folder, restart), ["a", "b"], "{folder}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: late_manifest_passes_for_a_backup")]
+fn nor_does_one_that_lands_as_the_masters_stop() {
+    let history = history_after_a_late_manifest(0, "/history/", lose_log_and_agents);
+    assert_eq!(history, ["a", "b"], "known issue: late_manifest_passes_for_a_backup");
+}
+
 #[test]
 fn the_backup_of_a_store_that_takes_no_deletions_is_gone_back_to() {
     let mut world = saved_without_deletions();
