@@ -62,7 +62,7 @@ Of about 22,000 further seeds of `relapses`, about one in 1,000 failed a judge. 
 | It missed that restarted masters wait for their witnesses, and that a recovered shard needs a parameter machine | `slow-steps` 885009123, 885015453 | It counts those machines as needed |
 | The judge of time gave no credit for a step that was submitted later, but was ahead in the order | 882002993 | It does, for the one attempt that was ahead at the call's first launch |
 | A commit cleared the stalls of a step that was stuck | `backups` 913026887, `uploads` 33002108 | [Fixed](bug-commit_clears_the_stalls_of_a_step_that_is_stuck.md) |
-| A machine heard the leader only now and then | 75003674 | [Open](bug-machine_that_hears_late_passes_for_well.md) |
+| A machine heard the leader only now and then | 75003674 | [Fixed](bug-machine_that_hears_late_passes_for_well.md) |
 
 Some 10,000 seeds after those changes had nine failures. One was [a wait for a plan](bug-step_waits_for_a_freezing_machine_to_take_up_its_plan.md), which is fixed, and 994002993 passes with that fix too. Seven came from the two open causes of
 restarts, alone or together: 990001483, 993000801, 993001832, 993002037, 993002474, 993002714 and 993003493. So the family is not yet clean.

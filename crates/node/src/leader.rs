@@ -134,6 +134,7 @@ impl LeaderLink {
     }
 
     /// Passes commands on, and answers pings itself, so that they time the machine and not the work in the agent's loop.
+    /// It also reports each silence of the link as it ends. The leader cannot tell one from a queue ahead of its ping.
     async fn listen(
         &mut self,
         receiver: Receiver<Command>,
@@ -141,29 +142,39 @@ impl LeaderLink {
         is_late: &watch::Sender<bool>,
     ) -> transport::Error {
         let mut receiver = LaneReceiver::new(receiver, Command::lane);
+        let answer = |report| _ = answers.upgrade().map(|answers| answers.send(report).ok());
         let (mut ticks, mut silent) = (interval(TICK), 0);
+        let (mut read_bytes, mut ticks_without_bytes) = (receiver.read_bytes(), 0);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while silent < self.slack.unwrap_or_default().patience(SILENCE_TICKS) {
-            let late = silent >= SEARCH_TICKS * self.slack.unwrap_or_default().factor();
+            let late_after = SEARCH_TICKS * self.slack.unwrap_or_default().factor();
+            let late = silent >= late_after;
             is_late.send_if_modified(|was_late| std::mem::replace(was_late, late) != late);
+            let mut command = None;
             tokio::select! {
-                command = receiver.recv_or_progress() => {
-                    silent = 0;
-                    match command {
-                        Ok(None | Some(Command::Pong)) => {}
-                        Ok(Some(Command::Ping)) => answers.upgrade().into_iter().for_each(|answers| _ = answers.send(Report::Alive)),
-                        Ok(Some(Command::Masters(masters))) => self.learn(masters),
-                        Ok(Some(command)) => {
-                            if let Command::Relax(slack) = command {
-                                self.slack = Some(slack);
-                            }
-                            self.tell(LeaderEvent::Command(command)).await;
-                        }
-                        Err(error) => return error,
-                    }
-                }
+                received = receiver.recv_or_progress() => match received {
+                    Ok(received) => (command, silent) = (received, 0),
+                    Err(error) => return error,
+                },
                 Ok(()) = self.relayed_answers.changed() => silent = 0,
-                _ = ticks.tick() => silent += 1,
+                _ = ticks.tick() => (silent, ticks_without_bytes) = (silent + 1, ticks_without_bytes + 1),
+            }
+            if command.is_some() || receiver.read_bytes() > read_bytes {
+                if ticks_without_bytes >= late_after {
+                    answer(Report::HeardNothing(TICK * ticks_without_bytes));
+                }
+                (read_bytes, ticks_without_bytes) = (receiver.read_bytes(), 0);
+            }
+            match command {
+                None | Some(Command::Pong) => {}
+                Some(Command::Ping) => answer(Report::Alive),
+                Some(Command::Masters(masters)) => self.learn(masters),
+                Some(command) => {
+                    if let Command::Relax(slack) = command {
+                        self.slack = Some(slack);
+                    }
+                    self.tell(LeaderEvent::Command(command)).await;
+                }
             }
         }
         std::io::Error::from(std::io::ErrorKind::TimedOut).into()
@@ -251,7 +262,10 @@ async fn speak(
                 batch.push(Report::Busy);
             }
         }
-        if batch.iter().any(|report| !matches!(report, Report::Alive | Report::Busy)) {
+        if batch
+            .iter()
+            .any(|report| !matches!(report, Report::Alive | Report::Busy | Report::HeardNothing(_)))
+        {
             (loop_spoke_at, busy_reports) = (Instant::now(), 0);
         } else if busy_reports == most_busy_reports && !batch.contains(&Report::Busy) {
             // Answers to pings must not hide a loop that is stuck, so they wait for it.
@@ -337,19 +351,25 @@ mod tests {
 
     use super::*;
 
-    /// The frame and the ticks are timed by one thread, so a loaded machine delays both alike.
-    #[tokio::test]
-    async fn a_leader_is_not_silent_while_a_long_command_is_arriving() {
-        const PIECE_BYTES: usize = 256 << 10;
+    /// Both ends of a connection to a leader, and what the agent's loop would hear of it.
+    struct Ends {
+        link: LeaderLink,
+        commands: Receiver<Command>,
+        leader: Sender<Command>,
+        heard: mpsc::Receiver<LeaderEvent>,
+        _kept_open: (Sender<Report>, Receiver<Report>, mio::Poll),
+    }
+
+    async fn connected() -> Ends {
         let security = Security::Plain;
         let mut listener = Listener::bind("127.0.0.1:0", security.clone(), false).await.unwrap();
         let address = listener.local_addr().to_string();
         let (agent, leader) =
             tokio::join!(transport::connect(&address, Service::Agent, &security), listener.accept());
-        let (_reports, commands) = agent.unwrap().split::<Report, Command>();
-        let (mut leader, _unread) = leader.split::<Command, Report>();
+        let (reports, commands) = agent.unwrap().split::<Report, Command>();
+        let (leader, unread) = leader.split::<Command, Report>();
 
-        let (poll, (events, mut heard)) = (mio::Poll::new().unwrap(), mpsc::channel(1));
+        let (poll, (events, heard)) = (mio::Poll::new().unwrap(), mpsc::channel(1));
         let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
         let (name, address, upload_address, incarnation, host, spare, zone, tasks, health, workspaces) =
             Default::default();
@@ -366,7 +386,7 @@ mod tests {
             workspaces,
             memo: None,
         });
-        let mut link = LeaderLink {
+        let link = LeaderLink {
             addresses: watch::Sender::default(),
             security,
             join,
@@ -375,7 +395,51 @@ mod tests {
             waker,
             slack: None,
         };
+        Ends { link, commands, leader, heard, _kept_open: (reports, unread, poll) }
+    }
 
+    /// The reports of an agent that gets a ping after this many ticks, in each of which it gets a byte if the link `is_busy`.
+    async fn answers_to_late_ping(ticks: u32, is_busy: bool) -> Vec<Report> {
+        let Ends { mut link, commands, mut leader, heard: _heard, _kept_open } = connected().await;
+        let ((reports, mut queued), is_late) = (mpsc::unbounded_channel(), watch::Sender::new(false));
+        let mut bytes = Vec::new();
+        frame::encode(&Command::Refuse("x".repeat(100)), &mut bytes).unwrap();
+        let speak = async {
+            for _ in 0..ticks {
+                leader.queue_frames(bytes.drain(..usize::from(is_busy)).collect());
+                leader.flush().await.unwrap();
+                sleep(TICK).await;
+            }
+            leader.queue_frames(bytes);
+            leader.send(&Command::Ping).await.unwrap();
+            let mut answers = Vec::new();
+            while answers.last() != Some(&Report::Alive) {
+                answers.extend(queued.recv().await);
+            }
+            answers
+        };
+        tokio::select! {
+            error = link.listen(commands, reports.downgrade(), &is_late) => panic!("it gave up on the leader: {error}"),
+            answers = speak => answers,
+        }
+    }
+
+    #[tokio::test]
+    async fn a_silence_is_reported_before_the_ping_that_ends_it_is_answered() {
+        let answers = answers_to_late_ping(2 * SEARCH_TICKS, false).await;
+        assert!(matches!(answers[..], [Report::HeardNothing(_), Report::Alive]), "{answers:?}");
+    }
+
+    #[tokio::test]
+    async fn a_link_that_brings_anything_at_all_is_not_silent() {
+        assert_eq!(answers_to_late_ping(2 * SEARCH_TICKS, true).await, [Report::Alive]);
+    }
+
+    /// The frame and the ticks are timed by one thread, so a loaded machine delays both alike.
+    #[tokio::test]
+    async fn a_leader_is_not_silent_while_a_long_command_is_arriving() {
+        const PIECE_BYTES: usize = 256 << 10;
+        let Ends { mut link, commands, mut leader, mut heard, _kept_open } = connected().await;
         let (long, mut bytes) =
             (Command::Refuse("x".repeat(PIECE_BYTES * 3 * SILENCE_TICKS as usize / 2)), Vec::new());
         frame::encode(&long, &mut bytes).unwrap();

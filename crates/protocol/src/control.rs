@@ -195,6 +195,8 @@ pub enum Report {
     Alive,
     /// Stands in for a heartbeat that is late because the agent's loop is busy. It is answered like one.
     Busy,
+    /// Not a byte had come from the leader for this long. It precedes the answer to whatever has come now.
+    HeardNothing(Duration),
     /// A connection to this peer broke, so transfers in either direction may have been lost.
     LinkBroke(MachineId),
     /// The agent has entered the epoch, and each task will before it sees any later message.

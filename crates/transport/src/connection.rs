@@ -82,7 +82,7 @@ impl Connection {
         };
         (
             Sender { writer, buffer: Vec::new(), written: 0, ever_written: 0, message: PhantomData },
-            Receiver { reader, buffer: Vec::new(), consumed: 0, message: PhantomData },
+            Receiver { reader, buffer: Vec::new(), consumed: 0, ever_read: 0, message: PhantomData },
         )
     }
 
@@ -292,6 +292,7 @@ pub struct Receiver<T> {
     reader: Reader,
     buffer: Vec<u8>,
     consumed: usize,
+    ever_read: u64,
     message: PhantomData<fn() -> T>,
 }
 
@@ -411,13 +412,21 @@ impl<T: DeserializeOwned> Receiver<T> {
     }
 
     /// The buffer grows only with the bytes that arrive, never with the length that a header claims.
+    /// How much the socket has ever given.
+    pub(crate) fn read_bytes(&self) -> u64 {
+        self.ever_read
+    }
+
     async fn fill(&mut self) -> Result<()> {
         self.buffer.drain(..self.consumed);
         self.consumed = 0;
         self.buffer.reserve(READ_BYTES);
         match self.reader.read_buf(&mut self.buffer).await? {
             0 => Err(Error::Closed),
-            _ => Ok(()),
+            count => {
+                self.ever_read += count as u64;
+                Ok(())
+            }
         }
     }
 }

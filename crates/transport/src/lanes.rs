@@ -172,6 +172,11 @@ impl<T: DeserializeOwned + Send + 'static> LaneReceiver<T> {
         Self { receiver, lane_of, partial, decoding, held, ready }
     }
 
+    /// How much the socket has ever given.
+    pub fn read_bytes(&self) -> u64 {
+        self.receiver.read_bytes()
+    }
+
     /// The next message, or `None` now and then while a long one is arriving, which shows that its sender is alive.
     /// Nothing is lost if this is cancelled.
     pub async fn recv_or_progress(&mut self) -> Result<Option<T>> {

@@ -58,6 +58,7 @@ impl Coordinator {
                 }
             }
             Report::Busy => self.cx.pong(machine),
+            Report::HeardNothing(length) => self.cx.note_unheard(machine, length),
             Report::LinkBroke(peer) => {
                 self.cx.blame_link(machine, peer);
                 self.tell_all(Fault::LinkBroke(machine, peer));
@@ -424,6 +425,7 @@ impl Coordinator {
 impl Context {
     fn pong(&mut self, id: MachineId) {
         if self.can_answer(id) {
+            self.health.note_pong(id, self.now);
             self.command_at_once(id, Command::Pong);
         }
     }

@@ -72,6 +72,8 @@ pub(super) struct Health {
     silent_links: Vec<(Link, Duration)>,
     /// The silences of links that have been reported since the last tick, and when each began.
     reported_silences: Vec<(Link, Duration)>,
+    /// The same for the leader's links to these machines.
+    unheard: Vec<(Suspect, Duration)>,
     /// When all the false alarms so far will have worn off.
     wary_until: Duration,
 }
@@ -149,6 +151,10 @@ impl Health {
     /// Notes that a long message is going to a machine or coming from it.
     pub fn note_bulk(&mut self, machine: MachineId) {
         self.pings.note_bulk(machine);
+    }
+
+    pub fn note_pong(&mut self, machine: MachineId, now: Duration) {
+        self.pings.note_pong(machine, now);
     }
 
     /// Whether a machine has left a ping unanswered for longer than a healthy one would.
@@ -237,6 +243,7 @@ impl Context {
         self.send_pings(at_work);
         self.health.silent_links = std::mem::take(&mut self.health.reported_silences);
         self.health.silent = self.find_silences();
+        self.health.silent.append(&mut self.health.unheard);
         self.suspect_silent_machines(&is_held_up_by);
         self.suspect_silent_tasks(&is_held_up_by);
         self.review_stragglers();
@@ -266,7 +273,8 @@ impl Context {
     }
 
     /// A machine is silent once it has missed a ping or its heartbeats, and has then been so since it was last heard. One that
-    /// has said anything since the ping may only have a long command ahead of that. Shorter halts only its own processes can see.
+    /// has said anything since the ping may only have a long command ahead of that, unless it reports otherwise. Shorter halts only its
+    /// own processes can see.
     fn find_silences(&self) -> Vec<(Suspect, Duration)> {
         let patience = self.health.congestion_patience(self.now);
         let mut silences = Vec::new();
@@ -368,6 +376,19 @@ impl Context {
                 let link = (machine.min(peer), machine.max(peer));
                 self.health.reported_silences.push((link, self.now.saturating_sub(length)));
             }
+        }
+    }
+
+    /// Takes in a time for which a machine heard nothing from the leader. That is a silence if a ping was waiting in it, and
+    /// the leader had not merely had nothing to say, as when a long report holds up the heartbeats that it answers.
+    pub(super) fn note_unheard(&mut self, machine: MachineId, length: Duration) {
+        let (health, now) = (&mut self.health, self.now);
+        let Some(pinged_at) = health.pings.unanswered_since(machine) else { return };
+        let since = now.saturating_sub(length).max(pinged_at);
+        if now - since >= health.congestion_patience(now)
+            && length >= health.pings.longest_pause(machine, now) + PATIENCE / 2
+        {
+            health.unheard.push((Suspect::Machine(machine), since));
         }
     }
 

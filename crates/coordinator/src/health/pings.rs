@@ -29,8 +29,19 @@ struct Record {
     is_unanswered: bool,
     /// Whether a long message shares the connection with the ping, so that its round trip shows nothing.
     is_behind_bulk: bool,
+    /// When the leader last sent the machine a ping or a pong.
+    spoke_at: Duration,
+    /// The longest times for which it sent neither: up to the last answer from the one before, and since.
+    pauses: [Duration; 2],
     round_trips: RecentDelays,
     quickest: Option<Duration>,
+}
+
+impl Record {
+    fn note_spoken(&mut self, now: Duration) {
+        self.pauses[1] = self.pauses[1].max(now - self.spoke_at);
+        self.spoke_at = now;
+    }
 }
 
 impl Pings {
@@ -56,6 +67,7 @@ impl Pings {
                 follow_ups -= usize::from(follows_up);
                 record.pinged_at = now;
                 record.is_unanswered = true;
+                record.note_spoken(now);
                 chosen.push(machine);
             }
         }
@@ -66,6 +78,7 @@ impl Pings {
     pub fn answered(&mut self, machine: MachineId, now: Duration) -> Option<Duration> {
         let record = self.machines.get_mut(&machine).filter(|record| record.is_unanswered)?;
         record.is_unanswered = false;
+        record.pauses = [record.pauses[1], Duration::ZERO];
         if std::mem::take(&mut record.is_behind_bulk) {
             return None;
         }
@@ -85,6 +98,16 @@ impl Pings {
     /// Notes that a long message is going to the machine or coming from it.
     pub fn note_bulk(&mut self, machine: MachineId) {
         self.machines.entry(machine).and_modify(|record| record.is_behind_bulk = true);
+    }
+
+    pub fn note_pong(&mut self, machine: MachineId, now: Duration) {
+        self.machines.entry(machine).and_modify(|record| record.note_spoken(now));
+    }
+
+    /// The longest that the leader itself has said nothing to a machine, of the pauses that it may have yet to report.
+    pub fn longest_pause(&self, machine: MachineId, now: Duration) -> Duration {
+        let longest = |record: &Record| record.pauses.into_iter().fold(now - record.spoke_at, Duration::max);
+        self.machines.get(&machine).map_or(now, longest)
     }
 
     /// Forgets a machine whose connection has ended.

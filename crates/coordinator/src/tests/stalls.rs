@@ -964,23 +964,56 @@ fn another_sessions_cancels_do_not_make_a_step_of_twelve_seconds_take_thirty() {
     assert!(took <= seconds(30), "known issue: cancels_restart_another_sessions_slow_step");
 }
 
+/// Has the parameter machine answer a ping after 1.8 s, in which it is heard six times. `report` precedes the answer.
+fn answer_late(world: &mut World, mut speak: impl FnMut(&mut World), report: Option<Report>) {
+    world.agents[PARAMETER].stalled = Some(Vec::new());
+    for _ in 0..6 {
+        world.pass(Duration::from_millis(300));
+        let answers = world.agents[PARAMETER].stalled.take();
+        speak(world);
+        world.agents[PARAMETER].stalled = answers;
+    }
+    let answers = world.agents[PARAMETER].stalled.take();
+    report.into_iter().for_each(|report| world.report(PARAMETER, report));
+    world.agents[PARAMETER].stalled = answers;
+    world.wake(PARAMETER);
+}
+
+fn beat(world: &mut World) {
+    world.report(PARAMETER, Report::Heartbeat(world.health(PARAMETER)));
+}
+
+const HEARD_NOTHING: Report = Report::HeardNothing(Duration::from_millis(1_800));
+
 #[test]
-#[should_panic(expected = "known issue: machine_that_hears_late_passes_for_well")]
 fn a_save_fails_in_time_on_a_machine_that_hears_the_leader_only_now_and_then() {
     let (mut world, mut near, _) = apart();
     world.submit(&mut near, "long");
     let (save, began) = (world.send(&mut near, Request::Save), world.now);
     while world.reply(&near, save).is_none() {
-        assert!(world.now - began <= seconds(30), "known issue: machine_that_hears_late_passes_for_well");
-        world.agents[PARAMETER].stalled = Some(Vec::new());
-        for _ in 0..6 {
-            world.pass(Duration::from_millis(300));
-            let answers = world.agents[PARAMETER].stalled.take();
-            world.report(PARAMETER, Report::Heartbeat(world.health(PARAMETER)));
-            world.agents[PARAMETER].stalled = answers;
-        }
-        world.wake(PARAMETER);
+        assert!(world.now - began <= seconds(30));
+        answer_late(&mut world, beat, Some(HEARD_NOTHING));
     }
+}
+
+#[test]
+fn a_long_step_goes_on_while_pings_are_queued_on_a_busy_link() {
+    let (mut world, mut near, _) = apart();
+    let call = world.submit(&mut near, "long");
+    (0..50).for_each(|_| answer_late(&mut world, beat, None));
+    assert_eq!(world.reply(&near, call), None);
+}
+
+#[test]
+fn a_long_step_goes_on_while_the_leader_has_no_heartbeats_to_answer() {
+    let (mut world, mut near, _) = apart();
+    let call = world.submit(&mut near, "long");
+    let other_news = |world: &mut World| world.report(PARAMETER, Report::SentAt(0));
+    for _ in 0..50 {
+        answer_late(&mut world, other_news, Some(HEARD_NOTHING));
+        beat(&mut world);
+    }
+    assert_eq!(world.reply(&near, call), None);
 }
 
 #[test]

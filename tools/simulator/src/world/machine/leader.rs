@@ -26,6 +26,8 @@ pub struct LeaderLink {
     /// Each master's address, and the join that it has yet to answer.
     masters: Vec<(String, Option<Line>)>,
     joined: Option<Line>,
+    /// The ticks since a command came on it, whatever the machine's relay has said meanwhile.
+    ticks_without_commands: u32,
     /// The address of the last master to welcome it.
     leader: String,
 }
@@ -36,6 +38,7 @@ impl LeaderLink {
             node,
             masters: masters.into_iter().map(|address| (address, None)).collect(),
             joined: None,
+            ticks_without_commands: 0,
             leader: String::new(),
         }
     }
@@ -79,6 +82,10 @@ impl LeaderLink {
             *silent = 0;
             if command.is_some() {
                 self.stop_asking(env);
+                let ticks = std::mem::take(&mut self.ticks_without_commands);
+                if ticks >= SEARCH_TICKS {
+                    self.report(Report::HeardNothing(super::TICK * ticks), env);
+                }
             }
             return Some(command.map_or_else(|| self.lose(env), LeaderEvent::Command));
         }
@@ -89,6 +96,7 @@ impl LeaderLink {
                 let had_leader = self.joined.is_some();
                 self.hang_up(env);
                 self.joined = Some((socket, 0));
+                self.ticks_without_commands = 0;
                 self.leader.clone_from(&welcome.leader);
                 return Some(if had_leader {
                     LeaderEvent::Replaced(welcome)
@@ -105,6 +113,7 @@ impl LeaderLink {
     pub fn tick(&mut self, join: &Join, env: &mut Env) -> Option<LeaderEvent> {
         if let Some((_, silent)) = &mut self.joined {
             *silent += 1;
+            self.ticks_without_commands += 1;
             if !(SEARCH_TICKS..SILENCE_TICKS).contains(silent) {
                 return (*silent >= SILENCE_TICKS).then(|| self.lose(env));
             }
