@@ -82,7 +82,40 @@ def test_a_read_or_a_write_with_bad_arguments_makes_no_variable():
             session.read(table, [4])
         with pytest.raises(sw.InvalidRequest, match="the values have shape"):
             session.write(table, np.ones(5, "float32"))
+        ids = sw.Graph().variable("ids", (2,), "int32")
+        for values, message in (np.ones(2), "do not convert"), (np.array([0, 2**40]), "do not fit"):
+            with pytest.raises(sw.InvalidRequest, match=message):
+                session.write(ids, values)
         assert not names(session)
+
+
+def test_a_write_that_hears_of_a_loss_makes_no_variable():
+    with sw.local(1, 1) as cluster, cluster.session("model") as session:
+        step = session.compile(updates=sw.Graph().variable("count", ()).add(1))
+        checkpoint = session.save()
+        step.run()
+        with cluster.session("model") as other:
+            other.restore(checkpoint)
+        with pytest.raises(sw.StepsLost):
+            session.write(sw.Graph().variable("new", ()), 1)
+        assert names(session) == {"count"}
+
+
+@pytest.mark.parametrize("call", ["read", "write"])
+@pytest.mark.parametrize("kind", [sw.StepsLost, sw.CheckpointError, sw.StepFailed, sw.PlacementError])
+def test_a_read_or_a_write_is_refused_outright_only_if_it_has_made_no_variable(monkeypatch, call, kind):
+    with sw.local(1, 1) as cluster, cluster.session("model") as session:
+        variable, create = sw.Graph().variable("new", ()), session._create
+
+        def create_and_be_refused(variable):
+            create(variable)
+            monkeypatch.setattr(session, "_with_snapshot", fail_with(kind("the reason")))
+            monkeypatch.setattr(session, "_run", fail_with(kind("the reason")))
+
+        monkeypatch.setattr(session, "_create", create_and_be_refused)
+        for expected in sw.OutcomeUnknown, kind:
+            with pytest.raises(expected, match="the reason"):
+                getattr(session, call)(variable, *([1] if call == "write" else []))
 
 
 @known_issue("refused_call_keeps_the_variables_that_it_made")

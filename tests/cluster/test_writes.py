@@ -79,16 +79,20 @@ def test_a_bad_write_changes_nothing(session):
     ids = sw.Graph().variable("ids", 5_000_000, "int32", init=1, shards=2)
     too_large = np.zeros(5_000_000, "int64")
     too_large[-1] = 2**40
-    for variable, values, rows, message in [
+    writes = [
         (ids, np.zeros(4_999_999, "int32"), None, r"shape \[4999999\], not \[5000000\]"),
         (ids, np.zeros(5_000_000), None, "float64 values do not convert"),
         (ids, too_large, None, "do not fit"),
         (ids, [1], [5_000_000], "out of range"),
         (ids, [1], [0.5], "integers"),
         ("absent", [1], None, "no variable 'absent'"),
-    ]:
-        with pytest.raises(sw.InvalidRequest, match=message):
-            session.write(variable, values, rows)
+    ]
+    for existing in [], ["ids"]:
+        for variable, values, rows, message in writes:
+            with pytest.raises(sw.InvalidRequest, match=message):
+                session.write(variable, values, rows)
+        assert [it.name for it in session.variables()] == existing
+        session.compile(ids[0])
     with pytest.raises(sw.GraphError, match="the workspace has it as"):
         session.write(sw.Graph().variable("ids", 3, "int32"), [1, 2, 3])
     assert session.history() == [] and session.read(ids).all()

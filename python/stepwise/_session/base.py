@@ -31,7 +31,7 @@ from stepwise._session.records import (
     VariableInfo,
 )
 from stepwise._session.snapshot import Snapshot
-from stepwise._session.step import Committed, CompiledStep, after_making_variables, failed
+from stepwise._session.step import Committed, CompiledStep, after_creating, failed
 from stepwise._session.uploads import Assignment
 from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 
@@ -112,7 +112,7 @@ class Session(ABC):
                 raise
         _rows(_declared(variable), rows)
         self._create(variable)
-        with after_making_variables():
+        with after_creating(name):
             return self._with_snapshot(read)
 
     @staged
@@ -141,9 +141,11 @@ class Session(ABC):
             except NoSuchVariable:
                 if isinstance(variable, str):
                     raise
-                assignment(_declared(variable))
+                assignment(_declared(variable)).check_values()
+                # A snapshot is refused for a loss, as the write's step would be, but a compile is not.
+                self._with_snapshot(lambda _: None)
                 self._create(variable)
-                stack.enter_context(after_making_variables())
+                stack.enter_context(after_creating(name))
                 info = _find(self.variables(), name)
             result = self._write(info, assignment(info), progress)
         self._notes.writes[name] = result.step

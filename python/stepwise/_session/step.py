@@ -45,6 +45,17 @@ def failed(error: Error) -> Future:
 
 
 @contextlib.contextmanager
+def after_creating(name: str) -> Iterator[None]:
+    """For the rest of a call that has made its variable. Made again, it can say that it changed nothing."""
+    try:
+        yield
+    except OutcomeUnknown:
+        raise
+    except Error as error:
+        raise OutcomeUnknown(f"the call has made the variable '{name}', but then: {error}") from error
+
+
+@contextlib.contextmanager
 def after_making_variables() -> Iterator[None]:
     """For the rest of a call that may have made variables. The cluster's trouble must not deny that."""
     try:

@@ -80,6 +80,15 @@ class Assignment:
         except ValueError as error:
             raise InvalidRequest(f"write to '{self.name}': it takes {self.dtype}, but {error}") from None
 
+    def check_values(self) -> None:
+        """Refuses values that do not convert. It reads them only if their type leaves a doubt."""
+        source = getattr(self.values, "dtype", None)
+        if not isinstance(source, np.dtype):
+            return
+        if not np.can_cast(source, self.dtype, "same_kind" if self.dtype.kind == "f" else "safe"):
+            for which in self.slices():
+                self.piece(which)
+
 
 class Upload:
     """Arrays in the store. Once it is closed, only the parts that a variable has taken are kept."""
