@@ -235,12 +235,9 @@ impl Chores {
                 return outputs.push(TaskOutput::Bulk(bytes, Box::new(TaskOutput::ReadPart(request, part))));
             }
             Chore::CancelSave => return self.drop_saves(|(owner, _)| owner == workspace),
-            Chore::CancelImport(folder) => {
-                let is_cancelled = |import: &Import| import.order().prefix.starts_with(&folder);
-                return self.jobs.retain(|job| !job.import().is_some_and(is_cancelled));
-            }
+            Chore::CancelImport(folder) => return self.cancel_imports(&folder),
             Chore::Import(order) => {
-                let is_same = |job: &&mut Job| job.import().is_some_and(|import| *import.order() == *order);
+                let is_same = |job: &&mut Job| job.import().is_some_and(|import| import.follows(&order));
                 match self.jobs.iter_mut().find(is_same) {
                     Some(Job { chores, work: Work::Import(import), .. }) => {
                         import.resume();
@@ -330,6 +327,18 @@ impl Chores {
             }
         }
         false
+    }
+
+    /// Rule: a read of a file cannot be stopped, so its import keeps its turn until that has ended and freed its memory.
+    fn cancel_imports(&mut self, folder: &str) {
+        self.jobs.retain_mut(|job| match &mut job.work {
+            Work::Import(import) if import.order().prefix.starts_with(folder) => {
+                job.chores.clear();
+                import.cancel();
+                !import.is_over()
+            }
+            _ => true,
+        });
     }
 
     fn drop_saves(&mut self, is_chosen: impl Fn((WorkspaceId, ShardId)) -> bool) {
@@ -422,6 +431,9 @@ impl Chores {
     pub(super) fn file_read(&mut self, job: u64, outcome: Result<TensorRows, ChoreError>) {
         if let Some(Work::Import(import)) = self.work_of(job) {
             import.file_read(outcome);
+            if import.is_over() {
+                self.jobs.retain(|other| other.number != job);
+            }
         }
     }
 

@@ -48,6 +48,7 @@ pub(super) struct Import {
     /// Whether `failure` is its file's, and not the checkpoint store's.
     has_file_failed: bool,
     file_check: FileCheck,
+    is_cancelled: bool,
 }
 
 /// An import that is large, or must wait for its turn, first asks its file for zero rows. So the silences of many files are found
@@ -104,6 +105,7 @@ impl Import {
             has_begun,
             has_file_failed: false,
             file_check: FileCheck::Due,
+            is_cancelled: false,
         }
     }
 
@@ -164,6 +166,20 @@ impl Import {
 
     pub(super) fn order(&self) -> &ImportOrder {
         &self.order
+    }
+
+    /// Whether it can be taken up for this order.
+    pub(super) fn follows(&self, order: &ImportOrder) -> bool {
+        !self.is_cancelled && self.order == *order
+    }
+
+    pub(super) fn cancel(&mut self) {
+        self.is_cancelled = true;
+    }
+
+    /// Whether it has been cancelled, and no rows of its file are on their way.
+    pub(super) fn is_over(&self) -> bool {
+        self.is_cancelled && !matches!(self.input, Input::Reading)
     }
 
     /// It is asked for again after the store has failed, or its file has found no room.

@@ -428,7 +428,10 @@ fn only_two_users_copy_large_first_values_at_once_on_a_small_task() {
         let cancel = Chore::CancelImport(format!("{tenant}/"));
         give(&mut task, (WORKSPACE, tenant, Priority::Normal), ChoreId(0), cancel);
     }
-    assert_eq!(fail_bad_file(&mut task).0.len(), 1, "the next has its turn");
+    assert_eq!(fail_bad_file(&mut task), (vec![], vec![]), "their reads still take memory");
+    // Jobs are numbered in the order in which they came.
+    [7, 16, 17].into_iter().for_each(|job| task.file_read(job, no_rows()));
+    assert_eq!(fail_bad_file(&mut task), (vec!["silent".into()], vec![]), "the next has its turn");
     assert!(!is_awaited(&task), "its pieces need no writing");
 }
 
