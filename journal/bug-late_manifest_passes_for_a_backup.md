@@ -14,4 +14,5 @@ since the older one may be the first file of a backup that is being copied in.
 **Cost.** One write and one read when it happens.
 
 **Still open.** In part. If the manifest lands after the masters' last listing before they stop, and a file is away at the next start, the store is just what a backup that came back during a save would leave.
-Nothing in it tells the two apart. A mark beside every manifest would, for one more write each time and one more round in every save. That has not been tried.
+Nothing in it tells the two apart. A mark beside every manifest should, for one more write and read each time. That was begun, and undone before it was shown to close the gap: it changes what
+every store looks like, and eight of the coordinator's tests failed, most because they count the files among the manifests or take the last for the manifest itself. Marks in a folder of their own would avoid that.
