@@ -90,6 +90,20 @@ def test_a_call_that_the_exporter_writes_as_several_nodes_is_pytorchs(options):
     np.testing.assert_allclose(actual, torch.stack([expected.detach(), leaf.grad]), rtol=1e-5, atol=1e-5)
 
 
+@pytest.mark.parametrize("optimize", [False, True])
+def test_cross_entropy_of_a_saturated_sigmoid_has_pytorchs_gradient(optimize):
+    def function(x):
+        return F.binary_cross_entropy(x.sigmoid(), torch.arange(6.0) % 2, reduction="none")
+
+    leaf = torch.tensor([-200.0, -200, 20, 20, 1, 1], requires_grad=True)
+    exported = torch.onnx.export(Function(function).eval(), (leaf,), optimize=optimize)
+    x = sw.Graph().constant(leaf.detach().numpy())
+    output, expected = sw.onnx.load(exported.model_proto)(x), function(leaf)
+    expected.sum().backward()
+    actual = run([output, sw.grad(output.sum(), x)])
+    np.testing.assert_allclose(actual, torch.stack([expected.detach(), leaf.grad]), rtol=1e-5, atol=1e-5)
+
+
 def test_an_amax_on_the_same_line_as_max_pooling_still_shares_its_gradient():
     class Both(torch.nn.Module):
         def forward(self, x):

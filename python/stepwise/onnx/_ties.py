@@ -58,6 +58,11 @@ def as_in_pytorch(
         return -sw.softplus(-logit)
     if kind == "Sqrt" and _is_variance(inputs[0], sources):
         return sw.where(inputs[0] == 0, 0, sw.sqrt(sw.where(inputs[0] == 0, 1, inputs[0])))
+    if kind == "Max" and len(inputs) == 2 and _is_floor(arguments) and (log := sources.of(inputs[0], "Log")):
+        # Cross entropy of a probability of 0 or 1 has a finite gradient.
+        is_zero = log.inputs[0] == 0
+        floored = _bounded(sw.maximum, sw.log(sw.where(is_zero, 1, log.inputs[0])), inputs[1], shares=True)
+        return sw.where(is_zero, inputs[1], floored)
     if kind in ("Max", "Min") and len(inputs) == 2:
         extreme = sw.maximum if kind == "Max" else sw.minimum
         return _bounded(extreme, inputs[0], inputs[1], shares=has_tensor_bound or not is_clamp)
@@ -104,6 +109,11 @@ def _between_tensors(x: Any, low: Any, high: Any) -> Tensor:
     """A bound shares the gradient at a tie, unless the two bounds are equal."""
     shared = _bounded(sw.minimum, _bounded(sw.maximum, x, low, True), high, True)
     return sw.where(sw.equal(low, high), sw.clip(x, low, high), shared)
+
+
+def _is_floor(arguments: Sequence[str]) -> bool:
+    """Whether a maximum is with a number, as that which `binary_cross_entropy` puts under its logarithms."""
+    return len(arguments) == 2 and arguments[1].startswith("%new_full")
 
 
 def _logit(x: Any, sources: Sources) -> Any:
