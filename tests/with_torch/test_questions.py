@@ -277,6 +277,25 @@ def test_a_caught_error_is_left_to_the_comparison_if_there_are_values():
     assert_trains_as_in_pytorch(lambda: guarded(in_a_try, middle), torch.ones(5, 4))
 
 
+def test_but_not_if_it_hides_a_branch_that_the_example_does_not_take():
+    def middle(_, h):
+        return h.clamp(max=100) if h.max() > 100 else h
+
+    with pytest.raises(sw.torch.UnsupportedModel, match="something else in a try"):
+        sw.torch.load(guarded(in_a_try, middle), torch.ones(5, 4), sw.Graph())
+
+
+@known_issue("torch_branch_that_the_example_does_not_take")
+def test_a_branch_that_may_be_a_shortcut_is_right_or_refused():
+    module = guarded(unless_compiled, lambda _, h: h.abs() if h.min() < -0.5 else h)
+    with torch.no_grad():
+        module.below.bias.fill_(1)
+    batch = torch.arange(20.0).view(5, 4)
+    with contextlib.suppress(sw.torch.UnsupportedModel):
+        actual = run(sw.torch.load(module, torch.zeros(5, 4), sw.Graph())(batch))
+        expect_fixed(np.allclose(actual, module(batch).detach(), atol=1e-5), "it left the branch out")
+
+
 def test_a_parameters_gradient_may_be_logged_but_not_used():
     def log_norms(self, h):
         log([f"{it.grad.norm():.3f}" for it in self.parameters() if it.grad is not None])
@@ -389,9 +408,7 @@ def test_so_is_one_that_only_a_flag_tells_from_the_first(middle):
 @pytest.mark.parametrize("example", [EXAMPLE, torch.ones(5, 4)], ids=["meta", "real"])
 @pytest.mark.parametrize("middle", [FALLBACKS[0], functools.partial(once_warm, branch)])
 def test_so_is_what_no_comparison_would_show_and_is_left_out_when_compiled(middle, example):
-    with pytest.raises(
-        sw.torch.UnsupportedModel, match=r"being compiled|a check of its own|later calls differ"
-    ):
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"being compiled|a check of|later calls differ"):
         sw.torch.load(guarded(unless_compiled, middle), example, sw.Graph())
 
 

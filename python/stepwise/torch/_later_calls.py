@@ -21,7 +21,7 @@ import torch
 from torch.overrides import TorchFunctionMode
 
 from stepwise._graph.origin import user_line
-from stepwise.torch._accidents import is_for_want_of_values
+from stepwise.torch._accidents import CAUGHT, is_for_want_of_values
 from stepwise.torch._attributes import Ahead, Changes, is_length
 from stepwise.torch._idioms import HOOKED
 from stepwise.torch._program import Node, Program, Ref, Type, UnsupportedModel, evaluate
@@ -95,9 +95,14 @@ def answers_matter(
 def answers_matter_beyond_the_example(
     first: Trace, retrace: Retrace, evaluate: Retrace | None, trained: Collection[str]
 ) -> bool:
-    """As `answers_matter`, for what no comparison shows: a fallback after a failed check, or a later call."""
+    """As `answers_matter`, for what no comparison shows: later calls, and the paths through a `try`.
+
+    A branch that a module leaves out when it is compiled is taken for a shortcut.
+    """
     paths = every_path(functools.partial(retrace, None))
     passing = [path for questions, path in paths if not questions.failed]
+    if CAUGHT in first.doubts and any(_differ(passing[0], it, trained) for it in passing[1:]):
+        return True
     for questions, path in paths:
         if questions.failed and all(_differ(it, path, trained) for it in passing):
             return True

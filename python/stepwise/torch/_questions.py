@@ -36,8 +36,8 @@ ASKED = (
     "real values"
 )
 FALLS_BACK = (
-    "on a path that tracing does not take, the forward pass computes something else after a check of its own "
-    "fails, or in a later call: choose with torch.where, and keep such state in a buffer"
+    "on a path that tracing does not take, the forward pass computes something else in a try, after a check "
+    "of its own fails, or in a later call: choose with torch.where, and keep such state in a buffer"
 )
 
 NUMBERS = "numbers"
