@@ -1,6 +1,7 @@
 """`load` compares a translation with PyTorch, refuses one that differs, and leaves no trace of that."""
 
 import random
+import warnings
 
 import numpy as np
 import pytest
@@ -143,3 +144,14 @@ def test_a_parameter_that_the_forward_pass_freezes_is_left_unfrozen():
     module = Around(lambda self, h: (self.above.requires_grad_(False), h)[1])
     load(module)
     assert all(it.requires_grad for it in module.parameters())
+
+
+def test_it_needs_no_more_of_the_warnings_module_than_python_3_10_has(monkeypatch):
+    newer = warnings.catch_warnings
+
+    def older(*, record=False, module=None):
+        return newer(record=record, module=module)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(warnings, "catch_warnings", older)
+        load(Around(lambda _, h: h))

@@ -75,7 +75,8 @@ def differences(
     """How the program differs from the module on these inputs. The module is left as it was."""
     comparison = _Comparison(module, weights, program, arguments)
     try:
-        with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
+        with warnings.catch_warnings(), np.errstate(all="ignore"):
+            warnings.simplefilter("ignore")
             found = contextvars.Context().run(comparison.run, inputs)
     except _Incomparable:
         return []
