@@ -76,6 +76,12 @@ No judge's limit was raised. In 884010896 the judge of progress runs out while f
 In `flaky-stores` 33009865 a step failed because an earlier one of its streak had, 23 s before. Its caller had been waiting for a save, and had yet to look at that error, so the refusal was right.
 The judge of errors allowed 3 s from the first failure. It now allows them from the later step's submission, if that came before the caller had looked.
 
+At `c0296ff9`, and with the narrower judge of causes for most of them, 13,600 more seeds of `relapses` from 310000000 had six failures. All came from the two open causes of restarts, whose entries list them. 55001149 passes there.
+Someone else traced 884010896 and 997001386 again, and agreed that the judges are wrong in both.
+
+27,500 seeds of the other families from 311000000 had one failure. In `slices` 311014125 a reshard was refused while the only parameter machine was down, which is right. The judge of causes misses that fault, since
+after a rollback no shard had a holder. None of these three judges was loosened, so the three seeds still fail.
+
 ### A review of the changes to the judges
 
 Someone who had written none of them ran the judges of before and after on the same seeds, with faults put into the product.
