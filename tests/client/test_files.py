@@ -121,7 +121,8 @@ def access_list(path):
 @pytest.mark.parametrize("by", ["session", "command"])
 def test_an_export_keeps_the_access_list_of_the_file_that_it_replaces(tmp_path, holder, by):
     train_once(data=tmp_path / "data")
-    (path := tmp_path / "model.safetensors").touch(0o640)
+    (path := tmp_path / "model.safetensors").touch()
+    path.chmod(0o640)
     # The owner may read and write, one named user may read, and the group and the rest may do nothing.
     entries = [(1, 6, -1), (2, 4, os.getuid()), (4, 0, -1), (16, 4, -1), (32, 0, -1)]
     packed = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)

@@ -169,6 +169,29 @@ def test_a_later_loop_does_not_begin_where_a_lost_evaluation_left_its_dataset(cl
         assert session.read("later").sum() == rows
 
 
+@pytest.mark.parametrize("used", ["held_out", "auc"])
+def test_evaluating_on_from_what_a_loss_left_does_not_clear_it_for_a_later_loop(cluster, root, used):
+    with cluster.session(f"on-{used}", run="run") as session, cluster.session(f"on-{used}") as operator:
+        night = Night(session, root / "monday")
+        night.train()
+        night.measure()
+        operator.restore(operator.checkpoints()[-1])
+    with cluster.session(f"on-{used}", run="run") as session:
+        night = Night(session, root / "tuesday")
+        night.train()
+        g, ids = night.seen.graph, night.held_out.batch()["id"]
+        auc = sw.metrics.StreamingAUC(g, "auc")
+        session.compile(updates=auc.update(ids % 2, ids / 120)).run()
+        step = session.compile(updates=night.seen.add(ids.sum() if used == "held_out" else auc.counts.sum()))
+        with pytest.raises(sw.StepsLost, match=f"undid an evaluation.*{used}"):
+            sw.fit(step, 1, name="later")
+        if used == "held_out":
+            night.restart()
+        else:
+            session.compile(auc.counts.sum(), auc.reset()).run()
+        assert sw.fit(step, 1, name="later").steps == 1
+
+
 def fit_after_a_write_that_old_disks_lack(root, folder, has_store):
     """The next night's report, or None if it raises; its warnings; and the seconds that the write took."""
     data, disk, options = folder / "data", folder / "disk", {"store": folder / "store", "read_roots": root}

@@ -139,10 +139,16 @@ class Start:
         for name in sorted(names) if waived and not self._last_batch else ():
             for label in evaluations.labels_of(name).intersection(waived):
                 later = [commit for commit in history if commit.step > waived[label].restored_step]
-                is_changed = label in evaluations.changed_by(key for _, key in later)
-                if not is_changed and not self._is_set(name, {step for step, _ in later}):
+                is_restarted = label in evaluations.changed_by(self._restarts(name, later))
+                if not is_restarted and not self._is_set(name, {step for step, _ in later}):
                     return name, waived[label]
         return None
+
+    def _restarts(self, name: str, commits: list[Commit]) -> list[str]:
+        """The keys of restarts. For a metric, any step whose answer is yet to be noted may be its reset."""
+        graph = self._step._plain.built.graph
+        noted = self._session._notes.newest[1] if graph and name in graph._tallies else math.inf
+        return [key for step, key in commits if "/restart-" in key or step > noted]
 
     def _is_set(self, name: str, steps: set[int]) -> bool:
         """Whether a variable begins afresh: by one of these steps, a drop, or a dataset's new files."""

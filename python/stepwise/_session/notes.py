@@ -23,7 +23,7 @@ class Notes:
     writes: dict[str, int] = field(default_factory=dict)
     """The last step in which `session.write` set each variable."""
     assignments: dict[str, int] = field(default_factory=dict)
-    """The last step of any kind that assigned to each variable without reading it."""
+    """The last step of any kind that assigned to each variable without reading it, or reset a metric."""
     drops: set[str] = field(default_factory=set)
     """The variables that it has dropped, unless a loss that it has acknowledged brought them back."""
     refused: dict[str, int] = field(default_factory=dict)

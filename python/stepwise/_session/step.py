@@ -71,7 +71,9 @@ class Variant:
 
     def __init__(self, session: Session, built: BuiltStep, placer: str) -> None:
         self.built = built
-        self.overwritten = set(built.native.assigned_variables()).difference(built.native.read_variables())
+        # One step may fetch a metric and reset it.
+        read = set(built.native.read_variables()).difference(built.graph._tallies if built.graph else ())
+        self.overwritten = set(built.native.assigned_variables()) - read
         updated = set(built.native.updated_variables())
         datasets = built.graph._datasets if built.graph else []
         self._moved = [data.name for data in datasets if data.position.name in updated]
@@ -322,9 +324,9 @@ class CompiledStep:
         acknowledged = notes.acknowledged
 
         def finish(committed: Committed) -> Result:
-            notes.newest = max(notes.newest, (acknowledged, committed[0], key))
             for name in variant.overwritten:
                 notes.assignments[name] = max(notes.assignments.get(name, 0), committed[0])
+            notes.newest = max(notes.newest, (acknowledged, committed[0], key))
             fetches = dict(zip(variant.built.fetch_keys, committed[1], strict=True))
             return Result(committed[0], key, time.perf_counter() - start, fetches, self._form)
 

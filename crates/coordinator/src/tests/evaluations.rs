@@ -54,6 +54,12 @@ fn the_store_shows_a_write_that_followed_only_evaluations() {
 }
 
 #[test]
+fn a_write_waits_no_longer_than_its_manifest_takes() {
+    let (mut world, mut client) = evaluated();
+    assert_eq!(time_to_run(&mut world, &mut client, "b"), Duration::ZERO);
+}
+
+#[test]
 fn the_store_shows_a_restart_of_what_no_evaluation_had_written() {
     let (world, mut client) = evaluated();
     assert!(!is_hidden(world, |world| restart_other(world, &mut client)));
