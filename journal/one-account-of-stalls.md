@@ -22,7 +22,7 @@ It replaces the workspace's flag of trouble, the leader's count of interruptions
 
 A machine that answers every ping within half a second is slow and not silent, however little it gets done, unless it [finds itself halted](bug-very_short_freezes_go_unseen.md) for most of the time.
 A machine that has no step is not pinged, so it is otherwise silent only after 1.5 s.
-The leader hears of a long report only at each 256 KiB. So a machine whose link to it carries less than about 175 kB/s counts as silent while it sends one, and a step that fetched 6 MB at 150 kB/s failed after 24 s.
+A long report is [a sign of life as it arrives](bug-long_message_on_a_thin_link_passes_for_silence.md), unless it only trickles.
 
 Two silences are left out on purpose. A machine that is loading a megabyte or more can stall for seconds, and is judged by how far its loads get. A save or a read is stalled only while
 all the tasks that it still waits for are silent, since among hundreds some always are.

@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
 use crate::frame::Fragment;
 use crate::handshake_limiter::{AGENT, HandshakeLimiter};
@@ -22,7 +23,11 @@ const READ_BYTES: usize = 16 << 10;
 /// An empty buffer larger than this is given back, so that one large message costs nothing for good.
 const KEPT_BYTES: usize = 8 << 20;
 /// A long message shows that its sender is alive each time that this much more of it has come.
-const PROGRESS_BYTES: usize = 256 << 10;
+const PROGRESS_BYTES: u64 = 256 << 10;
+/// On a thin link this much will do, once in `PROGRESS_INTERVAL`. Less does not, or a trickle could hold a call for ever.
+const LEAST_PROGRESS_BYTES: u64 = 16 << 10;
+/// It is half of the shortest silence that anyone watches for.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// The first byte of every TLS handshake.
 const TLS_HANDSHAKE: u8 = 0x16;
 
@@ -82,7 +87,14 @@ impl Connection {
         };
         (
             Sender { writer, buffer: Vec::new(), written: 0, ever_written: 0, message: PhantomData },
-            Receiver { reader, buffer: Vec::new(), consumed: 0, ever_read: 0, message: PhantomData },
+            Receiver {
+                reader,
+                buffer: Vec::new(),
+                consumed: 0,
+                ever_read: 0,
+                progress: None,
+                message: PhantomData,
+            },
         )
     }
 
@@ -293,6 +305,8 @@ pub struct Receiver<T> {
     buffer: Vec<u8>,
     consumed: usize,
     ever_read: u64,
+    /// When the frame that is arriving began or last showed progress, and `ever_read` as of that.
+    progress: Option<(Instant, u64)>,
     message: PhantomData<fn() -> T>,
 }
 
@@ -316,13 +330,24 @@ impl<T: DeserializeOwned> Receiver<T> {
 
     /// Waits for the next frame to have all arrived, but gives false now and then while a long one is arriving.
     pub(crate) async fn await_frame(&mut self) -> Result<bool> {
-        let before = (self.buffer.len() - self.consumed) / PROGRESS_BYTES;
         loop {
             let unread = &self.buffer[self.consumed..];
             let is_whole = frame::message_bytes(unread)?
                 .is_some_and(|bytes| frame::HEADER_BYTES + bytes <= unread.len());
-            if is_whole || unread.len() / PROGRESS_BYTES > before {
-                return Ok(is_whole);
+            if is_whole {
+                self.progress = None;
+                return Ok(true);
+            }
+            if !unread.is_empty() {
+                let now = Instant::now();
+                let (shown_at, before) =
+                    *self.progress.get_or_insert((now, self.ever_read - unread.len() as u64));
+                let enough =
+                    if now - shown_at < PROGRESS_INTERVAL { PROGRESS_BYTES } else { LEAST_PROGRESS_BYTES };
+                if self.ever_read - before >= enough {
+                    self.progress = Some((now, self.ever_read));
+                    return Ok(false);
+                }
             }
             self.fill().await?;
         }
@@ -411,12 +436,12 @@ impl<T: DeserializeOwned> Receiver<T> {
         Ok(Some(message))
     }
 
-    /// The buffer grows only with the bytes that arrive, never with the length that a header claims.
     /// How much the socket has ever given.
     pub(crate) fn read_bytes(&self) -> u64 {
         self.ever_read
     }
 
+    /// The buffer grows only with the bytes that arrive, never with the length that a header claims.
     async fn fill(&mut self) -> Result<()> {
         self.buffer.drain(..self.consumed);
         self.consumed = 0;
@@ -428,5 +453,59 @@ impl<T: DeserializeOwned> Receiver<T> {
                 Ok(())
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::LaneReceiver;
+
+    const TICK: Duration = Duration::from_millis(100);
+
+    /// The times between the signs of life of a peer that sends a message of this size at this pace.
+    /// The receiver is cancelled at each tick, as an agent's is.
+    async fn gaps(message_bytes: usize, bytes_a_second: usize) -> Vec<Duration> {
+        let ((mut near, far), mut bytes) = (tokio::io::duplex(READ_BYTES), Vec::new());
+        frame::encode(&"x".repeat(message_bytes), &mut bytes).unwrap();
+        tokio::spawn(async move {
+            for piece in bytes.chunks(bytes_a_second / 10) {
+                sleep(TICK).await;
+                near.write_all(piece).await.unwrap();
+            }
+        });
+        let (buffer, consumed, ever_read, progress, message) = Default::default();
+        let receiver = Receiver { reader: Box::new(far), buffer, consumed, ever_read, progress, message };
+        let mut receiver = LaneReceiver::<String>::new(receiver, |_| None);
+        let (mut gaps, mut heard_at) = (Vec::new(), Instant::now());
+        loop {
+            let Ok(received) = timeout(TICK, receiver.recv_or_progress()).await else { continue };
+            gaps.push(std::mem::replace(&mut heard_at, Instant::now()).elapsed());
+            if received.unwrap().is_some() {
+                return gaps;
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_message_on_a_thin_link_shows_progress_every_half_second() {
+        for bytes_a_second in [150_000, 40_000] {
+            let longest = gaps(6_000_000, bytes_a_second).await.into_iter().max().unwrap();
+            assert!(longest <= 5 * TICK, "{longest:?} at {bytes_a_second} bytes a second");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_trickle_is_a_silence() {
+        let gaps = gaps(100_000, 4_000).await;
+        assert!(gaps[..gaps.len() - 1].iter().all(|&gap| gap >= Duration::from_secs(4)), "{gaps:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_message_on_a_fast_link_shows_progress_seldom() {
+        assert_eq!(gaps(200_000, 1 << 30).await.len(), 1);
+        assert_eq!(gaps(900_000, 1 << 30).await.len(), 4);
     }
 }
