@@ -5,8 +5,9 @@ grew steadily, to 316 MiB, and the next warm start from that file failed because
 
 **Cause.** As with [their writes](bug-abandoned_writes_escape_task_memory.md), a copy that was given up freed its turn at once. Its read of 16 MiB cannot be stopped, and went on beside the next one's.
 
-**Fix.** Such a copy keeps its turn until its read has ended.
+**Fix.** Such a copy keeps its turn until its read has ended. If that fails, those that wait check their files again, all at once.
 
-**Test.** `only_two_users_copy_large_first_values_at_once_on_a_small_task`, in `crates/worker/src/task/tests.rs`.
+**Test.** `only_two_users_copy_large_first_values_at_once_on_a_small_task` and
+`the_silence_that_a_cancelled_copy_meets_has_those_behind_it_check_their_files_together`, in `crates/worker/src/task/tests.rs`.
 
 **Cost.** If that file is silent, the turn is free only once the read is given up, after 12 to 20 s.

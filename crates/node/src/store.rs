@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use stepwise_checkpoint::Store;
 use stepwise_data::{DataError, HeaderCache, HeaderRoom, Roots, TensorRead, TensorRows};
 use stepwise_protocol::control::{ChoreError, StoreShare};
-use stepwise_protocol::{Part, Piece, StoreId, without_file_names};
+use stepwise_protocol::{Part, Piece, Rows, StoreId, without_file_names};
 use stepwise_worker::PartId;
 use tokio::runtime::Runtime;
 
@@ -21,8 +21,8 @@ type Niceness = i32;
 /// Steps come before saves. But they are waiting for loads, which must not starve on a busy machine.
 const WRITING: Niceness = 10;
 const READING: Niceness = 0;
-/// Smaller writes are no load on the store or the link, and go at once.
-const LARGE_BYTES: u64 = 1 << 20;
+/// Writes of fewer values are no load on the store or the link, and go at once unless their user's have piled up.
+const LARGE_BYTES: usize = 1 << 20;
 
 /// The parts that are being read take no more than this share of the task's memory, or the least if that is more.
 const READING_SHARE: u64 = 8;
@@ -68,8 +68,10 @@ impl Request for Write {
         &self.1
     }
 
+    /// Its ids are held twice, since the file's head has a copy.
     fn bytes(&self) -> u64 {
-        self.2.values.bytes().len() as u64
+        let id_bytes = if let Rows::Listed(ids) = &self.2.rows { ids.bytes().len() } else { 0 };
+        (self.2.values.bytes().len() + 2 * id_bytes) as u64
     }
 }
 
@@ -89,6 +91,10 @@ pub(super) struct StoreThreads {
     large_writes: Intake<Write>,
     /// The large writes that have begun, and their sizes.
     writing: Vec<(PartId, u64)>,
+    /// The writes that went at once, with their users and sizes.
+    small_writes: Vec<(PartId, Option<u32>, u64)>,
+    /// What one user's may take. Any more wait among the large ones.
+    most_small_bytes: u64,
     shares: StoreShares,
     /// Until then a request may be waiting for its share, and not for another request to end.
     shared_until: Option<Instant>,
@@ -118,6 +124,8 @@ impl StoreThreads {
             upload_readers,
             large_writes: Intake::new(WRITING_ALLOWANCES * reading_bytes),
             writing: Vec::new(),
+            small_writes: Vec::new(),
+            most_small_bytes: reading_bytes,
             shares: StoreShares::default(),
             shared_until: None,
             headers,
@@ -164,11 +172,18 @@ impl StoreThreads {
     }
 
     /// Rule: a chore that is given up frees its turn at once, so its pieces must not go on waiting beside the next one's.
-    pub(super) fn write(&mut self, write: Write, is_awaited: impl Fn(PartId) -> bool) -> io::Result<()> {
-        if write.bytes() < LARGE_BYTES {
+    pub(super) fn write(
+        &mut self,
+        write: Write,
+        tenant_of: impl Fn(PartId) -> Option<u32>,
+    ) -> io::Result<()> {
+        let tenant = tenant_of(write.0);
+        let held: u64 = self.small_writes.iter().filter(|it| it.1 == tenant).map(|it| it.2).sum();
+        if write.2.values.bytes().len() < LARGE_BYTES && held + write.bytes() <= self.most_small_bytes {
+            self.small_writes.push((write.0, tenant, write.bytes()));
             return self.begin_write(write, None);
         }
-        self.large_writes.keep_only(|&(id, ..)| is_awaited(id));
+        self.large_writes.keep_only(|&(id, ..)| tenant_of(id).is_some());
         self.large_writes.push(write, Instant::now());
         self.begin_large_writes()
     }
@@ -289,6 +304,7 @@ impl StoreThreads {
         self.outstanding -= 1;
         admitted.iter().for_each(|(folder, began)| self.shares.note_ended(folder, *began, Instant::now()));
         match (admitted, &outcome) {
+            (None, Outcome::Written(id, _)) => self.small_writes.retain(|(other, ..)| other != id),
             (None, _) | (_, Outcome::FileRead(..)) => {}
             (Some((folder, began)), Outcome::Read(id, piece)) => {
                 let position = self.reading.iter().position(|(other, _)| other == id).expect("it had begun");
@@ -375,7 +391,6 @@ fn start_runtime(niceness: Niceness) -> io::Result<Runtime> {
 
 #[cfg(test)]
 mod tests {
-    use stepwise_protocol::Rows;
     use stepwise_tensor::Tensor;
 
     use super::*;
@@ -408,12 +423,37 @@ mod tests {
             threads.large_writes.ended("ada", quick.bytes(), later, later);
         }
         for job in 1..=10 {
-            let is_awaited = |id| matches!(id, PartId::Job { job: other, .. } if other == job);
-            (0..4).for_each(|position| threads.write(write(job, position), is_awaited).unwrap());
+            let tenant_of = |id| matches!(id, PartId::Job { job: other, .. } if other == job).then_some(0);
+            (0..4).for_each(|position| threads.write(write(job, position), tenant_of).unwrap());
         }
         let waiting = threads.large_writes.give_up("ada", later, later);
         assert_eq!(threads.outstanding, 4);
         assert_eq!(Vec::from_iter(waiting.iter().map(|it| it.0)), [0, 1, 2, 3].map(|at| write(10, at).0));
+    }
+
+    #[test]
+    fn a_users_small_writes_and_their_ids_take_only_so_much_memory() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut threads = StoreThreads::new(FdWaker::new().unwrap(), 128 << 20);
+        threads.locate(folder.path().to_str().unwrap().into());
+        let zeros = |dtype| Tensor::zeros(dtype, &[1 << 19]).unwrap();
+        let (ids, values) = (zeros(stepwise_tensor::DType::I64), zeros(stepwise_tensor::DType::Bool));
+        // The store refuses this name, so it is like one that has yet to answer until the outcome is taken.
+        let write = |threads: &mut StoreThreads, job, tenant| {
+            let piece = Piece { rows: Rows::Listed(ids.clone()), values: values.clone() };
+            let id = PartId::Job { job, position: 0 };
+            threads
+                .write((id, "workspaces/ada/..".into(), piece), |it| (it == id).then_some(tenant))
+                .unwrap();
+            threads.outstanding
+        };
+        let begun = Vec::from_iter((0..6).map(|job| write(&mut threads, job, 0)));
+        assert_eq!(begun, [1, 2, 3, 4, 4, 4], "three go at once, and one has its turn");
+        assert_eq!(write(&mut threads, 6, 1), 5, "another user's does not wait");
+        while threads.is_awaited() {
+            next_outcome(&mut threads);
+        }
+        assert!(threads.small_writes.is_empty());
     }
 
     #[test]
@@ -447,7 +487,7 @@ mod tests {
         threads.locate(folder.path().to_str().unwrap().into());
         let id = |job| PartId::Job { job, position: 0 };
         let piece = Piece { rows: Rows::Range(0..1), values: Tensor::scalar(1i64).reshaped(&[1]).unwrap() };
-        threads.write((id(0), "workspaces/ada/part".into(), piece.clone()), |_| true).unwrap();
+        threads.write((id(0), "workspaces/ada/part".into(), piece.clone()), |_| Some(0)).unwrap();
         let Outcome::Written(_, Ok(sound)) = next_outcome(&mut threads) else { panic!() };
 
         // A name that goes through a loop of links fails as an outage does, and at once.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment};
 use stepwise_trace::lag::RecentDelays;
 use stepwise_transport::frame;
-use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
+use stepwise_worker::{FromTask, PartId, Task, TaskOutput, ToTask};
 
 use super::affinity::WakeCore;
 use super::data::DataReader;
@@ -303,9 +303,10 @@ impl TaskProcess {
             TaskOutput::UseStore(location) => self.store.locate(location),
             TaskOutput::ExpectStore(identity) => self.store.expect(identity),
             TaskOutput::ShareStore(share) => self.store.share(share),
-            TaskOutput::WritePart(id, name, piece) => {
-                self.store.write((id, name, piece), |id| self.task.awaits_part(id))?
-            }
+            TaskOutput::WritePart(id, name, piece) => self.store.write((id, name, piece), |id| match id {
+                PartId::Job { job, .. } => self.task.tenant_of_job(job),
+                _ => unreachable!("only jobs write"),
+            })?,
             TaskOutput::ReadFile(job, read, folder) => {
                 self.store.read_file((job, self.task.tenant_of_job(job)), read, folder, self.data.roots())?
             }

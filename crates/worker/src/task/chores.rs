@@ -430,9 +430,13 @@ impl Chores {
 
     pub(super) fn file_read(&mut self, job: u64, outcome: Result<TensorRows, ChoreError>) {
         if let Some(Work::Import(import)) = self.work_of(job) {
+            let has_failed = matches!(outcome, Err(ChoreError::Store(_)));
             import.file_read(outcome);
             if import.is_over() {
                 self.jobs.retain(|other| other.number != job);
+                if has_failed {
+                    self.doubt_files();
+                }
             }
         }
     }

@@ -214,8 +214,9 @@ impl Import {
                 Input::Held { rows, is_last }
             }
             Err(error) => {
-                // Rule: a wait for room may be long, so a draft keeps its turn. Those that wait behind it share its progress.
-                let keeps_turn = error == ChoreError::Crowded && self.draft.count > 0;
+                // Rule: a wait for room may be long, so one that holds rows keeps its turn. Those that wait behind it share its progress.
+                let holds_rows = self.draft.count > 0 || !self.unwritten.is_empty();
+                let keeps_turn = error == ChoreError::Crowded && holds_rows;
                 self.has_news |= keeps_turn;
                 (self.failure, self.has_file_failed) = (Some(error), !keeps_turn);
                 Input::Unread

@@ -227,7 +227,7 @@ impl Task {
         }
     }
 
-    /// Whose a [`TaskOutput::ReadFile`] is, unless it has been given up.
+    /// Whose a [`TaskOutput::ReadFile`] or a [`TaskOutput::WritePart`] is, unless it has been given up.
     pub fn tenant_of_job(&self, job: u64) -> Option<u32> {
         self.chores.tenant_of(job)
     }

@@ -337,6 +337,40 @@ fn a_copy_that_holds_a_draft_keeps_its_turn_while_it_waits_for_room_for_its_head
     assert!(task.outputs().contains(&TaskOutput::Agent(FromTask::Loading(ChoreId(2), 0))));
 }
 
+#[test]
+fn a_copy_whose_part_is_being_written_keeps_its_turn_while_it_waits_for_room_for_its_header() {
+    let mut task = Task::default();
+    task.chores.limit_memory(128 << 20);
+    (1..=2).for_each(|id| ask_to_import(&mut task, id, "file"));
+    fail_bad_file(&mut task);
+    let values = Tensor::from_slice(&[1 << 21], &vec![1i64; 1 << 21]).unwrap();
+    task.file_read(1, Ok(TensorRows { values, stamp: 0 }));
+    while task.has_chores() {
+        fail_bad_file(&mut task);
+    }
+    task.file_read(1, Err(ChoreError::Crowded));
+    assert_eq!(fail_bad_file(&mut task), (vec![], vec![1]));
+    give(&mut task, (WORKSPACE, 0, Priority::Normal), ChoreId(0), Chore::CancelImport("1/".into()));
+    assert_eq!(
+        fail_bad_file(&mut task).0,
+        ["file"],
+        "with no read under way, a cancel frees its turn at once"
+    );
+}
+
+#[test]
+fn the_silence_that_a_cancelled_copy_meets_has_those_behind_it_check_their_files_together() {
+    let mut task = Task::default();
+    task.chores.limit_memory(128 << 20);
+    (1..=3).for_each(|id| ask_to_import(&mut task, id, &id.to_string()));
+    assert_eq!(fail_bad_file(&mut task), (vec!["1".into()], vec![]));
+    give(&mut task, (WORKSPACE, 0, Priority::Normal), ChoreId(0), Chore::CancelImport("1/".into()));
+    task.file_read(1, Err(ChoreError::Store("it does not answer".into())));
+    let mut reads = Vec::new();
+    outlast_a_silence(&mut task, &mut reads);
+    assert_eq!(outlast_a_silence(&mut task, &mut reads).0, [2, 3]);
+}
+
 /// Lets one silence pass, after which each read of a file other than "good" fails. Gives the chores that have failed by then, and
 /// whether the rows of "good" were asked for.
 fn outlast_a_silence(task: &mut Task, reads: &mut Vec<(u64, TensorRead)>) -> (Vec<u64>, bool) {
