@@ -6,13 +6,15 @@ the workspace went back to the checkpoint before, and the later one had to be re
 
 **Cause.** [A whole older manifest beside one that lacks files](bug-missing_part_passes_for_a_backup.md) is how a store that has gone back is recognized. Only the next manifest removed the latecomer, and an idle workspace writes none.
 
-**Fix.** The leader lists the manifests every five seconds anyway. If it finds an older one after it has deleted them all, it [marks](bug-undeleted_manifest_passes_for_a_backup.md) its own. It deletes nothing for that,
-since the older one may be the first file of a backup that is being copied in.
+**Fix.** Every manifest is [marked](bug-undeleted_manifest_passes_for_a_backup.md) once it has been shown to be whole, and a save waits until that mark counts. The older manifests and their
+marks are deleted only after it has been written, so wherever the masters stop, the store has a mark at or after the last acknowledged save. Nothing from before the newest mark is gone back to.
+A workspace that lacks a file is then refused, and nothing is deleted, until the file is back.
 
-**Test.** `a_manifest_that_lands_late_does_not_pass_for_a_backup_once_the_leader_has_listed_it`, in the coordinator's `tests/repairs.rs`. The test after it shows what is left.
+A backup is still gone back to. A manifest that is written into one lacks files, and so gets no mark, and a mark that lands there without its manifest is ignored. That is why marks stay
+beside the manifests: one listing shows both, and they do not go missing with the workspace's own folder. 0.2 wrote no marks, but [its newest manifest stands for one](bug-leftover_manifest_of_an_earlier_release_passes_for_a_backup.md).
 
-**Cost.** One write and one read when it happens.
+Marking a manifest only once a listing had shown an older one was tried first. It missed one that landed just as the masters stopped.
 
-**Still open.** In part. If the manifest lands after the masters' last listing before they stop, and a file is away at the next start, the store is just what a backup that came back during a save would leave.
-Nothing in it tells the two apart. A mark beside every manifest should, for one more write and read each time. That was begun, and undone before it was shown to close the gap: it changes what
-every store looks like, and eight of the coordinator's tests failed, most because they count the files among the manifests or take the last for the manifest itself. Marks in a folder of their own would avoid that.
+**Test.** In the coordinator's `tests/repairs.rs`: `nor_does_one_that_lands_as_the_masters_stop` and the four after it.
+
+**Cost.** One more write, read and deletion for each manifest, and twice the names in a listing of them. A save waits for seven rounds of requests, where [it waited for six](bug-small_saves_crawl_on_a_slow_store.md).

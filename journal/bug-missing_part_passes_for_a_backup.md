@@ -8,7 +8,7 @@ have named the part and waited.
 that lacks parts is how a store that has gone back is recognized.
 
 **Fix.** A save is acknowledged once the store has answered that deletion. If the deletion fails, [a mark](bug-undeleted_manifest_passes_for_a_backup.md)
-takes its place.
+takes its place. [Every save waits for one now](bug-late_manifest_passes_for_a_backup.md).
 
 **Test.** `a_save_is_acknowledged_only_once_the_manifests_from_before_it_are_deleted`, in the coordinator's `tests/repairs.rs`, and the test above.
 

@@ -19,7 +19,7 @@ that the rules need. Writes and deletions are not repeated. The slower copy of a
 [pass for a backup's](bug-missing_part_passes_for_a_backup.md), and a deletion would rest on [an older look](bug-deletion_lands_in_a_backup.md).
 
 **Still open.** In part. A save ended unconfirmed with no fault in 4 of 800 seeds of `flaky-stores` before, and in about 6 of 10,000 after. A save still waits in full for
-its parts, its manifest and one deletion. One that is queued is also charged with the time of those ahead of it, though they are acknowledged. Promise 5 has always
+its parts, its manifest, one deletion and, as a seventh round since those figures, [a mark](bug-late_manifest_passes_for_a_backup.md). One that is queued is also charged with the time of those ahead of it, though they are acknowledged. Promise 5 has always
 allowed that, since a store that needs 25 s for so small a workspace counts as silent. A step that needs a manifest [now has as long](bug-step_gives_up_on_a_store_that_answers.md).
 
 Starting a queued save's clock again at each acknowledgement was tried twice, and undone. The first try let a save wait for 31 s while its shard was frozen (31001127).
@@ -29,7 +29,7 @@ could then wait for 40 s and more, behind others on a store that promise 5 calls
 What is left is the writes. A second copy of a file of history could be sent, but its answer that the file exists would have to show that the first copy is durable, and it could land after
 its workspace had been dropped. That would spare one write in four, and was not tried.
 
-**Test.** In the coordinator's `tests/repairs.rs`, `a_save_waits_for_six_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
+**Test.** In the coordinator's `tests/repairs.rs`, `a_save_waits_for_seven_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
 They take the place of the pinned seed. In `tests/store_waits.rs`, `a_small_save_does_not_wait_for_one_write_that_straggles` is expected to fail.
 `tests/interleavings.rs` has the calls of a save take effect and be answered in shuffled orders, with one of eight faults at each stage.
 

@@ -4,7 +4,7 @@
 //! fences/TOKEN                                   one for each leader, never deleted
 //! manifests/STEM/SERIAL                          the newest describes the workspace with that name,
 //! manifests/STEM/SERIAL.dropped                  or is a tombstone, which says that there is none
-//! manifests/STEM/SERIAL.whole                    says that one was whole, if older ones could not be deleted or came back
+//! manifests/STEM/SERIAL.whole                    says that one was whole, so that no older one passes for a backup's
 //! manifests/tombstones/SERIAL                    the newest drops every older workspace that it does not name
 //! manifests/allowances/SERIAL                    the newest has every quota and priority
 //! workspaces/FOLDER/history/SERIAL.FIRST-LAST    steps and their keys
@@ -111,7 +111,7 @@ impl ManifestName {
         format!("{}{}{suffix}", manifests_of(&self.stem), self.serial)
     }
 
-    /// The empty object which says that this manifest was shown to be whole, and that the older ones have only failed to be deleted.
+    /// The empty object which says that this manifest was shown to be whole, and that any older one is only a leftover.
     pub fn mark_path(&self) -> String {
         self.path() + MARK_SUFFIX
     }

@@ -128,7 +128,7 @@ def damaged_stores(site: Site) -> None:
     sound = folders.copy(cluster.store, site.folder / "sound")
 
     def manifests() -> list:
-        return list(folders.files(cluster.store, "manifests/model-*/*"))
+        return [it for it in folders.files(cluster.store, "manifests/model-*/*") if it.suffix != ".whole"]
 
     def raise_the_version() -> None:
         for path in manifests():

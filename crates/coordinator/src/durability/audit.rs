@@ -15,10 +15,9 @@ use crate::context::Context;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 use crate::late_reads::SMALL_LISTING_NAMES;
 
-/// The pause after a listing, for each page of it.
+/// The pause after a listing, for each so many manifests in it. With their marks, they fill two pages in S3.
 const PAUSE: Duration = Duration::from_secs(5);
-/// How many names count as one page of a listing of the store, as they do in S3.
-const NAMES_A_PAGE: usize = 1000;
+const MANIFESTS_A_PAUSE: usize = 1000;
 
 /// The listings of the manifests, for one term.
 #[derive(Debug, Default)]
@@ -32,8 +31,6 @@ pub struct Audit {
     passed: u64,
     /// What the store said, if it failed the last listing.
     failure: Option<String>,
-    /// The number of the last listing to be answered, and the oldest manifest of each stem in it.
-    oldest: (u64, BTreeMap<String, Serial>),
 }
 
 #[derive(Debug)]
@@ -61,18 +58,8 @@ pub(super) struct Gaps {
 impl Audit {
     /// Asks for a listing that has not begun yet, and gives its number.
     pub fn request(&mut self) -> u64 {
-        self.wanted = self.next_number();
+        self.wanted = self.begun + 1;
         self.wanted
-    }
-
-    pub(super) fn next_number(&self) -> u64 {
-        self.begun + 1
-    }
-
-    /// Whether the listing with this number, or a later one, has just shown an older manifest than `name` of its workspace.
-    pub(super) fn has_found_older(&self, name: &ManifestName, number: u64) -> bool {
-        let (answered, oldest) = &self.oldest;
-        *answered >= number && oldest.get(&name.stem).is_some_and(|&serial| serial < name.serial)
     }
 
     pub fn awaits(&self, call: StoreCallId) -> bool {
@@ -118,12 +105,6 @@ pub(super) fn on_answer(cx: &mut Context, call: StoreCallId, answer: &StoreResul
     cx.audit.due_at = cx.now + STORE_RETRY;
     cx.audit.failure = answer.as_ref().err().cloned();
     let Ok(StoreOutput::Listed(paths)) = answer else { return None };
-    let mut oldest = BTreeMap::new();
-    // Listings are in order.
-    for name in paths.iter().filter_map(|path| ManifestName::parse(path)).filter(|it| !it.is_tombstone) {
-        oldest.entry(name.stem).or_insert(name.serial);
-    }
-    cx.audit.oldest = (number, oldest);
     let mut gaps = find_gaps(&cx.ledger, &expected, paths);
     // A tombstone that is younger than the listing need not be in it. The next listing looks for it.
     gaps.revived.retain(|folder| drops.contains(folder));
@@ -132,7 +113,8 @@ pub(super) fn on_answer(cx: &mut Context, call: StoreCallId, answer: &StoreResul
     if !gaps.lacks_allowances && gaps.revived.is_empty() && !is_dropping {
         cx.audit.passed = cx.audit.passed.max(number);
         if cx.has_passed_audit(cx.audit.wanted) {
-            cx.audit.due_at = cx.now + PAUSE * paths.len().div_ceil(NAMES_A_PAGE).max(1) as u32;
+            let manifests = paths.iter().filter_map(|path| ManifestName::parse(path)).count();
+            cx.audit.due_at = cx.now + PAUSE * manifests.div_ceil(MANIFESTS_A_PAUSE).max(1) as u32;
         }
     }
     Some(gaps)

@@ -142,8 +142,8 @@ impl Histories {
         self.readings.insert(stem, reading);
     }
 
-    /// Follows a manifest whose history is missing. Once it has been shown to be whole, the older ones are deleted or it is marked. So if
-    /// an older one is still there, the store went back as this one was written, and that one is what the store holds.
+    /// Follows a manifest whose history is missing. Once it has been shown to be whole it is marked, and no older one is tried. So if
+    /// there is one to try, the store went back as this one was written, and that one is what the store holds.
     fn try_older_manifest(&mut self, cx: &mut Context, mut reading: Reading, path: &str) {
         const FLAW: &str = "it is missing";
         let Some(older) = reading.older.pop() else { return self.give_up(cx, reading, path, FLAW) };

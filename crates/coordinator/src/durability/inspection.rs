@@ -5,7 +5,7 @@
 //!
 //! An inspection lists files first and manifests last. If the last manifest that was proven is still there, so is all that it named,
 //! and only the files that are new since then need be listed. Otherwise the whole folder is. If something is missing, a repair is owed,
-//! and the older manifests are read for a checkpoint to fall back on.
+//! and the older manifests are read for a checkpoint to fall back on. Otherwise it is marked, and then they are deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -56,6 +56,9 @@ pub(super) struct Inspector {
     deletions: BTreeMap<StoreCallId, ManifestName>,
     /// Whether the last of those to be answered has failed.
     has_deletion_failed: bool,
+    /// The newest manifest whose mark counts, and the newest that no longer waits for the older ones to be deleted.
+    marked: Option<Serial>,
+    cleared: Option<Serial>,
 }
 
 /// A manifest that counts.
@@ -81,18 +84,10 @@ struct Proven {
     name: ManifestName,
     newest_checkpoint: Option<Serial>,
     next_variable: VariableId,
-    mark: Mark,
-}
-
-/// How far a proven manifest has been marked, which it is only if older ones stay beside it or come back.
-#[derive(Debug, PartialEq)]
-enum Mark {
-    NotBegun,
-    /// The older manifests had gone before the audit began the listing with this number.
-    Needless(u64),
-    /// This call writes it, or then looks for the next fence.
-    UnderWay(StoreCallId),
-    Ended,
+    /// The call that writes its mark, or then looks for the next fence. No inspection begins meanwhile.
+    marking: Option<StoreCallId>,
+    /// The older manifests and their marks, until its own has been written.
+    older: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -151,6 +146,8 @@ impl Inspector {
             sweeps,
             deletions,
             has_deletion_failed: false,
+            marked: None,
+            cleared: None,
         }
     }
 
@@ -174,7 +171,8 @@ impl Inspector {
 
     /// Begins the next inspection, if one is due.
     pub fn advance(&mut self, cx: &mut Context) {
-        if self.inspection.is_some() || self.advance_mark(cx) || cx.now < self.retry_at {
+        let is_marking = self.proven.as_ref().is_some_and(|proven| proven.marking.is_some());
+        if self.inspection.is_some() || is_marking || cx.now < self.retry_at {
             return;
         }
         let Some(candidate) = self.waiting.take() else { return };
@@ -236,7 +234,7 @@ impl Inspector {
         if let Some(manifest) = self.deletions.remove(&call) {
             self.follow_deletion(cx, &manifest, answer);
         }
-        if self.proven.as_ref().is_some_and(|proven| proven.mark == Mark::UnderWay(call)) {
+        if self.proven.as_ref().is_some_and(|proven| proven.marking == Some(call)) {
             return self.follow_mark(cx, answer);
         }
         if let Some(proven) = &self.proven {
@@ -283,51 +281,49 @@ impl Inspector {
 
     fn follow_deletion(&mut self, cx: &mut Context, manifest: &ManifestName, answer: &StoreResult) {
         self.has_deletion_failed = answer.is_err();
-        let mark = self.proven.as_mut().filter(|it| it.name == *manifest).map(|it| &mut it.mark);
-        match (answer, mark) {
+        if !matches!(answer, Ok(StoreOutput::Spared)) {
+            self.cleared = self.cleared.max(Some(manifest.serial));
+        } else if let Some(proven) = self.proven.as_mut().filter(|it| it.name == *manifest) {
             // The store no longer has this manifest, so its saves wait for the next.
-            (Ok(StoreOutput::Spared), Some(mark)) => *mark = Mark::Ended,
-            (Ok(StoreOutput::Spared), None) | (Err(_), _) => {}
-            (Ok(_), mark) => {
-                if let Some(mark @ Mark::NotBegun) = mark {
-                    *mark = Mark::Needless(cx.audit.next_number());
-                }
-                self.answer_saves(cx, manifest.serial, None);
-            }
+            (proven.marking, self.marked) = (None, None);
         }
-    }
-
-    /// A store that refuses deletions can still take saves. A mark then tells the older manifests from a backup's. True while one
-    /// is under way.
-    ///
-    /// Rule: a mark is written before any later inspection begins. A deletion that did not know of it could take its manifest first.
-    fn advance_mark(&mut self, cx: &mut Context) -> bool {
-        let Some(Proven { name, mark, .. }) = &mut self.proven else { return false };
-        let is_due = match *mark {
-            Mark::NotBegun => self.has_deletion_failed,
-            // A write that was sent twice, or by a deposed leader, can land after the deletion.
-            Mark::Needless(listing) => cx.audit.has_found_older(name, listing),
-            Mark::UnderWay(_) | Mark::Ended => false,
-        };
-        if is_due {
-            *mark = Mark::UnderWay(cx.store(Some(self.id), StoreCall::Create(name.mark_path(), Vec::new())));
-        }
-        matches!(mark, Mark::UnderWay(_))
+        self.confirm_saves(cx);
     }
 
     /// Like a manifest, a mark counts only if the next fence is still absent after it was written. Later leaders then know of it.
+    ///
+    /// Rule: the older manifests are deleted only once the mark is written, so the store never loses its newest mark.
     fn follow_mark(&mut self, cx: &mut Context, answer: &StoreResult) -> Option<Setback> {
-        let Proven { name: ManifestName { serial, .. }, mark, .. } = self.proven.as_mut()?;
-        let serial = *serial;
-        *mark = Mark::Ended;
+        let Proven { name, marking, older, .. } = self.proven.as_mut()?;
+        *marking = None;
         match answer {
             Ok(StoreOutput::Created(_)) => {
-                *mark = Mark::UnderWay(read_fence(cx, Some(self.id), serial.token.next()));
+                *marking = Some(read_fence(cx, Some(self.id), name.serial.token.next()));
+                if older.is_empty() {
+                    self.cleared = Some(name.serial);
+                } else {
+                    let deletion = Deletion { paths: std::mem::take(older), obsoleted_by: Some(name.path()) };
+                    self.deletions.insert(cx.store(Some(self.id), StoreCall::Delete(deletion)), name.clone());
+                }
             }
-            Ok(StoreOutput::Got(None)) => self.answer_saves(cx, serial, None),
+            Ok(StoreOutput::Got(None)) => {
+                self.marked = Some(name.serial);
+                self.confirm_saves(cx);
+            }
             _ => return Some(Setback { needs_manifest: true, ..Setback::default() }),
         }
         None
+    }
+
+    /// Rule: a save waits for its manifest's mark. An older manifest may stay, or land again at any time, and without the mark it would
+    /// pass for a backup's if a file then went missing.
+    ///
+    /// It also waits for the older ones to be deleted, unless the store refuses deletions.
+    fn confirm_saves(&self, cx: &mut Context) {
+        let newest = if self.has_deletion_failed { self.marked } else { self.marked.min(self.cleared) };
+        if let Some(manifest) = newest {
+            self.answer_saves(cx, manifest, None);
+        }
     }
 
     fn list_manifests_after_files(&mut self, cx: &mut Context, mut inspection: Inspection) {
@@ -414,19 +410,12 @@ impl Inspector {
     fn prove(&mut self, cx: &mut Context, candidate: Candidate, manifests: &[String]) {
         let (name, Candidate { metadata, garbage, .. }) = (candidate.name(), candidate);
         self.set_repair(cx, Repair::NotOwed);
-        // Rule: a save waits for the older manifests to be deleted, or for a mark. One that was left would pass for a backup's if a part
-        // then went missing, and its checkpoint would stand in unasked.
         let older = Garbage::manifests_before(&name).among(manifests);
-        let mark = if older.is_empty() { Mark::Needless(cx.audit.next_number()) } else { Mark::NotBegun };
-        if older.is_empty() {
-            self.answer_saves(cx, metadata.serial, None);
-        } else {
-            let deletion = Deletion { paths: older, obsoleted_by: Some(name.path()) };
-            self.deletions.insert(cx.store(Some(self.id), StoreCall::Delete(deletion)), name.clone());
-        }
+        let marking = Some(cx.store(Some(self.id), StoreCall::Create(name.mark_path(), Vec::new())));
         garbage.into_iter().for_each(|garbage| self.sweeps.start(cx, self.id, garbage));
         let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);
-        self.proven = Some(Proven { name, newest_checkpoint, next_variable: metadata.next_variable, mark });
+        self.proven =
+            Some(Proven { name, newest_checkpoint, next_variable: metadata.next_variable, marking, older });
     }
 
     /// Reads the next older manifest, or else records the repair that is owed.
@@ -487,6 +476,7 @@ impl Inspector {
     /// Trusts nothing that was shown so far, and gives up all garbage, since a checkpoint that is salvaged may need some of it.
     fn forget_proof(&mut self) {
         self.proven = None;
+        self.marked = None;
         self.head_start = None;
         self.sweeps = Sweeps::default();
         let inspected = self.inspection.iter_mut().map(|inspection| &mut inspection.candidate);

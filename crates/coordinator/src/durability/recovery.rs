@@ -48,7 +48,7 @@ pub(super) struct Recovery {
     range_tombstone: Option<RangeTombstone>,
     /// The manifests that were listed, by stem.
     listed: BTreeMap<String, BTreeSet<ManifestName>>,
-    /// For some stems, the serial number before which the manifests have only failed to be deleted.
+    /// For some stems, the serial number before which the manifests are only leftovers.
     marked: BTreeMap<String, Serial>,
     histories: Histories,
 }

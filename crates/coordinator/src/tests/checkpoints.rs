@@ -10,6 +10,7 @@ use stepwise_protocol::{Epoch, StepKey, StepNumber, Ticket, WorkspaceId};
 use stepwise_tensor::Tensor;
 
 use super::old_disks::still_on_their_way;
+use super::repairs::{assert_one_marked_manifest, is_manifest};
 use super::world::{Client, PARAMETER, World, adding, seconds};
 
 fn save(world: &mut World, client: &mut Client) -> Checkpoint {
@@ -73,7 +74,7 @@ fn old_parts_go_once_all_their_rows_have_been_rewritten() {
         (save(&mut world, &mut client).bytes, paths(&world, "/parts/").len())
     });
     assert_eq!(sizes, [(2000, 2), (2000, 4), (2000, 4), (2000, 4), (2000, 4)]);
-    assert_eq!(paths(&world, "manifests/").len(), 1);
+    assert_one_marked_manifest(&world);
 }
 
 #[test]
@@ -286,7 +287,7 @@ fn a_damaged_part_is_named_and_no_older_checkpoint_stands_in() {
 #[test]
 fn a_damaged_manifest_is_named_and_its_workspace_is_not_made_afresh() {
     let (mut world, _) = half_saved();
-    let damaged = paths(&world, "manifests/").pop().unwrap();
+    let damaged = world.store.keys().rfind(|path| is_manifest(path)).unwrap().clone();
     *world.store.get_mut(&damaged).unwrap().last_mut().unwrap() ^= 1;
     world.ledger = Ledger::default();
     world.elect();

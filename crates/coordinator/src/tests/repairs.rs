@@ -61,6 +61,10 @@ fn put_back_before(
     has_happened
 }
 
+pub(super) fn is_manifest(path: &str) -> bool {
+    ManifestName::parse(path).is_some()
+}
+
 fn writes_manifest(call: &StoreCall) -> bool {
     matches!(call, StoreCall::Create(path, _) if path.starts_with(MANIFESTS))
 }
@@ -71,6 +75,12 @@ fn writes_mark(call: &StoreCall) -> bool {
 
 fn deletes(call: &StoreCall) -> bool {
     matches!(call, StoreCall::Delete(_))
+}
+
+pub(super) fn assert_one_marked_manifest(world: &World) {
+    let paths: Vec<_> = world.store.keys().filter(|path| path.starts_with(MANIFESTS)).collect();
+    let name = ManifestName::parse(paths[0]).unwrap();
+    assert_eq!(paths, [&name.path(), &name.mark_path()]);
 }
 
 fn restart_everything(world: &mut World) {
@@ -152,7 +162,7 @@ fn a_backup_stays_whole_for_as_long_as_nothing_replaces_it() {
 
     world.join(PARAMETER);
     world.pass(seconds(10));
-    assert_eq!(world.store.keys().filter(|path| path.starts_with(MANIFESTS)).count(), 1);
+    assert_one_marked_manifest(&world);
     assert_eq!(recovered_history(&mut world).len(), 7);
 }
 
@@ -538,7 +548,7 @@ fn a_workspace_whose_manifest_is_missing_is_refused_until_that_is_back() {
     assert_eq!(loaded_history(&mut world), ["a"]);
 }
 
-/// An older manifest that was left would pass for a backup's, if a part of the acknowledged checkpoint then went missing.
+/// An older manifest that was left would pass for a backup's, if the mark and a part of the acknowledged checkpoint then went missing.
 #[test]
 fn a_save_is_acknowledged_only_once_the_manifests_from_before_it_are_deleted() {
     let (mut world, mut client) = busy();
@@ -620,7 +630,7 @@ fn so_it_is_after_many_manifests_and_a_lost_log() {
         world.run(&mut client, &key.to_string()).unwrap();
         world.pass(seconds(11));
     }
-    assert!(world.store.keys().filter(|path| path.starts_with(MANIFESTS)).count() > 10);
+    assert!(world.store.keys().filter(|path| is_manifest(path)).count() > 10);
     world.saves = None;
     assert_eq!(recovered_history(&mut world), ["a"]);
 }
@@ -684,9 +694,9 @@ fn nor_after_a_deletion_of_leftovers_that_was_cut_short() {
 /// The next manifest is proven while the save's deletion or its mark is on its way. One leftover can never be deleted.
 #[test]
 fn a_save_is_acknowledged_by_no_mark_whose_manifest_a_later_deletion_may_take_first() {
-    for is_late in [deletes, writes_mark] {
+    for (is_late, calls_left) in [(deletes as fn(&StoreCall) -> bool, 1), (writes_mark, 2)] {
         let (mut world, mut client) = busy();
-        let leftover = world.store.keys().rfind(|path| path.starts_with(MANIFESTS)).unwrap().clone();
+        let leftover = world.store.keys().rfind(|path| is_manifest(path)).unwrap().clone();
         (world.refuses_deletions, world.holds_call) = (true, is_late);
         let call = world.send(&mut client, Request::Save);
         let late = world.held_calls.remove(0);
@@ -696,7 +706,10 @@ fn a_save_is_acknowledged_by_no_mark_whose_manifest_a_later_deletion_may_take_fi
         world.send(&mut other, Request::Compile(CompiledId(1), step, Placer::Cost));
         world.pass(seconds(1));
         let mut deletions = std::mem::replace(&mut world.held_calls, vec![late]);
-        world.release_calls();
+        for _ in 0..calls_left {
+            deletions.extend(world.held_calls.split_off(1));
+            world.release_calls();
+        }
         world.pass(seconds(1));
         deletions.append(&mut world.held_calls);
         assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
@@ -789,8 +802,8 @@ fn a_mark_acknowledges_nothing_in_a_store_that_has_been_taken_over_or_found_to_h
 fn history_after_a_late_manifest(pause: u64, folder: &str, restart: Fault) -> Vec<String> {
     let (mut world, _, mut late) = saved_since_backup();
     world.pass(seconds(20));
-    assert_eq!(world.store.keys().filter(|path| path.starts_with(MANIFESTS)).count(), 1);
-    world.store.extend(late.extract_if(.., |path, _| path.starts_with(MANIFESTS)));
+    assert_one_marked_manifest(&world);
+    world.store.extend(late.extract_if(.., |path, _| is_manifest(path)));
     world.pass(seconds(pause));
     let newest = world.store.keys().rfind(|path| path.contains(folder)).unwrap().clone();
     let file = world.store.remove_entry(&newest);
@@ -810,10 +823,81 @@ fn a_manifest_that_lands_late_does_not_pass_for_a_backup_once_the_leader_has_lis
 }
 
 #[test]
-#[should_panic(expected = "known issue: late_manifest_passes_for_a_backup")]
 fn nor_does_one_that_lands_as_the_masters_stop() {
-    let history = history_after_a_late_manifest(0, "/history/", lose_log_and_agents);
-    assert_eq!(history, ["a", "b"], "known issue: late_manifest_passes_for_a_backup");
+    for folder in ["/history/", "/parts/"] {
+        for restart in [lose_log_and_agents as Fault, restart_everything] {
+            assert_eq!(history_after_a_late_manifest(0, folder, restart), ["a", "b"], "{folder}");
+        }
+    }
+}
+
+/// The masters stop after each call in turn: of a save, and then of the manifest that follows it.
+#[test]
+fn nor_at_whatever_call_they_stop() {
+    for (folder, calls) in ["/history/", "/parts/"].into_iter().flat_map(|it| (0..30).map(move |n| (it, n))) {
+        for restart in [lose_log_and_agents as Fault, restart_everything] {
+            let (mut world, mut client) = busy();
+            let late: Store = world.store.clone().extract_if(.., |path, _| is_manifest(path)).collect();
+            world.store_calls_left = Some(calls);
+            let call = world.send(&mut client, Request::Save);
+            world.pass(seconds(2));
+            if !matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))) {
+                assert!(calls < 15, "the later calls are to be those of the next manifest");
+                continue;
+            }
+            world.send(&mut client, Request::Share(Vec::new()));
+            world.pass(seconds(2));
+            world.store_calls_left = None;
+            world.store.extend(late);
+            let newest = world.store.keys().rfind(|path| path.contains(folder)).unwrap().clone();
+            let file = world.store.remove_entry(&newest);
+            restart(&mut world);
+            world.pass(seconds(20));
+            world.store.extend(file);
+            assert_eq!(recovered_history(&mut world), ["a", "b"], "{folder} after {calls} calls");
+        }
+    }
+}
+
+#[test]
+fn a_backup_that_is_copied_over_the_store_costs_no_later_save() {
+    for folder in ["/history/", "/parts/"] {
+        let (mut world, _, backup) = saved_since_backup();
+        let newest = world.store.keys().rfind(|path| path.contains(folder)).unwrap().clone();
+        let file = world.store.remove_entry(&newest);
+        world.store.extend(backup);
+        lose_log_and_agents(&mut world);
+        world.pass(seconds(20));
+        world.store.extend(file);
+        assert_eq!(recovered_history(&mut world), ["a", "b"], "{folder}");
+    }
+}
+
+#[test]
+fn a_mark_that_lands_in_a_backup_without_its_manifest_does_not_hide_the_backup() {
+    for restart in [lose_log_and_agents as Fault, restart_everything] {
+        let (mut world, _, backup) = saved_since_backup();
+        world.store.retain(|path, _| path.ends_with(".whole"));
+        world.store.extend(backup);
+        restart(&mut world);
+        assert_eq!(loaded_history(&mut world), ["a"]);
+    }
+}
+
+#[test]
+fn marks_do_not_put_off_the_look_for_a_backup() {
+    let (mut world, _) = resting();
+    for count in 0..900 {
+        let name = ManifestName::parse(&format!("{MANIFESTS}other/0000000000-{count:010}")).unwrap();
+        world.store.extend([name.path(), name.mark_path()].map(|path| (path, Vec::new())));
+    }
+    let listings = Rc::new(Cell::new(0));
+    let counter = listings.clone();
+    world.before_store_call = Some(Box::new(move |call, _| {
+        counter.set(counter.get() + u32::from(matches!(call, StoreCall::List(it) if it == MANIFESTS)));
+    }));
+    world.pass(seconds(31));
+    assert!(listings.get() >= 6, "{listings:?}");
 }
 
 #[test]
@@ -831,18 +915,19 @@ fn the_backup_of_a_store_that_takes_no_deletions_is_gone_back_to() {
 #[test]
 fn a_save_waits_while_the_store_takes_neither_a_deletion_nor_a_mark() {
     let (mut world, mut client) = busy();
-    (world.refuses_deletions, world.deletions) = (true, Some(Vec::new()));
+    (world.refuses_deletions, world.holds_call) = (true, writes_mark);
     let call = world.send(&mut client, Request::Save);
     world.pass(seconds(1));
     world.store_is_full = true;
-    world.release_deletions();
+    world.holds_call = |_| false;
+    world.release_calls();
     assert_eq!(world.reply(&client, call), None);
     world.store_is_full = false;
     assert!(matches!(world.wait(&client, call), Ok(Reply::Saved(_))));
 
     world.refuses_deletions = false;
     save_steps(&mut world, &mut client, &["c"]);
-    assert_eq!(world.store.keys().filter(|path| path.starts_with(MANIFESTS)).count(), 1);
+    assert_one_marked_manifest(&world);
 }
 
 #[test]
@@ -902,7 +987,7 @@ fn going_back_to_a_backup_undoes_no_drop_that_came_before_the_lost_steps() {
 
 /// On a slow store, a save takes as long as the requests that it makes one after another.
 #[test]
-fn a_save_waits_for_six_rounds_of_requests_after_its_parts() {
+fn a_save_waits_for_seven_rounds_of_requests_after_its_parts() {
     let (mut world, mut client) = busy();
     world.pass(seconds(2));
     world.holds_call = |_| true;
@@ -910,7 +995,7 @@ fn a_save_waits_for_six_rounds_of_requests_after_its_parts() {
     let call = world.send(&mut client, Request::Save);
     world.release_calls();
     world.release_saves();
-    for _ in 0..6 {
+    for _ in 0..7 {
         assert_eq!(world.reply(&client, call), None);
         world.release_calls();
     }
@@ -926,7 +1011,7 @@ fn a_save_does_not_wait_for_reads_that_straggle() {
     world.pass(seconds(2));
     world.holds_call = |call| matches!(call, StoreCall::Get(_) | StoreCall::List(_));
     let (call, mut stragglers) = (world.send(&mut client, Request::Save), Vec::new());
-    for _ in 0..4 {
+    for _ in 0..5 {
         assert_eq!(world.reply(&client, call), None);
         stragglers.append(&mut world.held_calls);
         world.pass(seconds(2));

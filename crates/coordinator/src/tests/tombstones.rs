@@ -3,6 +3,7 @@
 use stepwise_protocol::client::Request;
 
 use super::backups::{lose_log_and_agents, open_other};
+use super::repairs::is_manifest;
 use super::world::{Client, World, seconds};
 
 /// Every tombstone is compacted. The workspace "w" has saved the step "kept", and "other" is open.
@@ -61,7 +62,7 @@ fn nor_does_an_old_disk() {
 #[test]
 fn a_workspace_that_was_damaged_meanwhile_comes_back_once_it_is_repaired() {
     let (mut world, _) = compacting();
-    let is_kept = |path: &&String| path.starts_with("manifests/w-");
+    let is_kept = |path: &&String| path.starts_with("manifests/w-") && is_manifest(path);
     let path = world.store.keys().rfind(is_kept).unwrap().clone();
     let sound = world.store.insert(path.clone(), Vec::new()).unwrap();
     lose_log_and_agents(&mut world);
