@@ -15,6 +15,7 @@ beside the manifests: one listing shows both, and they do not go missing with th
 
 Marking a manifest only once a listing had shown an older one was tried first. It missed one that landed just as the masters stopped.
 
-**Test.** In the coordinator's `tests/repairs.rs`: `nor_does_one_that_lands_as_the_masters_stop` and the four after it.
+**Test.** In the coordinator's `tests/repairs.rs`: `nor_does_one_that_lands_as_the_masters_stop` and the three after it, and `marks_do_not_put_off_the_look_for_a_backup`.
 
 **Cost.** One more write, read and deletion for each manifest, and twice the names in a listing of them. A save waits for seven rounds of requests, where [it waited for six](bug-small_saves_crawl_on_a_slow_store.md).
+In 9,500 seeds of `flaky-stores`, a save ended unconfirmed with no fault in 9, where about 6 of 10,000 did before. In one more, 77303840, a step gave up on a manifest whose own write took 12.7 s.

@@ -14,4 +14,4 @@ just that direction, and means it.
 **Test.** `test_a_warm_start_from_such_a_row_fails_until_it_is_zeroed` and `test_so_does_one_on_a_cluster_whatever_the_new_table_is_like`, in
 `tests/with_torch/test_old_padding_rows.py`.
 
-**Cost.** A new field in protocol 9. Compiling a step over a table that descends from one of 0.2's reads one row.
+**Cost.** A new field in protocol 10. Compiling a step over a table that descends from one of 0.2's reads one row.
