@@ -12,7 +12,14 @@ Each bug's own entry has its cost, and [the changelog](../CHANGELOG.md) has the 
 | `105dd48` | 2,428 | 2,267 | 2,305 |
 
 The box's host was busy, and most of all in the first run, so both are well below their usual rate. These runs show no cost, and are too noisy to show a
-gain. Large saves, recovery and real machines were not timed again.
+gain. They were repeated on a quieter host, after most of the later fixes:
+
+| | First run | Second run | Third run |
+|---|---|---|---|
+| `6402de0`, steps a minute | 2,719 | 2,665 | 3,071 |
+| `afa4efa` | 3,089 | 2,994 | 3,096 |
+
+Again no cost shows. Large saves, recovery and real machines were not timed again.
 
 ## The programs that first showed the bugs
 
