@@ -39,6 +39,10 @@ that we caught in 40 runs came from it. Two were the first row, and three were t
 22 ms, and a killed shard is loaded again in 31 to 67 ms. So a slightly longer delay lets the restore finish, and the call then has no reason to fail. We found no other
 way for that shard to be loaded, but **we did not reproduce this failure,** in 60 tries.
 
+**A port that is bound and not yet served.** `test_a_master_with_no_peers_takes_no_store_from_a_silent_cluster_unless_told_to` hung once. It asked for `/healthz` with no timeout, between the master's
+binding its port and its saying that it waits for the store. Such a master serves nothing until the store answers, and the test had yet to bring the store back. That one probe now gives up after a second, and is
+repeated. With the probe forced into that gap, the old test hangs and the new one passes.
+
 ## What is left
 
 A disk that stalls for longer than the engine's patience, which is 12 s, fails whichever tests are running, and rightly so. We saw that once, with a load of 1,100.

@@ -44,10 +44,10 @@ class Newcomer:
             self._process.kill()
             self._process.wait()
 
-    def get(self, path: str) -> tuple[int, str]:
+    def get(self, path: str, seconds: float | None = None) -> tuple[int, str]:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
-            with opener.open(f"http://{self.address}{path}") as answer:
+            with opener.open(f"http://{self.address}{path}", timeout=seconds) as answer:
                 return answer.status, answer.read().decode()
         except urllib.error.HTTPError as error:
             return error.code, ""
@@ -180,7 +180,8 @@ def test_a_master_with_no_peers_takes_no_store_from_a_silent_cluster_unless_told
         try:
             new.start()
             if silent == "store":
-                eventually(lambda: "cannot tell whether" in new.log() or new.get("/healthz")[0])
+                # A master that waits for its store has bound its port, and does not serve it yet.
+                eventually(lambda: "cannot tell whether" in new.log() or new.get("/healthz", seconds=1)[0])
                 fences.unlink()
                 aside.rename(fences)
             eventually(lambda: "waits to be added" in new.log() or set(os.listdir(fences)) != claimed)
