@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import Any
 
 import stepwise as sw
+from stepwise._graph import conditions
 
 __all__ = ["StreamingAUC", "auc"]
 
@@ -48,7 +49,10 @@ class StreamingAUC:
 
     def reset(self) -> sw.Update:
         """Forgets what was counted."""
-        return self.counts.assign(0)
+        update = self.counts.assign(0)
+        if conditions.current.get() is None:
+            self.counts.graph._resets.update(dict.fromkeys(update._members, self.counts.name))
+        return update
 
 
 def _histogram(positive: sw.Tensor, ranks: sw.Tensor, bins: int | sw.Tensor) -> sw.Tensor:

@@ -192,6 +192,40 @@ def test_evaluating_on_from_what_a_loss_left_does_not_clear_it_for_a_later_loop(
         assert sw.fit(step, 1, name="later").steps == 1
 
 
+@pytest.mark.parametrize("change", ["update", "decay", "skipped_reset", "reset"])
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_only_a_reset_clears_a_lost_metric_for_a_later_loop(cluster, root, change, is_answered):
+    workspace = f"only-{change}-{is_answered}"
+    with cluster.session(workspace, run="run") as session, cluster.session(workspace) as operator:
+        night = Night(session, root / "monday")
+        night.train()
+        night.measure()
+        operator.restore(operator.checkpoints()[-1])
+    with cluster.session(workspace, run="run") as session:
+        night = Night(session, root / "tuesday")
+        night.train()
+        auc = sw.metrics.StreamingAUC(night.seen.graph, "auc")
+        with sw.when(night.seen.sum() < 0):
+            skipped_reset = auc.reset()
+        updates = {
+            "update": auc.update(np.array([1]), np.array([0.5])),
+            "decay": auc.counts.assign(auc.counts // 2),
+            "skipped_reset": skipped_reset,
+            "reset": auc.reset(),
+        }
+        changing = session.compile(updates=updates[change])
+        if not is_answered:
+            finisher = changing._finisher
+            changing._finisher = lambda *call: finisher(*call) and (lambda committed: None)
+        changing.run()
+        step = session.compile(updates=night.seen.add(auc.counts.sum()))
+        if change == "reset":
+            assert sw.fit(step, 1, name="later").steps == 1
+        else:
+            with pytest.raises(sw.StepsLost, match=r"undid an evaluation.*auc"):
+                sw.fit(step, 1, name="later")
+
+
 def fit_after_a_write_that_old_disks_lack(root, folder, has_store):
     """The next night's report, or None if it raises; its warnings; and the seconds that the write took."""
     data, disk, options = folder / "data", folder / "disk", {"store": folder / "store", "read_roots": root}

@@ -145,10 +145,9 @@ class Start:
         return None
 
     def _restarts(self, name: str, commits: list[Commit]) -> list[str]:
-        """The keys of restarts. For a metric, any step whose answer is yet to be noted may be its reset."""
-        graph = self._step._plain.built.graph
-        noted = self._session._notes.newest[1] if graph and name in graph._tallies else math.inf
-        return [key for step, key in commits if "/restart-" in key or step > noted]
+        """The keys of datasets' restarts, and that of a metric's last reset."""
+        reset = self._session._notes.resets.get(name)
+        return [key for _, key in commits if "/restart-" in key or key == reset]
 
     def _is_set(self, name: str, steps: set[int]) -> bool:
         """Whether a variable begins afresh: by one of these steps, a drop, or a dataset's new files."""

@@ -84,6 +84,8 @@ class Graph:
         """The variables that a step updates without being asked to, such as a dataset's position."""
         self._tallies: set[str] = set()
         """The variables in which metrics count."""
+        self._resets: dict[int, str] = {}
+        """By node, the variable that each reset of a metric clears, unless it has a condition."""
 
     def __repr__(self) -> str:
         return f"Graph({len(self._nodes.native)} operations, {len(self.variables)} variables)"

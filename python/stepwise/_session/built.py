@@ -73,6 +73,8 @@ class BuiltStep:
     """In the native step's order."""
     fetch_keys: tuple[Hashable, ...]
     """In the native step's order: a mapping's keys, or else 0, 1, 2 and so on."""
+    resets: frozenset[str]
+    """The variables of the metrics that it resets whenever it runs."""
 
     @property
     def held_arrays(self) -> dict[str, np.ndarray]:
@@ -132,7 +134,9 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
         else Feed(inputs[name], name, origin)
         for position, (name, origin) in enumerate(native.inputs())
     )
-    return BuiltStep(native, nodes.graph, feeds, tuple(fetches))
+    known = {} if nodes.graph is None else nodes.graph._resets
+    resets = frozenset(known[node] for node in roots if node in known)
+    return BuiltStep(native, nodes.graph, feeds, tuple(fetches), resets)
 
 
 def _plotted(nodes: Nodes, fetches: Mapping[Hashable, Tensor], updates: bool) -> list[tuple[int, str]]:

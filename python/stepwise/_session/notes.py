@@ -24,6 +24,8 @@ class Notes:
     """The last step in which `session.write` set each variable."""
     assignments: dict[str, int] = field(default_factory=dict)
     """The last step of any kind that assigned to each variable without reading it, or reset a metric."""
+    resets: dict[str, str] = field(default_factory=dict)
+    """The key of the last step that was submitted to reset each metric. Its answer may be yet to come."""
     drops: set[str] = field(default_factory=set)
     """The variables that it has dropped, unless a loss that it has acknowledged brought them back."""
     refused: dict[str, int] = field(default_factory=dict)

@@ -71,9 +71,9 @@ class Variant:
 
     def __init__(self, session: Session, built: BuiltStep, placer: str) -> None:
         self.built = built
-        # One step may fetch a metric and reset it.
-        read = set(built.native.read_variables()).difference(built.graph._tallies if built.graph else ())
-        self.overwritten = set(built.native.assigned_variables()) - read
+        # Any assignment to a metric but its reset may keep some of its counts.
+        kept = {*built.native.read_variables(), *(built.graph._tallies if built.graph else ())}
+        self.overwritten = (set(built.native.assigned_variables()) - kept) | built.resets
         updated = set(built.native.updated_variables())
         datasets = built.graph._datasets if built.graph else []
         self._moved = [data.name for data in datasets if data.position.name in updated]
@@ -322,6 +322,8 @@ class CompiledStep:
     def _finisher(self, variant: Variant, key: str) -> Callable[[Committed], Result]:
         start, notes = time.perf_counter(), self.session._notes
         acknowledged = notes.acknowledged
+        for name in variant.built.resets:
+            notes.resets[name] = key
 
         def finish(committed: Committed) -> Result:
             for name in variant.overwritten:
