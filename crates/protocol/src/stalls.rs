@@ -184,6 +184,13 @@ impl Stalls {
         total
     }
 
+    /// Whether a silence still counts against this call alone.
+    pub fn has_lone_silence(&self, call: CallId, now: Duration) -> bool {
+        self.lone_spans.iter().any(|Span { first, time, counts_for }| {
+            (*first, *counts_for) == (call, SILENCES_ADD_UP_FOR) && time.end + *counts_for > now
+        })
+    }
+
     /// How long a step has lately been stalled, if it has been stuck since the last commit ahead of it, and otherwise zero.
     ///
     /// Rule: a commit does not show that a step can go on if that step has got nowhere ever since.

@@ -920,6 +920,47 @@ fn a_long_step_outlasts_one_drain_after_another_and_holds_none_up() {
 }
 
 #[test]
+fn drains_do_not_put_off_the_error_of_a_step_whose_machine_or_link_keeps_stalling() {
+    let freezing: fn(&mut World) = |world| {
+        freeze(world, PARAMETER, 800);
+        if world.agents[PARAMETER].connection.is_none() {
+            world.join(PARAMETER);
+        }
+    };
+    let hanging: fn(&mut World) = |world| world.agents[PARAMETER].is_overdue = true;
+    let stalling_link: fn(&mut World) = |world| {
+        world.pass(Duration::from_millis(800));
+        [(0, 1), (1, 0)].into_iter().for_each(|(machine, peer)| end_silence(world, machine, peer, 900));
+    };
+    for (case, trouble) in [freezing, hanging, stalling_link].into_iter().enumerate() {
+        for (first_drain, is_writer) in [(0, true), (0, false), (10, true), (10, false)] {
+            let (mut world, mut near, mut far) = beside_copies();
+            if !is_writer {
+                near = client_of(&mut world, "w", None, reading_v());
+            }
+            let (call, began) = (world.submit(&mut near, "endless"), world.now);
+            // A drain that came sooner would gather a reader's shards, and it would never cross the link.
+            trouble(&mut world);
+            world.pass(Duration::from_millis(200));
+            let outcome = loop {
+                let round = (world.now - began).as_secs().checked_sub(first_drain).map(|it| it / 10);
+                drain_only(&mut world, &mut far, round.map(|round| round as usize % 2));
+                trouble(&mut world);
+                world.pass(Duration::from_millis(200));
+                assert!(
+                    world.now - began <= seconds(30),
+                    "no answer in time: {case} {first_drain} {is_writer}"
+                );
+                if let Some(outcome) = world.reply(&near, call) {
+                    break outcome;
+                }
+            };
+            assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+        }
+    }
+}
+
+#[test]
 fn drains_that_never_end_fail_a_long_step_in_the_end() {
     let (mut world, mut near, mut far) = apart();
     let mut second = 0;

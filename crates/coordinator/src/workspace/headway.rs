@@ -109,6 +109,11 @@ impl Accounts {
         }
     }
 
+    fn has_met_silence(&self, caller: Caller, now: Duration) -> bool {
+        let account = self.by_connection.get(&caller.connection);
+        account.is_some_and(|account| account.stalls.has_lone_silence(caller.call, now))
+    }
+
     /// The error for a call, if it is time to give it up.
     pub fn verdict(&self, connection: ConnectionId, waiter: Waiter, now: Duration) -> Option<Error> {
         let account = self.by_connection.get(&connection).filter(|_| now - waiter.began >= LEAST_WAIT)?;
@@ -213,9 +218,11 @@ impl Workspace {
     }
 
     /// Charges the running steps with the end of their epoch, unless they have been restarted fewer times than are `free`.
+    ///
+    /// Rule: restarts do not put off the error of a step that silences are holding up.
     pub(super) fn note_restarts(&mut self, cx: &Context, free: usize) {
         for (caller, launched, restarts) in self.steps.first_attempts_of_sessions() {
-            if restarts as usize >= free {
+            if restarts as usize >= free || self.accounts.has_met_silence(caller, cx.now) {
                 self.accounts.note_restart(caller, launched, restarts == 0, cx.now);
             }
         }
