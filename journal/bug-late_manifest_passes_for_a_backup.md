@@ -15,7 +15,13 @@ beside the manifests: one listing shows both, and they do not go missing with th
 
 Marking a manifest only once a listing had shown an older one was tried first. It missed one that landed just as the masters stopped.
 
-**Test.** In the coordinator's `tests/repairs.rs`: `nor_does_one_that_lands_as_the_masters_stop` and the three after it, and `marks_do_not_put_off_the_look_for_a_backup`.
+**Test.** In the coordinator's `tests/repairs.rs`: `nor_does_one_that_lands_as_the_masters_stop` and the four after it, and `marks_do_not_put_off_the_look_for_a_backup`.
+
+The tests that the fix changed were reviewed by someone who did not write it, and are as strict. The counts of rounds (6 to 7) and of straggling reads (4 to 5) each rose by one, and are still exact.
+The counts of files now name both files. Tests that damage a manifest skip its mark so as to hit the manifest, and the two that were reordered hold the same calls in their new order.
+Four were tightened: the sweep over a save's calls covers the new ones, `writes_manifest` no longer takes a mark for one, a reordered test shows that it met its case, and a manifest
+also goes missing without its mark. The review found [one new bug](bug-backup_loses_its_manifest_while_a_mark_is_written.md), whose fix costs a further request.
 
 **Cost.** One more write, read and deletion for each manifest, and twice the names in a listing of them. A save waits for seven rounds of requests, where [it waited for six](bug-small_saves_crawl_on_a_slow_store.md).
-In 9,500 seeds of `flaky-stores`, a save ended unconfirmed with no fault in 9, where about 6 of 10,000 did before. In one more, 77303840, a step gave up on a manifest whose own write took 12.7 s.
+In 9,500 seeds of `flaky-stores`, a save ended unconfirmed with no fault in 9, where about 6 of 10,000 did before. In one more, 77303840, a step [gave up](bug-step_gives_up_on_a_store_that_answers.md) on a manifest whose own write took 12.7 s.
+A mark that lands after its workspace has been dropped stays, as an empty file that nothing reads.

@@ -58,9 +58,11 @@ async fn delete_obsolete(store: &Store, paths: Vec<String>, manifest: &str) -> R
         return store.delete_obsolete(paths, manifest).await;
     };
     for (index, batch) in deletion_batches(paths, &name).into_iter().enumerate() {
-        // The coordinator has looked for the manifest only before the first, and a bucket does not look by itself.
-        let is_there =
-            index == 0 || store.list(&manifests_of(&name.stem)).await?.iter().any(|it| it == manifest);
+        // A bucket does not look for the manifest by itself. The coordinator has just done so before the first batch, unless that
+        // is of older manifests: it has written a mark since then.
+        let folder = manifests_of(&name.stem);
+        let has_looked = index == 0 && !batch.iter().any(|path| path.starts_with(&folder));
+        let is_there = has_looked || store.list(&folder).await?.iter().any(|it| it == manifest);
         if !is_there || !store.delete_obsolete(batch, manifest).await? {
             return Ok(false);
         }

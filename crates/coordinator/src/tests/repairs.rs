@@ -66,7 +66,7 @@ pub(super) fn is_manifest(path: &str) -> bool {
 }
 
 fn writes_manifest(call: &StoreCall) -> bool {
-    matches!(call, StoreCall::Create(path, _) if path.starts_with(MANIFESTS))
+    matches!(call, StoreCall::Create(path, _) if is_manifest(path))
 }
 
 fn writes_mark(call: &StoreCall) -> bool {
@@ -180,8 +180,8 @@ const SECOND_FAULTS: [(Fault, bool); 6] = [
 #[test]
 fn whenever_the_store_goes_back_and_whatever_follows_the_best_that_is_left_is_loaded() {
     for (fault, costs_shards) in SECOND_FAULTS {
-        for first in 0..12 {
-            for calls_between in (0..40).chain([usize::MAX]) {
+        for first in 0..14 {
+            for calls_between in (0..46).chain([usize::MAX]) {
                 let (mut world, mut client, backup) = saved_since_backup();
                 world.run(&mut client, "c").unwrap();
                 let mut calls = 0..;
@@ -535,17 +535,22 @@ fn no_save_is_acknowledged_under_a_manifest_that_outranks_it() {
 
 #[test]
 fn a_workspace_whose_manifest_is_missing_is_refused_until_that_is_back() {
-    let (mut world, _) = resting();
-    let manifests: Store = world.store.extract_if(.., |path, _| path.starts_with(MANIFESTS)).collect();
-    lose_log_and_agents(&mut world);
-    let mut client = world.stranger("reader", None);
-    let outcome = world.open(&mut client);
-    assert!(matches!(&outcome, Err(Error::Checkpoint(why)) if why.contains("no manifest")), "{outcome:?}");
+    for is_taken in [is_manifest, |path: &str| path.starts_with(MANIFESTS)] {
+        let (mut world, _) = resting();
+        let manifests: Store = world.store.extract_if(.., |path, _| is_taken(path)).collect();
+        lose_log_and_agents(&mut world);
+        let mut client = world.stranger("reader", None);
+        let outcome = world.open(&mut client);
+        assert!(
+            matches!(&outcome, Err(Error::Checkpoint(why)) if why.contains("no manifest")),
+            "{outcome:?}"
+        );
 
-    world.store.extend(manifests);
-    world.pass(seconds(2));
-    world.send_open(&mut client);
-    assert_eq!(loaded_history(&mut world), ["a"]);
+        world.store.extend(manifests);
+        world.pass(seconds(2));
+        world.send_open(&mut client);
+        assert_eq!(loaded_history(&mut world), ["a"]);
+    }
 }
 
 /// An older manifest that was left would pass for a backup's, if the mark and a part of the acknowledged checkpoint then went missing.
@@ -713,6 +718,7 @@ fn a_save_is_acknowledged_by_no_mark_whose_manifest_a_later_deletion_may_take_fi
         world.pass(seconds(1));
         deletions.append(&mut world.held_calls);
         assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
+        assert!(!deletions.is_empty(), "the next manifest is to have been proven");
         for effect in deletions {
             let Effect::Store(_, StoreCall::Delete(deletion)) = effect else { panic!() };
             let newest = ManifestName::parse(&deletion.obsoleted_by.unwrap()).unwrap();
@@ -881,6 +887,33 @@ fn a_mark_that_lands_in_a_backup_without_its_manifest_does_not_hide_the_backup()
         world.store.extend(backup);
         restart(&mut world);
         assert_eq!(loaded_history(&mut world), ["a"]);
+    }
+}
+
+#[test]
+fn a_backup_from_any_stage_of_a_save_can_be_put_back_or_copied_over_the_store() {
+    for calls in 0..16 {
+        for restart in [lose_log_and_agents as Fault, restart_everything] {
+            for is_copied_over in [false, true] {
+                let (mut world, mut client) = busy();
+                world.store_calls_left = Some(calls);
+                let call = world.send(&mut client, Request::Save);
+                let is_saved = matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_))));
+                assert!(is_saved || calls < 15, "the last backup is to follow the save");
+                let backup = world.store.clone();
+                world.store_calls_left = None;
+                world.pass(seconds(10));
+                save_steps(&mut world, &mut client, &["c", "d"]);
+                world.store.retain(|_, _| is_copied_over);
+                world.store.extend(backup);
+                restart(&mut world);
+                let (history, all) = (loaded_history(&mut world), ["a", "b", "c", "d"]);
+                let least = if is_copied_over { 4 } else { 1 + usize::from(is_saved) };
+                assert_eq!(history, all[..history.len().max(least)], "after {calls} calls");
+                world.pass(seconds(20));
+                assert_one_marked_manifest(&world);
+            }
+        }
     }
 }
 
