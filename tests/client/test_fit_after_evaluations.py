@@ -192,7 +192,7 @@ def test_evaluating_on_from_what_a_loss_left_does_not_clear_it_for_a_later_loop(
         assert sw.fit(step, 1, name="later").steps == 1
 
 
-@pytest.mark.parametrize("change", ["update", "decay", "skipped_reset", "reset"])
+@pytest.mark.parametrize("change", ["update", "decay", "skipped_reset", "reset", "after_reset"])
 @pytest.mark.parametrize("is_answered", [False, True])
 def test_only_a_reset_clears_a_lost_metric_for_a_later_loop(cluster, root, change, is_answered):
     workspace = f"only-{change}-{is_answered}"
@@ -207,11 +207,14 @@ def test_only_a_reset_clears_a_lost_metric_for_a_later_loop(cluster, root, chang
         auc = sw.metrics.StreamingAUC(night.seen.graph, "auc")
         with sw.when(night.seen.sum() < 0):
             skipped_reset = auc.reset()
+        with night.seen.graph.after(auc.reset()):
+            after_reset = auc.update(np.array([1]), np.array([0.5]))
         updates = {
             "update": auc.update(np.array([1]), np.array([0.5])),
             "decay": auc.counts.assign(auc.counts // 2),
             "skipped_reset": skipped_reset,
             "reset": auc.reset(),
+            "after_reset": after_reset,
         }
         changing = session.compile(updates=updates[change])
         if not is_answered:
@@ -219,7 +222,7 @@ def test_only_a_reset_clears_a_lost_metric_for_a_later_loop(cluster, root, chang
             changing._finisher = lambda *call: finisher(*call) and (lambda committed: None)
         changing.run()
         step = session.compile(updates=night.seen.add(auc.counts.sum()))
-        if change == "reset":
+        if change in ("reset", "after_reset"):
             assert sw.fit(step, 1, name="later").steps == 1
         else:
             with pytest.raises(sw.StepsLost, match=r"undid an evaluation.*auc"):

@@ -135,7 +135,8 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
         for position, (name, origin) in enumerate(native.inputs())
     )
     known = {} if nodes.graph is None else nodes.graph._resets
-    resets = frozenset(known[node] for node in roots if node in known)
+    uses = nodes.native.uses(fed_values, roots + computed, [(it, it + 1) for it in known]) if known else []
+    resets = frozenset(name for name, is_used in zip(known.values(), uses, strict=True) if is_used)
     return BuiltStep(native, nodes.graph, feeds, tuple(fetches), resets)
 
 
