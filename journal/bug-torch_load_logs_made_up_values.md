@@ -13,5 +13,7 @@ the nearest one that is named as a log, so that what follows is still judged. If
 **Test.** `tests/with_torch/test_made_up_calls.py`.
 
 **Cost.** One search of the heap for open files, and one more trace for each function that is skipped. A counting module that queries a database directly is refused.
-The guard does not reach a thread that the forward pass starts or that polls its attributes, nor native code that writes by itself. Only another process could contain those,
-and a program with PyTorch's threads cannot be forked safely.
+
+**Still open.** The guard does not reach a thread that the forward pass starts or that polls its attributes, nor native code that writes by itself. Guarding every thread would
+drop the program's real writes, and a thread that is started meanwhile may be a library's worker that outlives the call. Only another process could contain those,
+and a program with PyTorch's threads cannot be forked safely. `test_a_thread_that_the_forward_pass_starts_writes_no_made_up_values` shows it.

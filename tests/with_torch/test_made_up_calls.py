@@ -3,6 +3,7 @@
 import contextlib
 import csv
 import functools
+import gc
 import gzip
 import logging.handlers
 import os
@@ -14,7 +15,8 @@ import tempfile
 import threading
 
 import pytest
-from test_idioms import EXAMPLE, assert_refused
+from known_issues import expect_fixed, known_issue
+from test_idioms import EXAMPLE, Around, assert_refused
 from test_questions import guarded, once_warm
 
 import stepwise as sw
@@ -115,3 +117,80 @@ def test_any_other_use_of_a_database_is_refused():
         module = logging_by(lambda mean: database.execute("INSERT INTO means VALUES (?)", [str(mean)]))
         assert_refused(module, r"test_made_up_calls.py:\d+, the forward pass uses a database")
         assert not database.execute("SELECT * FROM means").fetchall()
+
+
+@pytest.mark.parametrize("opener", [open, gzip.open])
+@pytest.mark.parametrize("mode", ["wt", "wb"])
+def test_what_a_file_has_not_yet_flushed_is_kept(tmp_path, opener, mode):
+    line = "real\n" if mode == "wt" else b"real\n"
+    with opener(tmp_path / "means", mode) as file:
+        file.write(line)
+        load(logging_by(lambda _: (file.write(line), file.flush())))
+        file.write(line)
+    with opener(tmp_path / "means", "rt") as file:
+        assert file.read() == "real\n" * 2
+
+
+def test_so_is_that_of_a_file_which_the_module_never_uses(tmp_path):
+    with (tmp_path / "results").open("w") as file:
+        # The layers of a file are found in the collector's order, and this puts the buffer first.
+        buffer = file.buffer
+        gc.collect()
+        file.write("real")
+        load(logging_by(print))
+    assert buffer.closed and (tmp_path / "results").read_text() == "real"
+
+
+def test_a_handler_that_the_forward_pass_makes_still_logs_afterwards(capsys, monkeypatch):
+    monkeypatch.setattr(logging.root, "handlers", [])
+    load(Around(lambda _, h: (logging.info("called"), h)[1]))
+    logging.error("later")
+    assert "later" in capsys.readouterr().err
+
+
+def test_a_handler_that_opens_its_file_late_gets_no_made_up_values(tmp_path):
+    logger = logging.Logger("late")
+    logger.addHandler(logging.FileHandler(tmp_path / "log", delay=True))
+    load(logging_by(logger.critical))
+    assert not os.listdir(tmp_path)
+
+
+def test_a_log_that_a_memoized_function_opens_is_real_afterwards(tmp_path):
+    opened = functools.cache(lambda: (tmp_path / "log").open("a"))
+    load(logging_by(lambda mean: opened().write(str(mean))))
+    with opened() as file:
+        file.write("real")
+    assert (tmp_path / "log").read_text() == "real"
+
+
+def test_another_thread_still_logs(capsys):
+    def report():
+        logger.error("logged")
+        print("printed", file=sys.stderr)
+        calls.put(None)
+
+    def middle(_, h):
+        thread = threading.Thread(target=report)
+        thread.start()
+        thread.join()
+        return h
+
+    logger, calls = logging.Logger("other"), queue.SimpleQueue()
+    logger.addHandler(logging.StreamHandler())
+    load(Around(middle))
+    assert capsys.readouterr().err == "logged\nprinted\n" * calls.qsize() != ""
+
+
+@known_issue("torch_load_logs_made_up_values")
+def test_a_thread_that_the_forward_pass_starts_writes_no_made_up_values(tmp_path):
+    def middle(self, h):
+        self.calls += 1
+        if self.calls % 1000 == 0:
+            thread = threading.Thread(target=(tmp_path / "count").write_text, args=[str(self.calls)])
+            thread.start()
+            thread.join()
+        return h
+
+    with contextlib.suppress(sw.torch.UnsupportedModel):
+        load(Around(middle, lambda self: vars(self).update(calls=0)))
+    expect_fixed(not os.listdir(tmp_path), "a made-up count was written")

@@ -11,6 +11,7 @@ import io
 import itertools
 import math
 import operator
+import os
 import pickle
 import random
 import sys
@@ -215,9 +216,10 @@ class Attributes:
         for holder, before in [*self._own, *_changed_parts(self._own_tables)]:
             if not _are_same(before, holder.read()):
                 holder.write(before)
-        # A traced result would spoil every later call.
-        for function in filter(_has_traced_result, self._memoized):
-            function.cache_clear()
+        # A traced result would spoil every later call, and so would a log that a made-up call has opened.
+        for function in self._memoized:
+            if _has_traced_result(function) or _has_null_file(function):
+                function.cache_clear()
 
     def _walk(self) -> None:
         while self._pending:
@@ -357,6 +359,11 @@ def _has_grown(old: Any, new: Any) -> bool:
 def _has_traced_result(memoized: Any) -> bool:
     """Its results can be seen in no other way."""
     return any(map(is_fake, filter(torch.is_tensor, tree_leaves(gc.get_referents(memoized)))))
+
+
+def _has_null_file(memoized: Any) -> bool:
+    files = (it for it in tree_leaves(gc.get_referents(memoized)) if isinstance(it, io.IOBase))
+    return any(getattr(it, "name", None) == os.devnull for it in files)
 
 
 def _much_later(value: Any, old: Any, new: Any, ahead: Ahead) -> Any:

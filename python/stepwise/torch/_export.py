@@ -5,8 +5,6 @@ from __future__ import annotations
 import contextlib
 import functools
 import inspect
-import io
-import logging
 import traceback
 import warnings
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
@@ -43,7 +41,7 @@ from stepwise.torch._later_calls import (
     repeated_draws,
 )
 from stepwise.torch._outlets import Outlets, Stopped
-from stepwise.torch._patches import noting_seeds, sparing_files
+from stepwise.torch._patches import noting_seeds, quietly, sparing_files
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._questions import ASKED, FALLS_BACK, Questions
 from stepwise.torch._rules import RULES
@@ -290,14 +288,9 @@ def _rename_outputs(traced: torch.export.ExportedProgram) -> None:
 @contextlib.contextmanager
 def for_tracing() -> Iterator[None]:
     """Turns gradients on, and the exporter's chatter off. What matters of that is in the error."""
-    level = logging.root.manager.disable
-    logging.disable(logging.ERROR)
-    try:
-        with torch.enable_grad(), warnings.catch_warnings(), contextlib.redirect_stderr(io.StringIO()):
-            warnings.simplefilter("ignore")
-            yield
-    finally:
-        logging.disable(level)
+    with torch.enable_grad(), warnings.catch_warnings(), quietly():
+        warnings.simplefilter("ignore")
+        yield
 
 
 @functools.cache

@@ -98,10 +98,13 @@ class Outlets:
             if gc.isenabled():
                 stack.callback(gc.enable)
                 gc.disable()
-            for file in self._files:
-                # It may be closed, detached or half made.
-                with contextlib.suppress(Exception):
-                    self._close_off(file, stack)
+            # What a file still holds is real, and has to pass the layers below it while they are open.
+            for treat in (_write_through, self._close_off):
+                for file in self._files:
+                    # It may be closed, detached or half made.
+                    with contextlib.suppress(Exception):
+                        if not file.closed and file.writable():
+                            treat(file, stack)
             for home, names in _WAYS_OUT.items():
                 for name in names.split():
                     stack.enter_context(replacing(home, name, self._stop))
@@ -118,15 +121,10 @@ class Outlets:
         return list(itertools.compress(found, map(kinds.__contains__, map(type, same))))
 
     def _close_off(self, file: Any, stack: contextlib.ExitStack) -> None:
-        if file.closed or not file.writable():
-            return
-        is_pipe = type(file).__module__ == "_io" and not file.seekable() and not _is_for_the_terminal(file)
+        patch = self._stop if _is_pipe(file) else _as_if_done
         for name in _CHANGES_A_FILE:
-            stack.enter_context(replacing(file, name, self._stop if is_pipe else _as_if_done))
-        if isinstance(file, io.TextIOWrapper) and not is_pipe and not file.write_through:
-            # A CSV writer keeps the method that it found, so its text is dropped by the file's buffer.
-            file.reconfigure(write_through=True)
-            stack.callback(_buffer_again, file)
+            stack.enter_context(replacing(file, name, patch))
+        stack.enter_context(replacing(file, "flush", lambda *_, **__: None))
 
     def _watch(self, _: FrameType, event: str, function: Any) -> None:
         if event == "c_call":
@@ -169,8 +167,22 @@ def _drops_result(caller: FrameType) -> bool:
     return next(following, None) == "POP_TOP"
 
 
+def _is_pipe(file: Any) -> bool:
+    return type(file).__module__ == "_io" and not file.seekable() and not _is_for_the_terminal(file)
+
+
 def _is_for_the_terminal(file: Any) -> bool:
     return file is sys.stdout or file is sys.stderr or file.fileno() <= 2
+
+
+def _write_through(file: Any, stack: contextlib.ExitStack) -> None:
+    if not isinstance(file, io.TextIOWrapper | io.BufferedWriter | io.BufferedRandom) or _is_pipe(file):
+        return
+    file.flush()
+    if isinstance(file, io.TextIOWrapper) and not file.write_through:
+        # A CSV writer keeps the method that it found, so its text is dropped by the file's buffer.
+        file.reconfigure(write_through=True)
+        stack.callback(_buffer_again, file)
 
 
 def _buffer_again(file: io.TextIOWrapper) -> None:

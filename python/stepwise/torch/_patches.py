@@ -7,8 +7,10 @@ import contextlib
 import functools
 import inspect
 import io
+import logging
 import os
 import shutil
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -34,6 +36,17 @@ def replacing(home: Any, name: str, patch: Callable[..., Any]) -> Iterator[None]
             yield
     finally:
         threads.clear()
+
+
+@contextlib.contextmanager
+def quietly() -> Iterator[None]:
+    """Drops this thread's logs and errors. `sys.stderr` stays, as a handler that is made now keeps it."""
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(replacing(logging.Logger, "isEnabledFor", lambda *_: False))
+        # There may be no stream, or one that takes no attributes.
+        with contextlib.suppress(AttributeError):
+            stack.enter_context(replacing(sys.stderr, "write", len))
+        yield
 
 
 @contextlib.contextmanager
