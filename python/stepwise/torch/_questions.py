@@ -70,6 +70,8 @@ class Questions(TorchFunctionMode):
         """The lines at which it was given an answer that PyTorch might not give."""
         self.answers: list[bool] = []
         """Those of the latest call."""
+        self.checks = 0
+        """How many checks it has asked about in that call."""
         self.by_topic: dict[str, bool] = {}
         """The answer to all the questions on each topic, such as `NUMBERS`."""
         self.failed: list[CodeType] = []
@@ -82,7 +84,7 @@ class Questions(TorchFunctionMode):
     @contextlib.contextmanager
     def answering(self) -> Iterator[None]:
         """Holds for one call of the module."""
-        self.answers, self.by_topic, self.failed = [], {}, []
+        self.answers, self.checks, self.by_topic, self.failed = [], 0, {}, []
         with contextlib.ExitStack() as stack:
             stack.enter_context(_answered_by(torch.compiler.is_compiling, self._is_compiled))
             stack.enter_context(_answered_by(torch.compiler.is_exporting, self._is_compiled))
@@ -133,6 +135,7 @@ class Questions(TorchFunctionMode):
         self.has_catchable_checks = True
         if self.script is None or len(self.failed) >= _MOST_ANSWERS:
             return True
+        self.checks += 1
         # Those after the first failure share an answer, which still tries each number of failures.
         if fails := self._answer("checks" if self.failed else None):
             self.failed.append(asker.f_code)
@@ -214,9 +217,11 @@ def every_path(trace: Callable[..., T]) -> list[tuple[Questions, T]]:
             if may_hide or not _is_modules_own(refusal.__cause__, questions.failed):
                 return []
         tried, failing = tried + (not questions.failed), failing + bool(questions.failed)
-        if tried > _MOST_PATHS or failing > _MOST_FAILING_PATHS:
-            return []
         answers = questions.answers
+        # Each branch adds a path, so a long loop need not be traced again to know that there are too many.
+        branches = 0 if questions.failed else len(answers) - questions.checks
+        if max(tried, branches) > _MOST_PATHS or failing > _MOST_FAILING_PATHS:
+            return []
         scripts += [[*answers[:at], True] for at in range(len(script), len(answers))]
     return found
 
