@@ -126,6 +126,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A step that faults keep restarting gets its error late](bug-step_that_faults_keep_restarting_fails_late.md)
 - [Three workspaces' silent parts fail a fourth's recovery](bug-three_workspaces_silent_parts_fail_a_fourth.md)
 - [A hidden branch that the example does not take is left out](bug-torch_branch_that_the_example_does_not_take.md)
+- [Loading a module wrote made-up values to its open log](bug-torch_load_logs_made_up_values.md)
 - [A module on the meta device that can tell that it is traced](bug-torch_meta_module_that_can_tell_it_is_traced.md)
 - [Training stops if the store goes just after a save](bug-training_stops_if_the_store_goes_just_after_a_save.md)
 
@@ -145,6 +146,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The alerts stayed quiet while work was lost](bug-alerts_stay_quiet_while_work_is_lost.md)
 - [One session's reconnections failed another's step](bug-another_sessions_reconnections_fail_a_step.md)
 - [A cluster that started on a backup deleted it](bug-backup_is_destroyed_when_put_back.md)
+- [A backup lost its manifest if it came back while a mark was written](bug-backup_loses_its_manifest_while_a_mark_is_written.md)
 - [A backup that replaced damaged allowances lost its revocations](bug-backup_over_damaged_allowances_loses_its_revocations.md)
 - [The simulator's clients mended what the cluster had not](bug-backups_family_hides_a_lost_save.md)
 - [One user's bad part failed a neighbour's reads](bug-bad_upload_part_fails_neighbours_reads.md)
@@ -167,6 +169,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The dashboard served an expired certificate](bug-dashboard_serves_an_expired_certificate.md)
 - [A dataset kept the `g.after` or `sw.when` block that it was first used in](bug-dataset_keeps_the_block_that_it_was_made_in.md)
 - [A machine was called drained while it was loading a shard](bug-drained_machine_is_given_shards.md)
+- [Drains put off the error of a stalled step](bug-drains_put_off_the_error_of_a_stalled_step.md)
 - [The drop of an unsaved variable was undone with the log](bug-drop_of_an_unsaved_variable_is_undone_with_the_log.md)
 - [A dropped variable came back after a lost connection](bug-dropped_variable_comes_back.md)
 - [Dropped variables came back and crowded out a saved model](bug-dropped_variables_return_and_crowd_out_a_saved_model.md)
@@ -372,7 +375,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Some later calls of a module still differed from its first](bug-torch_later_calls_that_were_not_tried.md)
 - [On Python 3.10, no module could be loaded with a real example](bug-torch_load_fails_on_python_3_10.md)
 - [Loading a module left its parameters frozen](bug-torch_load_leaves_parameters_frozen.md)
-- [Loading a module wrote made-up values to its open log](bug-torch_load_logs_made_up_values.md)
+- [Loading a module lost what the program really wrote or logged](bug-torch_load_loses_real_logs.md)
 - [Loading a module destroyed the checkpoint that it writes now and then](bug-torch_load_overwrites_the_modules_checkpoint.md)
 - [A module that only logged a tensor's values was refused, and some that used them were not](bug-torch_logging_of_values_is_refused.md)
 - [A `max` of a length failed a correct step, and `squeeze(0)` failed none](bug-torch_max_of_a_length_fails_a_correct_step.md)
