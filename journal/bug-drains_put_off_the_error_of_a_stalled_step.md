@@ -10,4 +10,4 @@ with its silences, which count for 40 s and so never added up.
 
 **Test.** `drains_do_not_put_off_the_error_of_a_step_whose_machine_or_link_keeps_stalling`, in the coordinator's `tests/stalls.rs`.
 
-**Cost.** A series of drains can fail a long step within 40 s of a silence, even if that is over.
+**Cost.** [A series of drains can fail a long step](bug-drains_fail_a_long_step_after_one_brief_silence.md) within 40 s of a silence, even if that is over.
