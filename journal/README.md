@@ -118,6 +118,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 - [One session's cancelled or failed steps make another's slow step take several times as long](bug-cancels_restart_another_sessions_slow_step.md)
 - [A deletion that is on its way lands in a backup](bug-deletion_lands_in_a_backup.md)
+- [Drains fail a long step after one brief silence](bug-drains_fail_a_long_step_after_one_brief_silence.md)
 - [`fit` trusts masters' disks that were put back to just after an evaluation](bug-fit_trusts_disks_that_were_put_back_to_an_evaluation.md)
 - [An ONNX export differs from PyTorch where the exporter has rewritten a call](bug-onnx_exporter_hides_a_call.md)
 - [A refused call keeps the variables that it made](bug-refused_call_keeps_the_variables_that_it_made.md)
