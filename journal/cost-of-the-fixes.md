@@ -23,11 +23,12 @@ Again no cost shows. Large saves, recovery and real machines were not timed agai
 
 ## The programs that first showed the bugs
 
-At `a79d5ef`, on a heavily loaded machine, 125 of the 130 passed.
+At `27d575aa`, on a heavily loaded machine, 126 of the 130 passed, though one of those missed its case. Adapted copies of that one and of the other four passed on the same commit.
+[`slow_standby_holds_up_every_step`](bug-slow_standby_holds_up_every_step.md), which still showed at `a79d5ef`, now passes.
 
 | Program | Result | Why |
 |---|---|---|
-| [`slow_standby_holds_up_every_step`](bug-slow_standby_holds_up_every_step.md) | Shows | It is fixed only in part. The standby was replaced, but the steps took 56 s |
-| [`hung_spill_disk_hangs_steps_for_ever`](bug-hung_spill_disk_hangs_steps_for_ever.md) | Shows | It looks at the write after 7 s, and the error comes after 19. It passes if it waits for that |
+| [`hung_spill_disk_hangs_steps_for_ever`](bug-hung_spill_disk_hangs_steps_for_ever.md) | Shows | It looks at the write after 6 s, and the error comes after 18.5. It passes if it waits for that |
 | [`new_variable_lands_on_a_drained_machine`](bug-new_variable_lands_on_a_drained_machine.md) | Misses its case | It drains the only parameter machine, so the compile now fails. It passes with two, whichever is drained |
 | [`one_graph_freezes_the_masters`](bug-one_graph_freezes_the_masters.md), [`user_forges_audit_lines`](bug-user_forges_audit_lines.md) | Miss their cases | They write the old protocol by hand. Both pass with the new byte of `Open` added |
+| [`workspace_without_its_manifest_opens_empty`](bug-workspace_without_its_manifest_opens_empty.md) | Passes, but misses its case | It removes the last file by name, which is now the manifest's `.whole` mark. With the manifest removed instead, or both, the run gets `CheckpointError`, and so it passes |
