@@ -130,6 +130,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Loading a module wrote made-up values to its open log](bug-torch_load_logs_made_up_values.md)
 - [A module on the meta device that can tell that it is traced](bug-torch_meta_module_that_can_tell_it_is_traced.md)
 - [Training stops if the store goes just after a save](bug-training_stops_if_the_store_goes_just_after_a_save.md)
+- [Drains that are undone early fail a long step](bug-undone_drains_fail_a_long_step.md)
 
 ## Bugs that are fixed
 

@@ -920,6 +920,24 @@ fn a_long_step_outlasts_one_drain_after_another_and_holds_none_up() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: undone_drains_fail_a_long_step")]
+fn a_long_step_outlasts_drains_that_are_undone_before_they_end() {
+    let (mut world, mut near, mut far) = apart();
+    let mut second = 0;
+    let (outcome, _) = step_beside(&mut world, &mut near, 60, |world| {
+        let (round, into_it) = (second / 10, second % 10);
+        second += 1;
+        if into_it == 0 && round < 6 {
+            let home = usize::from(holders(world)[0][0] == "machine-1");
+            drain_only(world, &mut far, Some(home));
+        } else if into_it == 3 {
+            drain_only(world, &mut far, None);
+        }
+    });
+    assert!(outcome.is_ok(), "known issue: undone_drains_fail_a_long_step: {outcome:?}");
+}
+
+#[test]
 fn drains_do_not_put_off_the_error_of_a_step_whose_machine_or_link_keeps_stalling() {
     let freezing: fn(&mut World) = |world| {
         freeze(world, PARAMETER, 800);
