@@ -9,11 +9,12 @@ use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
 use stepwise_protocol::coverage::take_work;
+use stepwise_protocol::stalls::{Headway, Waiter};
 use stepwise_protocol::{Part, StepNumber, Ticket, WorkspaceId};
 use stepwise_tensor::{DType, Tensor};
 
 use super::world::{Client, PARAMETER, World, seconds};
-use crate::TICK;
+use crate::{StoreCall, TICK};
 
 /// A step that adds its feed to so many variables.
 fn adding_to_all(variables: usize, shards: u32, rows: usize) -> Step {
@@ -319,4 +320,45 @@ fn recovery_from_a_lost_log_serves_a_session_before_it_has_gone_through_the_hist
     let work = work_of(|| (world.resume(Default::default()), world.open(&mut neighbour).unwrap()));
     assert!(state(&mut world).metadata.saved_step() > StepNumber(STEPS), "the history was saved");
     assert!(work < STEPS / 5, "{work}");
+}
+
+/// Saves 15 full files of history, each of which takes 2 s, beside a variable of so many rows.
+fn save_long_history(rows: usize) -> Result<(), String> {
+    let (mut world, step) = (World::new(), adding_to_all(1, 2, rows));
+    let mut client = world.stranger("run", None);
+    open_with(&mut world, &mut client, &step);
+    add_history(&mut world, (0..15 << 16).map(|index| format!("batch-{index}")));
+    world.elect();
+    open_with(&mut world, &mut client, &step);
+    world.run(&mut client, "last").unwrap();
+    world.pass(seconds(60));
+
+    world.holds_call = |call| matches!(call, StoreCall::Create(path, _) if path.contains("/history/"));
+    let (began, call) = (world.now, world.send(&mut client, Request::Save));
+    let outcome = loop {
+        assert_eq!(world.held_calls.len(), 1);
+        world.pass(seconds(2));
+        world.release_calls();
+        let (Headway { stalls, now, .. }, waited) = (world.headway(&mut client), world.now - began);
+        let stalled = stalls.stalled_for(Waiter { call, began, is_step: false }, now);
+        match world.reply(&client, call) {
+            Some(Ok(_)) => break Ok(()),
+            Some(Err(error)) => break Err(format!("{error:?} after {waited:?}")),
+            // Its client would give it up.
+            None if stalled >= seconds(20) => break Err(format!("stalled for {stalled:?} of {waited:?}")),
+            None => {}
+        }
+    };
+    world.holds_call = |_| false;
+    world.release_calls();
+    world.call(&mut client, Request::Save).unwrap();
+    outcome
+}
+
+#[test]
+#[should_panic(expected = "known issue: save_of_a_long_history_is_not_confirmed")]
+fn a_save_goes_on_while_its_history_is_being_written() {
+    let outcomes = [4, 1 << 20].map(save_long_history);
+    let is_saved = outcomes.iter().all(Result::is_ok);
+    assert!(is_saved, "known issue: save_of_a_long_history_is_not_confirmed: {outcomes:?}");
 }
