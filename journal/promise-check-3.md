@@ -61,7 +61,7 @@ These three are new, and were not in the README at `27d575aa`. None lost anythin
   Its parts took under a second, and so did other workspaces' saves. In a second run, on a less busy machine, the leader wrote 2.7 GB of history for that save, file after file, in 23 s, and it succeeded.
   [Writing history does not count as headway](bug-save_of_a_long_history_is_not_confirmed.md), as a scripted run of the coordinator shows. Save more often, or save again.
 - **A workspace with two copies committed nothing for 31 s beside a machine that ran for 10 ms in every 0.4 s** (row 44), in seed 298005. The leader made new copies of two shards and changed their holders again,
-  about once for each freeze, and so began 85 epochs in 29 s. It came out of that by itself, and no call failed. The other such workspace went on after 9 s. Why the copies did not settle has not been established.
+  about once for each freeze, and so began 85 epochs in 29 s. It came out of that by itself, and no call failed. The other such workspace went on after 9 s. [The cause](bug-slow_standby_is_replaced_for_ever.md) has since been found and fixed.
 
 One more goes beyond what the README says of it.
 

@@ -285,13 +285,13 @@ impl Shards {
         let chosen = self.moves.standbys.get(&shard).copied();
         others.sort_by_key(|&task| {
             let shares_zone = cx.zone(task.machine) == cx.zone(home.machine);
-            // Any other reason for a new copy outranks an evacuation, or that copy would be made and dropped for ever.
-            let is_evacuated = cx.health.is_evacuated(task.machine) || cx.health.is_crawling(task.machine);
             (
                 cx.is_draining(task.machine),
                 shares_zone,
                 Some(task) != chosen,
-                is_evacuated,
+                cx.health.is_crawling(task.machine),
+                // Any other reason for a new copy outranks an evacuation, or that copy would be made and dropped for ever.
+                cx.health.is_evacuated(task.machine),
                 task == holders[0],
             )
         });

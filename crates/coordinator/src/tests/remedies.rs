@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Move, Request};
-use stepwise_protocol::control::{Health, Report, SlowLink};
+use stepwise_protocol::control::{Chore, ChoreOrder, Health, Report, SlowLink};
 use stepwise_protocol::coverage::{Probe, take_hits};
 use stepwise_protocol::{ShardId, VariableId};
 
 use super::health::{avoided, holders, millis, training_in};
 use super::stalls::gather;
 use super::world::{Agent, COMPUTE, Client, PARAMETER, World, seconds};
+use crate::Input;
 use crate::shards::{Rehoming, Shift};
 
 /// Steps that take as long as the test says, on a cluster with two or more parameter machines.
@@ -259,6 +260,39 @@ fn a_standby_that_is_very_slow_is_replaced_before_it_is_dropped() {
         assert!(job.places().iter().all(|holders| holders.len() >= 2));
     }
     assert!(!job.machines_with_copies().contains(&PARAMETER), "{:?}", job.places());
+}
+
+#[test]
+fn a_very_slow_standby_is_not_copied_to_an_evacuated_machine_again_and_again() {
+    const SLOW: usize = 3;
+    let mut job = Job::new(3, 2);
+    (0..6).for_each(|_| job.stall_links(PARAMETER, &[1, 2, 3]));
+    job.world.pass(seconds(5));
+    assert_eq!(job.machines_with_copies(), [1, SLOW].into());
+    let world = &mut job.world;
+    world.chores.clear();
+    world.agents[SLOW].task_lag = millis(400);
+    world.agents[SLOW].stalled = Some(Vec::new());
+    let connection = world.agents[SLOW].connection.unwrap();
+    for step in 0..40 {
+        let (call, began) = (world.submit(&mut job.client, &format!("late {step}")), world.now);
+        let outcome = loop {
+            // It never runs for long enough to answer what follows from its last answers.
+            world.pass(millis(400));
+            let reports = world.agents[SLOW].stalled.replace(Vec::new()).unwrap();
+            reports.into_iter().for_each(|report| world.input(Input::Report(connection, report)));
+            world.take_launches().iter().for_each(|launch| world.stage(launch));
+            match world.reply(&job.client, call) {
+                Some(outcome) => break outcome,
+                None => assert!(world.now - began < seconds(10), "step {step} is held up"),
+            }
+        };
+        assert!(outcome.is_ok(), "{outcome:?}");
+    }
+    let is_last_pass = |order: &&ChoreOrder| matches!(&order.chore, Chore::Copy(pass) if pass.is_last);
+    let made = world.chores.iter().filter(is_last_pass).count();
+    assert!(made <= 2, "{made} copies were made of two shards");
+    assert!(job.places().iter().all(|it| it.len() == 2 && !it.contains(&SLOW)), "{:?}", job.places());
 }
 
 #[test]
