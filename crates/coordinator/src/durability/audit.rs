@@ -15,8 +15,9 @@ use crate::context::Context;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 use crate::late_reads::SMALL_LISTING_NAMES;
 
-/// The pause after a listing, for each so many manifests in it. With their marks, they fill two pages in S3.
+/// The pause after a listing, for each so many manifests in it.
 const PAUSE: Duration = Duration::from_secs(5);
+/// How many manifests in a listing earn one pause. With their marks, they fill two pages in S3.
 const MANIFESTS_A_PAUSE: usize = 1000;
 
 /// The listings of the manifests, for one term.
