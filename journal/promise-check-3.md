@@ -17,6 +17,7 @@ on a folder. The load was between about 55 and 190 on 32 cores.
 | `733dec14` | 297600 | The scenarios of drains, and of backups at marks | | | None |
 | `27d575aa` | 298000 | Everything, the two runs on marks, and the 130 programs | 114 | 351,578 | Rows 18, 22, 37, 40, 42 and 44 |
 | `27d575aa` | 298020 | `long_history` again, for the phases that it had not reached | | | None |
+| `da9f5e23` | 298000 | Everything, and the two runs on marks | 117 | 413,476 | Rows 18, 22, 37, 40 and 42 |
 
 At `27d575aa` the scenarios' honest user committed 120,641 steps besides. The recorder's faults forced 68 rollbacks, and 34 of its steps could not be replayed, so their values were not judged.
 
@@ -83,6 +84,11 @@ and the backups at marks at first opened a workspace as the wrong user. Both wer
 
 Of what the second check found, the compile that was told `Unavailable` after making its variables did not come back.
 [Made-up values in a module's log](bug-torch_load_logs_made_up_values.md) are a known issue that no row speaks of. The judges' changes since `92216eb5` were not reviewed here.
+
+At `da9f5e23`, which has [the fix for row 44](bug-slow_standby_is_replaced_for_ever.md), the same seeds ran again and that row held: in seed 298005 a machine was again evacuated just before another kept freezing,
+and neither workspace with two copies went 5 s without a commit. Nothing was lost or wrong, and the violations were those above (rows 18, 22 and 40, the undone drains, and a save on the slow store that succeeded
+after 30.9 s), but for one that is new and not fixed there: **a step with a feed of 5 MB got `Unavailable` after 13.5 s on a link of 1,200 kbit/s** (row 42), with one copy of each shard. The leader gave the machine
+up in one of five more trials too, whose socket showed why: the feed filled the link's queue and delayed the acknowledgements of the agent's heartbeats, so TCP held the next ones back for over 3 s while the feed was still arriving.
 
 ## Each row
 
