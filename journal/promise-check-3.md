@@ -88,7 +88,7 @@ Of what the second check found, the compile that was told `Unavailable` after ma
 At `da9f5e23`, which has [the fix for row 44](bug-slow_standby_is_replaced_for_ever.md), the same seeds ran again and that row held: in seed 298005 a machine was again evacuated just before another kept freezing,
 and neither workspace with two copies went 5 s without a commit. Nothing was lost or wrong, and the violations were those above (rows 18, 22 and 40, the undone drains, and a save on the slow store that succeeded
 after 30.9 s), but for one that is new and not fixed there: **a step with a feed of 5 MB got `Unavailable` after 13.5 s on a link of 1,200 kbit/s** (row 42), with one copy of each shard. The leader gave the machine
-up in one of five more trials too, whose socket showed why: the feed filled the link's queue and delayed the acknowledgements of the agent's heartbeats, so TCP held the next ones back for over 3 s while the feed was still arriving.
+up in one of five more trials too, whose socket showed why: the feed filled the link's queue and delayed the acknowledgements of the agent's heartbeats, so TCP held the next ones back for over 3 s while the feed was still arriving. [That is open](bug-large_feed_on_a_thin_link_passes_for_silence.md).
 
 ## Each row
 
