@@ -8,3 +8,6 @@ The leader judges a machine by what it receives from it, and not by what the mac
 [The fix for long messages](bug-long_message_on_a_thin_link_passes_for_silence.md) helps only the side that receives one.
 
 **Still open.** No fix has been tried. The leader could count the bytes that a machine acknowledges as signs of life, but a frozen machine's kernel acknowledges some too, and its steps must still end in time.
+
+**Test.** `test_the_leader_keeps_a_machine_that_is_taking_a_large_feed`, in `tests/cluster/test_thin_links.py`, is expected to fail. A relay lets a feed trickle to the agent at 150 kB/s, and holds the agent's bytes meanwhile.
+So it imposes what TCP did in that trial, and for longer. It does not show how often a real link does so.

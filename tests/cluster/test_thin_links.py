@@ -1,0 +1,129 @@
+"""A machine that is taking a large feed over a thin link is not silent."""
+
+import contextlib
+import os
+import socket
+import threading
+import time
+
+import numpy as np
+from known_issues import expect_fixed, known_issue
+from waiting import eventually
+
+import stepwise as sw
+from harness.cluster import PORT, Node
+from harness.gate import hang_up
+from harness.network import Loopback
+from stepwise._local import executable
+
+FEED_BYTES = 5_000_000
+THIN_BYTES = range(300_000, 3_300_000)
+"""The part of a connection's bytes that trickles. Only a feed gets so far, and it then takes 20 s."""
+THIN_BYTES_A_SECOND = 150_000
+
+
+class ThinLink:
+    """A relay in front of a master. While a feed trickles to an agent, it holds what that agent sends.
+
+    So does TCP, when the acknowledgements of the agent's heartbeats wait in a queue behind the feed.
+    """
+
+    def __init__(self, master):
+        self.master, self.listener = master, socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
+        self.feed_began, self.feed_passed = threading.Event(), threading.Event()
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def close(self):
+        hang_up(self.listener)
+        self.listener.close()
+
+    def accept(self):
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=self.relay, args=self.listener.accept()[:1], daemon=True).start()
+
+    def relay(self, caller):
+        with contextlib.suppress(OSError), caller, socket.socket() as master:
+            # A small buffer lets the master see how fast its bytes are taken.
+            master.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+            master.connect(self.master)
+            is_clear = threading.Event()
+            is_clear.set()
+            reports = threading.Thread(target=self.to_master, args=(caller, master, is_clear), daemon=True)
+            reports.start()
+            self.from_master(master, caller, is_clear)
+            reports.join()
+
+    def to_master(self, caller, master, is_clear):
+        with contextlib.suppress(OSError):
+            while data := caller.recv(1 << 16):
+                is_clear.wait()
+                master.sendall(data)
+        is_clear.wait()
+        hang_up(master)
+
+    def from_master(self, master, caller, is_clear):
+        passed = 0
+        with contextlib.suppress(OSError):
+            while data := master.recv(1 << 14):
+                caller.sendall(data)
+                passed += len(data)
+                if passed in THIN_BYTES:
+                    is_clear.clear()
+                    self.feed_began.set()
+                    time.sleep(len(data) / THIN_BYTES_A_SECOND)
+                elif passed >= THIN_BYTES.stop:
+                    is_clear.set()
+                    self.feed_passed.set()
+        is_clear.set()
+        hang_up(caller)
+
+
+@contextlib.contextmanager
+def started(folder, role, *flags):
+    command = [str(executable()), role, *flags, f"--die-with={os.getpid()}"]
+    node = Node(role, "127.0.0.1", command, folder / f"{role}.log")
+    node.start()
+    try:
+        yield node
+    finally:
+        node.kill()
+
+
+@known_issue("large_feed_on_a_thin_link_passes_for_silence")
+def test_the_leader_keeps_a_machine_that_is_taking_a_large_feed(tmp_path, monkeypatch):
+    monkeypatch.setenv("STEPWISE_LOG", "info")
+    host = Loopback().add_host()
+    with contextlib.ExitStack() as stack:
+        link = stack.enter_context(contextlib.closing(ThinLink((host, PORT))))
+        # The master goes by the link's address, so an agent that joins again cannot go round it.
+        addresses = [f"--listen={host}:{PORT}", f"--advertise={link.address}"]
+        folders = [f"--data={tmp_path / 'data'}", f"--store={tmp_path / 'store'}"]
+        master = stack.enter_context(started(tmp_path, "master", *addresses, *folders))
+        tasks = ["--parameter-tasks=1", "--compute-tasks=1"]
+        stack.enter_context(started(tmp_path, "agent", f"--join={link.address}", *tasks))
+        eventually(lambda: b"a machine joined" in master.log.read_bytes())
+
+        g = sw.Graph()
+        total = sw.sum(g.input("x", (FEED_BYTES // 8,), "float64"))
+        session = stack.enter_context(sw.connect(link.address, "w"))
+        step = session.compile(updates=g.variable("v", (), "float64").add(total))
+        feeds = {"x": np.random.default_rng(0).random(FEED_BYTES // 8)}
+        future = step.submit(feeds)
+
+        def losses():
+            return master.log.read_bytes().count(b"lost a machine")
+
+        def keep_feeding_until(condition):
+            nonlocal future
+            if future.done():
+                future = step.submit(feeds)
+            return condition()
+
+        eventually(lambda: keep_feeding_until(link.feed_began.is_set))
+        before = losses()
+        eventually(lambda: keep_feeding_until(lambda: losses() > before or link.feed_passed.is_set()))
+        was_kept = losses() == before
+        future.cancel()
+    expect_fixed(was_kept, "the leader gave the machine up while its feed was still arriving")
