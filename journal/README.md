@@ -120,9 +120,11 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A deletion that is on its way lands in a backup](bug-deletion_lands_in_a_backup.md)
 - [Drains fail a long step after one brief silence](bug-drains_fail_a_long_step_after_one_brief_silence.md)
 - [`fit` trusts masters' disks that were put back to just after an evaluation](bug-fit_trusts_disks_that_were_put_back_to_an_evaluation.md)
+- [A large feed on a thin link passes for silence](bug-large_feed_on_a_thin_link_passes_for_silence.md)
 - [An ONNX export differs from PyTorch where the exporter has rewritten a call](bug-onnx_exporter_hides_a_call.md)
 - [A refused call keeps the variables that it made](bug-refused_call_keeps_the_variables_that_it_made.md)
 - [A request that kills a master at once is not traced to its user](bug-request_that_kills_a_master_at_once_is_not_traced.md)
+- [A save of a long history is not confirmed](bug-save_of_a_long_history_is_not_confirmed.md)
 - [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md)
 - [A step that faults keep restarting gets its error late](bug-step_that_faults_keep_restarting_fails_late.md)
 - [Three workspaces' silent parts fail a fourth's recovery](bug-three_workspaces_silent_parts_fail_a_fourth.md)
@@ -339,6 +341,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A clock that slipped made a healthy link seem silent](bug-slipped_clock_makes_a_link_seem_silent.md)
 - [A reader that was slow to start again could do so for ever](bug-slow_reader_starts_again_for_ever.md)
 - [A slow standby held up every step](bug-slow_standby_holds_up_every_step.md)
+- [A slow standby's replacement is made and dropped for ever](bug-slow_standby_is_replaced_for_ever.md)
 - [A slow standby that nothing can replace holds up steps](bug-slow_standby_with_no_replacement_holds_up_steps.md)
 - [A stale shard is confirmed within its epoch](bug-stale_shard_is_confirmed_within_its_epoch.md)
 - [A standby that makes room is left behind and made again for ever](bug-standby_that_makes_room_is_made_again_for_ever.md)
