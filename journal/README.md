@@ -113,6 +113,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [An independent check of owners, sparse steps, layered saves and warm starts](mixed-check.md)
 - [Checking large work under faults](checking-large-work.md), and the promises that no recorder checks
 - [Every promise, checked from outside](promise-check-1.md), [a second time](promise-check-2.md) and [a third](promise-check-3.md), and [what the fixes cost](cost-of-the-fixes.md)
+- [The last sweep of seeds](last-sweep-of-seeds.md)
 
 ## Bugs that are still open
 
