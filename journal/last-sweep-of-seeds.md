@@ -22,6 +22,16 @@ Thirty seeds failed a judge. None of those lost a save or gave a wrong value. No
 | `slow-steps` 410057080 | An inexact loss had no cause | The machine with the only copy had crashed. The simulator told the new leader that the masters had resumed, for two followers' crash 58 s before, which is further back than the judge looks |
 | `reshards` 410245681, `slices` 410046521, `uploads` 410002117, 410109167 and 410311142 | An `Unavailable` had no cause | Each call was refused for want of a machine, while a machine was down, frozen or cut off. The judge does not count a machine that a call could only have been placed on |
 
+## The rest of the 500,000
+
+The next 125,000 seeds ran on the same code, and 17 failed.
+
+- In `backups` 410481193 a backup came back while a [mark](bug-late_manifest_passes_for_a_backup.md) was being written, and its only manifest was then deleted. A real master looks for its own manifest again before
+  that deletion, and the simulator's leaves that out. With that look added, the deletion is spared, the workspace goes back to the backup, and the seed passes. The simulator still lacks it.
+- Ten are the slow store's: `flaky-stores` 410421966, 410428816, 410432816, 410442741, 410453366, 410455391, 410480016 and 410492741, and `uploads` 410452267 and 410480817.
+- Six were not traced. In `relapses` 410395049, 410436399 and 410488174 a step ended after 42 to 111 s. In `copies` 410453151 and `reshards` 410475431 a call was refused for want of a machine, and the judge
+  saw no cause. Nor did it for a reported rollback in `failovers` 410494472, just after a partition had healed.
+
 ## An earlier sweep
 
 100,000 seeds from 400000000 ran a few fixes earlier, and six failed. Four are the slow store's: `flaky-stores` 400015716, 400019566, 400076941 and 400088491. In `relapses` 400021749 other sessions' failing and

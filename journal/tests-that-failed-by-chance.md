@@ -43,6 +43,9 @@ way for that shard to be loaded, but **we did not reproduce this failure,** in 6
 binding its port and its saying that it waits for the store. Such a master serves nothing until the store answers, and the test had yet to bring the store back. That one probe now gives up after a second, and is
 repeated. With the probe forced into that gap, the old test hangs and the new one passes.
 
+**A client that hung up before the first fault.** The independent check's clients at times close their sessions with steps in flight, which rightly end with `OutcomeUnknown`. Its judge of causes
+wanted a fault for those too, and nearly always found one nearby. Once a client hung up 0.1 s before the first. The judge now accepts that error from a call during which its own client hung up.
+
 ## What is left
 
 A disk that stalls for longer than the engine's patience, which is 12 s, fails whichever tests are running, and rightly so. We saw that once, with a load of 1,100.

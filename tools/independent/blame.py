@@ -7,9 +7,17 @@ from harness.causes import NEED_A_FAULT, Causes, Restore, Rollback, asked_for
 
 
 def errors_without_cause(calls: list[dict], causes: Causes) -> Iterator[dict]:
-    """A step also fails with an earlier one of its client that was turned away."""
+    """A step also fails with an earlier one of its client that was turned away.
+
+    A client that hangs up cannot learn the outcomes of its steps in flight.
+    """
     overloads = [call for call in calls if call.get("outcome") == "Overloaded"]
+    closes = [call for call in calls if call["op"] == "close"]
     for call in calls:
+        if call.get("outcome") == "OutcomeUnknown" and any(
+            it["client"] == call["client"] and call["start"] <= it["start"] <= call["end"] for it in closes
+        ):
+            continue
         if call.get("outcome") in NEED_A_FAULT:
             follows = any(
                 it["client"] == call["client"] and it["start"] <= call["start"] <= it["end"]
