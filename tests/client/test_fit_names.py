@@ -1,0 +1,61 @@
+"""`sw.fit` takes no step for its own because of how that step's key begins."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+from known_issues import expect_fixed, known_issue
+from waiting import eventually
+
+import stepwise as sw
+
+
+def adding(session, amount=1):
+    return session.compile(updates=sw.Graph().variable("total", (), "int64").add(amount))
+
+
+def total_after_a_lost_shard(earlier):
+    """The total after `earlier` has added 1000 and a loop 30, or None if the loop told of a loss."""
+    with sw.local(1, 1, machines=2) as cluster, cluster.session(run="night") as session:
+        earlier(adding(session, 1000))
+        victims = cluster.nodes("parameter")
+
+        def lose_the_shard(index, _):
+            if index == 5 and victims:
+                os.kill(victims.pop().pid, signal.SIGKILL)
+                eventually(session.losses)
+
+        with contextlib.suppress(sw.StepsLost):
+            assert sw.fit(adding(session), 30, 1, 1000, name="train", on_result=lose_the_shard).losses
+            return session.read("total")
+    return None
+
+
+def test_it_keeps_an_earlier_loop_of_another_name():
+    assert total_after_a_lost_shard(lambda step: sw.fit(step, 1, name="warm-up", final_save=False)) == 1030
+
+
+@known_issue("fit_takes_steps_under_its_name_for_its_own")
+@pytest.mark.parametrize(
+    "earlier",
+    [
+        lambda step: sw.fit(step, 1, name="train/warm-up", final_save=False),
+        lambda step: step.run(key="night/train/first-weights"),
+    ],
+    ids=["a loop", "a step"],
+)
+def test_it_keeps_earlier_steps_whose_keys_begin_with_its_name(earlier):
+    total = total_after_a_lost_shard(earlier)
+    expect_fixed(total in (1030, None), f"fit went on without the earlier step, and ended with {total}")
+
+
+@known_issue("fit_resumes_another_runs_loop")
+def test_it_does_not_resume_another_runs_loop():
+    with sw.local(1, 1) as cluster:
+        with cluster.session(run="ranker/monday") as session:
+            sw.fit(adding(session, 1000), 5, name="train")
+        with cluster.session(run="ranker") as session, contextlib.suppress(sw.Error, ValueError):
+            sw.fit(adding(session), 5, name="monday/train")
+            total = session.read("total")
+            expect_fixed(total == 5005, f"fit ran {total - 5000} of its 5 batches")
