@@ -1,8 +1,8 @@
 # The promises, checked from outside: the fourth check
 
 Someone who wrote none of the engine repeated [the third check](promise-check-3.md) at `346a0079`, against the same 89 promises at their full strength, with every node a process of its own.
-74 rows held, 7 were broken in the runs, and 8 more are broken by the README's other known issues. No save was lost, and the cluster gave no wrong value. Two new bugs showed, both in how `sw.fit` reads
-its keys, and both give a wrong result in silence. "Held" speaks only for the cases that were recorded, and for no later commit.
+74 rows held, 7 were broken in the runs, and 8 more are broken by the README's other known issues. No save was lost, and the cluster gave no wrong value. Three new bugs showed, all in `sw.fit`,
+and each can give a wrong result in silence. "Held" speaks only for the cases that were recorded, and for no later commit.
 
 ## The same check again
 
@@ -16,6 +16,7 @@ The 42 scenarios committed 118,655 steps besides. The load was between about 70 
 
 ## What is new
 
+- [`fit` trains on without a step that its callback ran](bug-fit_trains_on_without_its_callbacks_step.md), if a rollback undoes that step and not its batch. After a lost log it does not even warn (rows 6 and 62).
 - [`fit` takes earlier steps for its own](bug-fit_takes_steps_under_its_name_for_its_own.md) if their keys begin with its name, and so trains on without them after a rollback (rows 6 and 62).
 - [`fit` resumes another run's loop](bug-fit_resumes_another_runs_loop.md) if their names join to the same text, and so skips batches (row 62).
 
@@ -30,7 +31,7 @@ The counts are those of the repeated check alone. A scenario's rule counts for e
 | 3 | Committed steps have one order | 1,234,635 | 118,686 | Held |
 | 4 | Results equal a serial run, bit for bit | 550,508 | 118,690 | Held |
 | 5 | Recovery restores the last acknowledged save | 782 | 1,787 | Held |
-| 6 | Undone steps are reported | 729,389 | 2,119 | **Broken:** [`fit_takes_steps_under_its_name_for_its_own`](bug-fit_takes_steps_under_its_name_for_its_own.md) |
+| 6 | Undone steps are reported | 729,389 | 2,119 | **Broken:** [`fit_trains_on_without_its_callbacks_step`](bug-fit_trains_on_without_its_callbacks_step.md), [`fit_takes_steps_under_its_name_for_its_own`](bug-fit_takes_steps_under_its_name_for_its_own.md) |
 | 7 | A retried step applies once | 758,504 | 118,655 | Held |
 | 8 | An unreachable shard fails a step within 30 s | 432,811 | 122,841 | **Broken:** [`step_that_faults_keep_restarting_fails_late`](bug-step_that_faults_keep_restarting_fails_late.md) |
 | 9 | No partial results | 416,137 | | Held |
@@ -86,7 +87,7 @@ The counts are those of the repeated check alone. A scenario's rule counts for e
 | 59 | `session.write` is one step | 784 | | Held |
 | 60 | A warm start copies exactly | 442 | 10 | Held |
 | 61 | An unknown version is refused, and nothing deleted | | 10 | Held. The store only, and no peer |
-| 62 | `fit` runs each batch once, in order | 134,531 | 93 | **Broken:** [`fit_takes_steps_under_its_name_for_its_own`](bug-fit_takes_steps_under_its_name_for_its_own.md), [`fit_resumes_another_runs_loop`](bug-fit_resumes_another_runs_loop.md), [`fit_trusts_disks_that_were_put_back_to_an_evaluation`](bug-fit_trusts_disks_that_were_put_back_to_an_evaluation.md) |
+| 62 | `fit` runs each batch once, in order | 134,531 | 93 | **Broken:** [`fit_trains_on_without_its_callbacks_step`](bug-fit_trains_on_without_its_callbacks_step.md), [`fit_takes_steps_under_its_name_for_its_own`](bug-fit_takes_steps_under_its_name_for_its_own.md), [`fit_resumes_another_runs_loop`](bug-fit_resumes_another_runs_loop.md), [`fit_trusts_disks_that_were_put_back_to_an_evaluation`](bug-fit_trusts_disks_that_were_put_back_to_an_evaluation.md) |
 | 63 | A crashed program carries on | 101 | | Held |
 | 64 | Each Parquet row is used once in a pass | 4,354 | 93 | Held |
 | 65 | A bad data file fails its step | 8 | | Held |
