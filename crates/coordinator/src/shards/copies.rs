@@ -43,6 +43,8 @@ pub(super) struct Copies {
     unsettled_since: Option<Duration>,
     /// The shards that failed over, onto tasks that have work of their own, and the home that each had before.
     displaced: BTreeMap<ShardId, TaskId>,
+    /// The shards whose copies a drain has set moving, until they come to rest. They go on if it is undone.
+    unsettled_by_drain: BTreeSet<ShardId>,
     /// When a new copy first waited for a saved variable that is still without homes since its drop was undone.
     return_awaited_since: Option<Duration>,
     pub(super) lagging: LaggingInventory,
@@ -60,6 +62,7 @@ impl Copies {
 
     /// Forgets what it knew by the numbers of a variable's shards.
     pub(super) fn renumber(&mut self, variable: VariableId) {
+        self.unsettled_by_drain.retain(|shard| shard.variable != variable);
         self.displaced.retain(|shard, _| shard.variable != variable);
     }
 }
@@ -115,6 +118,8 @@ impl Shards {
         (self.copies.reviewed_at, self.copies.unsettled_since) = (cx.now, None);
         self.forget_hopeless_destinations(cx);
         self.copies.displaced.retain(|shard, _| cx.metadata(self.id).catalog.contains_key(&shard.variable));
+        let drained = shards(cx.metadata(self.id)).filter(|(at, it)| has_draining_holder(cx, it, at.index));
+        self.copies.unsettled_by_drain.extend(drained.map(|(shard, _)| shard));
         let is_delayed = self.moves.callers().next().is_some() && (needs.must_delay_moves)();
         let delayed = if is_delayed { self.moves.asked_shards() } else { BTreeSet::new() };
         if cx.members.assembled && cx.quiet() >= QUIET && self.streams.can_open(cx.now) {
@@ -134,6 +139,7 @@ impl Shards {
             changes.extend(better.filter(|better| *better != holders).map(|better| (shard, better)));
         }
         if changes.is_empty() {
+            self.forget_settled_drains(cx);
             return self
                 .copies
                 .lagging
@@ -154,6 +160,8 @@ impl Shards {
             let former_home = Some(entry.homes[shard.index as usize]).filter(|&home| home != holders[0]);
             let dropped = entry.holders(shard.index).filter(|task| !holders.contains(task));
             dropped.chain(former_home).any(|task| cx.is_draining(task.machine))
+                || self.copies.unsettled_by_drain.contains(shard)
+                    && !has_draining_holder(cx, entry, shard.index)
         });
         changes.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
         self.note_new_holders(cx.now);
@@ -162,6 +170,24 @@ impl Shards {
             (false, true) => Interruption::DrainsHolders,
             (false, false) => Interruption::NewHolders,
         })
+    }
+
+    /// Whether a shard's new copy is for a drain, even one that has since been undone.
+    pub(super) fn is_copied_for_drain(&self, cx: &Context, shard: ShardId) -> bool {
+        self.copies.unsettled_by_drain.contains(&shard)
+            || has_draining_holder(cx, &cx.metadata(self.id).catalog[&shard.variable], shard.index)
+    }
+
+    fn forget_settled_drains(&mut self, cx: &Context) {
+        self.copies.unsettled_by_drain.retain(|&shard| {
+            let entry = cx.metadata(self.id).catalog.get(&shard.variable);
+            entry.filter(|entry| (shard.index as usize) < entry.homes.len()).is_some_and(|entry| {
+                has_draining_holder(cx, entry, shard.index)
+                    || self.streams.has(shard)
+                    || self.moves.destinations.contains_key(&shard)
+                    || entry.holders(shard.index).count() > entry.copies as usize
+            })
+        });
     }
 
     /// New holders for the shards that have a lagging copy which has missed no step.
@@ -425,6 +451,10 @@ fn shards(metadata: &Metadata) -> impl Iterator<Item = (ShardId, &Entry)> {
     catalog.flat_map(|(&variable, entry)| {
         entry.shards().map(move |(index, _)| (ShardId { variable, index }, entry))
     })
+}
+
+fn has_draining_holder(cx: &Context, entry: &Entry, shard: u32) -> bool {
+    entry.holders(shard).any(|task| cx.is_draining(task.machine))
 }
 
 /// Whether a machine's shards should move to others.

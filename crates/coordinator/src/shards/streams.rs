@@ -210,10 +210,7 @@ impl Shards {
     }
 
     fn are_streams_for_drain(&self, cx: &Context) -> bool {
-        self.streams.open.keys().any(|shard| {
-            let mut holders = cx.metadata(self.id).catalog[&shard.variable].holders(shard.index);
-            holders.any(|task| cx.is_draining(task.machine))
-        })
+        self.streams.open.keys().any(|&shard| self.is_copied_for_drain(cx, shard))
     }
 
     /// Gives up every stream. The caller starts a new epoch.

@@ -920,21 +920,23 @@ fn a_long_step_outlasts_one_drain_after_another_and_holds_none_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: undone_drains_fail_a_long_step")]
 fn a_long_step_outlasts_drains_that_are_undone_before_they_end() {
-    let (mut world, mut near, mut far) = apart();
-    let mut second = 0;
-    let (outcome, _) = step_beside(&mut world, &mut near, 60, |world| {
-        let (round, into_it) = (second / 10, second % 10);
-        second += 1;
-        if into_it == 0 && round < 6 {
-            let home = usize::from(holders(world)[0][0] == "machine-1");
-            drain_only(world, &mut far, Some(home));
-        } else if into_it == 3 {
-            drain_only(world, &mut far, None);
-        }
-    });
-    assert!(outcome.is_ok(), "known issue: undone_drains_fail_a_long_step: {outcome:?}");
+    for (has_copies, undone_after) in [false, true].into_iter().flat_map(|it| (1..10).map(move |at| (it, at)))
+    {
+        let (mut world, mut near, mut far) = if has_copies { beside_copies() } else { apart() };
+        let mut second = 0;
+        let (outcome, _) = step_beside(&mut world, &mut near, 60, |world| {
+            let (round, into_it) = (second / 10, second % 10);
+            second += 1;
+            if into_it == 0 && round < 6 {
+                let home = usize::from(holders(world)[0][0] == "machine-1");
+                drain_only(world, &mut far, Some(home));
+            } else if into_it == undone_after {
+                drain_only(world, &mut far, None);
+            }
+        });
+        assert!(outcome.is_ok(), "{has_copies} {undone_after}: {outcome:?}");
+    }
 }
 
 #[test]
