@@ -981,21 +981,20 @@ fn drains_do_not_put_off_the_error_of_a_step_whose_machine_or_link_keeps_stallin
 }
 
 #[test]
-#[should_panic(expected = "known issue: drains_fail_a_long_step_after_one_brief_silence")]
 fn a_long_step_outlasts_one_drain_after_another_after_one_brief_freeze() {
-    let (mut world, mut near, mut far) = apart();
-    let mut second = 0;
-    let (outcome, _) = step_beside(&mut world, &mut near, 60, |world| {
-        if second == 0 {
-            freeze(world, PARAMETER, 800);
-        } else if second % 5 == 1 {
-            drain_only(world, &mut far, (second < 30).then_some(second / 5 % 2));
-        }
-        second += 1;
-    });
-    let is_given_up = matches!(outcome, Err(Error::Unavailable(_)));
-    assert!(!is_given_up, "known issue: drains_fail_a_long_step_after_one_brief_silence");
-    assert!(outcome.is_ok(), "{outcome:?}");
+    for (millis, frozen_at) in [(800, &[0][..]), (2500, &[0]), (800, &[0, 10, 20, 25]), (2500, &[0, 25])] {
+        let (mut world, mut near, mut far) = apart();
+        let mut second = 0;
+        let (outcome, _) = step_beside(&mut world, &mut near, 60, |world| {
+            if frozen_at.contains(&second) {
+                freeze(world, usize::from(holders(world)[0][0] == "machine-1"), millis);
+            } else if second % 5 == 1 {
+                drain_only(world, &mut far, (second < 30).then_some(second / 5 % 2));
+            }
+            second += 1;
+        });
+        assert!(outcome.is_ok(), "{millis} {frozen_at:?}: {outcome:?}");
+    }
 }
 
 #[test]

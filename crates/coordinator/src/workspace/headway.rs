@@ -4,6 +4,7 @@
 //! and for any short work of its own that is then undone. Trouble is charged to the calls that it touches, and to no others.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_protocol::client::{CallId, Error, STEADY};
@@ -24,6 +25,8 @@ const MOST_STALLED: Duration = Duration::from_secs(19);
 const LEAST_WAIT: Duration = Duration::from_secs(24);
 /// A wait that goes on for this long after the last fault is for work, and not for the recovery from that fault.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(15);
+/// A workspace's machines keep falling silent once their silences add up to this.
+const LASTING_SILENCE: Duration = Duration::from_secs(8);
 /// The queued steps are checked for shards that are out of reach at every tick, unless their feeds are so large that the leader
 /// would go through more than this in a second.
 const CHECKED_BYTES_A_SECOND: f64 = 64e6;
@@ -39,6 +42,8 @@ pub(super) struct Accounts {
     /// When a fault last ended its epoch. Only such a fault holds up a step that is waiting for its turn.
     interrupted_at: Duration,
     queues_checked_at: Duration,
+    /// When any of its machines was silent, or a link between them.
+    silences: Stalls,
 }
 
 #[derive(Debug, Default)]
@@ -48,11 +53,34 @@ struct Account {
     recoveries: BTreeMap<CallId, Stalls>,
     /// Its waits for the store. The leader's requests to the store have limits of their own, so only the client acts on these.
     store_stalls: Stalls,
+    /// The attempts that drains have undone since a silence. They count only if the silences go on.
+    drained: Vec<Restart>,
     /// The latest cause, to explain giving up.
     why: String,
 }
 
+/// An attempt at a step that was undone.
+#[derive(Debug)]
+struct Restart {
+    call: CallId,
+    attempt: Range<Duration>,
+    is_first: bool,
+}
+
 impl Account {
+    /// An attempt is a setback only if it was long without the time for which it was stalled.
+    fn note_restart(&mut self, Restart { call, attempt, is_first }: Restart) {
+        let Range { start, end } = attempt;
+        let stalled = self.stalls.stalled_for(Waiter { call, began: start, is_step: true }, end);
+        if end - start >= LONG_ATTEMPT + stalled {
+            self.stalls.note_undone(call, attempt);
+        } else if is_first {
+            self.stalls.note_stall(call, start.max(end.saturating_sub(UNNOTICED))..end);
+        } else {
+            self.stalls.note_stall(call, attempt);
+        }
+    }
+
     /// All that the leader itself acts on.
     fn charges(&self) -> Stalls {
         let mut charges = self.stalls.clone();
@@ -70,6 +98,7 @@ impl Account {
             stalls.forget_old(now);
             !stalls.is_empty()
         };
+        self.drained.retain(|restart| self.stalls.has_lone_silence(restart.call, now));
         self.recoveries.retain(|_, waits| keep_recent(waits));
         keep_recent(&mut self.stalls) | keep_recent(&mut self.store_stalls) | !self.recoveries.is_empty()
     }
@@ -96,22 +125,28 @@ impl Accounts {
         self.stalls_of(caller.connection, INTERRUPTED).note_undone(caller.call, since..now);
     }
 
-    /// Notes that a step's attempt is undone. It is a setback only if it was long without the time for which it was stalled.
-    fn note_restart(&mut self, caller: Caller, launched: Duration, is_first_attempt: bool, now: Duration) {
-        let (call, stalls) = (caller.call, self.stalls_of(caller.connection, INTERRUPTED));
-        let stalled = stalls.stalled_for(Waiter { call, began: launched, is_step: true }, now);
-        if now - launched >= LONG_ATTEMPT + stalled {
-            stalls.note_undone(call, launched..now);
-        } else if is_first_attempt {
-            stalls.note_stall(call, launched.max(now.saturating_sub(UNNOTICED))..now);
-        } else {
-            stalls.note_stall(call, launched..now);
+    fn note_restart(&mut self, connection: ConnectionId, restart: Restart) {
+        self.account_of(connection, INTERRUPTED).note_restart(restart);
+    }
+
+    fn note_restart_for_drain(&mut self, connection: ConnectionId, restart: Restart) {
+        if let Some(account) = self.by_connection.get_mut(&connection)
+            && account.stalls.has_lone_silence(restart.call, restart.attempt.end)
+        {
+            account.drained.push(restart);
         }
     }
 
-    fn has_met_silence(&self, caller: Caller, now: Duration) -> bool {
-        let account = self.by_connection.get(&caller.connection);
-        account.is_some_and(|account| account.stalls.has_lone_silence(caller.call, now))
+    /// Rule: drains do not put off the error of a step that was held up by silences, as long as those go on.
+    fn note_silence_of_machines(&mut self, since: Duration, now: Duration) {
+        self.silences.forget_old(now);
+        self.silences.note_silence(EVERY_CALL, since.max(now.saturating_sub(STEADY))..now);
+        let anyone = Waiter { call: EVERY_CALL, began: Duration::ZERO, is_step: false };
+        if self.silences.stalled_for(anyone, now) >= LASTING_SILENCE {
+            for account in self.by_connection.values_mut() {
+                std::mem::take(&mut account.drained).into_iter().for_each(|it| account.note_restart(it));
+            }
+        }
     }
 
     /// The error for a call, if it is time to give it up.
@@ -172,9 +207,13 @@ impl Accounts {
 
     /// A connection's stalls, to add one that has this cause.
     fn stalls_of(&mut self, connection: ConnectionId, why: &str) -> &mut Stalls {
+        &mut self.account_of(connection, why).stalls
+    }
+
+    fn account_of(&mut self, connection: ConnectionId, why: &str) -> &mut Account {
         let account = self.by_connection.entry(connection).or_default();
         why.clone_into(&mut account.why);
-        &mut account.stalls
+        account
     }
 }
 
@@ -218,12 +257,13 @@ impl Workspace {
     }
 
     /// Charges the running steps with the end of their epoch, unless they have been restarted fewer times than are `free`.
-    ///
-    /// Rule: restarts do not put off the error of a step that silences are holding up.
     pub(super) fn note_restarts(&mut self, cx: &Context, free: usize) {
         for (caller, launched, restarts) in self.steps.first_attempts_of_sessions() {
-            if restarts as usize >= free || self.accounts.has_met_silence(caller, cx.now) {
-                self.accounts.note_restart(caller, launched, restarts == 0, cx.now);
+            let restart = Restart { call: caller.call, attempt: launched..cx.now, is_first: restarts == 0 };
+            if restarts as usize >= free {
+                self.accounts.note_restart(caller.connection, restart);
+            } else {
+                self.accounts.note_restart_for_drain(caller.connection, restart);
             }
         }
     }
@@ -246,6 +286,11 @@ impl Workspace {
             callers.for_each(|caller| self.accounts.note_stall(caller, since, &why, cx.now));
         }
         if !self.accounts.by_connection.is_empty() {
+            let silence = cx.silence_among(|suspect| self.shards.was_told(suspect.machine()));
+            let silent_link = cx.silent_link_among(|machine| self.shards.was_told(machine));
+            if let Some((since, _)) = silence.into_iter().chain(silent_link).min() {
+                self.accounts.note_silence_of_machines(since, cx.now);
+            }
             let open: BTreeSet<_> = self.steps.connections().map(|(connection, _)| connection).collect();
             let accounts = &mut self.accounts.by_connection;
             accounts.retain(|connection, account| open.contains(connection) && account.keep_recent(cx.now));
