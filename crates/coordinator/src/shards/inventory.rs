@@ -27,7 +27,7 @@ impl Shards {
     }
 
     pub fn holders(&self) -> impl Iterator<Item = MachineId> {
-        self.holders.iter().copied()
+        self.holders.keys().copied()
     }
 
     pub fn was_told(&self, machine: MachineId) -> bool {
@@ -71,8 +71,8 @@ impl Shards {
             live_copies.on(machine).map(|(task, shard)| assignment(task, shard, None)).collect();
         let lagging = state.lagging.iter().filter(|(_, copy)| copy.task.machine == machine);
         shards.extend(lagging.map(|(shard, copy)| assignment(copy.task, shard, Some(copy.version))));
-        if !shards.is_empty() {
-            self.holders.insert(machine);
+        for &(index, _) in &shards {
+            self.holders.entry(machine).or_default().insert(TaskId { machine, index });
         }
         cx.command(machine, Command::Enter(NewEpoch { workspace: self.id, epoch: state.epoch, shards }));
         self.entered.insert(machine, false);

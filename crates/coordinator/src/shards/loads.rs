@@ -322,7 +322,7 @@ impl Shards {
         chore: impl FnOnce(ChoreId) -> Chore,
     ) -> ChoreId {
         self.enter(cx, home.machine);
-        self.holders.insert(home.machine);
+        self.holders.entry(home.machine).or_default().insert(home);
         let id = cx.send_chore(self.id, home, (shard, version), chore);
         cx.chores.insert(id, self.id);
         id

@@ -24,7 +24,7 @@ mod streams;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stepwise_program::MachineId;
+use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::{ChoreId, StreamId, VariableId, WorkspaceId};
 
@@ -50,8 +50,8 @@ pub struct Shards {
     id: WorkspaceId,
     /// The machines that have been told of this epoch, and whether each has answered.
     entered: BTreeMap<MachineId, bool>,
-    /// The machines that hold any shard, or have been asked to.
-    holders: BTreeSet<MachineId>,
+    /// The tasks that hold any shard, or have been asked to, by machine.
+    holders: BTreeMap<MachineId, BTreeSet<TaskId>>,
     states: CopyStates,
     copies: Copies,
     streams: Streams,
@@ -87,7 +87,7 @@ impl Shards {
         Self {
             id,
             entered: BTreeMap::new(),
-            holders: BTreeSet::new(),
+            holders: BTreeMap::new(),
             states: CopyStates::new(cx.metadata(id)),
             copies: Copies::default(),
             streams: Streams::default(),
@@ -131,15 +131,17 @@ impl Shards {
         match fault {
             Fault::MachineLost(machine) => {
                 self.entered.remove(&machine);
-                self.holders.remove(&machine)
+                self.holders.remove(&machine).is_some()
             }
             Fault::Suspected(suspect) => {
-                if self.holders.contains(&suspect.machine()) {
+                if self.holders.contains_key(&suspect.machine()) {
                     self.copies.unsettle(cx.now);
                 }
                 false
             }
-            Fault::TaskCrashed(task) | Fault::TaskStopped(task) => self.holders.contains(&task.machine),
+            Fault::TaskCrashed(task) | Fault::TaskStopped(task) => {
+                self.holders.get(&task.machine).is_some_and(|tasks| tasks.contains(&task))
+            }
             Fault::LinkBroke(..) | Fault::Cut(..) => false,
         }
     }

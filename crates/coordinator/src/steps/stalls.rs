@@ -108,6 +108,24 @@ impl Steps {
         stalls
     }
 
+    /// The barriers that give way to a step which has been restarted, while all such steps ahead of them are stalled.
+    pub fn stalled_barriers(&self, stalls: &[Stall], gives_way: impl Fn(&Request) -> bool) -> Vec<Stall> {
+        let (mut barriers, mut cause) = (Vec::new(), None::<&Stall>);
+        for slot in self.order.slots.iter().filter(|slot| !stalls.is_empty() && !slot.is_withdrawn()) {
+            let Caller { connection, call } = slot.pending.caller;
+            if let Some(request) = slot.pending.barrier() {
+                let cause = cause.filter(|_| gives_way(request));
+                barriers.extend(cause.map(|(_, since, why)| (slot.pending.caller, *since, why.clone())));
+            } else if slot.pending.step().is_some_and(|step| step.restart_costs.restarts() > 0) {
+                cause = stalls.iter().find(|(it, ..)| it.connection == connection && it.call <= call);
+                if cause.is_none() {
+                    break;
+                }
+            }
+        }
+        barriers
+    }
+
     /// Whether any call is waiting for its turn, in a queue or in the order.
     pub fn has_waiting_calls(&self) -> bool {
         !self.turns.is_empty() || self.order.slots.len() > self.order.running

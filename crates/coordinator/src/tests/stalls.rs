@@ -237,6 +237,24 @@ fn a_long_step_finishes_beside_a_flapping_machine_that_it_does_not_use() {
 }
 
 #[test]
+fn a_long_step_finishes_beside_an_idle_task_of_its_machine_that_keeps_crashing() {
+    let mut world = World::new();
+    world.disconnect(PARAMETER);
+    world.reboot(PARAMETER);
+    world.agents[PARAMETER].idle_life = Some(0);
+    world.join(PARAMETER);
+    let mut client = world.client("run");
+    gather(&mut world, &mut client, "v", PARAMETER);
+    world.run(&mut client, "first").unwrap();
+    world.take_launches();
+    let (outcome, took) = step_beside(&mut world, &mut client, 60, |world| {
+        world.agents[PARAMETER].idle_life = Some(world.now.as_secs() / 3);
+        beat(world);
+    });
+    assert!(outcome.is_ok() && took == seconds(60), "{outcome:?} {took:?}");
+}
+
+#[test]
 fn a_long_step_finishes_beside_a_session_that_keeps_reconnecting() {
     let (mut world, mut long) = started();
     let mut flapping = client_of(&mut world, "w", None, adding_to("far"));
@@ -405,6 +423,19 @@ fn saves_pass_a_drop_that_waits_for_a_step_and_do_not_starve_it() {
     world.stage(&launch);
     assert!(world.wait(&client, call).is_ok());
     assert_eq!(world.wait(&dropper, drop), Ok(Reply::Done));
+}
+
+#[test]
+fn a_drop_is_stalled_while_the_step_that_it_waits_for_is() {
+    let (mut world, mut client) = started();
+    let mut dropper = world.client("dropper");
+    protect(&mut world, &mut client, &mut dropper);
+    let drop = world.send(&mut dropper, Request::DropVariable("v".into()));
+    world.pass(seconds(10));
+    assert_eq!(world.stalled_for(&mut dropper, drop), Duration::ZERO);
+    (0..10).for_each(|_| freeze(&mut world, PARAMETER, 1000));
+    assert_eq!(world.reply(&dropper, drop), None);
+    assert!(world.stalled_for(&mut dropper, drop) >= seconds(9));
 }
 
 #[test]

@@ -34,11 +34,10 @@ impl Workspace {
     pub(super) fn can_perform(&self, cx: &Context, request: &Request) -> bool {
         match request {
             _ if !cx.may_work(self.id) => false,
-            _ if self.is_drop_behind_step(cx, request) => false,
+            _ if self.gives_way_to_step(cx, request) => false,
             Request::DropVariable(name) => {
                 !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| self.snapshots.is_saving(id))
             }
-            Request::Reshard(_) if self.steps.must_delay_moves(Some(request), cx.now) => false,
             Request::Save | Request::SaveFull | Request::Reshard(_) => !self.is_drop_due(cx),
             Request::DropWorkspace => self.durability.is_all_told(cx),
             request if is_restore(request) => self.durability.is_restore_checked(),
@@ -51,6 +50,12 @@ impl Workspace {
         self.steps.is_barrier_waiting(|it| {
             matches!(it, Request::DropVariable(_)) && !self.is_drop_behind_step(cx, it)
         })
+    }
+
+    /// Whether a barrier waits for a running step that it would restart once more.
+    pub(super) fn gives_way_to_step(&self, cx: &Context, request: &Request) -> bool {
+        self.is_drop_behind_step(cx, request)
+            || matches!(request, Request::Reshard(_)) && self.steps.must_delay_moves(Some(request), cx.now)
     }
 
     fn is_drop_behind_step(&self, cx: &Context, request: &Request) -> bool {

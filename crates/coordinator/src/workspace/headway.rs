@@ -270,7 +270,11 @@ impl Workspace {
 
     /// Finds the stalls that no part reports as a [`Wait`].
     pub(super) fn watch_for_stalls(&mut self, cx: &Context) {
-        for stall in self.steps.stalled_attempts(cx) {
+        let attempts = self.steps.stalled_attempts(cx);
+        for stall in self.steps.stalled_barriers(&attempts, |request| self.gives_way_to_step(cx, request)) {
+            self.accounts.note_silence(&stall, cx.now);
+        }
+        for stall in attempts {
             self.accounts.note_silence_of_step(stall, cx.now);
         }
         if !self.shards.is_filling(cx, None) {

@@ -57,6 +57,8 @@ pub struct Agent {
     pub slow_link: Option<SlowLink>,
     /// Those of its newest plan.
     pub peers: Vec<MachineId>,
+    /// The life of a second task, which is too small for any work, if it has one.
+    pub idle_life: Option<u64>,
     life: u64,
     /// The life of the agent itself, and the cluster that last welcomed it.
     boots: u64,
@@ -525,8 +527,10 @@ impl World {
         let Agent { life, liveness, is_overdue, .. } = self.agents[machine];
         let task =
             TaskHealth { incarnation: Incarnation(life), liveness, is_overdue, ..TaskHealth::default() };
+        let idle = self.agents[machine].idle_life.map(Incarnation);
+        let idle = idle.map(|incarnation| TaskHealth { incarnation, ..TaskHealth::default() });
         Health {
-            tasks: vec![task],
+            tasks: [task].into_iter().chain(idle).collect(),
             is_halting: self.agents[machine].downtime.is_mostly_down(),
             task_lag: self.agents[machine].task_lag,
             slow_link: self.agents[machine].slow_link,
@@ -542,6 +546,13 @@ impl World {
 
     fn introduction(&self, machine: usize) -> Join {
         let kind = if machine == COMPUTE { TaskKind::Compute } else { TaskKind::Parameter };
+        let task = TaskSpec { name: format!("task-{machine}"), kind, speed: 1.0, memory_bytes: 1 << 30 };
+        let idle = TaskSpec {
+            name: format!("idle-{machine}"),
+            kind: TaskKind::Compute,
+            speed: 1e-6,
+            memory_bytes: 1,
+        };
         Join {
             host: Default::default(),
             name: format!("machine-{machine}"),
@@ -550,12 +561,7 @@ impl World {
             upload_address: format!("machine-{machine}:1"),
             spare: false,
             zone: self.agents[machine].zone.into(),
-            tasks: vec![TaskSpec {
-                name: format!("task-{machine}"),
-                kind,
-                speed: 1.0,
-                memory_bytes: 1 << 30,
-            }],
+            tasks: [task].into_iter().chain(self.agents[machine].idle_life.map(|_| idle)).collect(),
             health: self.health(machine),
             workspaces: Vec::new(),
             memo: self.agents[machine].memo.clone(),
