@@ -11,6 +11,6 @@ Nor was the slow copy left behind, since it had just answered whenever the holde
 
 **Test.** `a_very_slow_standby_is_not_copied_to_an_evacuated_machine_again_and_again`, in the coordinator's `tests/remedies.rs`. Without the fix its holders change at every freeze, as in the check's log, and a step
 is held up. The check's own episode [has been run again](promise-check-3.md), and passed. Of 500 fresh seeds each of `copies`, `links` and `relapses`, two of `relapses` fail, with the same traces as without the fix: in 7310090 a step
-waits 75 s, and in 7310343 the judge finds no cause for an error. Neither has been explained.
+waits 75 s, and in 7310343 the judge finds no cause for an error. In the first, [other sessions' failing steps restart it](bug-cancels_restart_another_sessions_slow_step.md). The second is [fixed](bug-idle_task_restarts_its_neighbours_steps.md).
 
 **Cost.** The standby stays on the machine whose links keep failing until there is a better place for it.

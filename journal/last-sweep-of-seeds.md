@@ -10,8 +10,8 @@ Thirty seeds failed a judge. None of those lost a save or gave a wrong value. No
 | `flaky-stores` 410008991, 410126866, 410173566, 410176441, 410177041, 410201491, 410202516, 410227191, 410252891, 410308691, 410350966 and 410372466; `slices` 410152296 | A save was not confirmed | [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md) |
 | `relapses` 410054149, 410125199, 410214874, 410285449 and 410364374 | A step committed after 33 to 100 s | Not traced. They look like [restarts for other sessions' cancels](bug-cancels_restart_another_sessions_slow_step.md) |
 | `relapses` 410335174 | A client had not finished 120 s after the faults | Not traced. It looks like the same |
-| `relapses` 410060624 and 410229774 | A step's error came after 37.6 and 30.9 s | Not traced. They look like [a step that faults keep restarting](bug-step_that_faults_keep_restarting_fails_late.md) |
-| `relapses` 410162999 | A drop ended unconfirmed after 30.2 s, beside a machine that kept freezing | Not traced |
+| `relapses` 410060624 and 410229774 | A step's error came after 37.6 and 30.9 s | The first is [a step that faults keep restarting](bug-step_that_faults_keep_restarting_fails_late.md). In the second, [other sessions](bug-cancels_restart_another_sessions_slow_step.md) restarted a step three times, while its task was frozen for 45% of the time |
+| `relapses` 410162999 | A drop ended unconfirmed after 30.2 s, beside a machine that kept freezing | [Fixed](bug-drop_behind_a_stalled_step_fails_late.md) |
 
 ## The simulator's mistakes
 
