@@ -118,15 +118,43 @@ def test_a_read_or_a_write_is_refused_outright_only_if_it_has_made_no_variable(m
                 getattr(session, call)(variable, *([1] if call == "write" else []))
 
 
-@known_issue("refused_call_keeps_the_variables_that_it_made")
-def test_a_step_that_fails_does_not_make_a_dropped_variable_again():
-    with sw.local(1, 1) as cluster, cluster.session("model") as session:
-        g = sw.Graph()
-        step = session.compile(g.variable("table", (4,))[g.input("ids", (1,), "int64")])
-        session.drop("table")
+@pytest.fixture(params=["serial", "cluster"])
+def any_session(request):
+    if request.param == "serial":
+        with sw.serial() as session:
+            yield session
+    else:
+        with sw.local(1, 1) as cluster, cluster.session("model") as session:
+            yield session
+
+
+@pytest.mark.parametrize("source", ["a small array", "a large array"])
+def test_a_step_that_fails_does_not_make_a_dropped_variable_again(any_session, source):
+    session, g = any_session, sw.Graph()
+    rows = 4 if source == "a small array" else 100_000
+    table = g.variable("table", (rows,), init=np.arange(rows, dtype="float32"))
+    step = session.compile(table[g.input("ids", (1,), "int64")], g.variable("count", ()).add(1))
+    session.drop("table")
+    for _ in range(2):
         with pytest.raises(sw.StepFailed):
-            step.run({"ids": [4]})
-        expect_fixed(not names(session), "the variable is there again")
+            step.run({"ids": [rows]})
+        assert names(session) == {"count"}
+    assert step.run({"ids": [3]}).value == 3
+    with pytest.raises(sw.StepFailed):
+        step.run({"ids": [rows]})
+    assert names(session) == {"count", "table"}
+
+
+@pytest.mark.parametrize("kind", [sw.GraphError, sw.CheckpointError, sw.StepsLost])
+def test_a_check_that_refuses_a_compile_which_has_made_variables_refuses_its_steps_instead(any_session, kind):
+    session, g, is_mended = any_session, sw.Graph(), False
+    g._compile_checks.append(lambda *_: is_mended or fail_with(kind("the reason"))())
+    step = session.compile(updates=g.variable("count", ()).add(1))
+    for run in step.run, lambda: step.submit().result():
+        with pytest.raises(kind, match="the reason"):
+            run()
+    is_mended = True
+    assert step.run().step == 1
 
 
 @known_issue("training_stops_if_the_store_goes_just_after_a_save")

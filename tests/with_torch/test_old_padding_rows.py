@@ -80,6 +80,19 @@ def test_so_does_one_on_a_cluster_whatever_the_new_table_is_like(tmp_path):
             assert_refused_until_zeroed(orphan, model, rows, sw.GraphError, tmp_path)
 
 
+def test_a_step_that_was_explained_is_still_refused_and_runs_once_the_row_is_zeroed():
+    with sw.local(1, 1) as cluster, cluster.session("old") as old, cluster.session("new") as new:
+        make_table(old, decay=0.9)
+        model, rows = load(sw.init.from_checkpoint("old"))
+        step = new.compile(rows)
+        step.explain()
+        for run in step.run, lambda: sw.fit(step, lambda _: {}, steps=1):
+            with pytest.raises(sw.GraphError, match=ADVICE):
+                run()
+        new.compile(updates=model.variables["weight"].scatter_assign([3], 0)).run()
+        assert step.run().value[1] == 0
+
+
 def test_a_row_that_was_zeroed_before_the_warm_start_is_not_refused(old):
     make_table(old, decay=0.0)
     with sw.serial("new") as new:

@@ -17,6 +17,8 @@ pub enum Probe {
     // Steps and sessions.
     /// A reader committed after a checkpoint had passed the number that was reserved for it.
     ReaderCommittedBehindCheckpoint,
+    /// A variable that a step had made again was dropped, since the step was refused.
+    RefusedStepsVariableDropped,
     // Durability.
     /// A leader found that the fence it tried to create was there already.
     TokenTaken,

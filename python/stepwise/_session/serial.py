@@ -274,18 +274,28 @@ class SerialSession(Session):
             interpreter = self._open
             if key in self._keys:
                 return self._recall(key, fingerprint)
-            self._declare(interpreter, handle)
+            before = None if handle.removals == self._removals else set(self._identified())
             done = _Done(max(self._head(), self._highest_undone) + 1, fingerprint)
             # The updates and the key are one action, which Ctrl-C cannot divide.
             record = functools.partial(self._keys.__setitem__, key, done)
             fetches: list[np.ndarray] = []
             try:
+                self._declare(interpreter, handle)
                 interpreter.run(handle.step, feeds, stop, record, fetches)
             finally:
                 if key in self._keys:
                     self._used |= handle.used
                     self._keep(done.step, fetches)
+                elif before is not None:
+                    self._unmake(set(self._identified()) - before)
             return done.step, fetches
+
+    def _unmake(self, names: set[str]) -> None:
+        """Removes the variables that a step has made again, since it was not applied."""
+        for name in names:
+            self._removals += 1
+            del self._ids[name]
+            self._open.drop_variable(name)
 
     def _keep(self, step: int, fetches: list[np.ndarray]) -> None:
         if _size(fetches) <= KEPT_BYTES_A_STEP:

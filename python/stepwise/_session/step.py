@@ -24,7 +24,6 @@ from stepwise.errors import (
     OutcomeUnknown,
     Overloaded,
     StepFailed,
-    StepsLost,
     Unavailable,
 )
 
@@ -57,13 +56,20 @@ def after_creating(name: str) -> Iterator[None]:
 
 @contextlib.contextmanager
 def after_making_variables() -> Iterator[None]:
-    """For the rest of a call that may have made variables. The cluster's trouble must not deny that."""
+    """For a check that follows a compile, which may have made variables. No error may deny that.
+
+    Any refusal is left to the first step, which makes the check again.
+    """
     try:
         yield
     except (Unavailable, Overloaded) as error:
         raise OutcomeUnknown(
             f"the call has made any variables that were missing, but then: {error}"
         ) from error
+    except OutcomeUnknown:
+        raise
+    except Error:
+        pass
 
 
 class Variant:
@@ -79,10 +85,19 @@ class Variant:
         self._moved = [data.name for data in datasets if data.position.name in updated]
         self.handle, self.explanation = session._compile(built, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
+        self._unchecked: Explanation | None = self.explanation
+        """The compile's answer, which says more than later ones, until the checks have passed."""
         with after_making_variables():
-            for check in () if built.graph is None else built.graph._compile_checks:
-                check(session, built, self.explanation)
-            unused = [it for it in self.explanation.unused_initializers if not self._expects(session, it)]
+            self.check(session)
+
+    def check(self, session: Session) -> None:
+        """Makes the graph's own checks of the workspace, unless they have passed. No step runs before."""
+        if (answer := self._unchecked) is None:
+            return
+        for check in () if self.built.graph is None else self.built.graph._compile_checks:
+            check(session, self.built, answer)
+        unused = [it for it in answer.unused_initializers if not self._expects(session, it)]
+        self._unchecked = None
         if unused:
             advice = "To start afresh, use session.drop(name) or another workspace"
             warn_of_unused_initializers(unused, f"the workspace has it already. {advice}")
@@ -126,8 +141,9 @@ class CompiledStep:
         self._plain = self._compile(self._fed)
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
         self._kind = self._kind_of_key()
+        self._lookalikes = self._possible_lookalikes()
         with after_making_variables():
-            self._lookalikes = self._find_lookalikes()
+            self._review_lookalikes()
 
     def run(self, feeds: Feeds | None = None, key: str | None = None, timeout: float | None = None) -> Result:
         """Runs the step and waits for it to commit.
@@ -259,19 +275,18 @@ class CompiledStep:
             return ""
         return evaluations.kind_of([*(data.name for data in datasets), *tallies])
 
-    def _find_lookalikes(self) -> list[Dataset]:
+    def _possible_lookalikes(self) -> list[Dataset]:
         """The datasets whose position may have been counted in other files with the same footers."""
         read = self._plain.built.native.read_variables()
-        datasets = [data for data in self._datasets() if f"{data.name}/order" in read]
-        try:
-            return [data for data in datasets if data._is_lookalike(self.session)]
-        except StepsLost:
-            return datasets
+        return [data for data in self._datasets() if f"{data.name}/order" in read]
+
+    def _review_lookalikes(self) -> None:
+        self._lookalikes = [data for data in self._lookalikes if data._is_lookalike(self.session)]
 
     def _check_files(self) -> None:
         """The step's own check of its datasets' files sees only their footers."""
         if self._lookalikes:
-            self._lookalikes = [data for data in self._lookalikes if data._is_lookalike(self.session)]
+            self._review_lookalikes()
         if self._lookalikes:
             raise StepFailed(self._lookalikes[0]._changed(), "check")
 
@@ -298,6 +313,7 @@ class CompiledStep:
         if not isinstance(feeds, Mapping):
             raise TypeError(f"feeds must be a dict from inputs to arrays, not {type(feeds).__name__}")
         variant = self._variant(self._plain.built.fed_intermediates(feeds))
+        variant.check(self.session)
         return Work(variant, _core.Feeds(variant.built.native, variant.built.order_feeds(feeds)))
 
     def _variant(self, intermediates: tuple[Tensor, ...]) -> Variant:

@@ -168,6 +168,10 @@ impl Plans {
         });
     }
 
+    pub(super) fn is_compiling(&self, step: Fingerprint) -> bool {
+        self.compiles.iter().any(|it| it.compiled.fingerprint == step)
+    }
+
     /// Notes that a plan of this step has made variables, or given them more copies.
     pub(super) fn note_catalog_change(&mut self, step: Fingerprint) {
         let waiting = self.compiles.iter_mut().filter(|it| it.compiled.fingerprint == step);
@@ -198,6 +202,7 @@ impl Plans {
             waits.extend(progress.clone().err().map(|wait| (compiling.caller, wait)));
             match progress.map_err(|wait| compiling.patience.wait_or_fail(wait, cx)) {
                 Ok(()) => {
+                    self.provisional.keep_those_of(&compiling.compiled.step);
                     // Installing starts now, and its outcome is the first step's business.
                     let _ = self.prepare(cx, shards, budget, fingerprint);
                     let mut explanation = self.entry(fingerprint).explain().expect("it is laid out");

@@ -1,7 +1,7 @@
 //! From a client's graph to programs that are ready on the workers.
 //!
 //! `compiles` answers the client, and keeps its step as `compiled`. `planning` has it planned, and `new_variables` creates its variables
-//! once their `first_values` are in the store. `installs` hands the plan to the machines, which gives it a `route`,
+//! once their `first_values` are in the store. Some are only `provisional`. `installs` hands the plan to the machines, which gives it a `route`,
 //! and `readiness` says when it can be launched. `patching` hands a lost machine's part of it to another, and
 //! `inheritance` goes on with the last leader's. `pace` measures it
 //! as it runs, and `tuning` replaces it if it was wrong, as `shortfalls` does if it runs out of memory. `variants` gives a sparse
@@ -20,6 +20,7 @@ mod pace;
 mod patching;
 mod placement;
 mod planning;
+mod provisional;
 mod readiness;
 mod route;
 mod shortfalls;
@@ -40,6 +41,7 @@ pub use self::first_values::UploadRequest;
 use self::installs::PlanEntry;
 pub use self::oversize::Oversize;
 use self::planning::Planning;
+use self::provisional::ProvisionalVariables;
 pub use self::route::Route;
 use self::tuning::Effort;
 use self::variants::RecentVariants;
@@ -55,6 +57,7 @@ pub struct Plans {
     /// Requests to compile that are not yet answered.
     compiles: Vec<Compiling>,
     first_values: FirstValues,
+    provisional: ProvisionalVariables,
     /// The planner works on one step at a time, so that each plan sees the load and variables of the last.
     planning: Option<Planning>,
     /// Whether a trace is being analysed.
@@ -88,6 +91,7 @@ impl Plans {
             sessions: BTreeMap::new(),
             compiles: Vec::new(),
             first_values: FirstValues::new(id),
+            provisional: ProvisionalVariables::default(),
             planning: None,
             is_reviewing: false,
             effort: Effort::default(),
@@ -130,5 +134,9 @@ impl Plans {
 
     pub fn first_values_mut(&mut self) -> &mut FirstValues {
         &mut self.first_values
+    }
+
+    pub fn provisional_mut(&mut self) -> &mut ProvisionalVariables {
+        &mut self.provisional
     }
 }

@@ -78,7 +78,14 @@ impl Plans {
             return false;
         }
         let mut has_changed = !new.is_empty();
-        for (declaration, (homes, standbys)) in new {
+        let is_for_compile = self.is_compiling(compiled.fingerprint);
+        let variables = compiled.step.graph.variables().iter().zip(&bindings);
+        let missing = variables.filter(|(_, bound)| bound.is_none()).map(|(variable, _)| variable);
+        for (variable, (declaration, (homes, standbys))) in missing.zip(new) {
+            // An upload could not be had again.
+            if !is_for_compile && variable.upload().is_none() {
+                self.provisional.note_next(cx, self.id, variable.name.clone());
+            }
             self.create_variable(cx, shards, declaration, homes, standbys);
         }
         for (variable, bound) in compiled.step.graph.variables().iter().zip(&bindings) {

@@ -222,6 +222,11 @@ impl Snapshots {
         }
     }
 
+    /// Whether any save that is under way or waiting includes this variable.
+    pub fn includes(&self, variable: VariableId) -> bool {
+        self.saves.queue.iter().any(|save| save.cut.versions.contains_key(&variable))
+    }
+
     /// Whether a client is waiting for a save that must include this variable. The later stages of a full save need not.
     pub fn is_saving(&self, variable: VariableId) -> bool {
         let mut awaited =

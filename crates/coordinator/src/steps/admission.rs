@@ -112,6 +112,7 @@ impl Steps {
         if let Some(step) = pending.step() {
             self.keys.end_attempt(step.key);
             self.pending_steps -= 1;
+            self.ended_steps += 1;
             self.pending_bytes -= step.weight();
         }
     }

@@ -196,6 +196,7 @@ impl Steps {
         self.keys.commit(cx.state(self.id), (step.key, request_key.len()), number);
         self.crashes.forget(step.key);
         self.committed_at = cx.now;
+        self.committed_steps += 1;
         let writer = (!attempt.route.writes.is_empty()).then_some(attempt.route.plan);
         self.order.note_recorded(cx.out.position(), ticket, writer);
         CommittedStep {

@@ -23,9 +23,10 @@ mod sessions;
 mod shortages;
 mod stalls;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use stepwise_graph::Step;
 use stepwise_protocol::client::{Request, SessionId};
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{PlanId, StepKey, Ticket, WorkspaceId};
@@ -55,6 +56,9 @@ pub struct Steps {
     /// The steps that are queued or running, and their feeds.
     pending_steps: usize,
     pending_bytes: usize,
+    /// How many steps have stopped being that, and how many of those by committing.
+    ended_steps: u64,
+    committed_steps: u64,
     barrier_room: BarrierRoom,
     /// Whether something has happened that ends the epoch.
     is_epoch_broken: bool,
@@ -77,6 +81,8 @@ impl Steps {
             order: Order::new(cx.state(id)),
             pending_steps: 0,
             pending_bytes: 0,
+            ended_steps: 0,
+            committed_steps: 0,
             barrier_room: BarrierRoom::default(),
             is_epoch_broken: false,
             crashes: Crashes::default(),
@@ -113,6 +119,20 @@ impl Steps {
     /// Everyone whose request is in a session's queue.
     pub fn queued_callers(&self) -> impl Iterator<Item = Caller> {
         self.sessions.values().flat_map(|session| &session.queue).map(|pending| pending.caller)
+    }
+
+    /// How many steps were queued or running, and ended without committing.
+    pub fn turned_away(&self) -> u64 {
+        self.ended_steps - self.committed_steps
+    }
+
+    /// The work of each step that is running or queued.
+    pub fn pending_work(&self) -> impl Iterator<Item = &Step> {
+        let queued = self.sessions.values().flat_map(|session| &session.queue);
+        let pending = self.order.slots.iter().map(|slot| &slot.pending).chain(queued);
+        let mut seen = BTreeSet::new();
+        let compiled = pending.filter_map(|pending| pending.step()).map(|step| &step.compiled);
+        compiled.filter(move |it| seen.insert(it.fingerprint)).map(|it| &*it.step)
     }
 
     /// How long the oldest running step has run, or zero if none is running.

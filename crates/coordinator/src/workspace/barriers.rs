@@ -75,6 +75,9 @@ impl Workspace {
         // Most barriers go through all of the workspace's shards.
         let shards: usize = cx.metadata(self.id).catalog.values().map(|entry| entry.homes.len()).sum();
         cx.charge_work(self.id, 1 + shards);
+        if may_see_variables(&request) {
+            self.plans.provisional_mut().keep_all();
+        }
         let outcome = self.outcome_of(cx, session, caller, request);
         if let Ok(Some(Reply::Losses(losses))) | Err(Error::StepsLost(losses)) = &outcome {
             cx.charge_work(
@@ -225,15 +228,12 @@ impl Workspace {
             let Some((variable, _)) = cx.metadata(self.id).variable(name) else {
                 return Err(Error::Invalid(format!("there is no variable '{name}'")));
             };
-            let present = self.steps.pins_of_present(cx);
-            self.snapshots.release_variable(cx, &mut self.durability, variable, &present);
-            self.shards.forget_variable(cx, variable);
-            cx.edit(self.id, Edit::DropVariable(variable));
+            self.remove_variable(cx, variable);
             cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
             self.plans.check_variables(cx);
-            self.durability.note_change();
-            self.durability.note_garbage();
-            self.end_epoch_after_drop(cx, variable);
+            if self.steps.must_clear_aborted_slots(cx) {
+                self.end_epoch_for_free(cx);
+            }
         }
         // Rule: the store hears first of a drop, or recovery would bring the variable back without a word.
         let state = cx.state(self.id);
@@ -245,11 +245,26 @@ impl Workspace {
     }
 
     /// Tasks let a dropped variable go when they enter the next epoch. That waits for a protected step that does not use it.
-    fn end_epoch_after_drop(&mut self, cx: &mut Context, variable: VariableId) {
+    fn remove_variable(&mut self, cx: &mut Context, variable: VariableId) {
+        let present = self.steps.pins_of_present(cx);
+        self.snapshots.release_variable(cx, &mut self.durability, variable, &present);
+        self.shards.forget_variable(cx, variable);
+        cx.edit(self.id, Edit::DropVariable(variable));
+        self.durability.note_change();
+        self.durability.note_garbage();
         self.steps.withdraw_users_of(variable, cx.now);
         self.steps.note_dropped_variable();
-        if self.steps.must_clear_aborted_slots(cx) {
-            self.end_epoch_for_free(cx);
+    }
+
+    /// Rule: a step that is refused leaves no variable behind, unless another call may have seen that.
+    pub(super) fn drop_unwanted_variables(&mut self, cx: &mut Context) {
+        let (turned_away, pending) = (self.steps.turned_away(), self.steps.pending_work());
+        let mut unwanted = self.plans.provisional_mut().take_unwanted(cx, self.id, turned_away, pending);
+        unwanted.retain(|&variable| !self.snapshots.includes(variable));
+        if !unwanted.is_empty() {
+            Probe::RefusedStepsVariableDropped.hit();
+            unwanted.into_iter().for_each(|variable| self.remove_variable(cx, variable));
+            self.plans.check_variables(cx);
         }
     }
 
@@ -297,6 +312,13 @@ impl Workspace {
                 .refuse(caller, Error::Unavailable("the workspace's users changed during the trace".into()));
         }
     }
+}
+
+fn may_see_variables(request: &Request) -> bool {
+    !matches!(
+        request,
+        Request::History(_) | Request::Losses | Request::Checkpoints | Request::DropVariable(_)
+    )
 }
 
 fn is_restore(request: &Request) -> bool {

@@ -105,9 +105,9 @@ impl Workspace {
 
     /// Settles every slot of the order that is due.
     pub(super) fn settle_due_slots(&mut self, cx: &mut Context) {
-        while self.dropped_by.is_none()
-            && let Some(due) = self.steps.next_due(|request| self.can_perform(cx, request))
-        {
+        while self.dropped_by.is_none() {
+            self.drop_unwanted_variables(cx);
+            let Some(due) = self.steps.next_due(|request| self.can_perform(cx, request)) else { break };
             match self.steps.settle(cx, due) {
                 Some(Settled::Committed(committed)) => self.answer_commit(cx, committed),
                 Some(Settled::Failed(failed)) => self.fail_step(cx, failed),
@@ -127,6 +127,7 @@ impl Workspace {
         let CommittedStep { key, number, caller, request_key, planned, route, arrived, launched, fetches } =
             committed;
         self.accounts.note_commit(caller, cx.now);
+        self.plans.provisional_mut().keep_those_of(&planned.step);
         let times = StepTimes { number, root: route.root, arrived, launched, recorded: cx.now };
         self.monitor.note_traced_outcome(key, Ok(()));
         self.monitor.note_commit(cx, times, &request_key, &planned.step, &fetches);
