@@ -10,19 +10,30 @@ that was out of range. It raised `StepFailed`, which says that the call changed 
 - A `connect` that was refused at first, and whose last attempt makes the workspace or the run just as the client gives up, or as its leader goes.
 - A `connect` that has made its workspace, and whose user is revoked or goes beyond a limit before the session has opened.
 
-**Fix.** Of `write` and `read` alone. Before a `write` makes its variable, it sees that its values convert, and asks for a snapshot, so that a session with a loss to hear of is refused.
-Neither case needed a race. Any error that either call meets
-after making its variable is now `OutcomeUnknown`, with the reason in its message. Made again, the call finds the variable, and gives the error itself.
+**Fix.** Of three kinds of call.
 
-**Still open.** For a step, a `compile` and a `connect`. We weighed three fixes against the code, and built none of them.
+- Before a `write` makes its variable, it sees that its values convert, and asks for a snapshot, so that a session with a loss to hear of is refused. Any error that a `write` or a `read` meets
+  after making its variable is `OutcomeUnknown`, with the reason in its message. Made again, the call finds the variable, and gives the error itself.
+- A `compile` whose later check is refused succeeds, and its steps make the check again before they are sent. So the error comes from a call that has made nothing.
+- A variable that a step has made is *provisional* (`plans/provisional`). The leader drops it as soon as no pending step names it, whether the step failed, was cancelled or gave `Unavailable`. It is kept for good once a step
+  that names it commits, a compile that names it is answered, or any listing, read, save or restore is performed. `sw.serial()` removes it too.
 
-- `OutcomeUnknown` would hide the reason of a step that certainly was not applied, and take the session's later steps along. The client does not know whether a step or a compile has made anything.
-- Dropping the variable again is not safe if another session has listed, read or compiled it, or a save has begun, and a new leader would not know whether one had. The drop would also have to reach the store before the
-  refusal, and so a failed step would need the store.
-- Checking the step first would find only ids that are fed directly. Any other fault shows only when the step runs, on the variable.
+Such a drop is one that a client could have made at that moment, of a variable that no step has used and no checkpoint has. The list is in the leader's memory alone, so to forget it is to keep the variable.
+The refusal does not wait for the store. A log that is lost before the next manifest can therefore bring the variable back, as it was before this fix.
 
-**Test.** In `tests/cluster/test_calls_without_a_store.py`, `test_a_read_or_a_write_with_bad_arguments_makes_no_variable`, `test_a_write_that_hears_of_a_loss_makes_no_variable` and
-`test_a_read_or_a_write_is_refused_outright_only_if_it_has_made_no_variable`.
-`test_a_step_that_fails_does_not_make_a_dropped_variable_again` is expected to fail. `test_a_bad_write_changes_nothing` had relied on a bad write to make its variable, and now tries each one both before and after that exists.
+**Still open.** A refused step keeps its variable in these cases:
+
+- The leader changes, or the workspace rolls back, while the step is pending. With the list in the log a new leader could drop it. But old disks could then forget that a compile had been answered,
+  and take a confirmed variable, whose source may be gone.
+- Another session lists, reads or saves meanwhile. Hiding it would need every reader of the catalog to agree, down to manifests and exports, and a compile with another declaration to wait for the step. That was not built.
+- The step feeds an intermediate tensor for the first time, so that its client compiles a variant, which makes the variable.
+
+So do the two cases of `connect`. `OutcomeUnknown` for such steps would hide the reason of one that certainly was not applied, and take the session's later steps along.
+
+**Test.** The coordinator's `tests/refused_steps.rs`, in which `a_step_that_fails_under_the_next_leader_leaves_no_variable` is expected to fail. In `tests/cluster/test_calls_without_a_store.py`,
+`test_a_read_or_a_write_with_bad_arguments_makes_no_variable` and the four after it. `test_a_step_that_was_explained_is_still_refused_and_runs_once_the_row_is_zeroed` has a real padding row.
+`test_a_bad_write_changes_nothing` had relied on a bad write to make its variable, and now tries each one both before and after that exists.
 
 **Cost.** A write to a missing variable makes one more request, and reads its values twice if they are integers of a wider type. One that makes its variable and then fails for its own fault gives that fault's own error only when it is made once more.
+A bad padding row is reported by the first step, and not by `compile`. Each retry of a refused step makes its dropped variables again, and copies their first values again, so a `timeout` that is shorter than that
+never lets it through. Compile the step again in that case.

@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 from waiting import eventually
 
 import stepwise as sw
@@ -200,6 +201,24 @@ def test_new_files_with_the_footers_of_unfinished_ones_begin_at_their_first_batc
     with pytest.warns(RuntimeWarning, match="left at batch 15"):
         assert night("tuesday", 1) == monday
     assert (session.read("tuesday") == 1).all()
+
+
+@known_issue("new_files_that_differ_outside_the_sample_are_begun_in_the_middle")
+@pytest.mark.filterwarnings("ignore:.*dataset")
+def test_new_files_begin_at_their_first_batch_wherever_they_differ(session, folder):
+    def night(name, clicked, **options):
+        (folder / name).mkdir(parents=True)
+        # Of these 20 files every second is sampled, and only the others change.
+        for at, ids in enumerate(np.split(np.arange(ROWS), 20)):
+            table = pa.table({"id": ids, "clicked": ids % 2 == clicked * at % 2})
+            pq.write_table(table, folder / name / f"{at:02}.parquet")
+        step, data = counting(session, folder / name, name)
+        sw.fit(step, data, **options)
+        return [file["footer"] for file in data._files]
+
+    assert night("monday", 0, steps=15) == night("tuesday", 1)
+    trained = session.read("tuesday").sum()
+    expect_fixed(trained == ROWS, f"only {trained} of the new rows were trained on")
 
 
 def test_files_that_have_been_copied_are_read_on_with_a_warning(session, folder):

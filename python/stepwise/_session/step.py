@@ -325,7 +325,7 @@ class CompiledStep:
             try:
                 self._variants[extra] = self._compile((*self._fed, *extra))
             except OutcomeUnknown as error:
-                # It declares no variable that the plain step has not made, and the step has not been sent.
+                # It declares no variable that the plain step does not, and the step has not been sent.
                 raise Unavailable(f"the step could not be compiled for these feeds: {error}") from error
         return self._variants[extra]
 
