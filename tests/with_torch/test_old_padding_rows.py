@@ -84,7 +84,7 @@ def test_a_step_that_was_explained_is_still_refused_and_runs_once_the_row_is_zer
     with sw.local(1, 1) as cluster, cluster.session("old") as old, cluster.session("new") as new:
         make_table(old, decay=0.9)
         model, rows = load(sw.init.from_checkpoint("old"))
-        step = new.compile(rows)
+        step = new.compile(rows, sw.optim.SGD(0.1).minimize(rows.sum()))
         step.explain()
         for run in step.run, lambda: sw.fit(step, lambda _: {}, steps=1):
             with pytest.raises(sw.GraphError, match=ADVICE):
