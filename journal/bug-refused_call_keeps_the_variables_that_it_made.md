@@ -34,6 +34,9 @@ So do the two cases of `connect`. `OutcomeUnknown` for such steps would hide the
 `test_a_read_or_a_write_with_bad_arguments_makes_no_variable` and the four after it. `test_a_step_that_was_explained_is_still_refused_and_runs_once_the_row_is_zeroed` has a real padding row.
 `test_a_bad_write_changes_nothing` had relied on a bad write to make its variable, and now tries each one both before and after that exists.
 
+The simulator's own programs reach such a drop once in 4,000 seeds. With programs that were changed to fail often, 3,000 seeds made 1,660. One, `relapses` 662001724, broke the judge of time, and made none.
+On real processes, 496 rounds raced failing and cancelled steps against other sessions' calls. No variable went that a call had seen, and none stayed that no call had.
+
 **Cost.** A write to a missing variable makes one more request, and reads its values twice if they are integers of a wider type. One that makes its variable and then fails for its own fault gives that fault's own error only when it is made once more.
 A bad padding row is reported by the first step, and not by `compile`. Each retry of a refused step makes its dropped variables again, and copies their first values again, so a `timeout` that is shorter than that
 never lets it through. Compile the step again in that case.
