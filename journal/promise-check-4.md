@@ -1,7 +1,7 @@
 # The promises, checked from outside: the fourth check
 
 Someone who wrote none of the engine repeated [the third check](promise-check-3.md) at `346a0079`, against the same 89 promises at their full strength, with every node a process of its own.
-74 rows held, 7 were broken in the runs, and 8 more are broken by the README's other known issues. No save was lost, and the cluster gave no wrong value. Three new bugs showed, all in `sw.fit`,
+73 rows held, 8 were broken in the runs, and 8 more are broken by the README's other known issues. No save was lost, and the cluster gave no wrong value. Four new bugs showed, all in `sw.fit`,
 and each can give a wrong result in silence. "Held" speaks only for the cases that were recorded, and for no later commit.
 
 ## The same check again
@@ -17,6 +17,7 @@ The 42 scenarios committed 118,655 steps besides. The load was between about 70 
 ## What is new
 
 - [`fit` trains on without a step that its callback ran](bug-fit_trains_on_without_its_callbacks_step.md), if a rollback undoes that step and not its batch. After a lost log it does not even warn (rows 6 and 62).
+- [`fit` trains on a batch that it should have skipped](bug-fit_trains_on_a_bad_batch_after_later_ones.md), after later ones, if it is interrupted just before it learns of that batch's failure (rows 62 and 63).
 - [`fit` takes earlier steps for its own](bug-fit_takes_steps_under_its_name_for_its_own.md) if their keys begin with its name, and so trains on without them after a rollback (rows 6 and 62).
 - [`fit` resumes another run's loop](bug-fit_resumes_another_runs_loop.md) if their names join to the same text, and so skips batches (row 62).
 
@@ -87,8 +88,8 @@ The counts are those of the repeated check alone. A scenario's rule counts for e
 | 59 | `session.write` is one step | 784 | | Held |
 | 60 | A warm start copies exactly | 442 | 10 | Held |
 | 61 | An unknown version is refused, and nothing deleted | | 10 | Held. The store only, and no peer |
-| 62 | `fit` runs each batch once, in order | 134,531 | 93 | **Broken:** [`fit_trains_on_without_its_callbacks_step`](bug-fit_trains_on_without_its_callbacks_step.md), [`fit_takes_steps_under_its_name_for_its_own`](bug-fit_takes_steps_under_its_name_for_its_own.md), [`fit_resumes_another_runs_loop`](bug-fit_resumes_another_runs_loop.md), [`fit_trusts_disks_that_were_put_back_to_an_evaluation`](bug-fit_trusts_disks_that_were_put_back_to_an_evaluation.md) |
-| 63 | A crashed program carries on | 101 | | Held |
+| 62 | `fit` runs each batch once, in order | 134,531 | 93 | **Broken:** [`fit_trains_on_a_bad_batch_after_later_ones`](bug-fit_trains_on_a_bad_batch_after_later_ones.md), [`fit_trains_on_without_its_callbacks_step`](bug-fit_trains_on_without_its_callbacks_step.md), [`fit_takes_steps_under_its_name_for_its_own`](bug-fit_takes_steps_under_its_name_for_its_own.md), [`fit_resumes_another_runs_loop`](bug-fit_resumes_another_runs_loop.md), [`fit_trusts_disks_that_were_put_back_to_an_evaluation`](bug-fit_trusts_disks_that_were_put_back_to_an_evaluation.md) |
+| 63 | A crashed program carries on | 101 | | **Broken:** [`fit_trains_on_a_bad_batch_after_later_ones`](bug-fit_trains_on_a_bad_batch_after_later_ones.md) |
 | 64 | Each Parquet row is used once in a pass | 4,354 | 93 | Held |
 | 65 | A bad data file fails its step | 8 | | Held |
 | 66 | New files begin at their first batch | 8 | | Held |
