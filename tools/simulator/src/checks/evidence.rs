@@ -194,6 +194,11 @@ impl<'a> Evidence<'a> {
     fn logged_before(&self, step: StepNumber) -> Option<&'a [(StepNumber, String)]> {
         let after_parent = self.logged_after(self.tree.nodes[&step].parent);
         let between = after_parent.filter_map(|steps| Some(&steps[..self.position(steps, step)?]));
+        // Old disks may have forgotten an unseen commit under the same number and key, which followed steps that were then lost.
+        let is_known = |(number, key): &(StepNumber, String)| {
+            self.tree.nodes.get(number).is_some_and(|node| node.key == key)
+        };
+        let between = between.filter(|steps| !steps.iter().any(is_known));
         // An earlier state of the log lacks any overtaken reader that had yet to commit.
         between.max_by_key(|steps| steps.len())
     }
