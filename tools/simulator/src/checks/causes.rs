@@ -57,7 +57,9 @@ impl<'a> Causes<'a> {
             Injury::Cut(from, to) => needed.contains(from) && needed.contains(to),
             Injury::Election | Injury::Store | Injury::Damage => true,
         };
-        self.is_felt(&time, is_needed) || self.explain_homelessness(call, &time)
+        self.is_felt(&time, is_needed)
+            || self.explain_homelessness(call, &time)
+            || self.explain_shortage(workspace, call)
     }
 
     /// Whether some such injury could be felt in this time.
@@ -112,6 +114,54 @@ impl<'a> Causes<'a> {
         (is_first_compile || says("has no task to live on"))
             && !struck.is_empty()
             && well.len() <= says("2 copies").into()
+    }
+
+    /// Whether a call that had shards to place was refused for want of a parameter task, or of a second machine, which the cluster
+    /// would have had at that moment but for faults.
+    fn explain_shortage(&self, workspace: &Workspace, call: &Call) -> bool {
+        let (Some(Error::Unavailable(why)), Some(ended)) = (call.error(), call.ended) else { return false };
+        let is_late = |it: &&Strike| it.fault.name == JOIN.name && ended < it.time.start + AFTERMATH;
+        let mut machines = self.world.nodes(|role| matches!(role, Role::Machine(_)));
+        machines.truncate(machines.len() - self.strikes.iter().filter(is_late).count());
+        let tasks_of = |node: Node| {
+            let kinds = self.world.tasks_of(node).iter().map(|task| task.kind);
+            kinds.enumerate().map(move |(index, kind)| (node, index, kind))
+        };
+        let all: Vec<_> = machines.into_iter().flat_map(tasks_of).collect();
+        let mut usable = all.clone();
+        usable.retain(|&(node, index, _)| !self.is_out_of_use(node, index, &(ended..ended)));
+        let has_host = |tasks: &[(Node, usize, TaskKind)]| tasks.iter().any(|it| it.2 == TaskKind::Parameter);
+        let has_pair = |tasks: &[(Node, usize, TaskKind)]| tasks.iter().any(|it| it.0 != tasks[0].0);
+        let is_short = why.ends_with("nor any other parameter task") && !has_host(&usable)
+            || why.contains("it asks for 2 copies") && has_pair(&all) && !has_pair(&usable);
+        is_short && has_host(&all) && self.has_shards_to_place(workspace, call, ended)
+    }
+
+    /// Whether a call makes new shards, or uses a variable that had no holder at this moment.
+    fn has_shards_to_place(&self, workspace: &Workspace, call: &Call, at: Duration) -> bool {
+        let step = match &call.ask {
+            Ask::Reshard(counts) | Ask::Restore(_, counts) => return !counts.is_empty(),
+            Ask::CompileStep(step) => &*step.0,
+            _ if call.workspace != workspace.name => return false,
+            Ask::Compile(program) => &workspace.programs[*program].0.step,
+            Ask::Submit(work) | Ask::Misuse(work) => &workspace.programs[work.program].0.step,
+            _ => return false,
+        };
+        let holdings = self.world.env.reliance.holdings(&call.workspace, &(at..at));
+        step.graph.variables().iter().any(|variable| holdings.iter().all(|it| it.variable != variable.name))
+    }
+
+    /// Whether a task could be felt to be dead, stalled or cut off from a master in this time.
+    fn is_out_of_use(&self, machine: Node, index: usize, time: &Range<Duration>) -> bool {
+        self.is_felt(time, |injury| match *injury {
+            Injury::Death(node, task) | Injury::Stall(node, task) => {
+                node == machine && task.is_none_or(|task| task == index)
+            }
+            Injury::Cut(from, to) => {
+                from == machine && self.masters.contains(&to) || to == machine && self.masters.contains(&from)
+            }
+            Injury::Election | Injury::Store | Injury::Damage => false,
+        })
     }
 
     /// Whether a call may have gone out on a link that a fault had broken since its session's last answer. An idle session cannot know.
@@ -255,7 +305,7 @@ fn first_of_series<'a>(history: &'a [Call], call: &'a Call) -> &'a Call {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::faults::Nemesis;
+    use crate::faults::{Nemesis, STRAND};
     use crate::random::Random;
     use crate::scenario::{Family, Scenario};
     use crate::world::Recording;
@@ -327,6 +377,58 @@ mod tests {
             [(1, 5, false), (10, 30, true), (12, 30, false), (40, 30, true)]
         {
             assert_eq!(causes.may_remember_damage(&[scrub(scrubbed)], &scrub(refused), ""), is_explained);
+        }
+    }
+
+    /// A cluster of several machines that has had no fault, and whose shards have two copies.
+    fn calm_cluster() -> (Scenario, World) {
+        let mut random = Random::new(0);
+        let scenario = Scenario::draw(Family::Zones, &mut random);
+        let mut world = World::new(&scenario, random.fork(), Recording::Nothing);
+        world.run_for(Duration::from_secs(10)).unwrap();
+        (scenario, world)
+    }
+
+    /// Stalls these nodes from the tenth second to the twentieth.
+    fn stall(nodes: &[Node]) -> [Strike; 1] {
+        let injuries = nodes.iter().map(|&node| Injury::Stall(node, None)).collect();
+        [Strike { fault: STRAND, injuries, time: Duration::from_secs(10)..Duration::from_secs(20) }]
+    }
+
+    #[test]
+    fn a_shortage_is_explained_only_if_faults_left_too_few_machines_for_new_shards() {
+        let (scenario, world) = calm_cluster();
+        let workspace = &scenario.workspaces[0];
+        let is_explained = |stalled: &[Node], ask: &Ask, why: &str, seconds| {
+            let call = Call {
+                workspace: workspace.name.clone(),
+                run: "run".into(),
+                session: 0,
+                generation: None,
+                ask: ask.clone(),
+                began: Duration::ZERO,
+                backlog_moved: None,
+                noticed: None,
+                computed: Default::default(),
+                attempts: Default::default(),
+                ended: Some(Duration::from_secs(seconds)),
+                outcome: Some(Err(Error::Unavailable(why.into()))),
+            };
+            Causes::new(&world, &stall(stalled), Duration::ZERO).explain_shortage(workspace, &call)
+        };
+        let machines = world.nodes(|role| matches!(role, Role::Machine(_)));
+        let mut hosts = machines.clone();
+        hosts.retain(|&node| world.tasks_of(node).iter().any(|task| task.kind == TaskKind::Parameter));
+        let reshard = Ask::Reshard(vec![("table".into(), 2)]);
+        let step = world.history.borrow().iter().find(|it| it.step().is_some()).unwrap().ask.clone();
+        for (stalled, why) in
+            [(&hosts[..], "nor any other parameter task"), (&machines[1..], "it asks for 2 copies")]
+        {
+            assert!(is_explained(stalled, &reshard, why, 15));
+            assert!(!is_explained(&stalled[1..], &reshard, why, 15), "there were enough");
+            assert!(!is_explained(stalled, &reshard, why, 26), "they were back");
+            assert!(!is_explained(stalled, &reshard, "another reason", 15));
+            assert!(!is_explained(stalled, &step, why, 15), "its variables had holders");
         }
     }
 
