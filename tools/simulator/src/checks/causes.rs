@@ -10,7 +10,7 @@ use stepwise_protocol::client::{Error, Loss, Reply};
 use crate::faults::{DAMAGED, Fault, Harm, Injury, JOIN, Strike};
 use crate::history::{Ask, Call};
 use crate::programs::Workspace;
-use crate::world::{Node, Role, World};
+use crate::world::{Holding, Node, Role, World};
 
 /// How long a fault that has healed may still be felt, while connections are made again and a leader is elected.
 const AFTERMATH: Duration = Duration::from_secs(5);
@@ -253,6 +253,26 @@ impl<'a> Causes<'a> {
             recent().any(|strike| strike.injuries.iter().any(kills))
                 || spell_at(at, silencing, AFTERMATH)
                     .is_some_and(|start| start + self.shard_grace <= at + LAST_WORD)
+        }) || self.is_last_copy_poisoned(&loss.workspace, &(since..at))
+    }
+
+    /// Whether a lethal feed killed a task that held a shard in this time, soon after a fault had taken another machine that held one
+    /// of the same variable. Only that may leave a compute task with a last copy.
+    fn is_last_copy_poisoned(&self, workspace: &str, time: &Range<Duration>) -> bool {
+        let reliance = &self.world.env.reliance;
+        let former = reliance.holdings(workspace, time);
+        let mut deaths = reliance.poisonings.iter().filter(|(at, ..)| time.contains(at));
+        deaths.any(|&(at, machine, task)| {
+            let (name, moment) = (self.world.env.name(machine), at..at);
+            let is_taken = |holding: &Holding| {
+                let is_its_machine =
+                    |role: &Role| matches!(role, Role::Machine(spec) if spec.name == holding.machine);
+                let mut nodes = self.world.nodes(is_its_machine).into_iter();
+                nodes.any(|node| node != machine && self.is_out_of_use(node, holding.task, &moment))
+            };
+            let held = reliance.holdings(workspace, &moment).into_iter();
+            held.filter(|it| it.machine == name && it.task == task)
+                .any(|last| former.iter().any(|other| other.variable == last.variable && is_taken(other)))
         })
     }
 }
@@ -429,6 +449,22 @@ mod tests {
             assert!(!is_explained(stalled, &reshard, why, 26), "they were back");
             assert!(!is_explained(stalled, &reshard, "another reason", 15));
             assert!(!is_explained(stalled, &step, why, 15), "its variables had holders");
+        }
+    }
+
+    #[test]
+    fn a_lethal_feed_explains_a_loss_only_if_it_killed_a_holder_after_another_was_taken() {
+        let (scenario, mut world) = calm_cluster();
+        let (workspace, at) = (&scenario.workspaces[0].name, Duration::from_secs(15));
+        let node_of = |name| world.nodes(|role| matches!(role, Role::Machine(spec) if spec.name == name))[0];
+        let holders = world.env.log.ledger().copies().next().unwrap().holders;
+        let (killed, task, other) = (node_of(holders[0].0), holders[0].1.into(), node_of(holders[1].0));
+        for (task, stalled, is_explained) in [(task, other, true), (task, killed, false), (99, other, false)]
+        {
+            world.env.reliance.poisonings = vec![(at, killed, task)];
+            let strikes = stall(&[stalled]);
+            let causes = Causes::new(&world, &strikes, Duration::ZERO);
+            assert_eq!(causes.is_last_copy_poisoned(workspace, &(at / 2..2 * at)), is_explained);
         }
     }
 

@@ -32,6 +32,8 @@ pub struct Reliance {
     losses: BTreeMap<Generation, Vec<(String, StepNumber, Duration)>>,
     /// For each workspace, the times from when the log no longer had it until it was back.
     absences: BTreeMap<String, Vec<Range<Duration>>>,
+    /// Each time that a lethal feed killed a task, with its machine and its index.
+    pub poisonings: Vec<(Duration, Node, usize)>,
 }
 
 impl Reliance {

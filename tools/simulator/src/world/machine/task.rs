@@ -166,6 +166,7 @@ impl TaskProcess {
             && self.kind == TaskKind::Compute
             && self.inbox[..self.flushed].iter().any(is_lethal)
         {
+            env.reliance.poisonings.push((env.now(), self.machine.node, self.index.into()));
             return self.die(env);
         }
         for outcome in self.from_store.drain(..) {
