@@ -37,6 +37,8 @@ pub struct Log {
     election_at: Option<Duration>,
     /// How often the masters have had to start again from their disks.
     bootstrap: u64,
+    /// What `bootstrap` was when the leader was elected. Its term ends with the quorum that elected it.
+    elected_in: u64,
     /// The masters that have died since there was last a leader to learn from.
     fallen: BTreeSet<Node>,
     /// What their disks held after each record, oldest first, if any fault will want that.
@@ -60,6 +62,7 @@ impl Log {
             told_at,
             election_at: Some(Duration::ZERO),
             bootstrap,
+            elected_in: bootstrap,
             fallen,
             images,
             branches: BTreeSet::new(),
@@ -216,6 +219,7 @@ impl Env {
         self.log.keep_branches();
         self.log.leader_term.number += 1;
         self.log.fallen.clear();
+        self.log.elected_in = self.log.bootstrap;
         (self.log.leader, self.log.election_at) = (Some(leader), None);
         // As if from a snapshot.
         self.log.ledger = over_the_wire(&self.log.ledger);
@@ -239,12 +243,37 @@ impl Env {
 
     fn leads(&self, leader_term: LeaderTerm) -> bool {
         let sound = |leader: ProcessId| self.is_alive(leader) && self.has_quorum(leader.node);
-        leader_term == self.log.leader_term && self.log.leader.is_some_and(sound)
+        leader_term == self.log.leader_term
+            && self.log.elected_in == self.log.bootstrap
+            && self.log.leader.is_some_and(sound)
     }
 
     fn has_quorum(&self, master: Node) -> bool {
         let follows = |&other: &Node| self.is_running(other) && self.network.joins(master, other);
         self.is_running(master)
             && 2 * (0..self.log.masters).map(Node).filter(follows).count() > self.log.masters
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::Random;
+    use crate::scenario::{Family, Scenario};
+    use crate::world::{Recording, World};
+
+    #[test]
+    fn masters_resume_at_once_however_soon_the_followers_are_back() {
+        let mut random = Random::new(0);
+        let scenario = Scenario { masters: 3, ..Scenario::draw(Family::Plain, &mut random) };
+        let mut world = World::new(&scenario, random.fork(), Recording::Nothing);
+        world.run_for(Duration::from_secs(5)).unwrap();
+        let leader = world.env.log.leader().unwrap();
+        for follower in world.env.log.masters().into_iter().filter(|&master| master != leader) {
+            world.crash(follower, false);
+            world.start(follower);
+        }
+        world.run_for(Duration::from_secs(5)).unwrap();
+        assert_eq!(world.env.log.ledger().bootstrap, 1);
     }
 }
