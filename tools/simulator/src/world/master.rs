@@ -180,7 +180,7 @@ impl Master {
             }
             Effect::Store(id, StoreCall::Delete(deletion)) => {
                 let answer = move |outcome| Signal::Input(leader_term, Input::Stored(id, outcome));
-                env.delete_from_store(self.me, deletion.paths, &leading.listings, answer)
+                env.delete_from_store(self.me, deletion, &leading.listings, answer)
             }
             Effect::Store(id, call) => env.call_store(self.me, call, move |outcome| {
                 Signal::Input(leader_term, Input::Stored(id, outcome))
