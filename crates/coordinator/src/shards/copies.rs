@@ -130,9 +130,10 @@ impl Shards {
         {
             let holders: Vec<_> = entry.holders(shard.index).collect();
             // A move to a standby needs no stream, so it waits here. One that has made a spare copy has begun already.
-            let must_wait = delayed.contains(&shard)
+            let is_delayed = delayed.contains(&shard)
                 && holders.len() <= entry.copies as usize
                 && !cx.is_draining(holders[0].machine);
+            let must_wait = is_delayed || self.streams.are_sealing();
             let better = self
                 .surviving_holders(cx, needs, shard, &holders)
                 .or_else(|| self.preferred_holders(cx, needs, shard, entry, &holders).filter(|_| !must_wait));
@@ -199,7 +200,7 @@ impl Shards {
                 (&state.metadata.catalog[&shard.variable], self.copies.lagging.found(cx, state, shard)?);
             let is_needed = self.copies.lagging.is_last_hope(shard)
                 || cx.outage(entry.homes[shard.index as usize]).is_some();
-            let is_welcome = is_needed || cx.is_good_host(copy.task);
+            let is_welcome = is_needed || cx.is_good_host(copy.task) && !self.streams.are_sealing();
             Probe::CopyReinstated
                 .hit_if(copy.version == entry.version_of(shard.index) && is_welcome)
                 .then(|| (shard, entry.holders(shard.index).chain([copy.task]).collect()))

@@ -64,6 +64,11 @@ impl Streams {
         matches!(self.phase, Phase::Settling(_) | Phase::Sealing)
     }
 
+    /// Whether the last passes have begun. An epoch that is announced now does not list the new copies, so their tasks drop them.
+    pub fn are_sealing(&self) -> bool {
+        self.phase == Phase::Sealing
+    }
+
     pub fn can_open(&self, now: Duration) -> bool {
         !self.hold_steps() && now >= self.retry_at
     }

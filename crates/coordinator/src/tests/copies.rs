@@ -3,13 +3,13 @@
 use stepwise_ledger::workspace::Activity;
 use stepwise_program::Placer;
 use stepwise_protocol::WorkspaceId;
-use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
-use stepwise_protocol::control::{ChoreError, Report};
+use stepwise_protocol::client::{CompiledId, Error, Move, Reply, Request};
+use stepwise_protocol::control::{Chore, ChoreError, Report};
 use stepwise_tensor::Tensor;
 
 use super::old_disks::busy;
 use super::world::{COMPUTE, Client, PARAMETER, World, adding_with_copies, seconds};
-use crate::TICK;
+use crate::{Input, TICK};
 
 const OTHER_PARAMETER: usize = 1;
 
@@ -187,4 +187,38 @@ fn a_machine_becomes_a_witness_in_the_record_that_gives_it_a_copy() {
         }
         assert_eq!(state(&world).witnesses.len(), 2);
     }
+}
+
+#[test]
+fn a_hand_over_waits_for_a_new_copy_that_is_being_sealed() {
+    let mut world = World::new();
+    let mut client = world.stranger("run", None);
+    world.open(&mut client).unwrap();
+    let step = Box::new(adding_with_copies("v", Tensor::scalar(0i64), 4, 2));
+    world.call(&mut client, Request::Compile(CompiledId(0), step, Placer::Cost)).unwrap();
+    assert_eq!(world.run(&mut client, "a"), Ok(1));
+    world.pass(seconds(2));
+    let standby = world.ledger.copies().nth(1).unwrap().holders[1].0.to_string();
+    let move_to = |shard, to| Request::Move(Move { shards: vec![("v".into(), shard)], to: Some(to) });
+    let last_passes = |world: &World| {
+        world.chores.iter().filter(|it| matches!(&it.chore, Chore::Copy(pass) if pass.is_last)).count()
+    };
+
+    // The new copy is whole, but the leader has yet to hear so.
+    world.agents[COMPUTE].stalled = Some(Vec::new());
+    let copying = world.send(&mut client, move_to(0, format!("task-{COMPUTE}")));
+    while last_passes(&world) == 0 {
+        world.pass(TICK);
+        for report in world.agents[COMPUTE].stalled.replace(Vec::new()).unwrap() {
+            world.input(Input::Report(world.agents[COMPUTE].connection.unwrap(), report));
+        }
+    }
+    let handing_over = world.send(&mut client, move_to(1, standby));
+    world.pass(seconds(1) / 5);
+    world.wake(COMPUTE);
+
+    for call in [copying, handing_over] {
+        assert_eq!(world.wait(&client, call), Ok(Reply::Done));
+    }
+    assert_eq!(last_passes(&world), 1);
 }
