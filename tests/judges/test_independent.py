@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from harness.causes import read_causes
+from harness.causes import Causes, read_causes
+from independent.blame import errors_without_cause
 from independent.checker import Checker, check
 from independent.record import load, record_locally
 from independent.workload import Size
@@ -34,6 +35,18 @@ def test_the_promises_hold_under_faults(folder, recorded):
     violations, summary = check(*recorded, read_causes(folder))
     assert violations == {}
     assert summary["standing"] and summary["rollbacks"]
+
+
+def test_a_hang_up_excuses_only_the_unknown_outcomes_of_its_own_steps_in_flight():
+    step = {"client": "one", "op": "step", "start": 0, "end": 2, "outcome": "OutcomeUnknown"}
+    others = [
+        {**step, "id": 1},
+        {**step, "id": 2, "outcome": "Unavailable"},
+        {**step, "id": 3, "client": "another"},
+    ]
+    close = {**step, "id": 4, "op": "close", "start": 1, "outcome": "ok", "in_flight": [2, 3]}
+    calls = [*others, {**step, "id": 3}, close]
+    assert list(errors_without_cause(calls, Causes([], shard_grace=1))) == others
 
 
 class Forger:

@@ -9,14 +9,12 @@ from harness.causes import NEED_A_FAULT, Causes, Restore, Rollback, asked_for
 def errors_without_cause(calls: list[dict], causes: Causes) -> Iterator[dict]:
     """A step also fails with an earlier one of its client that was turned away.
 
-    A client that hangs up cannot learn the outcomes of its steps in flight.
+    A client that hangs up cannot learn the outcomes of the steps that it had in flight, which it records.
     """
     overloads = [call for call in calls if call.get("outcome") == "Overloaded"]
-    closes = [call for call in calls if call["op"] == "close"]
+    cut_short = {(call["client"], step) for call in calls for step in call.get("in_flight", ())}
     for call in calls:
-        if call.get("outcome") == "OutcomeUnknown" and any(
-            it["client"] == call["client"] and call["start"] <= it["start"] <= call["end"] for it in closes
-        ):
+        if call.get("outcome") == "OutcomeUnknown" and (call["client"], call.get("id")) in cut_short:
             continue
         if call.get("outcome") in NEED_A_FAULT:
             follows = any(

@@ -5,7 +5,8 @@ import dataclasses
 import json
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -154,18 +155,15 @@ class Client:
             return Request(old.ticket if draw < 0.06 else self.new_request().ticket, old.key, probe=True)
         return self.new_request()
 
-    def submit(self, request: Request, burst: int) -> tuple[int, Callable[[], sw.Result]]:
+    def submit(self, request: Request, burst: int) -> tuple[int, Future]:
         call = self.record.begin("step", run=self.run, burst=burst, **dataclasses.asdict(request))
         feeds = workload.feeds(self.job.size, request.ticket, request.poison)
         try:
-            return call, self.step.submit(feeds, key=request.key).result
+            return call, self.step.submit(feeds, key=request.key)
         except Exception as error:
-            refusal = error
-
-        def refuse() -> sw.Result:
-            raise refusal
-
-        return call, refuse
+            refusal: Future = Future()
+            refusal.set_exception(error)
+            return call, refusal
 
     def burst(self, requests: list[Request], hang_up: bool = False) -> bool:
         """Submits them all before looking at any, and says whether all succeeded."""
@@ -175,9 +173,9 @@ class Client:
             if self.rng.random() < 0.2:
                 time.sleep(self.rng.random() * 0.02)
         if hang_up:
-            self.hang_up()
-        for request, call, wait in pending:
-            value = self.record.finish(call, wait, describe_result)
+            self.hang_up([call for _, call, future in pending if not future.done()])
+        for request, call, future in pending:
+            value = self.record.finish(call, future.result, describe_result)
             succeeded &= isinstance(value, sw.Result)
             if isinstance(value, sw.StepsLost):
                 self.lost = value
@@ -193,9 +191,9 @@ class Client:
             time.sleep(0.05)
         return succeeded
 
-    def hang_up(self) -> None:
+    def hang_up(self, in_flight: Sequence[int] = ()) -> None:
         if session := self.session:
-            self.call("close", lambda: session.close(wait=False))
+            self.call("close", lambda: session.close(wait=False), in_flight=in_flight)
         self.session = self.step = None
 
     def read(self, name: str) -> bool:
