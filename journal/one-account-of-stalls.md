@@ -80,7 +80,7 @@ At `c0296ff9`, and with the narrower judge of causes for most of them, 13,600 mo
 Someone else traced 884010896 and 997001386 again, and agreed that the judges are wrong in both.
 
 27,500 seeds of the other families from 311000000 had one failure. In `slices` 311014125 a reshard was refused while the only parameter machine was down, which is right. The judge of causes misses that fault, since
-after a rollback no shard had a holder. None of these three judges was loosened, so the three seeds still fail.
+after a rollback no shard had a holder. None of these three judges was loosened then. [The last sweep](last-sweep-of-seeds.md) says what became of the three seeds.
 
 ### A review of the changes to the judges
 
