@@ -4,13 +4,13 @@ Someone who wrote none of the fixes went through every change to the README, `SE
 
 ## Exceptions that excused an open bug
 
-Each promise is back at its old strength, and the bug is in the README's known issues.
+Each promise is back at its old strength, and the bug is fixed or is in the README's known issues.
 
 | Where | What had been added | The bug |
 |---|---|---|
 | `promises.md` | One known gap may lose a save, in S3 | [`deletion_lands_in_a_backup`](bug-deletion_lands_in_a_backup.md) |
 | `promises.md` | A workspace is idle from the moment of its save | [`training_stops_if_the_store_goes_just_after_a_save`](bug-training_stops_if_the_store_goes_just_after_a_save.md) |
-| `promises.md` | A drain's restarts may count against a step | [`drains_fail_a_long_step_after_one_brief_silence`](bug-drains_fail_a_long_step_after_one_brief_silence.md) |
+| `promises.md` | A drain's restarts count against a step that a silence has held up | [`drains_fail_a_long_step_after_one_brief_silence`](bug-drains_fail_a_long_step_after_one_brief_silence.md) |
 | `pytorch.md` | Threads and native code may log made-up values | [`torch_load_logs_made_up_values`](bug-torch_load_logs_made_up_values.md) |
 | `pytorch.md` | A module that is compared is judged by that alone | [`torch_branch_that_the_example_does_not_take`](bug-torch_branch_that_the_example_does_not_take.md) |
 | `data.md` | Files are known only by a sample | [`new_files_that_differ_outside_the_sample_are_begun_in_the_middle`](bug-new_files_that_differ_outside_the_sample_are_begun_in_the_middle.md), which had no test or README line |
@@ -30,6 +30,7 @@ These stay, and the changelog says each. It had lacked or understated those that
 ## Limits that were only written down
 
 In 0.2 too, sharing and revoking needed the store, and an idle workspace's calls waited behind a change. The limits on very long histories replace a cluster that lost its leader for good at seven million steps.
+Drains still count against a step that they have restarted eight times for each machine, so that its wait has an end. In 0.2 they counted from the first.
 
 `SECURITY.md` had said that a task can pass its limit by about half, but reads and files could take any amount. Its figures for reads and headers, and the times in `promises.md`, were read against the code's constants, and not measured again.
 Its advice on the room for parts had left out how far the writes of warm starts and saves can go, and now says so.
