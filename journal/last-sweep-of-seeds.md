@@ -41,3 +41,11 @@ The next 125,000 seeds ran on the same code, and 17 failed.
 
 100,000 seeds from 400000000 ran a few fixes earlier, and six failed. Four are the slow store's: `flaky-stores` 400015716, 400019566, 400076941 and 400088491. In `relapses` 400021749 other sessions' failing and
 cancelled steps held up a client's slow ones. `reshards` 400089481 is among the mistakes above.
+
+## After the simulator was put right
+
+12,000 seeds from 520000000 and 521000000 had four failures. Two are the slow store's saves. The other two fail in the same way without those changes, and no judge was changed for them.
+
+- In `zones` 521001478 a loss was reported that undid no step. Most masters had restarted, and the log was still in doubt when copies were made in a second zone. Witnesses cannot be changed while it is, so both stayed in the first.
+  That zone then crashed while most masters were down again, and nothing was left to vouch for their disks. The simulator takes this for the loss of one zone alone. Unsaved steps would have been rolled back, and reported.
+- In `flaky-stores` 520001616 a slow store took 12.4 s over the manifest that an idle workspace's first step needs, with no fault. The step was refused as `Unavailable`, and its retry committed.
