@@ -155,6 +155,12 @@ impl Bucket {
         if room.is_empty() { Ok(Fetched::Whole(contents)) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
+    pub(crate) async fn try_bytes(&self, name: &Path, offsets: [u64; 2]) -> io::Result<()> {
+        let [first, last] = offsets
+            .map(|at| self.ask(move || async move { Ok(self.client()?.get_range(name, at..at + 1).await?) }));
+        futures_util::future::try_join(first, last).await.map(drop)
+    }
+
     pub(crate) async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         self.list_pages(prefix, None, |page| page.objects.into_iter().map(|object| object.location).collect())
             .await

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
@@ -19,6 +20,8 @@ const RECORD_DRAFT: &str = ".unpublished";
 pub(crate) struct Folder {
     root: PathBuf,
     pub watchdog: Watchdog,
+    /// The threads that tries of parts leave behind are counted apart, so that they fail no other call.
+    pub tries: Watchdog,
     disk: Disk,
     /// A part whose folders have all been synced.
     anchor: Mutex<Option<PathBuf>>,
@@ -26,7 +29,8 @@ pub(crate) struct Folder {
 
 impl Folder {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, watchdog: Watchdog::default(), disk: Disk::default(), anchor: Mutex::default() }
+        let (watchdog, tries, disk, anchor) = Default::default();
+        Self { root, watchdog, tries, disk, anchor }
     }
 
     pub fn make_root(&self) -> io::Result<()> {
@@ -108,6 +112,11 @@ impl Folder {
         let mut contents = buffer(size)?;
         direct::read(&file, contents.bytes_mut())?;
         Ok(Fetched::Whole(contents))
+    }
+
+    pub fn try_bytes(&self, name: &str, offsets: [u64; 2]) -> io::Result<()> {
+        let file = File::open(self.root.join(name))?;
+        offsets.into_iter().try_for_each(|offset| file.read_exact_at(&mut [0], offset))
     }
 
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {

@@ -175,6 +175,19 @@ impl Store {
         piece.map_err(|reason| StoreError::Damaged { place: self.place(&part.path), reason })
     }
 
+    /// Asks for a part's first byte and its last, which takes no memory. It shows only whether the store answers for that part.
+    pub async fn try_part(&self, part: &Part) -> Result<()> {
+        let (path, offsets) = (parse(&part.path)?, [0, part.bytes.saturating_sub(1)]);
+        let outcome = match &self.backend {
+            Backend::Folder(folder) => {
+                let own = folder.clone();
+                folder.tries.run(move || own.try_bytes(path.as_ref(), offsets)).await
+            }
+            Backend::Bucket(bucket) => bucket.try_bytes(&path, offsets).await,
+        };
+        outcome.map_err(|error| self.unavailable(&part.path, error))
+    }
+
     /// Like [`Self::read_part`], but a part also counts as damaged if the store fails to give it twice, and answers well
     /// otherwise. That is how a bad sector or a lost volume shows.
     pub async fn verify_part(&self, part: &Part) -> Result<Piece> {

@@ -4,10 +4,10 @@
 //! to a few seconds of the store's time, whatever its size and however many tasks there are. A store that is asked for
 //! much more than that drops packets and lets requests time out, and delivers less.
 //!
-//! Workspaces take turns, and the parts in flight are also bounded by the task's memory. But two workspaces whose files are silent
-//! do not hold up a third.
+//! Workspaces take turns, and the parts in flight are also bounded by the task's memory. A workspace may pass requests that
+//! are overdue. For a read it first *tries* its part, which takes no memory, so that those whose parts are silent keep no other out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 /// A read that takes less makes room for one more. One that takes over twice as long halves the room.
@@ -16,8 +16,10 @@ const BRIEF: Duration = Duration::from_secs(2);
 const MOST_AT_ONCE: usize = 64;
 /// Once all of a task's requests to the store have taken this long, a workspace that has none under way may begin one beyond the room.
 const OVERDUE: Duration = Duration::from_secs(4);
-/// No request passes overdue ones while this many workspaces have any under way.
+/// No write passes overdue ones while this many workspaces have any under way.
 const MOST_OVERDUE_WORKSPACES: usize = 3;
+/// The most reads that may be under way beyond the room.
+const MOST_PASSING_READS: usize = 2;
 /// Requests that have had no turn for this long fail along with another workspace's that the store has left unanswered.
 const LONGEST_WAIT_FOR_A_TURN: Duration = Duration::from_secs(10);
 
@@ -42,6 +44,12 @@ pub(super) struct Intake<T> {
     room: usize,
     most_bytes: u64,
     last_ended: Option<Instant>,
+    /// Whether a request passes overdue ones only after its try has been answered.
+    needs_tries: bool,
+    /// The folders that have a try under way. They begin nothing until it ends.
+    trying: BTreeSet<String>,
+    /// Whether the request that last ended had passed others on the strength of a try.
+    had_passed: bool,
 }
 
 /// One workspace's requests that wait. There is at least one.
@@ -49,15 +57,23 @@ struct Queue<T> {
     requests: VecDeque<T>,
     /// When it began to wait, or last had a turn.
     since: Instant,
+    /// Whether the store has answered a try since then.
+    is_answered: bool,
 }
 
 /// One workspace's requests that have begun.
 struct Running {
     count: usize,
     last_began: Instant,
+    /// Whether the first of them passed others on the strength of a try.
+    has_passed: bool,
 }
 
 impl<T: Request> Queue<T> {
+    fn new(requests: VecDeque<T>, now: Instant) -> Self {
+        Self { requests, since: now, is_answered: false }
+    }
+
     fn folder(&self) -> &str {
         self.requests[0].folder()
     }
@@ -66,8 +82,23 @@ impl<T: Request> Queue<T> {
 impl<T: Request> Intake<T> {
     /// One request may always go, even if it has more than `most_bytes`.
     pub fn new(most_bytes: u64) -> Self {
-        let (waiting, running) = Default::default();
-        Self { waiting, running, running_bytes: 0, room: 1, most_bytes, last_ended: None }
+        let (waiting, running, last_ended, needs_tries, trying, had_passed) = Default::default();
+        Self {
+            waiting,
+            running,
+            running_bytes: 0,
+            room: 1,
+            most_bytes,
+            last_ended,
+            needs_tries,
+            trying,
+            had_passed,
+        }
+    }
+
+    /// The same, for requests that can be [tried](Self::next_try).
+    pub fn with_tries(most_bytes: u64) -> Self {
+        Self { needs_tries: true, ..Self::new(most_bytes) }
     }
 
     pub fn push(&mut self, request: T, now: Instant) {
@@ -77,25 +108,31 @@ impl<T: Request> Intake<T> {
         }
         match self.waiting.iter_mut().find(|queue| queue.folder() == request.folder()) {
             Some(queue) => queue.requests.push_back(request),
-            None => self.waiting.push_back(Queue { requests: [request].into(), since: now }),
+            None => self.waiting.push_back(Queue::new([request].into(), now)),
         }
     }
 
     /// The next request to begin, if there is room for it, among those of the folders that are within their share.
     pub fn admit(&mut self, now: Instant, is_within_share: impl Fn(&str) -> bool) -> Option<T> {
-        let mut next = self.waiting.iter().position(|queue| is_within_share(queue.folder()))?;
-        if !self.has_room_for(&self.waiting[next].requests[0]) {
-            let is_overdue = |running: &Running| now - running.last_began > OVERDUE;
-            let may_pass =
-                self.running.len() < MOST_OVERDUE_WORKSPACES && self.running.values().all(is_overdue);
-            let passes = |folder: &str| !self.running.contains_key(folder) && is_within_share(folder);
-            next = may_pass.then(|| self.waiting.iter().position(|queue| passes(queue.folder())))??;
+        let is_ready =
+            |queue: &Queue<T>| is_within_share(queue.folder()) && !self.trying.contains(queue.folder());
+        let mut next = self.waiting.iter().position(is_ready)?;
+        let must_pass = !self.has_room_for(&self.waiting[next].requests[0]);
+        if must_pass {
+            let passes = |queue: &Queue<T>| {
+                is_ready(queue)
+                    && !self.running.contains_key(queue.folder())
+                    && (queue.is_answered || !self.needs_tries)
+            };
+            let may_pass = self.has_place_to_pass() && self.are_all_overdue(now);
+            next = may_pass.then(|| self.waiting.iter().position(passes))??;
         }
         let mut requests = self.waiting.remove(next)?.requests;
         let request = requests.pop_front()?;
-        self.waiting.extend((!requests.is_empty()).then_some(Queue { requests, since: now }));
-        let count = self.running.get(request.folder()).map_or(0, |running| running.count) + 1;
-        self.running.insert(request.folder().into(), Running { count, last_began: now });
+        self.waiting.extend((!requests.is_empty()).then_some(Queue::new(requests, now)));
+        let first = Running { count: 0, last_began: now, has_passed: must_pass && self.needs_tries };
+        let running = self.running.entry(request.folder().into()).or_insert(first);
+        (running.count, running.last_began) = (running.count + 1, now);
         self.running_bytes += request.bytes();
         Some(request)
     }
@@ -103,6 +140,38 @@ impl<T: Request> Intake<T> {
     fn has_room_for(&self, request: &T) -> bool {
         let count: usize = self.running.values().map(|running| running.count).sum();
         count == 0 || count < self.room && self.running_bytes + request.bytes() <= self.most_bytes
+    }
+
+    fn are_all_overdue(&self, now: Instant) -> bool {
+        self.running.values().all(|running| now - running.last_began > OVERDUE)
+    }
+
+    fn has_place_to_pass(&self) -> bool {
+        match self.needs_tries {
+            true => self.running.values().filter(|running| running.has_passed).count() < MOST_PASSING_READS,
+            false => self.running.len() < MOST_OVERDUE_WORKSPACES,
+        }
+    }
+
+    /// The next request to try, once no more can be admitted. It goes on waiting. Each try must be [ended](Self::try_ended).
+    pub fn next_try(&mut self, now: Instant, is_within_share: impl Fn(&str) -> bool) -> Option<&T> {
+        let is_idle = |folder: &str| !self.running.contains_key(folder) && !self.trying.contains(folder);
+        let is_due = |it: &&Queue<T>| !it.is_answered && is_idle(it.folder()) && is_within_share(it.folder());
+        let queue = self.are_all_overdue(now).then(|| self.waiting.iter().find(is_due))??;
+        self.trying.insert(queue.folder().into());
+        Some(&queue.requests[0])
+    }
+
+    /// Gives the requests that fail with a try, which are its workspace's if it met silence. A prompt refusal is an answer, since
+    /// only a read can tell what that means.
+    pub fn try_ended(&mut self, folder: &str, has_failed: bool, began: Instant, now: Instant) -> Vec<T> {
+        self.trying.remove(folder);
+        let Some(at) = self.waiting.iter().position(|queue| queue.folder() == folder) else {
+            return Vec::new();
+        };
+        self.waiting[at].is_answered = true;
+        let failed = (has_failed && now - began > OVERDUE).then(|| self.waiting.remove(at)).flatten();
+        failed.into_iter().flat_map(|queue| queue.requests).collect()
     }
 
     /// Whether a workspace that has no request under way is waiting. It may get its turn though no request ends.
@@ -121,28 +190,33 @@ impl<T: Request> Intake<T> {
     }
 
     pub fn ended(&mut self, folder: &str, bytes: u64, began: Instant, now: Instant) {
-        self.running.get_mut(folder).expect("it had begun").count -= 1;
+        let running = self.running.get_mut(folder).expect("it had begun");
+        running.count -= 1;
+        self.had_passed = running.has_passed;
         self.running.retain(|_, running| running.count > 0);
         self.running_bytes -= bytes;
         self.last_ended = Some(now);
-        if now - began < BRIEF {
+        // More room would go to those that it has passed.
+        if now - began < BRIEF && !self.had_passed {
             self.room = MOST_AT_ONCE.min(self.room + 1);
         } else if now - began > 2 * BRIEF {
             self.room = self.room.div_ceil(2);
         }
     }
 
-    /// The store has failed a request of this folder, which `began` then. Gives those that fail with it.
+    /// The store has failed the request that has just ended, of this folder, which `began` then. Gives those that fail with it.
     ///
     /// The failure may be of one file, so other workspaces try for themselves. But after a silence, those that have waited long
-    /// fail too, or each would take as long again to find that out.
+    /// fail too, or each would take as long again to find that out. One that has a try goes by that instead, unless this request
+    /// has shown that an answer to a try proves nothing.
     pub fn give_up(&mut self, folder: &str, began: Instant, now: Instant) -> Vec<T> {
         let was_silent = now - began > OVERDUE;
         if was_silent {
             self.room = 1;
         }
         let queues = std::mem::take(&mut self.waiting).into_iter();
-        let is_late = |queue: &Queue<T>| was_silent && now - queue.since > LONGEST_WAIT_FOR_A_TURN;
+        let has_try = |it: &Queue<T>| self.trying.contains(it.folder()) || it.is_answered && !self.had_passed;
+        let is_late = |it: &Queue<T>| was_silent && now - it.since > LONGEST_WAIT_FOR_A_TURN && !has_try(it);
         let (failed, spared) = queues.partition(|queue| is_late(queue) || queue.folder() == folder);
         self.waiting = spared;
         failed.into_iter().flat_map(|queue| queue.requests).collect()
@@ -220,16 +294,82 @@ mod tests {
         assert!(failed.contains(&"w/d/1") && failed.contains(&"w/e/1"));
     }
 
+    /// How the store treats one workspace's parts.
+    #[derive(Clone, Copy, PartialEq)]
+    enum Parts {
+        Sound,
+        Silent,
+        /// Only their tries are answered.
+        SilentWithin,
+    }
+
+    /// Each workspace asks for three parts, a second after the one before, and again a second after a failure.
+    /// Gives whether each had read them all when it was first told anything, and how many seconds after asking that was.
+    fn first_outcomes(parts: &[Parts]) -> Vec<(bool, u32)> {
+        const PATHS: [&str; 8] = ["w/0/1", "w/1/1", "w/2/1", "w/3/1", "w/4/1", "w/5/1", "w/6/1", "w/7/1"];
+        let owner = |path: &str| PATHS.iter().position(|&other| other == path).unwrap();
+        let (mut intake, start) = (Intake::with_tries(10), Instant::now());
+        let at = |tenth: u32| start + Duration::from_millis(100) * tenth;
+        let mut asks_at = Vec::from_iter((0..parts.len() as u32).map(|index| 10 * index));
+        let (mut outcomes, mut read) = (vec![None; parts.len()], vec![0; parts.len()]);
+        // Each with when it began, whether it is a try, and whether it is silent.
+        let mut requests: Vec<(&str, u32, bool, bool)> = Vec::new();
+        for tenth in 0..600 {
+            let (now, seconds) = (at(tenth), |index: usize| tenth / 10 - index as u32);
+            let is_over = |it: &mut (_, u32, _, bool)| !it.3 || tenth == it.1 + 150;
+            for (path, began, is_try, is_silent) in Vec::from_iter(requests.extract_if(.., is_over)) {
+                let (mut failed, index) = (Vec::new(), owner(path));
+                if is_try {
+                    failed = intake.try_ended(path.folder(), is_silent, at(began), now);
+                } else {
+                    intake.ended(path.folder(), 10, at(began), now);
+                    if is_silent {
+                        failed = [intake.give_up(path.folder(), at(began), now), vec![path]].concat();
+                    } else {
+                        read[index] += 1;
+                        outcomes[index] =
+                            outcomes[index].or((read[index] == 3).then(|| (true, seconds(index))));
+                    }
+                }
+                for index in failed.into_iter().map(owner) {
+                    outcomes[index].get_or_insert((false, seconds(index)));
+                    asks_at[index] = tenth + 10;
+                }
+            }
+            for index in (0..parts.len()).filter(|&index| asks_at[index] == tenth) {
+                (0..3).for_each(|_| intake.push(PATHS[index], now));
+            }
+            while let Some(path) = intake.admit(now, |_| true) {
+                requests.push((path, tenth, false, parts[owner(path)] != Parts::Sound));
+            }
+            while let Some(&path) = intake.next_try(now, |_| true) {
+                requests.push((path, tenth, true, parts[owner(path)] == Parts::Silent));
+            }
+            assert!(intake.running_bytes <= 30, "only two reads may pass the allowance");
+        }
+        outcomes.into_iter().map(Option::unwrap).collect()
+    }
+
     #[test]
-    #[should_panic(expected = "known issue: three_workspaces_silent_parts_fail_a_fourth")]
-    fn three_workspaces_whose_parts_are_silent_do_not_fail_a_fourth() {
-        let (mut intake, start) = (Intake::new(10), Instant::now());
-        let turns = turns_beside_silence(&mut intake, start, &["w/a/1", "w/b/1", "w/c/1", "w/sound/1"]);
-        assert_eq!(turns[..3], [0, 41, 82]);
-        let now = start + Duration::from_secs(15);
-        intake.ended("a", 10, start, now);
-        let failed = intake.give_up("a", start, now);
-        assert!(!failed.contains(&"w/sound/1"), "known issue: three_workspaces_silent_parts_fail_a_fourth");
+    fn workspaces_whose_parts_are_silent_do_not_fail_another_and_are_told_in_time() {
+        for silent in 0..8 {
+            let outcomes = first_outcomes(&[vec![Parts::Silent; silent], vec![Parts::Sound]].concat());
+            assert!(matches!(outcomes[silent], (true, ..=4)), "{outcomes:?}");
+            assert!(outcomes[..silent].iter().all(|it| matches!(it, (false, ..=19))), "{outcomes:?}");
+        }
+    }
+
+    #[test]
+    fn a_store_that_answers_only_tries_fails_every_workspace_in_time() {
+        let outcomes = first_outcomes(&[Parts::SilentWithin; 8]);
+        assert!(outcomes.iter().all(|it| matches!(it, (false, ..=21))), "{outcomes:?}");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: parts_silent_in_their_middles_fail_another_workspace")]
+    fn three_workspaces_whose_parts_are_silent_in_their_middles_do_not_fail_a_fourth() {
+        let outcomes = first_outcomes(&[vec![Parts::SilentWithin; 3], vec![Parts::Sound]].concat());
+        assert!(outcomes[3].0, "known issue: parts_silent_in_their_middles_fail_another_workspace");
     }
 
     /// The most reads that 80 tasks ever have in flight, from a store that serves so many a second, in order.

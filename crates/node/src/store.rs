@@ -49,6 +49,9 @@ pub(super) enum Outcome {
 /// With its request's folder and when it began, if it had waited for its turn in an [`Intake`].
 type Timed = (Option<(String, Instant)>, Outcome);
 
+/// A try's folder, when it began, and how it ended.
+type Tried = (String, Instant, Result<(), ChoreError>);
+
 /// A read of a part, by the first that asked for it.
 type Read = (PartId, Part);
 type Write = (PartId, String, Piece);
@@ -81,7 +84,8 @@ pub(super) struct StoreThreads {
     store: Option<Arc<Store>>,
     runtimes: BTreeMap<Niceness, Runtime>,
     outcomes: (mpsc::Sender<Timed>, mpsc::Receiver<Timed>),
-    /// The chores bound this, and so the channel of outcomes.
+    tries: (mpsc::Sender<Tried>, mpsc::Receiver<Tried>),
+    /// The chores bound this, and so both channels.
     outstanding: usize,
     intake: Intake<Read>,
     /// The reads that have begun.
@@ -118,8 +122,9 @@ impl StoreThreads {
             store: None,
             runtimes,
             outcomes: mpsc::channel(),
+            tries: mpsc::channel(),
             outstanding: 0,
-            intake: Intake::new(reading_bytes),
+            intake: Intake::with_tries(reading_bytes),
             reading,
             upload_readers,
             large_writes: Intake::new(WRITING_ALLOWANCES * reading_bytes),
@@ -284,6 +289,31 @@ impl StoreThreads {
             };
             self.spawn(READING, Some(folder), async move { Outcome::Read(id, read.await) })?;
         }
+        while let Some(read) = self.intake.next_try(now, |folder| self.shares.admits(folder, now)) {
+            let (folder, part) = (read.folder().into(), read.1.clone());
+            let (store, tries, fd_waker) = (self.store(), self.tries.0.clone(), self.fd_waker.clone());
+            let attempt = async move { Ok(store?.try_part(&part).await?) };
+            self.runtime(READING)?.spawn(async move {
+                // It fails only when the process is on its way out.
+                let _ = tries.send((folder, now, attempt.await));
+                fd_waker.wake();
+            });
+            self.outstanding += 1;
+        }
+        Ok(())
+    }
+
+    fn take_tries(&mut self) -> io::Result<()> {
+        while let Some((folder, began, outcome)) =
+            self.is_awaited().then(|| self.tries.1.try_recv().ok()).flatten()
+        {
+            self.outstanding -= 1;
+            let failure = outcome.err();
+            for read in self.intake.try_ended(&folder, failure.is_some(), began, Instant::now()) {
+                self.settle_read(read, &Err(failure.clone().expect("only a failure fails reads")));
+            }
+            self.begin_reads()?;
+        }
         Ok(())
     }
 
@@ -294,6 +324,7 @@ impl StoreThreads {
 
     /// Call it until there is none, since the waker does not wake for them all.
     pub(super) fn take_outcome(&mut self) -> io::Result<Option<Outcome>> {
+        self.take_tries()?;
         if let Some(outcome) = self.settled.pop_front() {
             return Ok(Some(outcome));
         }
@@ -345,6 +376,13 @@ impl StoreThreads {
         }
     }
 
+    fn runtime(&mut self, niceness: Niceness) -> io::Result<&Runtime> {
+        Ok(match self.runtimes.entry(niceness) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(start_runtime(niceness)?),
+        })
+    }
+
     fn spawn(
         &mut self,
         niceness: Niceness,
@@ -352,12 +390,8 @@ impl StoreThreads {
         request: impl Future<Output = Outcome> + Send + 'static,
     ) -> io::Result<()> {
         let (outcomes, fd_waker) = (self.outcomes.0.clone(), self.fd_waker.clone());
-        let runtime = match self.runtimes.entry(niceness) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(start_runtime(niceness)?),
-        };
         admitted.iter().for_each(|folder| self.shares.note_begun(folder.clone()));
-        runtime.spawn(async move {
+        self.runtime(niceness)?.spawn(async move {
             // It fails only when the process is on its way out.
             let _ = outcomes.send((admitted.map(|folder| (folder, Instant::now())), request.await));
             fd_waker.wake();
@@ -478,6 +512,34 @@ mod tests {
                 matches!(next_outcome(&mut threads), Outcome::Read(_, Err(error)) if error == failure(file))
             );
         }
+    }
+
+    #[test]
+    fn a_part_is_read_beside_those_of_four_workspaces_that_are_silent() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut threads = StoreThreads::new(FdWaker::new().unwrap(), 0);
+        threads.locate(folder.path().to_str().unwrap().into());
+        let id = |job| PartId::Job { job, position: 0 };
+        let piece = Piece { rows: Rows::Range(0..1), values: Tensor::scalar(1i64).reshaped(&[1]).unwrap() };
+        threads.write((id(0), "workspaces/ada/part".into(), piece.clone()), |_| Some(0)).unwrap();
+        let Outcome::Written(_, Ok(sound)) = next_outcome(&mut threads) else { panic!() };
+
+        // Opening a pipe that nobody writes to hangs, as a dead file server does.
+        for job in 1..=4 {
+            let path = format!("workspaces/{job}/part");
+            std::fs::create_dir(folder.path().join(&path).parent().unwrap()).unwrap();
+            rustix::fs::mkfifoat(rustix::fs::CWD, folder.path().join(&path), rustix::fs::Mode::RWXU).unwrap();
+            threads.read(id(job), Part { path, ..sound.clone() }).unwrap();
+        }
+        threads.read(id(5), sound).unwrap();
+        let outcome = loop {
+            threads.resume().unwrap();
+            match threads.take_outcome().unwrap() {
+                Some(Outcome::Read(read, outcome)) if read == id(5) => break outcome,
+                _ => std::thread::sleep(Duration::from_millis(1)),
+            }
+        };
+        assert_eq!(outcome, Ok(piece));
     }
 
     #[test]
