@@ -11,6 +11,7 @@ Not every byte counts, or a trickle could hold a call for ever. A machine that g
 
 **Test.** `a_long_message_on_a_thin_link_shows_progress_every_half_second`, in `transport::connection`, on a paused clock. `a_trickle_is_a_silence` and `a_message_on_a_fast_link_shows_progress_seldom` hold the two bounds.
 With real processes behind a proxy, steps that spent 40 s on their fetches at 150 kB/s or 30 kB/s now succeed, and one at 9 kB/s fails after 24 s.
+Later trials on shaped links broke it in two ways, which are fixed: [a lost packet](bug-large_feed_on_a_thin_link_passes_for_silence.md) hid the signs, and [a client](bug-clients_thin_link_passes_for_silence.md) kept its link but not its call.
 
 **Cost.** A machine on a link of between 11 and 175 kB/s is now slow and not silent while it sends a long report. So other steps on it wait for their turn on that link, where they used to move or fail.
 In the other direction, an agent now hangs up in the middle of a long command below about 7 kB/s, and not 100 kB/s.

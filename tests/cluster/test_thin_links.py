@@ -7,7 +7,6 @@ import threading
 import time
 
 import numpy as np
-from known_issues import expect_fixed, known_issue
 from waiting import eventually
 
 import stepwise as sw
@@ -91,7 +90,6 @@ def started(folder, role, *flags):
         node.kill()
 
 
-@known_issue("large_feed_on_a_thin_link_passes_for_silence")
 def test_the_leader_keeps_a_machine_that_is_taking_a_large_feed(tmp_path, monkeypatch):
     monkeypatch.setenv("STEPWISE_LOG", "info")
     host = Loopback().add_host()
@@ -126,4 +124,4 @@ def test_the_leader_keeps_a_machine_that_is_taking_a_large_feed(tmp_path, monkey
         eventually(lambda: keep_feeding_until(lambda: losses() > before or link.feed_passed.is_set()))
         was_kept = losses() == before
         future.cancel()
-    expect_fixed(was_kept, "the leader gave the machine up while its feed was still arriving")
+    assert was_kept, "the leader gave the machine up while its feed was still arriving"

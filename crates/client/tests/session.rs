@@ -7,7 +7,8 @@ use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Output, Sessio
 use stepwise_graph::{Graph, Initializer, Step, Variable};
 use stepwise_program::Placer;
 use stepwise_protocol::client::{
-    Allowance, CallId, CompiledId, Error, Move, Reply, Request, SessionId, SnapshotId, Subject,
+    Allowance, CallId, CompiledId, Error, FIRST_UNASKED_PING, Move, Reply, Request, SessionId, SnapshotId,
+    Subject,
 };
 use stepwise_protocol::stalls::{Headway, Stalls, Work};
 use stepwise_protocol::{Generation, Rows, StepNumber};
@@ -204,6 +205,68 @@ fn a_link_is_kept_while_a_long_answer_is_arriving() {
     assert_eq!(Vec::from_iter(world.links.keys()), [&link], "no other was tried");
     world.answer(step, committed());
     assert_eq!(world.outcomes[&step], committed());
+}
+
+#[test]
+fn a_lone_call_waits_for_as_long_as_its_answer_is_arriving() {
+    for (pause, outcome) in [(1, committed()), (3, unknown("large"))] {
+        let mut world = World::new();
+        let step = world.submit("large");
+        let link = world.seen[0].0;
+        world.frozen.push("a");
+        for _ in 0..60 / pause {
+            world.pass(pause);
+            world.session.receiving(world.now, link);
+        }
+        world.answer(step, committed());
+        assert_eq!(world.outcomes[&step], outcome);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: calls_behind_a_long_answer_run_out")]
+fn two_calls_wait_for_as_long_as_their_answers_are_arriving() {
+    let mut world = World::new();
+    let steps = ["large", "next"].map(|key| world.submit(key));
+    let link = world.seen[0].0;
+    world.frozen.push("a");
+    for _ in 0..60 {
+        world.pass(1);
+        world.session.receiving(world.now, link);
+    }
+    assert!(!world.outcomes.contains_key(&steps[0]), "known issue: calls_behind_a_long_answer_run_out");
+}
+
+/// What has come of a step whose pings go unanswered for so many seconds, in each of which an unasked ping's answer comes.
+/// `headway` makes that from the time since the step was submitted.
+fn outcome_with_unasked_pings(
+    seconds: u64,
+    headway: impl Fn(CallId, Duration) -> Headway,
+) -> Option<Outcome> {
+    let mut world = World::new();
+    let (step, began) = (world.submit("large"), world.now);
+    let link = world.seen[0].0;
+    world.frozen.push("a");
+    for second in 0..seconds {
+        world.pass(1);
+        let answer = Ok(Reply::Headway(headway(step, world.now - began)));
+        world.session.received(world.now, link, CallId(FIRST_UNASKED_PING.0 + second), answer);
+    }
+    world.outcomes.remove(&step)
+}
+
+#[test]
+fn unasked_pings_vouch_for_a_step_as_of_when_they_were_answered() {
+    let well = |now| Headway { work: Work::Machines, stalls: Stalls::default(), now };
+    assert_eq!(outcome_with_unasked_pings(60, |_, time| well(time)), None);
+    let long_on_their_way = |_, time| well(time / 100);
+    assert_eq!(outcome_with_unasked_pings(30, long_on_their_way), Some(unknown("large")));
+    let stalled = |step, time| {
+        let mut headway = well(time);
+        headway.stalls.note_stall(step, Duration::ZERO..time);
+        headway
+    };
+    assert_eq!(outcome_with_unasked_pings(30, stalled), Some(unknown("large")));
 }
 
 #[test]

@@ -145,6 +145,7 @@ impl Coordinator {
             Input::Backlogged(connection, is_behind) => self.backlogged(connection, is_behind),
             Input::Report(connection, report) => self.report(connection, report),
             Input::Arriving(connection) => self.report_arriving(connection),
+            Input::Taking(connection) => self.commands_taken(connection),
             Input::Disconnected(connection) => match self.cx.members.by_connection.get(&connection) {
                 Some(&machine) => self.lose(machine),
                 None => self.client_left(connection),

@@ -106,6 +106,25 @@ fn a_frozen_peer_is_unreachable() {
 }
 
 #[test]
+fn a_peer_that_sends_nothing_is_kept_for_as_long_as_it_takes_a_backlog() {
+    let [mut a, mut b] = exchange(Security::from_folder(None).unwrap());
+    // The second never ticks, and so sends no ping.
+    std::iter::repeat_n(parcel(1_000_000), 100).for_each(|parcel| a.mesh.queue(2, parcel));
+    for _ in 0..10 {
+        let heard = b.heard.len();
+        while b.heard.len() == heard {
+            [&mut a, &mut b].into_iter().for_each(Node::turn);
+            assert_eq!(a.heard, []);
+        }
+        a.turn();
+        (0..5).for_each(|_| a.mesh.tick());
+    }
+    (0..100).for_each(|_| a.mesh.tick());
+    a.turn();
+    assert_eq!(a.heard, [MeshEvent::Broke(2)]);
+}
+
+#[test]
 fn another_cluster_is_refused() {
     let plain = Security::from_folder(None).unwrap();
     never_talk(pair([7, 8], [plain.clone(), plain]));

@@ -13,11 +13,13 @@ use std::time::Duration;
 use serde::Serialize;
 use stepwise_coordinator::{ConnectionId, Input};
 use stepwise_protocol::client::{
-    CallId, Reply, Request, {self},
+    CallId, FIRST_UNASKED_PING, Reply, Request, {self},
 };
 use stepwise_protocol::control::{Command, Report};
 use stepwise_protocol::limits::{Exceeded, Limit};
-use stepwise_transport::{Connection, Error, LaneReceiver, LaneRules, LaneSender, Receiver, frame};
+use stepwise_transport::{
+    Connection, Error, LEAST_PROGRESS_BYTES, LaneReceiver, LaneRules, LaneSender, Receiver, frame,
+};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, timeout};
 
@@ -36,6 +38,8 @@ const MAX_BACKLOG_BYTES: usize = frame::MAX_MESSAGE_BYTES;
 const STALL: Duration = Duration::from_secs(30);
 /// A client is dropped if no more of a large request comes for this long, since its user's other large requests wait behind it.
 const LARGE_MESSAGE_STALL: Duration = Duration::from_secs(3);
+/// A client's ping is answered unasked each time that its requests have spent this long arriving.
+const UNASKED_PING_AFTER: Duration = Duration::from_millis(400);
 /// How long a connection that is being closed may take over its last words.
 const FAREWELL: Duration = Duration::from_secs(2);
 
@@ -83,7 +87,7 @@ pub(crate) async fn carry_agent(
     outbox: mpsc::UnboundedReceiver<Command>,
     inputs: mpsc::Sender<Arrival>,
 ) {
-    let address = connection.address;
+    let (address, mut delivery) = (connection.address, connection.delivery());
     let (sender, receiver) = connection.split::<Command, Report>();
     let mut receiver = LaneReceiver::new(receiver, Report::lane);
     let read = async {
@@ -93,8 +97,15 @@ pub(crate) async fn carry_agent(
             inputs.send(input.into()).await.map_err(|_| Error::Closed)?;
         }
     };
+    let tell_of_delivery = async {
+        loop {
+            delivery.progress().await;
+            inputs.send(Input::Taking(id).into()).await.map_err(|_| Error::Closed)?;
+        }
+    };
     let ended = tokio::select! {
         ended = write(LaneSender::new(sender, COMMANDS), outbox, |_| Ok(())) => ended,
+        ended = tell_of_delivery => ended,
         ended = read => ended,
     };
     tell_of_end(id, address, ended, &inputs).await;
@@ -161,6 +172,30 @@ async fn tell_of_backlog(
     }
 }
 
+/// Asks in a client's place while its own pings wait behind its requests, on a thin link. A trickle earns no answer.
+struct UnaskedPings<'a> {
+    connection: ConnectionId,
+    inputs: &'a mpsc::Sender<Arrival>,
+    next: CallId,
+    /// What has arrived since the last, and how long it was waited for.
+    bytes: u64,
+    waited: Duration,
+}
+
+impl UnaskedPings<'_> {
+    fn note_read(&mut self, bytes: u64, waited: Duration) {
+        self.bytes += bytes;
+        self.waited += waited;
+        if self.waited >= UNASKED_PING_AFTER
+            && self.bytes >= LEAST_PROGRESS_BYTES
+            && self.inputs.try_send(Input::Request(self.connection, self.next, Request::Ping).into()).is_ok()
+        {
+            (self.bytes, self.waited) = Default::default();
+            self.next.0 += 1;
+        }
+    }
+}
+
 async fn read_requests(
     id: ConnectionId,
     mut receiver: Receiver<(CallId, Request)>,
@@ -168,7 +203,10 @@ async fn read_requests(
     mut held_back: watch::Receiver<bool>,
     share: &Arc<Share>,
 ) -> Result<(), Error> {
+    let mut pings =
+        UnaskedPings { connection: id, inputs, next: FIRST_UNASKED_PING, bytes: 0, waited: Duration::ZERO };
     loop {
+        let note_read = |bytes, waited| pings.note_read(bytes, waited);
         held_back.wait_for(|held_back| !held_back).await.map_err(|_| Error::Closed)?;
         let bytes = receiver.next_size().await?;
         let is_large = bytes > LARGE_MESSAGE_BYTES;
@@ -186,7 +224,8 @@ async fn read_requests(
                 continue;
             }
             _ if is_large => {
-                match share.paced(receiver.recv_large(most / STRUCTURE_WEIGHT, LARGE_MESSAGE_STALL)).await? {
+                let request = receiver.recv_large(most / STRUCTURE_WEIGHT, LARGE_MESSAGE_STALL, note_read);
+                match share.paced(request).await? {
                     Ok((call, request)) => Input::Request(id, call, request),
                     Err(call) => {
                         let (wanted, most) = ((bytes * STRUCTURE_WEIGHT) as u64, most as u64);
@@ -195,6 +234,7 @@ async fn read_requests(
                 }
             }
             _ => {
+                receiver.await_rest(Duration::MAX, note_read).await?;
                 let (call, request) = receiver.recv().await?;
                 Input::Request(id, call, request)
             }
@@ -319,6 +359,23 @@ mod tests {
         ends.requests.flush().await.unwrap();
         let arrival = timeout(Duration::from_secs(60), ends.inbox.recv()).await.expect("it keeps its room");
         assert!(matches!(arrival.map(|it| it.input), Some(Input::Disconnected(_))));
+    }
+
+    #[tokio::test]
+    async fn pings_are_asked_in_the_place_of_a_client_whose_request_is_slow_to_arrive() {
+        for (bytes, piece_bytes, is_asked) in
+            [(600 << 10, 300 << 10, true), (60 << 10, 30 << 10, true), (60, 30, false)]
+        {
+            let (mut ends, mut frames) = (link().await, Vec::new());
+            frame::encode(&(CallId(1), Request::DropVariable("x".repeat(bytes))), &mut frames).unwrap();
+            for piece in frames.chunks(piece_bytes) {
+                ends.requests.queue_frames(piece.to_vec());
+                ends.requests.flush().await.unwrap();
+                tokio::time::sleep(UNASKED_PING_AFTER * 5 / 4).await;
+            }
+            let first = ends.inbox.recv().await.unwrap().input;
+            assert_eq!(matches!(first, Input::Request(_, FIRST_UNASKED_PING, Request::Ping)), is_asked);
+        }
     }
 
     #[tokio::test]

@@ -139,8 +139,11 @@ async fn serve(connection: Connection, mut grants: watch::Receiver<Grants>, shar
         let upload = leased(&grants.borrow())?;
         let _room =
             timeout(IDLE, share.bytes.acquire_many(bytes.min(BYTES_A_USER) as u32)).await.ok()?.ok()?;
-        let message =
-            timeout(IDLE, messages.recv_large::<()>(MOST_STRUCTURE_BYTES, IDLE)).await.ok()?.ok()?.ok()?;
+        let message = timeout(IDLE, messages.recv_large::<()>(MOST_STRUCTURE_BYTES, IDLE, |_, _| {}))
+            .await
+            .ok()?
+            .ok()?
+            .ok()?;
         let UploadMessage::Piece(rows, values) = message else { return None };
         if !grants.borrow().contains_key(&id) {
             return None;

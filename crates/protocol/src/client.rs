@@ -23,6 +23,8 @@ id! {
 }
 /// No request has this id. What the leader says unasked does.
 pub const NEWS: CallId = CallId(u64::MAX);
+/// Nor has any an id from here on. A client's pings wait behind requests that are slow to arrive, so the leader answers pings of these ids meanwhile.
+pub const FIRST_UNASKED_PING: CallId = CallId(1 << 63);
 id! {
     /// A session, across all its connections: random.
     SessionId(u64)

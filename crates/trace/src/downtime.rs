@@ -81,6 +81,11 @@ impl LinkSilences {
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);
     }
 
+    /// Notes that the link has carried more of a long frame, though it has brought nothing to read.
+    pub fn note_busy(&mut self) {
+        self.downtime.note_up(TICK * std::mem::take(&mut self.quiet_ticks));
+    }
+
     /// Takes in how late a frame is, and gives the time for which the link held it up. A link that brings its pings at their own pace
     /// holds nothing up, however late they all seem.
     pub fn note_frame(&mut self, late: Duration, is_ping: bool) -> Duration {

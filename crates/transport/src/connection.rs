@@ -14,7 +14,7 @@ use crate::frame::Fragment;
 use crate::handshake_limiter::{AGENT, HandshakeLimiter};
 use crate::hello::{self, Verdict};
 use crate::web::{self, Visitor};
-use crate::{Error, Peer, Result, Security, Service, Tls, frame};
+use crate::{Delivery, EarlyArrivals, Error, Peer, Result, Security, Service, Tls, frame};
 
 /// Generous, for a loaded machine. A caller with other addresses to try should set a shorter limit.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,9 +25,9 @@ const KEPT_BYTES: usize = 8 << 20;
 /// A long message shows that its sender is alive each time that this much more of it has come.
 const PROGRESS_BYTES: u64 = 256 << 10;
 /// On a thin link this much will do, once in `PROGRESS_INTERVAL`. Less does not, or a trickle could hold a call for ever.
-const LEAST_PROGRESS_BYTES: u64 = 16 << 10;
+pub const LEAST_PROGRESS_BYTES: u64 = 16 << 10;
 /// It is half of the shortest silence that anyone watches for.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// The first byte of every TLS handshake.
 const TLS_HANDSHAKE: u8 = 0x16;
 
@@ -81,6 +81,7 @@ pub async fn connect_with<T>(
 impl Connection {
     /// The two directions. Dropping both closes the connection.
     pub fn split<Out, In>(self) -> (Sender<Out>, Receiver<In>) {
+        let early = Some((EarlyArrivals::of(self.socket()), 0));
         let (reader, writer) = match self.stream {
             Stream::Plain(socket) => plain_halves(socket),
             Stream::Tls(stream) => tls_halves(*stream),
@@ -93,9 +94,22 @@ impl Connection {
                 consumed: 0,
                 ever_read: 0,
                 progress: None,
+                early,
                 message: PhantomData,
             },
         )
+    }
+
+    /// Tells whether the peer is taking what is sent. It must be asked for after any [move](Self::move_to_this_runtime).
+    pub fn delivery(&self) -> Delivery {
+        Delivery::of(self.socket())
+    }
+
+    fn socket(&self) -> &TcpStream {
+        match &self.stream {
+            Stream::Plain(socket) => socket,
+            Stream::Tls(stream) => stream.get_ref().0,
+        }
     }
 
     /// Has the caller's runtime watch the socket, in place of the one that made the connection. If the system refuses, that one
@@ -307,6 +321,8 @@ pub struct Receiver<T> {
     ever_read: u64,
     /// When the frame that is arriving began or last showed progress, and `ever_read` as of that.
     progress: Option<(Instant, u64)>,
+    /// What arrives beyond lost packets, and how much ever has.
+    early: Option<(EarlyArrivals, u64)>,
     message: PhantomData<fn() -> T>,
 }
 
@@ -349,7 +365,9 @@ impl<T: DeserializeOwned> Receiver<T> {
                     return Ok(false);
                 }
             }
-            self.fill().await?;
+            if !self.fill_or_progress().await? {
+                return Ok(false);
+            }
         }
     }
 
@@ -397,14 +415,31 @@ impl<T: DeserializeOwned> Receiver<T> {
         }
     }
 
+    /// Waits for the rest of the next message, unless nothing more of it comes for as long as `stall`. `note_read` is told how many
+    /// bytes each read brings, and how long they were waited for.
+    pub async fn await_rest(
+        &mut self,
+        stall: Duration,
+        mut note_read: impl FnMut(u64, Duration),
+    ) -> Result<()> {
+        let bytes = frame::HEADER_BYTES + self.next_size().await?;
+        while self.buffer.len() - self.consumed < bytes {
+            let (before, began) = (self.read_bytes(), Instant::now());
+            tokio::time::timeout(stall, self.fill_or_progress()).await.map_err(|_| Error::TimedOut)??;
+            note_read(self.read_bytes() - before, began.elapsed());
+        }
+        Ok(())
+    }
+
     /// Like [`recv`](Self::recv), but checks and decodes the message on another thread. It must not be cancelled.
     ///
     /// If over `most_structure` of its bytes are outside arrays and text, it gives only the `P` that it starts with.
-    /// If nothing more of it comes for as long as `stall`, it gives [`Error::TimedOut`].
+    /// It waits as [`await_rest`](Self::await_rest) does.
     pub async fn recv_large<P: DeserializeOwned + Send + 'static>(
         &mut self,
         most_structure: usize,
         stall: Duration,
+        note_read: impl FnMut(u64, Duration),
     ) -> Result<std::result::Result<T, P>>
     where
         T: Send + 'static,
@@ -412,9 +447,7 @@ impl<T: DeserializeOwned> Receiver<T> {
         let bytes = frame::HEADER_BYTES + self.next_size().await?;
         self.buffer.drain(..std::mem::take(&mut self.consumed));
         self.buffer.reserve_exact((bytes + READ_BYTES).saturating_sub(self.buffer.len()));
-        while self.buffer.len() < bytes {
-            tokio::time::timeout(stall, self.fill()).await.map_err(|_| Error::TimedOut)??;
-        }
+        self.await_rest(stall, note_read).await?;
         let later = self.buffer.split_off(bytes);
         let whole = std::mem::replace(&mut self.buffer, later);
         let decoded = tokio::task::spawn_blocking(move || frame::decode_within(&whole, most_structure)).await;
@@ -436,17 +469,40 @@ impl<T: DeserializeOwned> Receiver<T> {
         Ok(Some(message))
     }
 
-    /// How much the socket has ever given.
+    /// It grows with all that arrives. What comes beyond a lost packet may count twice.
     pub(crate) fn read_bytes(&self) -> u64 {
-        self.ever_read
+        self.ever_read + self.early.as_ref().map_or(0, |&(_, bytes)| bytes)
+    }
+
+    /// Gives false if more has arrived, but cannot be read yet.
+    async fn fill_or_progress(&mut self) -> Result<bool> {
+        self.make_room();
+        let Some((early, early_bytes)) = &mut self.early else { return self.fill().await.map(|()| true) };
+        tokio::select! {
+            biased;
+            count = self.reader.read_buf(&mut self.buffer) => self.count_read(count?).map(|()| true),
+            bytes = early.progress() => {
+                *early_bytes += bytes;
+                Ok(false)
+            }
+        }
+    }
+
+    async fn fill(&mut self) -> Result<()> {
+        self.make_room();
+        let count = self.reader.read_buf(&mut self.buffer).await?;
+        self.count_read(count)
     }
 
     /// The buffer grows only with the bytes that arrive, never with the length that a header claims.
-    async fn fill(&mut self) -> Result<()> {
+    fn make_room(&mut self) {
         self.buffer.drain(..self.consumed);
         self.consumed = 0;
         self.buffer.reserve(READ_BYTES);
-        match self.reader.read_buf(&mut self.buffer).await? {
+    }
+
+    fn count_read(&mut self, count: usize) -> Result<()> {
+        match count {
             0 => Err(Error::Closed),
             count => {
                 self.ever_read += count as u64;
@@ -476,8 +532,9 @@ mod tests {
                 near.write_all(piece).await.unwrap();
             }
         });
-        let (buffer, consumed, ever_read, progress, message) = Default::default();
-        let receiver = Receiver { reader: Box::new(far), buffer, consumed, ever_read, progress, message };
+        let (buffer, consumed, ever_read, progress, early, message) = Default::default();
+        let receiver =
+            Receiver { reader: Box::new(far), buffer, consumed, ever_read, progress, early, message };
         let mut receiver = LaneReceiver::<String>::new(receiver, |_| None);
         let (mut gaps, mut heard_at) = (Vec::new(), Instant::now());
         loop {
@@ -495,6 +552,45 @@ mod tests {
             let longest = gaps(6_000_000, bytes_a_second).await.into_iter().max().unwrap();
             assert!(longest <= 5 * TICK, "{longest:?} at {bytes_a_second} bytes a second");
         }
+    }
+
+    /// Whether a message shows progress, of which too little for that can be read, since a filter drops its second piece.
+    async fn shows_progress_beyond_a_loss() -> bool {
+        use std::io::Write;
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut near = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        near.set_nodelay(true).unwrap();
+        let (far, address) = listener.accept().await.unwrap();
+        let only_long_packets = [
+            (libc::BPF_LD | libc::BPF_LEN, 0, 0),
+            (libc::BPF_JMP | libc::BPF_JGT, 1, 1000),
+            (libc::BPF_RET, 0, 0),
+            (libc::BPF_RET, 0, u32::MAX),
+        ];
+        let filter = only_long_packets
+            .map(|(code, skip, value)| socket2::SockFilter::new(code as u16, skip, 0, value));
+        socket2::SockRef::from(&far).attach_filter(&filter).unwrap();
+        let (service, peer, stream) = (Service::Agent, Peer::Node, Stream::Plain(far));
+        let (_sender, mut receiver) =
+            Connection { service, peer, address, time_left: None, stream }.split::<(), String>();
+        let mut bytes = Vec::new();
+        frame::encode(&"x".repeat(100_000), &mut bytes).unwrap();
+        for piece in [0..12_000, 12_000..12_100, 12_100..bytes.len()] {
+            near.write_all(&bytes[piece]).unwrap();
+        }
+        matches!(timeout(Duration::from_secs(2), receiver.recv_or_progress()).await, Ok(Ok(None)))
+    }
+
+    #[tokio::test]
+    async fn what_arrives_beyond_a_lost_packet_is_progress() {
+        // A sender that is paused between two pieces finds the loss first, and then sends no more.
+        for _ in 0..5 {
+            if shows_progress_beyond_a_loss().await {
+                return;
+            }
+        }
+        panic!("the link passed for silent");
     }
 
     #[tokio::test(start_paused = true)]

@@ -172,7 +172,7 @@ impl<T: DeserializeOwned + Send + 'static> LaneReceiver<T> {
         Self { receiver, lane_of, partial, decoding, held, ready }
     }
 
-    /// How much the socket has ever given.
+    /// It grows with all that arrives, even beyond a lost packet.
     pub fn read_bytes(&self) -> u64 {
         self.receiver.read_bytes()
     }

@@ -5,6 +5,7 @@
 
 mod connection;
 pub mod credentials;
+mod delivery;
 mod error;
 mod expiry;
 pub mod frame;
@@ -17,7 +18,8 @@ mod security;
 mod tuning;
 pub mod web;
 
-pub use connection::{Connection, Receiver, Sender, connect, connect_with};
+pub use connection::{Connection, LEAST_PROGRESS_BYTES, Receiver, Sender, connect, connect_with};
+pub use delivery::{Backlog, Delivery, EarlyArrivals};
 pub use error::{Error, Result};
 pub use expiry::WARNING_PERIOD;
 pub use hello::{PROTOCOL_VERSION, Service};

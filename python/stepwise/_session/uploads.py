@@ -141,7 +141,10 @@ class Upload:
 
         def connect(address: str) -> Route | None:
             link = native.upload_link(address, self._id)
-            return Route(link.send, lambda: connect(address) is not None) if link.connect() else None
+            if not link.connect():
+                return None
+            # On a thin link a new connection would wait behind the pieces.
+            return Route(link.send, lambda: link.has_moved() or connect(address) is not None)
 
         with concurrent.futures.ThreadPoolExecutor(PIECES_IN_FLIGHT) as pool:
             routes = pool.map(connect, itertools.islice(itertools.cycle(addresses), PIECES_IN_FLIGHT))

@@ -61,6 +61,11 @@ impl Account {
         self.vouched_at = now;
     }
 
+    /// The only call that is waiting has been answered, and more of its answer has come.
+    pub fn note_answer_arriving(&mut self, now: Duration) {
+        self.vouched_at = now;
+    }
+
     pub fn note_commit(&mut self, step: CallId, now: Duration) {
         self.committed_at = Some(now);
         self.own.note_commit(step, now);

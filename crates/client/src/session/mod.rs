@@ -22,7 +22,7 @@ use stages::{Stage, Stages};
 use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{
-    CallId, CompiledId, Error, Open, Reply, Request, SnapshotId, WorkspaceIdentity,
+    CallId, CompiledId, Error, FIRST_UNASKED_PING, Open, Reply, Request, SnapshotId, WorkspaceIdentity,
 };
 use stepwise_protocol::stalls::{Headway, Stalls, Waiter, Work};
 use stepwise_protocol::{Generation, StepNumber};
@@ -62,6 +62,18 @@ struct Link {
     /// Whether the last ping found the calls waiting for the store.
     awaits_store: bool,
     silent_since: Duration,
+    /// A time on the leader's clock, and the earliest that it can have been on this one.
+    clock: Option<(Duration, Duration)>,
+}
+
+impl Link {
+    /// The earliest time at which the leader can have given an answer that came no earlier than `asked_at`. It may have been long on its way.
+    fn date(&mut self, headway: &Headway, asked_at: Duration) -> Duration {
+        let by_clock = self.clock.map(|(leaders, own)| (own + headway.now).saturating_sub(leaders));
+        let earliest = asked_at.max(by_clock.unwrap_or_default());
+        self.clock = self.open.then_some((headway.now, earliest));
+        earliest
+    }
 }
 
 /// A session, across all its connections.
@@ -295,6 +307,13 @@ impl Session {
                 };
                 link.awaits_store = matches!(headway.work, Work::Store(_));
                 self.account.note_headway(&headway, link.pinged_at);
+                link.date(&headway, link.pinged_at);
+            }
+            _ if call >= FIRST_UNASKED_PING => {
+                if let (Ok(Reply::Headway(headway)), Some(oldest)) = (outcome, self.calls.waiting_since()) {
+                    link.awaits_store = matches!(headway.work, Work::Store(_));
+                    self.account.note_headway(&headway, link.date(&headway, oldest).min(now));
+                }
             }
             OPEN => {
                 self.opened(now, outcome);
@@ -318,7 +337,14 @@ impl Session {
     /// Hears that more of a long answer has arrived, so that its link is not taken for dead.
     pub fn receiving(&mut self, now: Duration, from: LinkId) {
         if let Some(link) = self.link.as_mut().filter(|link| link.id == from) {
-            link.silent_since = now;
+            let silent_since = std::mem::replace(&mut link.silent_since, now);
+            // The answers to pings wait behind it. A lone call needs none, since this is its own answer.
+            if link.open && self.calls.len() == 1 {
+                if now >= silent_since + PROMPT {
+                    self.account.note_silence(silent_since, now);
+                }
+                self.account.note_answer_arriving(now);
+            }
             self.search.stop(&mut self.outputs);
         }
     }
@@ -428,6 +454,7 @@ impl Session {
             pinged: false,
             awaits_store: false,
             silent_since: now,
+            clock: None,
         });
         if let Some(Identity { workspace, owner, run, is_named, session }) = self.identity.clone() {
             self.attempt += 1;

@@ -24,6 +24,8 @@ const WAVE_GAP: Duration = Duration::from_millis(250);
 
 /// Two heartbeats: more than machines that both hear their peers can differ by in saying so.
 const ECHO_MARGIN: Duration = Duration::from_secs(1);
+/// How long a backlog of commands may hold up a machine's heartbeats before it is silent. A call allows 10 s for a fault to be noticed.
+const LONGEST_HOLD_UP: Duration = Duration::from_secs(8);
 
 /// What the leader has heard in this term. The ledger has each machine's name and tasks.
 #[derive(Debug, Default)]
@@ -75,6 +77,8 @@ pub(crate) struct Machine {
     pub welcomed: u64,
     /// When it was last heard. It has not been in this term if there is none.
     pub heard: Option<Duration>,
+    /// When it last took more of a backlog of commands.
+    pub took_at: Option<Duration>,
     /// When its agent's loop was last heard. Other reports come from a thread that may run while the loop does not.
     pub heartbeat_at: Duration,
     /// If its heartbeats have had a gap, when its links will have had time to recover from that.
@@ -98,6 +102,15 @@ pub(crate) struct Machine {
     pub condemned: BTreeMap<u16, Incarnation>,
     /// The other agents that have asked for its name during this connection, and when each first did.
     pub turned_away: BTreeMap<Incarnation, Duration>,
+}
+
+impl Machine {
+    /// When it last seemed to be running.
+    ///
+    /// Rule: what it takes speaks for it only briefly, since a frozen machine's kernel takes as much. After that it has been silent all along.
+    pub fn alive_at(&self, now: Duration) -> Option<Duration> {
+        self.heard.max(self.took_at.filter(|_| self.heard >= now.checked_sub(LONGEST_HOLD_UP)))
+    }
 }
 
 /// A task that its agent has found halted.
@@ -256,7 +269,7 @@ impl Context {
 
     /// Whether a machine has missed its heartbeats, and is likely to be given up soon.
     pub fn is_overdue(&self, machine: MachineId) -> bool {
-        self.members.machines[machine.index()].heard < self.now.checked_sub(self.silence() / 2)
+        self.members.machines[machine.index()].alive_at(self.now) < self.now.checked_sub(self.silence() / 2)
     }
 
     pub fn note_heartbeat(&mut self, machine: MachineId, sent_at: Duration) {

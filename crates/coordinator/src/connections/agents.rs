@@ -26,6 +26,8 @@ const CUT_MEMORY: Duration = Duration::from_secs(6);
 const REJOIN: Duration = Duration::from_secs(1);
 /// A machine that is filling its memory with shards can stall for seconds, and to give it up would only start its loads again.
 const SILENCE_WHILE_LOADING: Duration = Duration::from_secs(8);
+/// A machine that goes on taking its commands is kept through this much silence, since they would only be sent again. Its steps do not wait so long.
+const SILENCE_WHILE_TAKING: Duration = Duration::from_secs(30);
 
 impl Coordinator {
     pub(crate) fn report(&mut self, connection: ConnectionId, report: Report) {
@@ -116,6 +118,13 @@ impl Coordinator {
         }
     }
 
+    pub(crate) fn commands_taken(&mut self, connection: ConnectionId) {
+        if let Some(&machine) = self.cx.members.by_connection.get(&connection) {
+            self.cx.members.machines[machine.index()].took_at = Some(self.cx.now);
+            self.cx.health.note_bulk(machine);
+        }
+    }
+
     /// Gives up on a machine's connection. The agent drops its plans, chores and steps when it notices.
     pub(crate) fn lose(&mut self, id: MachineId) {
         let members = &mut self.cx.members;
@@ -136,8 +145,10 @@ impl Coordinator {
     pub(crate) fn watch_agents(&mut self) {
         let (now, silence) = (self.cx.now, self.cx.silence());
         let is_silent = |&id: &MachineId| {
-            let has_been_for = |time| self.cx.members.machines[id.index()].heard < now.checked_sub(time);
+            let machine = &self.cx.members.machines[id.index()];
+            let has_been_for = |time| machine.heard < now.checked_sub(time);
             has_been_for(silence)
+                && (has_been_for(SILENCE_WHILE_TAKING) || machine.took_at < now.checked_sub(silence))
                 && (has_been_for(SILENCE_WHILE_LOADING)
                     || !self.workspaces.values().any(|it| it.shards().is_loading_on(id)))
         };

@@ -280,7 +280,7 @@ impl Context {
         let mut silences = Vec::new();
         for &id in self.members.by_connection.values() {
             let machine = &self.members.machines[id.index()];
-            let heard = machine.heard.unwrap_or_default();
+            let heard = machine.alive_at(self.now).unwrap_or_default();
             let has_missed = |pinged_at: Duration| heard <= pinged_at && self.now - pinged_at >= patience;
             if self.health.pings.unanswered_since(id).is_some_and(has_missed) || self.is_overdue(id) {
                 silences.push((Suspect::Machine(id), heard));
@@ -421,7 +421,7 @@ impl Context {
         let silence = |(machine, pinged_at): (MachineId, Duration)| {
             let state = &self.members.machines[machine.index()];
             // If it has said anything since, the ping may only be queued behind a long command.
-            let heard = state.heard.filter(|&heard| heard > pinged_at);
+            let heard = state.alive_at(self.now).filter(|&heard| heard > pinged_at);
             let since = heard.map_or(pinged_at, |heard| heard + HEARTBEAT * self.slack().factor());
             (!state.is_suspected).then_some((machine, self.now.saturating_sub(since)))
         };

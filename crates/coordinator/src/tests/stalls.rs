@@ -15,6 +15,7 @@ use stepwise_tensor::{DType, Tensor};
 use super::health::holders;
 use super::sharing::{adding_to, client_of, reading, reading_v};
 use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, adding, adding_with_copies, number, seconds};
+use crate::Input;
 
 /// A world in which "v" has been written, and launches are held.
 fn started() -> (World, Client) {
@@ -1103,6 +1104,38 @@ fn a_save_fails_in_time_on_a_machine_that_hears_the_leader_only_now_and_then() {
         assert!(world.now - began <= seconds(30));
         answer_late(&mut world, beat, Some(HEARD_NOTHING));
     }
+}
+
+/// A machine says nothing for so many seconds, in which it goes on taking its commands.
+fn take_in_silence(world: &mut World, machine: usize, seconds: u64) {
+    world.agents[machine].stalled.get_or_insert_default();
+    for _ in 0..4 * seconds {
+        world.agents[machine].connection.into_iter().for_each(|it| world.input(Input::Taking(it)));
+        world.pass(Duration::from_millis(250));
+    }
+}
+
+#[test]
+fn a_long_step_goes_on_while_its_feed_holds_up_its_machines_heartbeats() {
+    let (mut world, mut client) = started();
+    let call = world.submit(&mut client, "long");
+    for _ in 0..10 {
+        take_in_silence(&mut world, PARAMETER, 7);
+        world.wake(PARAMETER);
+    }
+    assert!(world.agents[PARAMETER].connection.is_some());
+    assert_eq!(world.reply(&client, call), None);
+    assert_eq!(world.stalled_for(&mut client, call), Duration::ZERO);
+}
+
+#[test]
+fn a_step_fails_in_time_on_a_frozen_machine_whose_kernel_goes_on_taking_its_feed() {
+    let (mut world, mut client) = started();
+    let call = world.submit(&mut client, "long");
+    let outcome = answer_under(&mut world, &client, call, |world| take_in_silence(world, PARAMETER, 1));
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+    take_in_silence(&mut world, PARAMETER, 10);
+    assert!(world.agents[PARAMETER].connection.is_none());
 }
 
 #[test]

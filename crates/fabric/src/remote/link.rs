@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_tensor::Tensor;
 use stepwise_trace::downtime::LinkSilences;
 use stepwise_trace::lateness::{Lateness, Stamp};
+use stepwise_transport::{Backlog, Delivery, EarlyArrivals, LEAST_PROGRESS_BYTES};
 
 use super::PeerId;
 use super::frame::{Decoder, Outbox};
@@ -47,6 +48,7 @@ pub(super) struct Link<M> {
     /// Unknown on an accepted connection until its hello.
     pub(super) peer: Option<PeerId>,
     pub(super) greeted: bool,
+    /// Since it last brought anything, or took more of a backlog.
     pub(super) ticks_since_read: u32,
     pub(super) ticks_since_ping: u32,
     pub(super) lateness: Lateness,
@@ -55,12 +57,19 @@ pub(super) struct Link<M> {
     pub(super) is_mid_frame: bool,
     /// Since when the socket has had no room for all of the outbox.
     full_since: Option<Instant>,
+    delivery: Delivery,
+    early: EarlyArrivals,
+    /// What has been written since the socket was last found empty.
+    written_bytes: u64,
 }
 
 impl<M: Payload> Link<M> {
     pub(super) fn new(stream: Stream, peer: Option<PeerId>, checksum: bool) -> Self {
         let (decoder, outbox) = (Decoder::new(checksum), Outbox::default());
         Self {
+            delivery: Delivery::of(&stream.socket),
+            early: EarlyArrivals::of(&stream.socket),
+            written_bytes: 0,
             stream,
             decoder,
             outbox,
@@ -77,12 +86,28 @@ impl<M: Payload> Link<M> {
 
     /// Sends what the socket will take. If that ends a backlog, gives how long it lasted.
     pub(super) fn write(&mut self, traffic: &mut Traffic) -> io::Result<Option<Duration>> {
+        let before = traffic.sent;
         self.stream.write(&mut self.outbox, traffic)?;
+        self.written_bytes += traffic.sent - before;
         if self.outbox.is_empty() {
             return Ok(self.full_since.take().map(|since| since.elapsed()));
         }
         self.full_since.get_or_insert_with(Instant::now);
         Ok(None)
+    }
+
+    /// A link that is carrying a long frame either way is not silent, though there may be nothing to read for seconds. Whether
+    /// the peer itself runs is for the leader to find.
+    pub(super) fn watch_backlog(&mut self) {
+        let backlog = (self.written_bytes >= LEAST_PROGRESS_BYTES).then(|| self.delivery.look());
+        if backlog == Some(Backlog::Empty) {
+            self.written_bytes = 0;
+        }
+        let is_held_up = self.greeted && self.is_mid_frame && self.ticks_since_read > 0;
+        if backlog == Some(Backlog::Moving) || is_held_up && self.early.look().is_some() {
+            self.ticks_since_read = 0;
+            self.silences.note_busy();
+        }
     }
 
     /// Reads once. True if there may be more.

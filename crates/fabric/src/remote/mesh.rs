@@ -294,6 +294,7 @@ impl<M: Payload> Mesh<M> {
         let (checksum, stamp) = (self.checksums(), self.stamp());
         for token in self.links.keys().copied().collect::<Vec<_>>() {
             let link = self.links.get_mut(&token).expect("only this turn of the loop closes it");
+            link.watch_backlog();
             link.ticks_since_read += 1;
             link.silences.tick();
             link.ticks_since_ping += 1;

@@ -202,7 +202,8 @@ impl Connection {
     /// A link to one of the agents that the leader has named for an upload.
     fn upload_link(&self, address: String, upload: u64) -> PyResult<UploadLink> {
         let link = stepwise_client::UploadLink::new(address, self.security.clone(), UploadId(upload))?;
-        Ok(UploadLink(Mutex::new(link)))
+        let has_moved = link.has_moved();
+        Ok(UploadLink(Mutex::new(link), has_moved))
     }
 
     /// Sends an upload's piece by way of the leader, and gives its part.

@@ -1,0 +1,107 @@
+//! Asks the kernel whether a link that brings nothing to read is busy all the same.
+//!
+//! A long message fills a thin link's queue. The acknowledgements of the peer's own messages then wait behind it, and TCP
+//! holds the peer's next ones back for seconds. A packet that is lost is sent again through the whole queue, and nothing
+//! that arrives meanwhile can be read.
+
+use std::os::fd::{AsRawFd, RawFd};
+
+use tokio::time::{Instant, sleep_until};
+
+use crate::connection::{LEAST_PROGRESS_BYTES, PROGRESS_INTERVAL};
+
+/// Watches what one connection sends. It means nothing once that has closed.
+pub struct Delivery {
+    socket: RawFd,
+    /// What the peer had acknowledged as of the last progress, or of the last look that found nothing waiting.
+    acknowledged: u64,
+}
+
+/// What one look at a socket has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backlog {
+    /// Nothing is waiting, or the system does not tell.
+    Empty,
+    /// The peer has taken no more, or only a trickle.
+    Stuck,
+    /// The peer has taken more, and yet more is waiting. Its process need not be running: a frozen one's kernel takes megabytes.
+    Moving,
+}
+
+impl Delivery {
+    /// Watches a TCP socket.
+    pub fn of(socket: &impl AsRawFd) -> Self {
+        Self { socket: socket.as_raw_fd(), acknowledged: 0 }
+    }
+
+    /// Compares the socket with how it was at the earlier looks.
+    pub fn look(&mut self) -> Backlog {
+        let Some(info) = tcp_info(self.socket) else { return Backlog::Empty };
+        // What has arrived beyond a lost packet counts too.
+        let acknowledged = info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss);
+        let is_empty = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
+        if !is_empty && acknowledged < self.acknowledged + LEAST_PROGRESS_BYTES {
+            return Backlog::Stuck;
+        }
+        self.acknowledged = acknowledged;
+        if is_empty { Backlog::Empty } else { Backlog::Moving }
+    }
+
+    /// Looks now and then, until the backlog is [moving](Backlog::Moving).
+    pub async fn progress(&mut self) {
+        loop {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            if self.look() == Backlog::Moving {
+                return;
+            }
+        }
+    }
+}
+
+/// Watches what arrives on one connection beyond a lost packet. It means nothing once that has closed.
+pub struct EarlyArrivals {
+    socket: RawFd,
+    /// The kernel's count of such packets, as of the last that were told of.
+    packets: u32,
+    looked_at: Instant,
+}
+
+impl EarlyArrivals {
+    /// Watches a TCP socket.
+    pub fn of(socket: &impl AsRawFd) -> Self {
+        Self { socket: socket.as_raw_fd(), packets: 0, looked_at: Instant::now() }
+    }
+
+    /// About how many more bytes have arrived, unless that is only a trickle.
+    pub fn look(&mut self) -> Option<u64> {
+        let info = tcp_info(self.socket)?;
+        let bytes =
+            u64::from(info.tcpi_rcv_ooopack.wrapping_sub(self.packets)) * u64::from(info.tcpi_rcv_mss);
+        (bytes >= LEAST_PROGRESS_BYTES).then(|| {
+            self.packets = info.tcpi_rcv_ooopack;
+            bytes
+        })
+    }
+
+    /// Looks now and then, until more have. Nothing is lost if this is cancelled.
+    pub(crate) async fn progress(&mut self) -> u64 {
+        loop {
+            sleep_until(self.looked_at + PROGRESS_INTERVAL).await;
+            self.looked_at = Instant::now();
+            if let Some(bytes) = self.look() {
+                return bytes;
+            }
+        }
+    }
+}
+
+/// The fields that an older kernel lacks are zero.
+#[allow(unsafe_code)]
+fn tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
+    // SAFETY: it has only integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (value, mut size) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the call writes at most `size` bytes at `value`, which are `info`, and keeps no pointer.
+    let status = unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut size) };
+    (status == 0).then_some(info)
+}
