@@ -2,28 +2,37 @@
 //!
 //! Such a step leaves an *aborted slot* in the order: a slot that never commits, and holds up its session and whatever uses its
 //! writes. Only the end of the epoch clears it, and that restarts every running step. So it is put off while a step
-//! that has been restarted again and again is running ahead of the aborted slot.
+//! that has been restarted again and again is running, and need not follow the aborted slot.
 //!
 //! That step may never end. Its *protection* therefore lasts only twice as long as its longest attempt, and aborted slots are
 //! then cleared at once for as long as they were kept waiting. No fault ever waits for it. The end of the epoch that follows
 //! the drop of a variable is put off in the same way, and so is the drop itself if the step uses that variable.
+//!
+//! An aborted slot that writes nothing is *set aside*: it holds up nobody, not even its session. So it waits for any long step,
+//! protected or not, and for any length of time, unless its attempt goes on running or takes room that another step needs.
 
 use std::time::Duration;
 
-use stepwise_protocol::VariableId;
 use stepwise_protocol::client::Request;
 use stepwise_protocol::stalls::LONG_ATTEMPT;
+use stepwise_protocol::{PlanId, VariableId};
 
 use super::Steps;
-use super::order::Slot;
+use super::order::{Attempt, Slot};
 use super::sessions::{PendingRequest, RequestKind};
 use crate::context::Context;
 use crate::wait::Patience;
 
 /// A step that has been restarted this often is protected.
 const RESTARTS_TO_PROTECT: u32 = 2;
-/// How long other sessions wait for it to be launched first, since an aborted slot ahead of it cannot wait for it.
+/// How long other sessions wait for it to be launched first, since an aborted slot that it follows cannot wait for it.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// The slots that are set aside wait for a step that has run for this long.
+const WORTH_KEEPING: Duration = Duration::from_secs(1);
+/// How long an attempt that is set aside may go on running. Only the end of the epoch stops it.
+const TIME_TO_END: Duration = Duration::from_secs(1);
+/// How many windows of slots may be set aside. Workers keep their runs, and shards their versions.
+const WINDOWS_SET_ASIDE: usize = 4;
 
 /// What the ends of epochs have cost one step.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,7 +46,7 @@ pub struct RestartCosts {
 
 #[derive(Debug, Default)]
 pub struct AbortedSlots {
-    /// When the first was left, if there are any.
+    /// When the first began to hold anything up, if any does.
     since: Option<Duration>,
     /// No step is protected before this.
     rested_at: Duration,
@@ -127,25 +136,49 @@ impl Steps {
 
     /// Takes the step out of a slot, so that its attempt can never commit.
     pub(super) fn abort_slot(&mut self, cx: &Context, at: usize) -> PendingRequest {
-        self.aborted_slots.note_left(cx.now);
-        let pending = &mut self.order.slots[at].pending;
+        let Slot { pending, attempt } = &mut self.order.slots[at];
         let (session, caller, patience) = (pending.session, pending.caller, Patience::new(cx.now));
-        std::mem::replace(
+        let step = std::mem::replace(
             pending,
             PendingRequest { session, caller, patience, kind: RequestKind::AbortedSlot, _permit: None },
-        )
+        );
+        let is_reader = attempt.as_ref().is_some_and(|it| it.route.writes.is_empty() && !it.is_withdrawn);
+        if is_reader && self.order.count_set_aside() < WINDOWS_SET_ASIDE * cx.settings.in_flight {
+            self.order.set_aside(at);
+        } else {
+            self.aborted_slots.note_left(cx.now);
+        }
+        step
+    }
+
+    /// Notes that a step waits because too many of its plan's hold memory, which those that are set aside do too.
+    pub(super) fn note_crowded_plan(&mut self, plan: PlanId, now: Duration) {
+        if self.order.attempts_set_aside().any(|(attempt, _)| attempt.route.plan == plan) {
+            self.aborted_slots.note_left(now);
+        }
     }
 
     /// Whether the epoch should end now, because it has aborted slots or dropped variables that need not wait for a protected step.
     pub fn must_clear_aborted_slots(&self, cx: &Context) -> bool {
         let AbortedSlots { since, rested_at, has_dropped } = self.aborted_slots;
-        let mut ahead = self
-            .order
-            .slots
-            .iter()
-            .take_while(|slot| !slot.pending.is_aborted_slot() && !slot.is_withdrawn());
         since.is_some() && cx.now < rested_at
-            || (since.is_some() || has_dropped) && !ahead.any(|slot| is_protected(slot, cx.now))
+            || (since.is_some() || has_dropped || self.should_clear_set_aside(cx))
+                && !self.order.viable_slots().any(|slot| is_protected(slot, cx.now))
+    }
+
+    /// Whether any slot is set aside, and either does harm there or would cost little to clear.
+    fn should_clear_set_aside(&self, cx: &Context) -> bool {
+        let does_harm = |(attempt, since): (&Attempt, Duration)| {
+            let mut short_of_memory = cx.lone_turns.values().flat_map(|turn| &turn.tasks);
+            attempt.outcome.is_none() && cx.now - since >= TIME_TO_END
+                || short_of_memory.any(|&task| attempt.route.uses(task))
+        };
+        let is_worth_keeping = |Slot { pending, attempt }: &Slot| {
+            pending.step().and(attempt.as_ref()).is_some_and(|it| cx.now - it.launched >= WORTH_KEEPING)
+        };
+        self.order.count_set_aside() > 0
+            && (self.order.attempts_set_aside().any(does_harm)
+                || !self.order.slots.iter().any(is_worth_keeping))
     }
 
     /// Whether a drop should wait for a step that was launched before it, because the epoch would end with the drop.

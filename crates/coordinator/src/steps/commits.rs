@@ -96,6 +96,7 @@ impl Steps {
                 Settled::Committed(self.commit_step(cx, pending, attempt, fetches))
             }
             Err(failure) => {
+                attempt.outcome = Some(Err(failure.clone()));
                 Settled::Failed(FailedAttempt { at, key: attempt.key, plan: attempt.route.plan, failure })
             }
         })

@@ -160,7 +160,8 @@ impl Steps {
     }
 
     pub fn is_in_flight(&self, key: StepKey) -> bool {
-        self.order.attempts().any(|attempt| attempt.key == key)
+        let mut slots = self.order.slots.iter().filter(|slot| !slot.is_set_aside());
+        slots.any(|slot| slot.attempt.as_ref().is_some_and(|attempt| attempt.key == key))
     }
 
     /// Whether some step is running, and all that are running are of this plan.

@@ -28,6 +28,9 @@ use stepwise_tensor::Tensor;
 use super::sessions::{PendingRequest, RequestKind};
 use crate::plans::Route;
 
+/// The session of the aborted slots that have been set aside.
+const NOBODY: SessionId = SessionId(u64::MAX);
+
 /// The part of the order that has not committed.
 #[derive(Debug, Default)]
 pub struct Order {
@@ -203,12 +206,51 @@ impl Order {
         let slot = self.slots.remove(at).expect("the slot is there");
         if slot.attempt.is_some() {
             self.running -= 1;
-            match self.running_of(slot.pending.session) - 1 {
-                0 => self.running_by_session.remove(&slot.pending.session),
-                left => self.running_by_session.insert(slot.pending.session, left),
-            };
+            self.count_one_fewer(slot.pending.session);
         }
         slot
+    }
+
+    fn count_one_fewer(&mut self, session: SessionId) {
+        match self.running_of(session) - 1 {
+            0 => self.running_by_session.remove(&session),
+            left => self.running_by_session.insert(session, left),
+        };
+    }
+
+    /// Takes an aborted slot from its session, whose later calls then pass it as any other session's do. It stays in the order,
+    /// since workers may still read its versions.
+    pub fn set_aside(&mut self, at: usize) {
+        let slot = &mut self.slots[at];
+        assert!(slot.pending.is_aborted_slot() && slot.is_out_of_the_way(), "it must hold up nothing else");
+        let session = std::mem::replace(&mut slot.pending.session, NOBODY);
+        self.count_one_fewer(session);
+        *self.running_by_session.entry(NOBODY).or_default() += 1;
+    }
+
+    pub fn count_set_aside(&self) -> usize {
+        self.running_of(NOBODY)
+    }
+
+    /// The attempts whose slots have been set aside, and when each was.
+    pub fn attempts_set_aside(&self) -> impl Iterator<Item = (&Attempt, Duration)> {
+        let slots = self.slots.iter().filter(|slot| slot.is_set_aside()).take(self.count_set_aside());
+        slots.filter_map(|slot| Some((slot.attempt.as_ref()?, slot.pending.patience.arrived())))
+    }
+
+    /// The steps that can still commit in this epoch, because they follow no aborted slot or withdrawn attempt.
+    pub fn viable_slots(&self) -> impl Iterator<Item = &Slot> {
+        let mut ahead = Ahead::default();
+        let slots = self.slots.iter().enumerate().filter(move |&(at, slot)| {
+            let is_clear = slot.attempt.as_ref().is_none_or(|attempt| ahead.allows(&attempt.route));
+            let is_dead = slot.pending.is_aborted_slot() || slot.is_withdrawn();
+            let is_viable = is_clear && !is_dead && !ahead.sessions.contains(&slot.pending.session);
+            if !is_viable {
+                ahead.add(at, slot, is_clear);
+            }
+            is_viable
+        });
+        slots.map(|(_, slot)| slot)
     }
 
     /// Takes back every slot, for the end of the epoch.
@@ -319,6 +361,10 @@ impl Order {
 impl Slot {
     pub fn is_withdrawn(&self) -> bool {
         self.attempt.as_ref().is_some_and(|attempt| attempt.is_withdrawn)
+    }
+
+    pub fn is_set_aside(&self) -> bool {
+        self.pending.is_aborted_slot() && self.pending.session == NOBODY
     }
 
     /// Whether it has an attempt that uses a variable, and may yet commit.

@@ -176,10 +176,14 @@ impl Steps {
         trace: impl FnOnce(StepKey, &Step) -> Option<TraceId>,
     ) -> Result<bool, Turn> {
         let key = self.front_step(id).key;
-        if !self.has_room(cx, id) || !self.has_memory(cx, id, route, plans) || self.is_running(key) {
+        if !self.has_room(cx, id) || self.is_running(key) {
             return Err(Turn::Passed);
         }
-        if self.may_be_ruled_out(self.front_step(id)) {
+        if !self.order.has_fewer_than(plans.most_in_flight(route), route.plan) {
+            self.note_crowded_plan(route.plan, cx.now);
+            return Err(Turn::Passed);
+        }
+        if !self.has_memory(cx, id, route, plans) || self.may_be_ruled_out(self.front_step(id)) {
             return Err(Turn::Passed);
         }
         let outranked = cx.precedence.outranked(cx.priority(self.id), route.footprint());
@@ -276,8 +280,7 @@ impl Steps {
     }
 
     fn has_memory(&self, cx: &Context, session: SessionId, route: &Route, plans: &Plans) -> bool {
-        self.order.has_fewer_than(plans.most_in_flight(route), route.plan)
-            && !self.would_crowd(session, route, |route| plans.runs_singly(route))
+        !self.would_crowd(session, route, |route| plans.runs_singly(route))
             && !self.awaits_lone_turn(cx, session, route)
     }
 

@@ -9,7 +9,7 @@ use stepwise_tensor::Tensor;
 
 use super::world::{Client, PARAMETER, World, adding, number, seconds};
 
-fn refuse(world: &mut World, launch: &Launch, is_crowded: bool) {
+pub fn refuse(world: &mut World, launch: &Launch, is_crowded: bool) {
     let task = Some(TaskId { machine: MachineId(PARAMETER as u32), index: 0 });
     let failure =
         Failure { shortage: Some(Shortage { task, is_crowded }), ..Failure::new(NodeId(0), "no memory") };

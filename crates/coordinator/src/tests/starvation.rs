@@ -9,6 +9,7 @@ use stepwise_protocol::control::Report;
 use stepwise_protocol::step::{Failure, Launch};
 
 use super::sharing::{adding_to, client_of, reading_v};
+use super::shortages::refuse;
 use super::world::{Client, PARAMETER, World, number, seconds};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -164,4 +165,151 @@ fn variables_that_keep_being_dropped_do_not_starve_a_long_step() {
     assert!(world.wait(&evaluator, evaluation).is_ok());
     assert!(drops.len() > 3, "it was never started again");
     pests.iter().zip(drops).for_each(|(pest, call)| assert!(world.wait(pest, call).is_ok()));
+}
+
+/// A step that writes `u` has run for two seconds, beside a session whose steps only read `v`.
+struct Neighbours {
+    world: World,
+    slow: Client,
+    call: CallId,
+    launch: Launch,
+    reader: Client,
+}
+
+impl Neighbours {
+    fn new() -> Self {
+        let mut world = World::new();
+        let mut slow = client_of(&mut world, "w", None, adding_to("u"));
+        let reader = client_of(&mut world, "w", None, reading_v());
+        world.take_launches();
+        let call = world.submit(&mut slow, "slow");
+        let launch = world.take_launches().remove(0);
+        world.pass(seconds(2));
+        Self { world, slow, call, launch, reader }
+    }
+
+    /// Has one of the reader's steps come to nothing, and gives its launch.
+    fn spoil(&mut self, ending: Ending) -> Launch {
+        let Self { world, reader, .. } = self;
+        let call = world.submit(reader, "spoilt");
+        let [launch] = world.take_launches().try_into().expect("it is launched at once, and no other is");
+        match ending {
+            Ending::Fails => {
+                world.report(PARAMETER, Report::Failed(launch.key, Failure::new(NodeId(0), "a bad batch")))
+            }
+            Ending::IsCancelled => drop(world.send(reader, Request::Cancel(call))),
+        }
+        assert!(matches!(world.reply(reader, call), Some(Err(Error::StepFailed(_) | Error::Cancelled))));
+        launch
+    }
+
+    fn is_restarted(&mut self) -> bool {
+        self.world.take_launches().iter().any(|it| it.key.epoch > self.launch.key.epoch)
+    }
+}
+
+#[test]
+fn readers_that_come_to_nothing_neither_restart_a_long_step_nor_wait_for_it() {
+    for ending in [Ending::Fails, Ending::IsCancelled] {
+        let mut it = Neighbours::new();
+        for round in 0..40 {
+            let spoilt = it.spoil(ending);
+            it.world.stage(&spoilt);
+            it.world.pass(seconds(3));
+            assert!(!it.is_restarted());
+
+            let call = it.world.submit(&mut it.reader, &format!("sound-{round}"));
+            let launch = it.world.take_launches().remove(0);
+            it.world.stage(&launch);
+            assert_eq!(it.world.reply(&it.reader, call).map(number), Some(Ok(round + 1)));
+            assert!(it.world.history(&mut it.reader).iter().all(|key| key.starts_with("sound")));
+        }
+        it.world.stage(&it.launch);
+        assert_eq!(it.world.reply(&it.slow, it.call).map(number), Some(Ok(41)));
+
+        it.world.submit(&mut it.slow, "next");
+        assert!(it.is_restarted(), "the workers have let the spoilt attempts go");
+    }
+}
+
+#[test]
+fn shards_keep_the_versions_of_a_reader_that_is_set_aside() {
+    let mut it = Neighbours::new();
+    let spoilt = it.spoil(Ending::Fails);
+    let mut writer = client_of(&mut it.world, "w", None, adding_to("v"));
+    for key in ["a", "b"] {
+        let call = it.world.submit(&mut writer, key);
+        let launch = it.world.take_launches().remove(0);
+        assert!(launch.watermark.pins.contains(&spoilt.key.ticket));
+        it.world.stage(&launch);
+        assert!(matches!(it.world.reply(&writer, call), Some(Ok(_))));
+    }
+}
+
+#[test]
+fn a_cancelled_reader_that_goes_on_running_is_stopped() {
+    let mut it = Neighbours::new();
+    it.spoil(Ending::IsCancelled);
+    it.world.pass(seconds(1) + crate::TICK);
+    assert!(it.is_restarted());
+}
+
+#[test]
+fn only_so_many_readers_are_set_aside() {
+    let mut it = Neighbours::new();
+    (0..=4 * it.world.settings.in_flight).for_each(|_| drop(it.spoil(Ending::Fails)));
+    assert!(it.is_restarted());
+}
+
+#[test]
+fn a_reader_that_is_set_aside_makes_way_for_a_step_that_is_short_of_memory() {
+    let mut it = Neighbours::new();
+    it.spoil(Ending::Fails);
+    let mut large = client_of(&mut it.world, "another", None, adding_to("v"));
+    it.world.submit(&mut large, "large");
+    let launch = it.world.take_launches().remove(0);
+    refuse(&mut it.world, &launch, true);
+    it.world.pass(crate::TICK);
+    assert!(it.world.ledger.workspaces[&it.launch.key.workspace].epoch > it.launch.key.epoch);
+}
+
+#[test]
+fn a_reader_that_is_set_aside_makes_way_for_a_step_that_must_run_singly() {
+    let mut it = Neighbours::new();
+    let call = it.world.submit(&mut it.reader, "large");
+    let launch = it.world.take_launches().remove(0);
+    refuse(&mut it.world, &launch, true);
+    let alone = it.world.take_launches().remove(0);
+    it.world.stage(&alone);
+    number(it.world.wait(&it.reader, call)).unwrap();
+    it.launch = it.world.take_launches().remove(0);
+    it.world.pass(seconds(2));
+
+    it.spoil(Ending::Fails);
+    it.world.submit(&mut it.reader, "next");
+    it.world.pass(crate::TICK);
+    assert!(it.world.take_launches().iter().any(|launch| launch.plan == alone.plan));
+}
+
+#[test]
+fn a_protected_step_need_not_be_ahead_of_a_cancelled_one_that_it_shares_nothing_with() {
+    for (variable, is_kept) in [("other", true), ("v", false)] {
+        let mut world = World::new();
+        let mut pest = client_of(&mut world, "w", None, adding_to(variable));
+        let mut evaluator = client_of(&mut world, "w", None, reading_v());
+        let mut bystander = client_of(&mut world, "w", None, adding_to("u"));
+        world.take_launches();
+        let ahead = world.submit(&mut pest, "ahead");
+        world.submit(&mut evaluator, "evaluation");
+        for key in ["a", "b"] {
+            world.pass(seconds(5));
+            let call = world.submit(&mut bystander, key);
+            world.call(&mut bystander, Request::Cancel(call)).unwrap();
+        }
+        world.pass(seconds(5));
+        world.take_launches();
+        world.call(&mut pest, Request::Cancel(ahead)).unwrap();
+        world.pass(seconds(1));
+        assert_eq!(world.take_launches().is_empty(), is_kept);
+    }
 }
