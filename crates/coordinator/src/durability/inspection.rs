@@ -292,7 +292,8 @@ impl Inspector {
 
     /// Like a manifest, a mark counts only if the next fence is still absent after it was written. Later leaders then know of it.
     ///
-    /// Rule: the older manifests are deleted only once the mark is written, so the store never loses its newest mark.
+    /// Rule: the older manifests are deleted only once the mark is written, so the store never loses its newest mark. Only those that this
+    /// leader has failed to mark since may go sooner.
     fn follow_mark(&mut self, cx: &mut Context, answer: &StoreResult) -> Option<Setback> {
         let Proven { name, marking, older, .. } = self.proven.as_mut()?;
         *marking = None;
@@ -310,7 +311,15 @@ impl Inspector {
                 self.marked = Some(name.serial);
                 self.confirm_saves(cx);
             }
-            _ => return Some(Setback { needs_manifest: true, ..Setback::default() }),
+            _ => {
+                // Otherwise a store that refuses every mark would gain a manifest at each try.
+                let paths = unmarked_of_own_term(name, older);
+                if !paths.is_empty() {
+                    let deletion = Deletion { paths, obsoleted_by: Some(name.path()) };
+                    cx.store(Some(self.id), StoreCall::Delete(deletion));
+                }
+                return Some(Setback { needs_manifest: true, ..Setback::default() });
+            }
         }
         None
     }
@@ -591,6 +600,15 @@ impl Salvage {
 /// the wrong one. The base checkpoint may be whole in it, and yet it may have a later one that must be kept.
 fn may_lack_later_checkpoint(WorkspaceState { metadata, saving, .. }: &WorkspaceState) -> bool {
     *saving.repair() == Repair::Unassessed && metadata.checkpoints.last().map(|it| it.serial) > metadata.base
+}
+
+/// Those `older` manifests that follow the newest marked one, and that the writer of the `proven` one wrote. None has confirmed a save.
+fn unmarked_of_own_term(proven: &ManifestName, older: &[String]) -> Vec<String> {
+    let marked = manifest::newest_marked(older).into_values().max();
+    let names = older.iter().filter_map(|path| ManifestName::parse(path)).filter(|name| !name.is_tombstone);
+    let unmarked =
+        names.filter(|name| name.serial.token == proven.serial.token && Some(name.serial) > marked);
+    unmarked.map(|name| name.path()).collect()
 }
 
 fn folders_of(paths: &[String]) -> BTreeSet<String> {

@@ -17,7 +17,7 @@ use stepwise_tensor::Tensor;
 use super::backups::{lose_log_and_agents, open_other};
 use super::old_disks::{busy, resting};
 use super::world::{Client, PARAMETER, World, adding, seconds};
-use crate::{Deletion, Effect, StoreCall};
+use crate::{Deletion, Effect, Input, StoreCall};
 
 type Store = BTreeMap<String, Vec<u8>>;
 type Fault = fn(&mut World);
@@ -65,11 +65,11 @@ pub(super) fn is_manifest(path: &str) -> bool {
     ManifestName::parse(path).is_some()
 }
 
-fn writes_manifest(call: &StoreCall) -> bool {
+pub(super) fn writes_manifest(call: &StoreCall) -> bool {
     matches!(call, StoreCall::Create(path, _) if is_manifest(path))
 }
 
-fn writes_mark(call: &StoreCall) -> bool {
+pub(super) fn writes_mark(call: &StoreCall) -> bool {
     matches!(call, StoreCall::Create(path, _) if path.ends_with(".whole"))
 }
 
@@ -779,6 +779,32 @@ fn a_mark_that_hangs_holds_up_saves_only_until_it_fails() {
     world.release_calls();
     world.store_is_full = false;
     save_steps(&mut world, &mut client, &["d"]);
+}
+
+#[test]
+fn manifests_do_not_pile_up_in_a_store_that_refuses_their_marks() {
+    let (mut world, mut client, _) = saved_since_backup();
+    let marked: Store = world.store.clone().extract_if(.., |path, _| path.starts_with(MANIFESTS)).collect();
+    world.holds_call = writes_mark;
+    world.run(&mut client, "c").unwrap();
+    let call = world.send(&mut client, Request::Save);
+    for _ in 0..40 {
+        for effect in std::mem::take(&mut world.held_calls) {
+            let Effect::Store(id, _) = effect else { panic!() };
+            world.input(Input::Stored(id, Err("access is denied".into())));
+        }
+        world.pass(seconds(1));
+    }
+    assert!(matches!(world.reply(&client, call), Some(Err(Error::SaveUnfinished(_)))));
+    let manifests = world.store.keys().filter(|path| is_manifest(path)).count();
+    assert!(manifests <= 4, "{manifests}");
+    assert!(marked.keys().all(|path| world.store.contains_key(path)), "the newest mark is to stay");
+
+    world.holds_call = |_| false;
+    world.release_calls();
+    world.pass(seconds(5));
+    assert_one_marked_manifest(&world);
+    assert_eq!(recovered_history(&mut world), ["a", "b", "c"]);
 }
 
 /// A later leader may have listed the manifests without the mark, and a backup has only the mark and not its manifest.
