@@ -1,17 +1,16 @@
-# A save of a long history is not confirmed
+# A save of a long history was not confirmed
 
 **How it showed.** In `long_history`, with real processes and no fault, the first save after 2.7 million steps with keys of 1 kB raised `OutcomeUnknown` after 25 s, saying that the store had made no headway.
 On a less busy machine the same save wrote 2.7 GB of history in 23 s, and succeeded.
 
-**Cause.** The leader writes the history that a save needs one file after another, each of up to 65,536 steps, and three rules take that time for a store that is silent.
+**Cause.** The leader writes the history that a manifest needs one file after another, each of up to 65,536 steps, and took that time for a store that is silent. Only variables counted as work for the store,
+a finished file was no progress, and the gate refused any reply that had waited 24 s for its manifest. A step that needed that manifest, as after a rollback, was given up too.
 
-- `store_work_bytes`, in `workspace/store_waits.rs`, counts only variables. If they take less than 1 MiB the whole wait is a stall, and the client gives up after 25 s.
-- `note_store_answer`, beside it, does not count a finished file of history as progress. That matters only once the work counts as large, and a request has lately failed.
-- `give_up_on_store`, in `durability/gate.rs`, refuses a save that has waited 24 s for its manifest, which comes after the last file. So a large workspace gets `SaveUnfinished`.
+**Fix.** A file of history of a megabyte or more is work, as a large part is. Each reply that waits for the manifest keeps the time at which such a file last got anywhere, and both the gate's 24 s and the client's
+patience run from then. A file that is on its way counts as having shown life 10 s ago, since its driver fails it after 15 s of silence, and that refuses all who wait. A step that needs the manifest is not stalled meanwhile.
 
-The checkpoint is in the log by then, and the leader goes on writing. Nothing is lost, and a later save needs only the files that are left.
+Nothing else gets that time: not a save whose parts are still being written, nor one whose manifest has counted and whose mark hangs. Smaller files count for nothing. A session that has to open still has only its `timeout`.
 
-**Still open.** Counting a finished file as progress was tried, and changed neither outcome. The test passes if the first and the last rule are lifted as well, but those are what ends a call in time on a store that is
-slow or silent, and the last holds for steps and drops too. They must still end a save whose files are tiny, or whose parts hang while its history is written. No fix that does so has been tried.
+**Test.** In the coordinator's `tests/long_turns.rs`: `a_save_goes_on_while_its_history_is_being_written` and `so_does_a_step_that_needs_the_manifest_after_it_unless_a_write_fails`. The three after them show that a save still ends in time.
 
-**Test.** `a_save_goes_on_while_its_history_is_being_written`, in the coordinator's `tests/long_turns.rs`, is expected to fail. It saves 15 files that take 2 s each, in a small workspace and in a large one.
+**Cost.** A call behind a long history waits for as long as the store keeps taking it.

@@ -11,6 +11,9 @@ use crate::outbox::Caller;
 pub(super) const BULK_BYTES: u64 = 1 << 20;
 /// Each shard needs requests of its own, so however small it is, it is as much work for the store as this many bytes.
 pub(super) const SHARD_OVERHEAD_BYTES: u64 = 4 << 10;
+/// A large request reports nothing until it ends, but its driver fails it after 15 s without a sign of life. So one that has
+/// not failed showed life this long ago, once the client has added its own 5 s.
+pub(super) const UNREPORTED: Duration = Duration::from_secs(10);
 
 /// A call that is getting nowhere, since when, and why.
 pub(super) type Stall = (Caller, Duration, String);

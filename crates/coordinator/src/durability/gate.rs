@@ -41,6 +41,8 @@ struct Unstored {
     reply: Reply,
     after: Serial,
     since: Duration,
+    /// When a long history that its manifest had to follow last got anywhere, if there has been one.
+    history_moved_at: Option<Duration>,
 }
 
 /// A reply that may tell of anything up to `change_count`.
@@ -53,9 +55,19 @@ struct Unwitnessed {
 }
 
 impl Gate {
-    /// Those who wait for a manifest.
-    pub(super) fn callers(&self, awaited: &Awaited) -> impl Iterator<Item = Caller> + use<'_> {
-        self.for_store.get(awaited).into_iter().flatten().map(|held| held.caller)
+    /// Those who wait for a manifest, each with when a long history last got anywhere for it.
+    pub(super) fn callers(
+        &self,
+        awaited: &Awaited,
+    ) -> impl Iterator<Item = (Caller, Option<Duration>)> + use<'_> {
+        self.for_store.get(awaited).into_iter().flatten().map(|held| (held.caller, held.history_moved_at))
+    }
+
+    /// Notes that a long history got somewhere `at` this time. That is no help to a save whose manifest has counted already.
+    pub(super) fn note_history_moved(&mut self, id: WorkspaceId, at: Duration) {
+        for held in self.for_store.get_mut(&Awaited::Workspace(id)).into_iter().flatten() {
+            held.history_moved_at = held.history_moved_at.max(Some(at));
+        }
     }
 
     /// Since when a reply has waited for this manifest.
@@ -158,14 +170,17 @@ pub(super) fn hold_for_store(
     reply: Reply,
     since: Duration,
 ) {
-    let held = Unstored { caller, reply, after: cx.ledger.serial, since };
+    let held = Unstored { caller, reply, after: cx.ledger.serial, since, history_moved_at: None };
     cx.gate.for_store.entry(awaited).or_default().push(held);
 }
 
-/// Refuses those who have waited for this manifest for at least `patience`. What they asked for is in the log.
+/// Refuses those who have waited for this manifest for at least `patience`, since any long history last got anywhere. What they asked
+/// for is in the log.
 pub(super) fn give_up_on_store(cx: &mut Context, awaited: &Awaited, patience: Duration) {
     let now = cx.now;
-    for Unstored { caller, reply, .. } in cx.gate.take(awaited, |held| now - held.since >= patience) {
+    let is_overdue =
+        |held: &Unstored| now - held.since.max(held.history_moved_at.unwrap_or_default()) >= patience;
+    for Unstored { caller, reply, .. } in cx.gate.take(awaited, is_overdue) {
         let error = refusal(cx, awaited, &reply);
         cx.out.refuse(caller, error);
     }

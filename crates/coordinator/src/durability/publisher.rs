@@ -19,6 +19,7 @@ use super::sweep::Garbage;
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::wait::{BULK_BYTES, UNREPORTED};
 
 /// Changes that no one waits for are gathered for this long.
 const GATHER: Duration = Duration::from_secs(1);
@@ -53,6 +54,8 @@ pub(super) struct Publisher {
     retry_at: Duration,
     /// When the store last answered a request for a manifest or its history, unless one has failed since.
     answered_at: Option<Duration>,
+    /// When a long history was last being written, unless a request has failed since.
+    long_history_at: Option<Duration>,
 }
 
 /// What is being written to the store and is not in the metadata yet, so that a sweep must spare it.
@@ -68,8 +71,14 @@ pub struct Unrecorded {
 
 #[derive(Debug)]
 enum Writing {
-    /// With the number of earlier files that it leaves in place.
-    History(StoreCallId, usize, Archive),
+    History {
+        call: StoreCallId,
+        /// The number of earlier files that it leaves in place.
+        kept: usize,
+        archive: Archive,
+        /// Whether the file is large enough for its write to count as work.
+        is_long: bool,
+    },
     Manifest {
         write: FencedWrite,
         /// What to record once it counts.
@@ -94,11 +103,16 @@ impl Publisher {
             begun_at,
             retry_at,
             answered_at: None,
+            long_history_at: None,
         }
     }
 
     pub fn answered_at(&self) -> Option<Duration> {
         self.answered_at
+    }
+
+    pub fn long_history_at(&self) -> Option<Duration> {
+        self.long_history_at
     }
 
     /// Whether a write has just failed, and is yet to be tried again.
@@ -157,7 +171,7 @@ impl Publisher {
             return false;
         };
         tracing::warn!(path, "a file of history is missing or damaged, and will be written again");
-        self.writing.take_if(|writing| matches!(writing, Writing::History(..)));
+        self.writing.take_if(|writing| matches!(writing, Writing::History { .. }));
         self.has_changed = true;
         self.has_old_history = true;
         cx.edit(self.id, Edit::Unarchived(intact));
@@ -167,6 +181,12 @@ impl Publisher {
     /// Begins the next write, if a manifest is due or `is_wanted` at once.
     pub fn advance(&mut self, cx: &mut Context, is_wanted: bool, unrecorded: impl FnOnce() -> Unrecorded) {
         self.inspector.advance(cx);
+        if matches!(self.writing, Some(Writing::History { is_long: true, .. })) {
+            // A file that is tried again shows nothing until it has been written.
+            self.long_history_at = self.answered_at.and(Some(cx.now));
+            // If this write fails, all who wait for the manifest are refused at once.
+            cx.gate.note_history_moved(self.id, cx.now.saturating_sub(UNREPORTED));
+        }
         if cx.fence.token().is_none() || self.writing.is_some() || cx.now < self.retry_at {
             return;
         }
@@ -189,7 +209,7 @@ impl Publisher {
         }
         let progress = match &mut self.writing {
             // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
-            Some(Writing::History(awaited, ..)) if *awaited == call => {
+            Some(Writing::History { call: awaited, .. }) if *awaited == call => {
                 if answer.is_ok() {
                     Progress::Done
                 } else {
@@ -208,7 +228,11 @@ impl Publisher {
         self.answered_at = (progress != Progress::Failed).then_some(cx.now);
         match (progress, self.writing.take_if(|_| progress != Progress::Pending)) {
             (_, None) => {}
-            (Progress::Done, Some(Writing::History(_, kept, archive))) => {
+            (Progress::Done, Some(Writing::History { kept, archive, is_long, .. })) => {
+                if is_long {
+                    self.long_history_at = Some(cx.now);
+                    cx.gate.note_history_moved(self.id, cx.now);
+                }
                 self.has_old_history |= kept < cx.metadata(self.id).archives.len();
                 cx.edit(self.id, Edit::Archived(kept, archive));
             }
@@ -222,6 +246,7 @@ impl Publisher {
                 self.has_changed = true;
                 self.has_garbage = true;
                 self.has_old_history = true;
+                self.long_history_at = None;
                 self.retry_at = cx.now + STORE_RETRY;
                 gate::give_up_on_store(cx, &Awaited::Workspace(self.id), Duration::ZERO);
             }
@@ -259,8 +284,10 @@ impl Publisher {
         let metadata = cx.metadata(self.id);
         let archive = Archive { serial: metadata.serial, last: last.unwrap_or(needed) };
         let path = manifest::history_path(&metadata.folder, after, archive);
-        let call = cx.store(Some(self.id), StoreCall::Create(path, encode_history(stretches)));
-        Some(Writing::History(call, kept, archive))
+        let bytes = encode_history(stretches);
+        let is_long = bytes.len() as u64 >= BULK_BYTES;
+        let call = cx.store(Some(self.id), StoreCall::Create(path, bytes));
+        Some(Writing::History { call, kept, archive, is_long })
     }
 
     fn write_manifest(&mut self, cx: &mut Context, unrecorded: impl FnOnce() -> Unrecorded) -> Writing {

@@ -181,8 +181,8 @@ impl WorkspaceDurability {
         Err(Wait::Trouble(since, format!("a machine cannot be reached, and {}", cx.store_trouble())))
     }
 
-    /// Those who wait for a manifest.
-    pub fn callers<'a>(&self, cx: &'a Context) -> impl Iterator<Item = Caller> + use<'a> {
+    /// Those who wait for a manifest, each with when a long history last got anywhere for it.
+    pub fn callers<'a>(&self, cx: &'a Context) -> impl Iterator<Item = (Caller, Option<Duration>)> + use<'a> {
         cx.gate.callers(&Awaited::Workspace(self.id)).chain(cx.gate.callers(&Awaited::Inspection(self.id)))
     }
 
@@ -217,10 +217,15 @@ impl WorkspaceDurability {
     }
 
     /// A manifest takes several requests, and may follow another. So the store is not given up as silent while it answers them.
+    /// To write a long history before it is honest work.
     fn wait_for_manifest(&self, cx: &Context, since: Duration) -> Wait {
+        let history_at = self.publisher.long_history_at();
+        if history_at.is_some_and(|at| cx.now - at < STORE_RETRY) {
+            return Wait::Busy;
+        }
         let is_answering = self.publisher.answered_at().is_some_and(|at| cx.now - at < cx.settings.patience);
         if is_answering && cx.store_error.is_none() {
-            Wait::Slow(since, "the checkpoint store is too slow".into())
+            Wait::Slow(since.max(history_at.unwrap_or_default()), "the checkpoint store is too slow".into())
         } else {
             Wait::Trouble(since, cx.store_trouble())
         }

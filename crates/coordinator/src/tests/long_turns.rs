@@ -7,14 +7,15 @@ use stepwise_ledger::history::{Request as Asked, RunId};
 use stepwise_ledger::manifest::{initializers_of, new_folder};
 use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_program::{MachineId, Placer};
-use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request};
 use stepwise_protocol::coverage::take_work;
-use stepwise_protocol::stalls::{Headway, Waiter};
+use stepwise_protocol::stalls::{Headway, Waiter, Work};
 use stepwise_protocol::{Part, StepNumber, Ticket, WorkspaceId};
 use stepwise_tensor::{DType, Tensor};
 
+use super::repairs::{writes_manifest, writes_mark};
 use super::world::{Client, PARAMETER, World, seconds};
-use crate::{StoreCall, TICK};
+use crate::{Effect, Input, StoreCall, TICK};
 
 /// A step that adds its feed to so many variables.
 fn adding_to_all(variables: usize, shards: u32, rows: usize) -> Step {
@@ -322,43 +323,125 @@ fn recovery_from_a_lost_log_serves_a_session_before_it_has_gone_through_the_hist
     assert!(work < STEPS / 5, "{work}");
 }
 
-/// Saves 15 full files of history, each of which takes 2 s, beside a variable of so many rows.
-fn save_long_history(rows: usize) -> Result<(), String> {
+fn writes_history(call: &StoreCall) -> bool {
+    matches!(call, StoreCall::Create(path, _) if path.contains("/history/"))
+}
+
+/// A world with so many unsaved steps, and a variable of so many rows. Each write of its history will be held.
+fn with_unsaved_history(steps: usize, rows: usize) -> (World, Client) {
     let (mut world, step) = (World::new(), adding_to_all(1, 2, rows));
     let mut client = world.stranger("run", None);
     open_with(&mut world, &mut client, &step);
-    add_history(&mut world, (0..15 << 16).map(|index| format!("batch-{index}")));
+    add_history(&mut world, (0..steps).map(|index| format!("batch-{index}")));
     world.elect();
     open_with(&mut world, &mut client, &step);
     world.run(&mut client, "last").unwrap();
     world.pass(seconds(60));
+    world.holds_call = writes_history;
+    (world, client)
+}
 
-    world.holds_call = |call| matches!(call, StoreCall::Create(path, _) if path.contains("/history/"));
-    let (began, call) = (world.now, world.send(&mut client, Request::Save));
-    let outcome = loop {
-        assert_eq!(world.held_calls.len(), 1);
-        world.pass(seconds(2));
-        world.release_calls();
-        let (Headway { stalls, now, .. }, waited) = (world.headway(&mut client), world.now - began);
+/// Waits for a call as its client would, with `act` after each second. Gives how it ended, and after how many seconds.
+fn wait_as_client(
+    world: &mut World,
+    client: &mut Client,
+    call: CallId,
+    mut act: impl FnMut(&mut World, u64),
+) -> (Result<(), String>, u64) {
+    let (began, mut vouched_at) = (world.now, world.now);
+    for second in 1..200 {
+        world.pass(seconds(1));
+        act(world, second);
+        let Headway { mut stalls, work, now } = world.headway(client);
+        let age = if let Work::Store(age) = work { age } else { Some(seconds(0)) };
+        vouched_at = vouched_at.max(age.map_or(began, |age| now - age));
+        stalls.note_stall(call, vouched_at..now);
         let stalled = stalls.stalled_for(Waiter { call, began, is_step: false }, now);
-        match world.reply(&client, call) {
-            Some(Ok(_)) => break Ok(()),
-            Some(Err(error)) => break Err(format!("{error:?} after {waited:?}")),
-            // Its client would give it up.
-            None if stalled >= seconds(20) => break Err(format!("stalled for {stalled:?} of {waited:?}")),
+        match world.reply(client, call) {
+            Some(outcome) => return (outcome.map(drop).map_err(|error| format!("{error:?}")), second),
+            None if second >= 25 && stalled >= seconds(20) => return (Err("given up".into()), second),
             None => {}
         }
-    };
-    world.holds_call = |_| false;
-    world.release_calls();
-    world.call(&mut client, Request::Save).unwrap();
-    outcome
+    }
+    panic!("it never ends")
+}
+
+fn release_each(pause: u64) -> impl FnMut(&mut World, u64) {
+    move |world, second| {
+        if second.is_multiple_of(pause) {
+            world.release_calls();
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: save_of_a_long_history_is_not_confirmed")]
 fn a_save_goes_on_while_its_history_is_being_written() {
-    let outcomes = [4, 1 << 20].map(save_long_history);
-    let is_saved = outcomes.iter().all(Result::is_ok);
-    assert!(is_saved, "known issue: save_of_a_long_history_is_not_confirmed: {outcomes:?}");
+    for (files, pause, rows) in [(15, 2, 4), (15, 2, 1 << 20), (1, 60, 4)] {
+        let (mut world, mut client) = with_unsaved_history((files << 16) - 1, rows);
+        let call = world.send(&mut client, Request::Save);
+        let (outcome, waited) = wait_as_client(&mut world, &mut client, call, release_each(pause));
+        assert!(outcome.is_ok() && waited >= 30, "{outcome:?} after {waited} s");
+    }
+}
+
+#[test]
+fn so_does_a_step_that_needs_the_manifest_after_it_unless_a_write_fails() {
+    for fails_at in [u64::MAX, 35] {
+        let (mut world, mut client) = with_unsaved_history(4 << 16, 4);
+        let mut other = world.client("other");
+        world.send(&mut other, Request::Save);
+        world.restart_task(PARAMETER);
+        let call = world.submit(&mut client, "next");
+        let (outcome, waited) = wait_as_client(&mut world, &mut client, call, |world, second| {
+            if second == fails_at {
+                let Effect::Store(id, _) = world.held_calls.remove(0) else { panic!() };
+                world.input(Input::Stored(id, Err("it is silent".into())));
+            }
+            release_each(10)(world, second);
+        });
+        assert_eq!(outcome.is_ok(), fails_at > 50, "{outcome:?} after {waited} s");
+        assert!((35..=fails_at.min(50) + 12).contains(&waited), "{outcome:?} after {waited} s");
+    }
+}
+
+#[test]
+fn a_long_history_is_no_excuse_for_parts_that_hang() {
+    let (mut world, mut client) = with_unsaved_history(4 << 16, 4);
+    world.saves = Some(Vec::new());
+    let call = world.send(&mut client, Request::Save);
+    let (outcome, waited) = wait_as_client(&mut world, &mut client, call, release_each(10));
+    assert!(outcome.is_err() && waited == 25, "{outcome:?} after {waited} s");
+}
+
+#[test]
+fn nor_for_a_manifest_or_a_mark_that_hangs_after_it() {
+    let holds: [fn(&StoreCall) -> bool; 2] = [writes_manifest, writes_mark];
+    for (hangs, rows) in holds.into_iter().flat_map(|hangs| [(hangs, 4), (hangs, 1 << 20)]) {
+        let (mut world, mut client) = with_unsaved_history(60_000, rows);
+        let call = world.send(&mut client, Request::Save);
+        world.holds_call = hangs;
+        let (outcome, waited) = wait_as_client(&mut world, &mut client, call, |world, second| {
+            if second == 30 {
+                world.release_calls();
+            }
+        });
+        assert!(outcome.is_err() && (31..=55).contains(&waited), "{outcome:?} after {waited} s");
+    }
+}
+
+#[test]
+fn a_save_ends_in_time_if_its_history_is_short_or_cannot_be_written() {
+    for (steps, rows) in [(1000, 4), (1000, 1 << 20), (60_000, 4)] {
+        let (mut world, mut client) = with_unsaved_history(steps, rows);
+        let call = world.send(&mut client, Request::Save);
+        let (outcome, waited) = wait_as_client(&mut world, &mut client, call, |world, second| {
+            // A driver fails a large request after so long a silence.
+            world.store_is_down = steps > 1000 && second >= 15;
+            if world.store_is_down {
+                world.holds_call = |_| false;
+                world.release_calls();
+            }
+        });
+        assert!(outcome.is_err() && waited <= 25, "{outcome:?} after {waited} s");
+    }
 }

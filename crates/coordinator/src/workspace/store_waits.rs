@@ -14,14 +14,12 @@ use stepwise_protocol::stalls::{EVERY_CALL, Work};
 use super::Workspace;
 use crate::context::Context;
 use crate::io::{ConnectionId, StoreOutput};
-use crate::wait::{BULK_BYTES, SHARD_OVERHEAD_BYTES};
+use crate::outbox::Caller;
+use crate::wait::{BULK_BYTES, SHARD_OVERHEAD_BYTES, UNREPORTED};
 
 /// A wait that is shorter than this is part of ordinary work.
 const BRIEF: Duration = Duration::from_secs(3);
-/// A large request reports nothing until it ends, but its driver fails it after 15 s without a sign of life. So one that has
-/// not failed showed life this long ago, once the client has added its own 5 s.
-const UNREPORTED: Duration = Duration::from_secs(10);
-/// That holds only if no request has failed for this long, since the next try begins a silence of its own.
+/// [`UNREPORTED`] holds only if no request has failed for this long, since the next try begins a silence of its own.
 const FAILURE_MEMORY: Duration = Duration::from_secs(30);
 
 /// A connection and its call that waits, if the leader knows which that is.
@@ -32,6 +30,8 @@ type StoreWait = (ConnectionId, Option<CallId>);
 pub(super) struct StoreWaits {
     /// When each wait that is going on began.
     waits: BTreeMap<StoreWait, Duration>,
+    /// For each of those that has had to follow a long history, when that last got anywhere.
+    history_moved_at: BTreeMap<StoreWait, Duration>,
     /// When each connection last had a wait that was not brief. That is remembered for a while, so that a pause between two
     /// is not taken for steady work.
     delayed_at: BTreeMap<ConnectionId, Duration>,
@@ -47,6 +47,12 @@ impl StoreWaits {
         self.delayed_at.retain(|_, at| now - *at < STEADY);
         let long = self.waits.iter().filter(|(_, since)| is_long(**since, now));
         self.delayed_at.extend(long.map(|(&(connection, _), _)| (connection, now)));
+    }
+
+    /// How long ago a long history last got anywhere for a connection, unless that also waits for something else.
+    fn history_age(&self, connection: ConnectionId, now: Duration) -> Option<Duration> {
+        let own = self.waits.iter().filter(|&(wait, &since)| wait.0 == connection && is_long(since, now));
+        own.map(|(wait, _)| self.history_moved_at.get(wait)).min().flatten().map(|&at| now - at)
     }
 
     pub fn note_rows_moved(&mut self, now: Duration) {
@@ -100,7 +106,8 @@ impl Workspace {
             return Work::Machines;
         }
         let bytes = self.store_work_bytes(cx);
-        Work::Store(self.store_waits.progress_age(bytes, self.steps.is_reading_upload(), cx.now))
+        let age = self.store_waits.progress_age(bytes, self.steps.is_reading_upload(), cx.now);
+        Work::Store(age.into_iter().chain(self.store_waits.history_age(connection, cx.now)).min())
     }
 
     /// The most work that any wait for the store could be for: all the variables, and those that are being made.
@@ -127,9 +134,10 @@ impl Workspace {
             .snapshots
             .save_callers()
             .chain(self.snapshots.scrub_callers())
-            .chain(self.durability.callers(cx));
-        let own = callers.map(|caller| (caller.connection, Some(caller.call)));
-        self.store_waits.note_waits(own.chain(held), cx.now);
+            .chain(self.durability.callers(cx).map(|(caller, _)| caller));
+        self.store_waits.note_waits(callers.map(wait_of).chain(held), cx.now);
+        self.store_waits.history_moved_at =
+            self.durability.callers(cx).filter_map(|(caller, at)| Some((wait_of(caller), at?))).collect();
         self.charge_store_waits(cx);
     }
 
@@ -141,7 +149,8 @@ impl Workspace {
         }
         let is_small = self.store_work_bytes(cx) < BULK_BYTES;
         for (&(connection, call), &since) in long {
-            let until = if is_small { cx.now } else { since + BRIEF };
+            let has_history = self.store_waits.history_moved_at.contains_key(&(connection, call));
+            let until = if is_small && !has_history { cx.now } else { since + BRIEF };
             let stalls = self.accounts.store_stalls_of(connection);
             match call {
                 Some(call) => stalls.note_lone_stall(call, since..until),
@@ -149,6 +158,10 @@ impl Workspace {
             }
         }
     }
+}
+
+fn wait_of(caller: Caller) -> StoreWait {
+    (caller.connection, Some(caller.call))
 }
 
 fn is_long(since: Duration, now: Duration) -> bool {
