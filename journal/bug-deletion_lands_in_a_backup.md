@@ -30,9 +30,12 @@ S3 is atomic for one name only. So the request that destroys an object is safe o
 
 In a bucket or a folder, no condition helps if the backup is put back by a tool that skips the files which are there already. The leader may rightly delete such a file after the tool has skipped it, and before anything else has changed.
 
+The look can also be deceived. S3's driver sends a slow write again, so a second copy of the new manifest can land in a backup that has come back while its mark is written. The manifests are then just those
+of a store that is well, so the backup's is deleted and the save is acknowledged. Only the next save or scrub finds that parts are missing, which took 79 s in a scripted case. A folder gets no second copy.
+
 **Cost.** A deletion from a folder makes and removes one folder, and renames each file. A master that dies meanwhile leaves that folder for an hour.
 
-**Test.** In the coordinator's `tests/repairs.rs`, `a_deletion_that_is_on_its_way_spares_a_backup_that_comes_back` is expected to fail, and `no_deletion_from_a_folder_lands_in_a_backup_that_comes_back` passes.
+**Test.** In the coordinator's `tests/repairs.rs`, `a_deletion_that_is_on_its_way_spares_a_backup_that_comes_back` and `so_does_one_whose_manifest_lands_in_the_backup_a_second_time` are expected to fail, and `no_deletion_from_a_folder_lands_in_a_backup_that_comes_back` passes.
 `a_backup_that_comes_back_after_the_last_look_loses_nothing`, in `checkpoint`, has a real folder.
 The simulator leaves out just these deletions: those that reach the store after a backup has come back, if the leader's last listing of their files or of
 their workspace's manifests was made before that. Every other deletion takes effect, unless a real master's own look at a bucket would spare it.

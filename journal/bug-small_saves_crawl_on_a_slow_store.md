@@ -26,8 +26,21 @@ Starting a queued save's clock again at each acknowledgement was tried twice, an
 The second took the fresh start back as soon as any holder was found out of reach, and left 2 of 6,000 seeds with an unconfirmed save where there had been 6. But a small save
 could then wait for 40 s and more, behind others on a store that promise 5 calls silent, and two seeds broke the bound. So a queued save is rightly charged, and only a faster save will do.
 
-What is left is the writes. A second copy of a file of history could be sent, but its answer that the file exists would have to show that the first copy is durable, and it could land after
-its workspace had been dropped. That would spare one write in four, and was not tried.
+What is left is the writes. In the seeds that were traced, the 25 s went on the parts of the saves ahead, each of which waits for its slowest part, and on two or three writes of 5 to 9 s.
+These were tried, on the same seeds of `flaky-stores` from 520000000. None ends the failures, and none was kept.
+
+| What was tried | Failing seeds |
+|---|---|
+| Nothing | 13 of 10,000 |
+| Files of history and marks are sent again, as late reads are | 16 of 15,000 |
+| So are manifests | 12 of 15,000 |
+| So are the deletions of older manifests | 7 of 15,000 |
+| Queued saves share a checkpoint after 2 s, and not 10 s | 14 of 15,000 |
+| Every request that takes 2 s is sent again, parts too | 2 of 15,000 |
+
+To repeat history and marks seems safe, but gains next to nothing. To repeat a manifest is not: if the slower copy lands in a backup, [that loses its own](bug-deletion_lands_in_a_backup.md).
+The last row is roughly what S3's driver does already, and neither the simulator nor a folder does. It would give a folder that bug too. Nor can the answer leave sooner. Without the mark
+[a late manifest](bug-late_manifest_passes_for_a_backup.md) passes for a backup's, and the deletion, which already overlaps the last look at the fence, covers a mark that goes missing.
 
 **Test.** In the coordinator's `tests/repairs.rs`, `a_save_waits_for_seven_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
 They take the place of the pinned seed. In `tests/store_waits.rs`, `a_small_save_does_not_wait_for_one_write_that_straggles` is expected to fail.

@@ -489,6 +489,23 @@ fn a_deletion_that_is_on_its_way_spares_a_backup_that_comes_back() {
     assert!(exported(&world).is_some(), "known issue: deletion_lands_in_a_backup");
 }
 
+/// The backup comes back as the mark is written, and then a second copy of the manifest lands in it. The driver's look finds that.
+#[test]
+#[should_panic(expected = "known issue: deletion_lands_in_a_backup")]
+fn so_does_one_whose_manifest_lands_in_the_backup_a_second_time() {
+    let (mut world, mut client) = busy();
+    let backup = world.store.clone();
+    (world.store_is_folder, world.holds_call) = (true, writes_mark);
+    world.send(&mut client, Request::Save);
+    let manifest = world.store.clone().into_iter().rfind(|(path, _)| is_manifest(path));
+    world.store = backup.clone();
+    world.store.extend(manifest);
+    world.holds_call = |_| false;
+    world.release_calls();
+    let is_spared = backup.keys().all(|path| world.store.contains_key(path));
+    assert!(is_spared, "known issue: deletion_lands_in_a_backup");
+}
+
 /// Copies "w", with "a" saved, into the store of a cluster that has another workspace.
 fn with_copied_workspace(elections_there: usize, elections_here: usize) -> (World, Client) {
     let (mut there, _) = resting();
