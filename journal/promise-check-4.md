@@ -7,11 +7,11 @@ and each can give a wrong result in silence. "Held" speaks only for the cases th
 ## The same check again
 
 With seeds from 299000, the recorder's eight runs had 115 episodes, of all 31 kinds on S3 and all 28 on a folder. They recorded 404,995 steps and forced 65 rollbacks, and 10 steps could not be replayed.
-The 42 scenarios committed 118,655 steps besides. The load was between about 70 and 190 on 32 cores. Of the 130 programs that first showed the bugs, 126 pass, and [the same four](cost-of-the-fixes.md) end as before.
+The 42 scenarios committed 118,655 steps besides. The load reached about 175 on 32 cores. Of the 130 programs that first showed the bugs, 126 pass, and [the same four](cost-of-the-fixes.md) end as before.
 
 - **48 steps waited for over 30 s beside a machine on a thin and lossy link** (row 8), in seed 299004. Of those, 32 got `OutcomeUnknown` after 35 to 36 s, and 16 committed after up to 37.3 s. Their workspace had one copy.
   It spent 23.5 s in one epoch, which a cut link then ended. That fits [the known issue](bug-step_that_faults_keep_restarting_fails_late.md) in which an attempt of over 12 s counts as work though a fault undoes it,
-  but the logs do not show when the attempt began. In twelve more episodes of a slow machine no step was late. One save got `OutcomeUnknown` after 34.1 s (row 37), behind such an attempt, and its message blamed the store.
+  but the logs do not show when the attempt began. In twelve more episodes of a slow machine no step was late. One save got `OutcomeUnknown` after 34.1 s (row 37), behind what looks like such an attempt, and its message blamed the store.
 - **Rows 18, 22 and 40** were broken on purpose, by the known issues in the table.
 
 ## What is new
@@ -20,6 +20,33 @@ The 42 scenarios committed 118,655 steps besides. The load was between about 70 
 - [`fit` trains on a batch that it should have skipped](bug-fit_trains_on_a_bad_batch_after_later_ones.md), after later ones, if it is interrupted just before it learns of that batch's failure (rows 62 and 63).
 - [`fit` takes earlier steps for its own](bug-fit_takes_steps_under_its_name_for_its_own.md) if their keys begin with its name, and so trains on without them after a rollback (rows 6 and 62).
 - [`fit` resumes another run's loop](bug-fit_resumes_another_runs_loop.md) if their names join to the same text, and so skips batches (row 62).
+
+Two smaller things were seen, and have no entry. `move` raises a bare `KeyError` if another session drops the variable just as the move ends. And if another run's write is lost after a session has opened
+and before its `fit` begins, the loop takes that for the other run's loss: it warns and goes on, and in an unnamed run after a lost log it does not warn.
+
+## What else was tried
+
+The four bugs came from reading `fit` and trying what it suggested. Nothing below broke a promise. The programs are not in the repository. Three of the random runs, the last row and some of the reruns were at `8b022299`.
+
+| Requests | Faults | What had to hold | How much |
+|---|---|---|---|
+| Users walk at random through steps, writes, saves, restores, reshards, moves, drops and five kinds of first value. A second session exports all the while, and in some runs a third saves, reshards and restores | Those listed below, in the middle of calls | Every fetch, export and kept checkpoint equals a NumPy replay of `history()`, and every loss is told | 26 runs, 1,089 faults, 17,826 steps, 1,271 restores, 1,433 reshards, 46,662 exports |
+| Random programs of loops, writes, drops, reshards and restores | Most of the same | One that raises nothing equals its serial run, bit for bit | 1,390 programs, with 287 loops that met a rollback. 123 more raised |
+| Random programs of passes over datasets, run again after crashes | Crashes and restores | The same rows in the same order, or `StepsLost` | 510 |
+| Empty and odd shapes, every type, signed zeroes, NaNs, and odd names and keys, in and out in every way | A full stop, with or without the log. Or 0.2 began the workspace | Every bit and every key | 76 workspaces |
+| A hot shard that is cut again and again, beside restores, moves, exports and warm starts | Kills and empty disks as a cut begins | The table equals a replay | 60 cuts or tries, 29,856 steps |
+| Eight kinds of call to an old leader | It and a home slept with their clocks stopped, and woke cut off | No stale answer | 8 rounds |
+| Warm starts from a file, and runs that have ended | The file keeps being replaced. Restores, stops, and old or empty disks | One version or a refusal. The run stays ended | 60 and 6 |
+| Good, bad and cancelled steps race to make a dropped variable again | Elections and freezes | No committed step's variable is taken back | 3,766 rounds |
+
+The walks' faults were kills of tasks, machines, leaders and every node; file calls on the store or the masters' disks that failed, took effect and then failed, found the disk full or read-only, flipped a bit or killed the process;
+old, empty, torn and damaged logs; backups put back; a flaky S3; monotonic clocks that jumped or ran up to a hundred times too fast; cuts, reset connections and drains; masters replaced during kills; and tasks of 40 MiB.
+A loss of power was not imitated.
+
+The walks' judge raised false alarms, and was corrected. It did not know that a variable which a checkpoint lacks goes back to its first value, that a scrub lists a part which it cannot read, or that a step which gets `StepsLost`
+may have committed and been undone. It also once replayed the wrong steps for a warm start. Two idle sessions lost their link, and found no master once all those that they knew had been replaced.
+
+At `8b022299` the scenarios of drains, refusals and the catalog passed again, and the case of rows 18 and 22 above no longer showed.
 
 ## Each row
 
