@@ -41,7 +41,7 @@ class StreamingAUC:
         bins, flat = len(self.counts), sw.ravel(probabilities)
         flat = sw.check(~((flat < 0) | (flat > 1)), "a probability is below 0 or over 1", flat)
         ranks = (flat * bins).astype("int64").clip(0, bins - 1)
-        return self.counts.add(_histogram(sw.ravel(labels) > 0.5, ranks, bins))
+        return self._as_own(self.counts.add(_histogram(sw.ravel(labels) > 0.5, ranks, bins)))
 
     def result(self) -> sw.Tensor:
         """The AUC of what earlier steps counted."""
@@ -49,9 +49,14 @@ class StreamingAUC:
 
     def reset(self) -> sw.Update:
         """Forgets what was counted."""
-        update = self.counts.assign(0)
+        update = self._as_own(self.counts.assign(0))
         if conditions.current.get() is None:
             self.counts.graph._resets.update(dict.fromkeys(update._members, self.counts.name))
+        return update
+
+    def _as_own(self, update: sw.Update) -> sw.Update:
+        for node in update._members:
+            del self.counts.graph._tally_edits[node]
         return update
 
 

@@ -192,7 +192,9 @@ def test_evaluating_on_from_what_a_loss_left_does_not_clear_it_for_a_later_loop(
         assert sw.fit(step, 1, name="later").steps == 1
 
 
-@pytest.mark.parametrize("change", ["update", "decay", "skipped_reset", "reset", "after_reset"])
+@pytest.mark.parametrize(
+    "change", ["update", "decay", "skipped_reset", "reset", "after_reset", "undone_reset", "decay_and_reset"]
+)
 @pytest.mark.parametrize("is_answered", [False, True])
 def test_only_a_reset_clears_a_lost_metric_for_a_later_loop(cluster, root, change, is_answered):
     workspace = f"only-{change}-{is_answered}"
@@ -209,12 +211,15 @@ def test_only_a_reset_clears_a_lost_metric_for_a_later_loop(cluster, root, chang
             skipped_reset = auc.reset()
         with night.seen.graph.after(auc.reset()):
             after_reset = auc.update(np.array([1]), np.array([0.5]))
+            undone_reset = auc.counts.add(auc.counts // 2)
         updates = {
             "update": auc.update(np.array([1]), np.array([0.5])),
             "decay": auc.counts.assign(auc.counts // 2),
             "skipped_reset": skipped_reset,
             "reset": auc.reset(),
             "after_reset": after_reset,
+            "undone_reset": undone_reset,
+            "decay_and_reset": [auc.counts.assign(auc.counts // 2), auc.reset()],
         }
         changing = session.compile(updates=updates[change])
         if not is_answered:
@@ -222,7 +227,7 @@ def test_only_a_reset_clears_a_lost_metric_for_a_later_loop(cluster, root, chang
             changing._finisher = lambda *call: finisher(*call) and (lambda committed: None)
         changing.run()
         step = session.compile(updates=night.seen.add(auc.counts.sum()))
-        if change in ("reset", "after_reset"):
+        if change in ("reset", "after_reset", "decay_and_reset"):
             assert sw.fit(step, 1, name="later").steps == 1
         else:
             with pytest.raises(sw.StepsLost, match=r"undid an evaluation.*auc"):

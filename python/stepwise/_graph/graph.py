@@ -86,6 +86,8 @@ class Graph:
         """The variables in which metrics count."""
         self._resets: dict[int, str] = {}
         """By node, the variable that each reset of a metric clears, unless it has a condition."""
+        self._tally_edits: dict[int, str] = {}
+        """By node, the metric's variable that each update by hand changes."""
 
     def __repr__(self) -> str:
         return f"Graph({len(self._nodes.native)} operations, {len(self.variables)} variables)"

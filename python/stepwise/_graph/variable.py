@@ -117,6 +117,8 @@ class Variable(Tensor):
         node, _, _ = self._nodes.add(encode({"Update": [self._index, kind]}), inputs)
         update = Update(self._nodes, [node], f"{kind} to {self.name!r}")
         update._changes[node] = (self.name, kind in ("Assign", "ScatterAssign"))
+        if self.name in self.graph._tallies:
+            self.graph._tally_edits[node] = self.name
         return update
 
     def _ids(self, rows: Any, verb: str) -> Tensor:

@@ -134,10 +134,18 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
         else Feed(inputs[name], name, origin)
         for position, (name, origin) in enumerate(native.inputs())
     )
-    known = {} if nodes.graph is None else nodes.graph._resets
-    uses = nodes.native.uses(fed_values, roots + computed, [(it, it + 1) for it in known]) if known else []
-    resets = frozenset(name for name, is_used in zip(known.values(), uses, strict=True) if is_used)
+    resets = _resets(nodes, fed_values, roots + computed)
     return BuiltStep(native, nodes.graph, feeds, tuple(fetches), resets)
+
+
+def _resets(nodes: Nodes, fed: list[Any], roots: list[int]) -> frozenset[str]:
+    """The metrics that a step resets. An update by hand that follows may put the old counts back."""
+    if nodes.graph is None or not nodes.graph._resets:
+        return frozenset()
+    changes = sorted((nodes.graph._resets | nodes.graph._tally_edits).items())
+    uses = nodes.native.uses(fed, roots, [(node, node + 1) for node, _ in changes])
+    last = {name: node for (node, name), is_used in zip(changes, uses, strict=True) if is_used}
+    return frozenset(name for name, node in last.items() if node in nodes.graph._resets)
 
 
 def _plotted(nodes: Nodes, fetches: Mapping[Hashable, Tensor], updates: bool) -> list[tuple[int, str]]:
