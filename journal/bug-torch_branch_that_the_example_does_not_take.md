@@ -7,15 +7,21 @@ of small values it was accepted, and no step clamped.
 
 **Fix.** It is traced for each answer too, and refused if two paths through a `try` compute different things.
 
-**Cost.** A shortcut in a `try` that gives the same result in another way is refused.
+Under `is_compiling()` such a branch is usually a shortcut, such as dropping a mask of ones. Refusing any two paths that differ was tried, and refused models that train
+exactly as in PyTorch. Only inputs that take the branch can tell, so the step decides. Each of PyTorch's paths is traced with assertions of its answers, and is added to the graph
+under `sw.cond`, with the usual path's random numbers. A step that takes one fails if an output or a buffer differs, or if all that the path does is stop a gradient.
+In those traces NumPy's view of a tensor is a stand-in that PyTorch computes with, so a branch on it is a question like any other.
 
-**Still open.** Under `is_compiling()` such a branch is usually a shortcut, such as dropping a mask of ones, and those models train correctly. Two programs' being
-different does not tell the cases apart, so the module trains as `torch.compile` would train it. Nor can the paths be listed if a `try` hands the values to NumPy,
-which modules mostly do to keep statistics. With an example on the meta device, both are refused.
+Choosing between the paths in the graph was not done. It would put the gradients of models that are right today through a branch, which cannot update buffers.
 
-Refusing any two paths that differ, as in a `try`, was tried. It does refuse the module of the test. It also refuses one that skips multiplying by a mask of ones,
-which trains exactly as in PyTorch, so it was taken out again. Running both paths on the example would not help: a clamp that matters agrees with the other path on small values,
-and a harmless shortcut disagrees on an example with padding. They have to be compared on inputs that take the branch, and only a step has those.
+**Cost.** A shortcut in a `try` that gives the same result in another way is refused. A module that asks such questions is traced up to 16 more times. A step that takes
+a shortcut computes the forward pass twice, and so does every step of a module that always computes in another way when it is not compiled. Such a step fails if the two
+differ even in a part of the output that the loss ignores.
 
-**Test.** `test_but_not_if_it_hides_a_branch_that_the_example_does_not_take`, in `tests/with_torch/test_questions.py`. For what is open,
-`test_a_branch_that_may_be_a_shortcut_is_right_or_refused`.
+**Still open.** No step checks a path that cannot be traced or translated. `float(x)` and `np.asarray(x)` must give a real number or array, which cannot carry a trace. Paths
+beyond the first 16, or with over 8 questions, are left out: their number doubles with each question, and a graph's branches nest only 16 deep. Nor is a path checked that draws its random numbers
+on other lines, and a path that changes values and gradients is judged by its values. Failing every step that leaves the known paths would stop models that have a shortcut in each layer.
+With an example on the meta device, all of these are refused.
+
+**Test.** `test_but_not_if_it_hides_a_branch_that_the_example_does_not_take`, in `tests/with_torch/test_questions.py`, and `tests/with_torch/test_other_paths.py`. For what is open,
+`test_a_branch_on_a_python_float_is_right_or_fails`.

@@ -10,10 +10,14 @@ make, rename or remove a path were replaced meanwhile.
 a new process or a database's query stops the call before anything is sent. It is then traced again without the library's function that was logging, or without
 the nearest one that is named as a log, so that what follows is still judged. If there is neither, the module is refused.
 
+A thread that the module's own code starts in such a call does not run, and joining it returns at once. Any other wait after that stops the call, as it might never end. Stopping at
+every start would refuse a module that saves in the background, and would leave a library without its worker. So a thread that has a queue, or that a library starts, does run.
+
 **Test.** `tests/with_torch/test_made_up_calls.py`.
 
-**Cost.** One search of the heap for open files, and one more trace for each function that is skipped. A counting module that queries a database directly is refused.
+**Cost.** One search of the heap for open files, and one more trace for each function that is skipped. A counting module that queries a database directly is refused, as is one that
+needs a result from a thread that it starts.
 
-**Still open.** The guard does not reach a thread that the forward pass starts or that polls its attributes, nor native code that writes by itself. Guarding every thread would
-drop the program's real writes, and a thread that is started meanwhile may be a library's worker that outlives the call. Only another process could contain those,
-and a program with PyTorch's threads cannot be forked safely. `test_a_thread_that_the_forward_pass_starts_writes_no_made_up_values` shows it.
+**Still open.** The guard does not reach native code that writes by itself, nor a thread that runs: one that polls the module's attributes, or a worker that is handed values as it starts.
+Guarding every thread would drop the program's real writes. Only another process could contain those, and a program with PyTorch's threads cannot be forked safely.
+`test_native_code_writes_no_made_up_values` shows it.

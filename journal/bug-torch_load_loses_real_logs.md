@@ -8,7 +8,8 @@ Other threads' logs and standard error were dropped while a module was traced.
 and disabled logging for the whole process. A memoized function kept the null device that a made-up call had been given.
 
 **Fix.** Files are flushed before any layer is closed off, and `flush` does nothing in the call. `sys.stderr` stays the same object, and it and the loggers are silent
-only in the thread that traces. A memoized function of the module's that holds the null device is cleared.
+only in the thread that traces. A memoized function of the module's forgets each result that is or wraps the null device, and keeps its other files, which opening again
+might empty. An object that threads share loses such a file too, and a logging handler that was given one opens its own file when it is next used.
 
 **Test.** `tests/with_torch/test_made_up_calls.py`, from `test_what_a_file_has_not_yet_flushed_is_kept` to `test_another_thread_still_logs`.
 

@@ -14,6 +14,7 @@ import sys
 import tempfile
 import threading
 
+import pyarrow.parquet
 import pytest
 from known_issues import expect_fixed, known_issue
 from test_idioms import EXAMPLE, Around, assert_refused
@@ -58,12 +59,12 @@ def test_a_file_that_is_already_open_is_left_alone(tmp_path, opener, recorder):
 
 def test_another_thread_still_writes_to_it(tmp_path):
     def record(_):
-        thread = threading.Thread(target=lambda: written.append(file.write("x")))
+        # A thread that has a queue is taken for a worker, and runs.
+        thread = threading.Thread(target=lambda: counts.put(file.write("x")))
         thread.start()
         thread.join()
 
-    # Not a list, which would be put back as the module's state.
-    written = type("Tally", (), {"append": staticmethod((counts := queue.SimpleQueue()).put)})
+    counts = queue.SimpleQueue()
     with (tmp_path / "other").open("w") as file:
         load(logging_by(record))
     assert len((tmp_path / "other").read_text()) == counts.qsize() > 0
@@ -163,6 +164,51 @@ def test_a_log_that_a_memoized_function_opens_is_real_afterwards(tmp_path):
     assert (tmp_path / "log").read_text() == "real"
 
 
+def test_its_other_logs_are_not_opened_again(tmp_path):
+    opened = functools.cache(lambda name: (tmp_path / name).open("w"))
+    print("real", file=opened("first"), flush=True)
+    load(logging_by(lambda mean: opened("second").write(str(mean))))
+    opened("first").close()
+    assert (tmp_path / "first").read_text() == "real\n"
+
+
+def test_a_log_that_it_wraps_is_real_afterwards(tmp_path):
+    opened = functools.cache(lambda: gzip.open(tmp_path / "log", "at"))  # noqa: SIM115
+    load(logging_by(lambda mean: opened().write(str(mean))))
+    with opened() as file:
+        file.write("real")
+    assert gzip.decompress((tmp_path / "log").read_bytes()) == b"real"
+
+
+def test_so_is_one_that_a_new_handler_opens(tmp_path):
+    def record(mean):
+        if not logger.handlers:
+            logger.addHandler(logging.FileHandler(tmp_path / "log"))
+        logger.error(mean)
+
+    logger = logging.Logger("late")
+    load(logging_by(record))
+    record("real")
+    logger.handlers[0].close()
+    assert (tmp_path / "log").read_text() == "real\n"
+
+
+def test_so_is_one_that_an_object_with_a_lock_opens(tmp_path):
+    class Log:
+        def __init__(self):
+            self.lock, self.file = threading.Lock(), None
+
+        def write(self, mean):
+            self.file = self.file or (tmp_path / "log").open("a")
+            self.file.write(str(mean))
+
+    log = Log()
+    load(logging_by(log.write))
+    log.write("real")
+    log.file.close()
+    assert (tmp_path / "log").read_text() == "real"
+
+
 def test_another_thread_still_logs(capsys):
     def report():
         logger.error("logged")
@@ -181,16 +227,67 @@ def test_another_thread_still_logs(capsys):
     assert capsys.readouterr().err == "logged\nprinted\n" * calls.qsize() != ""
 
 
-@known_issue("torch_load_logs_made_up_values")
-def test_a_thread_that_the_forward_pass_starts_writes_no_made_up_values(tmp_path):
+def counting(report):
     def middle(self, h):
         self.calls += 1
         if self.calls % 1000 == 0:
-            thread = threading.Thread(target=(tmp_path / "count").write_text, args=[str(self.calls)])
-            thread.start()
-            thread.join()
+            report(self.calls)
         return h
 
+    return Around(middle, lambda self: vars(self).update(calls=0))
+
+
+@pytest.mark.parametrize("make", [threading.Thread, lambda target, args: threading.Timer(0, target, args)])
+def test_a_thread_that_the_forward_pass_starts_writes_no_made_up_values(tmp_path, make):
+    def report(count):
+        thread = make(target=(tmp_path / "count").write_text, args=[str(count)])
+        thread.start()
+        thread.join()
+
+    load(counting(report))
+    assert not os.listdir(tmp_path)
+    report(1)
+    assert (tmp_path / "count").read_text() == "1"
+
+
+def test_a_wait_for_such_a_thread_is_skipped_or_refused():
+    def report(_):
+        is_done = threading.Event()
+        threading.Thread(target=is_done.set).start()
+        return is_done.wait()
+
+    def log_count(count):
+        report(count)
+
+    load(counting(log_count))
+    assert_refused(counting(report), "waits for a thread")
+
+
+def test_a_worker_that_it_starts_lives_on():
+    class Writer:
+        def __init__(self):
+            self.jobs, self.thread = queue.Queue(), None
+
+        def log(self, count):
+            if self.thread is None:
+                self.thread = threading.Thread(target=self.work, daemon=True)
+                self.thread.start()
+            self.jobs.put(count)
+
+        def work(self):
+            written.put(self.jobs.get())
+
+    writer, written = Writer(), queue.SimpleQueue()
+    load(counting(writer.log))
+    writer.log("real")
+    assert written.get(timeout=60) == "real"
+
+
+@known_issue("torch_load_logs_made_up_values")
+def test_native_code_writes_no_made_up_values(tmp_path):
+    def report(count):
+        pyarrow.parquet.write_table(pyarrow.table({"count": [int(count)]}), tmp_path / "count")
+
     with contextlib.suppress(sw.torch.UnsupportedModel):
-        load(Around(middle, lambda self: vars(self).update(calls=0)))
+        load(counting(report))
     expect_fixed(not os.listdir(tmp_path), "a made-up count was written")

@@ -387,7 +387,10 @@ def test_what_another_thread_does_meanwhile_is_not_undone():
     threads = itertools.count()
 
     def middle(self, h):
-        thread = threading.Thread(target=loader.batches.append, args=[next(threads)])
+        # A thread that has a queue is taken for a worker, and runs in every call.
+        thread = threading.Thread(
+            target=lambda n, _: loader.batches.append(n), args=[next(threads), queue.Queue()]
+        )
         thread.start()
         thread.join()
         return h

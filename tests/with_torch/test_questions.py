@@ -10,10 +10,8 @@ import threading
 import numpy as np
 import pytest
 import torch
-from known_issues import expect_fixed, known_issue
 from test_idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pytorch, run
 from test_plain_state import keeping
-from torch._subclasses.fake_tensor import is_fake
 from torch.compiler import is_exporting
 from transformers.utils import is_torchdynamo_compiling
 
@@ -40,14 +38,6 @@ def is_number(n):
 )
 def test_a_module_that_asks_whether_it_is_traced_trains_on_pytorchs_branch(is_traced):
     assert_trains_as_in_pytorch(lambda: Around(lambda _, h: -h if is_traced(h) else h))
-
-
-@known_issue("torch_meta_module_that_can_tell_it_is_traced")
-def test_a_module_that_inspects_the_tracers_own_objects_is_right_or_refused():
-    module, batch = Around(lambda _, h: -h if is_fake(h) else h), torch.ones(5, 4)
-    with contextlib.suppress(sw.torch.UnsupportedModel):
-        actual = run(sw.torch.load(module, EXAMPLE, sw.Graph())(batch))
-        expect_fixed(np.allclose(actual, module(batch).detach(), atol=1e-5), "it took the other branch")
 
 
 def test_type_is_otherwise_as_it_was():
@@ -283,17 +273,6 @@ def test_but_not_if_it_hides_a_branch_that_the_example_does_not_take():
 
     with pytest.raises(sw.torch.UnsupportedModel, match="something else in a try"):
         sw.torch.load(guarded(in_a_try, middle), torch.ones(5, 4), sw.Graph())
-
-
-@known_issue("torch_branch_that_the_example_does_not_take")
-def test_a_branch_that_may_be_a_shortcut_is_right_or_refused():
-    module = guarded(unless_compiled, lambda _, h: h.abs() if h.min() < -0.5 else h)
-    with torch.no_grad():
-        module.below.bias.fill_(1)
-    batch = torch.arange(20.0).view(5, 4)
-    with contextlib.suppress(sw.torch.UnsupportedModel):
-        actual = run(sw.torch.load(module, torch.zeros(5, 4), sw.Graph())(batch))
-        expect_fixed(np.allclose(actual, module(batch).detach(), atol=1e-5), "it left the branch out")
 
 
 def test_a_parameters_gradient_may_be_logged_but_not_used():

@@ -9,6 +9,7 @@ import functools
 import gc
 import io
 import itertools
+import logging
 import math
 import operator
 import os
@@ -42,6 +43,12 @@ _MOST_COPIED_BYTES = 16 << 20
 _FAR_LENGTH = 1024
 # What a longer container holds is watched as a whole.
 _MOST_WATCHED_APART = 256
+# How deep and how wide the search for a file goes, and where it ends.
+_MOST_WRAPPERS, _MOST_SEARCHED = 10, 4096
+_HOLD_NO_FILE = (
+    *_SCALARS, type, types.FunctionType, types.ModuleType, logging.Logger, threading.Thread, torch.Tensor,
+    torch.nn.Module,
+)  # fmt: skip
 
 _chain = itertools.chain.from_iterable
 
@@ -217,9 +224,24 @@ class Attributes:
             if not _are_same(before, holder.read()):
                 holder.write(before)
         # A traced result would spoil every later call, and so would a log that a made-up call has opened.
+        for holder, before in self._before[len(self._own) :]:
+            _drop_null_files(holder, before)
         for function in self._memoized:
+            _forget_null_files(function)
             if _has_traced_result(function) or _has_null_file(function):
                 function.cache_clear()
+
+    @contextlib.contextmanager
+    def forgetting(self) -> Iterator[None]:
+        """Clears each memoized function that computes a tensor in the block, whose values are made up."""
+        misses = [function.cache_info().misses for function in self._memoized]
+        try:
+            yield
+        finally:
+            for function, before in zip(self._memoized, misses, strict=True):
+                has_tensor = any(map(torch.is_tensor, tree_leaves(gc.get_referents(function))))
+                if has_tensor and function.cache_info().misses != before:
+                    function.cache_clear()
 
     def _walk(self) -> None:
         while self._pending:
@@ -361,9 +383,38 @@ def _has_traced_result(memoized: Any) -> bool:
     return any(map(is_fake, filter(torch.is_tensor, tree_leaves(gc.get_referents(memoized)))))
 
 
-def _has_null_file(memoized: Any) -> bool:
-    files = (it for it in tree_leaves(gc.get_referents(memoized)) if isinstance(it, io.IOBase))
-    return any(getattr(it, "name", None) == os.devnull for it in files)
+def _has_null_file(value: Any) -> bool:
+    """Whether it is the null device or wraps that, as a compressed file or a CSV writer may."""
+    level = [value]
+    for _ in range(_MOST_WRAPPERS):
+        if any(type(it) is io.FileIO and getattr(it, "name", None) == os.devnull for it in level):
+            return True
+        holders = (it for it in level if not issubclass(type(it), _HOLD_NO_FILE))
+        level = gc.get_referents(*itertools.islice(holders, _MOST_SEARCHED))
+    return False
+
+
+def _forget_null_files(memoized: Any) -> None:
+    """Leaves its other results, since a file that was opened again might be emptied."""
+    for results in gc.get_referents(memoized):
+        if type(results) is dict and results is not vars(memoized) and _has_null_file(results):
+            for key in [key for key, it in results.items() if _has_null_file(it)]:
+                del results[key]
+
+
+def _drop_null_files(holder: _Holder, before: _Contents) -> None:
+    """Undoes that much and no more, as other threads may be changing the rest."""
+    now = holder.read()
+    if isinstance(now.keys, range) or _are_same(before, now):
+        return
+    old, new = dict(zip(*before, strict=True)), dict(zip(*now, strict=True))
+    if opened := [key for key, it in new.items() if it is not old.get(key) and _has_null_file(it)]:
+        kept = {
+            key: old[key] if key in opened else it
+            for key, it in new.items()
+            if key in old or key not in opened
+        }
+        holder.write(_Contents(list(kept), list(kept.values())))
 
 
 def _much_later(value: Any, old: Any, new: Any, ahead: Ahead) -> Any:

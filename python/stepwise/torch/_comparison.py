@@ -11,7 +11,7 @@ import contextvars
 import inspect
 import random
 import warnings
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -28,15 +28,13 @@ from stepwise.torch._patches import sparing_files
 from stepwise.torch._program import Program, Ref
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.random import STEADY_DRAW
-from stepwise.torch._translate import translate
+from stepwise.torch._translate import TOLERANCE, translate
 from stepwise.torch._weights import Weight, storage_of, to_array, written_by
 
 aten = torch.ops.aten
 
 # A comparison takes several times the memory of the weights, so a module with more elements is not compared.
 _MOST_ELEMENTS = 1 << 27
-# How far a result may be from PyTorch's, as a share of its largest element.
-_TOLERANCE = 1e-3
 # A nudge of this relative size stands for rounding, and a result may differ by many times its effect.
 _NUDGE, _MARGIN = 1e-6, 30
 # A shake of this size takes values off the ties and kinks at which either of two answers is right.
@@ -54,7 +52,7 @@ class _Point(NamedTuple):
     inputs: list[np.ndarray]
 
 
-class _Incomparable(Exception):
+class Incomparable(Exception):
     """One side fails on the example, or draws random numbers that the other cannot repeat."""
 
 
@@ -78,13 +76,24 @@ def differences(
         with warnings.catch_warnings(), np.errstate(all="ignore"):
             warnings.simplefilter("ignore")
             found = contextvars.Context().run(comparison.run, inputs)
-    except _Incomparable:
+    except Incomparable:
         return []
     advice = (
         "so its forward pass does something that tracing does not see. Look for state outside its buffers, "
         "for a tensor that is changed behind autograd's back, or for ties in the example"
     )
     return [f"on the example, {'; '.join(found[:_MOST_LISTED])}, {advice}"] if found else []
+
+
+def beyond_rounding(ours: Results, theirs: Results, nudged: Callable[[float], Results]) -> list[str]:
+    """The differences from PyTorch's results. `nudged` gives those again, for values that are moved a bit."""
+    gaps = {key: _gap(ours.get(key), value) for key, value in theirs.items()}
+    excess = {key: gap for key, gap in gaps.items() if gap > TOLERANCE * _size(theirs[key])}
+    for _ in range(3 if excess else 0):
+        moved = nudged(_NUDGE)
+        rounding = {key: _MARGIN * _gap(moved.get(key), theirs[key]) for key in excess}
+        excess = {key: gap for key, gap in excess.items() if gap > rounding[key] + _floor(key, theirs)}
+    return [f"{key} differs from PyTorch's by {gap:.2g}" for key, gap in excess.items()]
 
 
 class _Comparison:
@@ -115,13 +124,7 @@ class _Comparison:
     def _differences_at(self, point: _Point) -> list[str]:
         theirs, tracked = self._in_pytorch(point)
         ours = self._in_stepwise(point, tracked)
-        gaps = {key: _gap(ours.get(key), value) for key, value in theirs.items()}
-        excess = {key: gap for key, gap in gaps.items() if gap > _TOLERANCE * _size(theirs[key])}
-        for _ in range(3 if excess else 0):
-            nudged, _ = self._in_pytorch(self._moved(point, _NUDGE))
-            rounding = {key: _MARGIN * _gap(nudged.get(key), theirs[key]) for key in excess}
-            excess = {key: gap for key, gap in excess.items() if gap > rounding[key] + _floor(key, theirs)}
-        return [f"{key} differs from PyTorch's by {gap:.2g}" for key, gap in excess.items()]
+        return beyond_rounding(ours, theirs, lambda size: self._in_pytorch(self._moved(point, size))[0])
 
     def _moved(self, point: _Point, size: float) -> _Point:
         """Nearby values. Inputs only grow, since one may hold ids, or have to be positive."""
@@ -142,16 +145,16 @@ class _Comparison:
         results: Results = {}
         attributes = Attributes(self._module)
         try:
-            with _sandbox(self._module, attributes), torch.inference_mode(False), plain_attention():
+            with sandbox(self._module, attributes), torch.inference_mode(False), plain_attention():
                 for name, tensor in self._tensors.items():
                     tensor.data = torch.from_numpy(point.weights[name].copy())
-                steady = _Steady()
+                steady = Steady()
                 with sparing_files(is_made_up=False), steady.undoing(), steady:
                     shapes = self._pass_in_pytorch(point, results, 0)
                     self._pass_in_pytorch(point, results, 1)
         except Exception as error:
             # An example has always been allowed values that the module cannot take, such as unknown ids.
-            raise _Incomparable from error
+            raise Incomparable from error
         return results, shapes
 
     def _pass_in_pytorch(self, point: _Point, results: Results, turn: int) -> list[tuple[int, ...] | None]:
@@ -184,7 +187,7 @@ class _Comparison:
                 return session.compile(fetches).run(feeds).value if fetches else {}
         except sw.Error as error:
             # A step of the user's would raise this too, so nothing is wrong in silence.
-            raise _Incomparable from error
+            raise Incomparable from error
 
     def _fetches(
         self, weights: dict[str, sw.Tensor], inputs: list[sw.Tensor], shapes: Sequence[tuple[int, ...] | None]
@@ -214,7 +217,7 @@ class _Comparison:
 
 
 def _no_draws() -> list[Any]:
-    raise _Incomparable
+    raise Incomparable
 
 
 def _output(position: int, turn: int) -> str:
@@ -257,14 +260,14 @@ def _gap(actual: np.ndarray | None, expected: np.ndarray) -> float:
 
 
 @contextlib.contextmanager
-def _sandbox(module: torch.nn.Module, attributes: Attributes) -> Iterator[None]:
+def sandbox(module: torch.nn.Module, attributes: Attributes) -> Iterator[None]:
     """Puts back the module's attributes and weights, and every global random state."""
     weights = [(x, x.data, x.requires_grad) for x in (*module.parameters(), *module.buffers())]
     python, numpy, pytorch = random.getstate(), np.random.get_state(), torch.get_rng_state()
     try:
         yield
         if random.getstate() != python or not all(map(np.array_equal, np.random.get_state(), numpy)):
-            raise _Incomparable
+            raise Incomparable
     finally:
         random.setstate(python)
         np.random.set_state(numpy)
@@ -276,7 +279,7 @@ def _sandbox(module: torch.nn.Module, attributes: Attributes) -> Iterator[None]:
                 tensor.requires_grad_(requires_grad)
 
 
-class _Steady(TorchDispatchMode):
+class Steady(TorchDispatchMode):
     """Draws as a steady `Context` does, and notes what is done to tensors that existed before."""
 
     def __init__(self) -> None:
@@ -345,5 +348,5 @@ def _steady(op: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
         first, second = (args[1] if len(args) > 1 else 0), (args[2] if len(args) > 2 else 1)
         return result.fill_(first + STEADY_DRAW * (second - first if kind is aten.uniform_ else second))
     if not torch.equal(before, torch.get_rng_state()):
-        raise _Incomparable
+        raise Incomparable
     return result

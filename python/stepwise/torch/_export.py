@@ -16,6 +16,7 @@ from torch.export.graph_signature import InputKind
 from stepwise.torch._accidents import CAUGHT, LEFT_FROZEN, Accidents
 from stepwise.torch._arguments import Spec, flatten_results, rebuild
 from stepwise.torch._attributes import Ahead, Attributes, Changes, keeping_values
+from stepwise.torch._branches import with_other_paths
 from stepwise.torch._convert import (
     PREFIX,
     comparisons_of,
@@ -66,6 +67,8 @@ class Exported(NamedTuple):
     problems: list[str]
     """Why it cannot be used, apart from nodes that have no translation."""
     calls: Sequence[TracedCall]
+    traced: torch.export.ExportedProgram | None
+    """What the program was made from."""
 
 
 class _Flat(torch.nn.Module):
@@ -139,7 +142,9 @@ def export(
     program = first.program
     if forward.selections.has_any and not problems and not is_right_for_one_row():
         program = squeezed(Squeezes.CHECKED)
-    return Exported(program, first.results, problems, forward.calls)
+    if is_compared and first.doubts and not problems:
+        program = with_other_paths(program, first, retrace, trained)
+    return Exported(program, first.results, problems, forward.calls, forward.traced)
 
 
 def _trace(
@@ -153,6 +158,7 @@ def _trace(
             decomposed = _decomposed(_Flat(module, forward.run), specs, forward.problems)
     finally:
         attributes.restore()
+    forward.traced = decomposed
     program, refused = to_program(decomposed, weights, foldable)
     count = len(program.outputs) - len(forward.unwritten)
     for name, value in zip(forward.unwritten, program.outputs[count:], strict=True):
@@ -196,6 +202,7 @@ class _Forward:
         ]
         self.problems = backward_hooks(module)
         self.results: Any = None
+        self.traced: torch.export.ExportedProgram | None = None
         self.compared: list[tuple[str, Any, Any]] = []
         self.unwritten: list[str] = []
         """The buffers whose new values follow the outputs, because they have another shape or type."""

@@ -11,7 +11,6 @@ import functools
 import hashlib
 import pickle
 import random
-import re
 import warnings
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any, NamedTuple, Protocol
@@ -24,12 +23,12 @@ from stepwise._graph.origin import user_line
 from stepwise.torch._accidents import CAUGHT, is_for_want_of_values
 from stepwise.torch._attributes import Ahead, Changes, is_length
 from stepwise.torch._idioms import HOOKED
-from stepwise.torch._program import Node, Program, Ref, Type, UnsupportedModel, evaluate
+from stepwise.torch._program import DRAWS, Node, Program, Ref, Type, UnsupportedModel, evaluate
 from stepwise.torch._questions import NUMBERS, Questions, every_path
 
 # Seeds of Python's and NumPy's global generators, whose first draws are near 0 and then near 1.
 _SEEDS = ((31, 9), (2, 4))
-_DRAWS = re.compile(r"rand\w*|(normal|uniform|bernoulli|exponential)_?|multinomial|\w*dropout\w*")
+_KEEP_VALUES = ("aten.alias.default", "aten.detach.default", "stepwise.stop_gradient.default")
 _MOST_LISTED, _MOST_BOUNDS = 8, 3
 # Past any warm-up, and one and two short of a multiple of the usual periods.
 _FAR_COUNTS = [2**12 * 3**2 * 5**5 * 7 - short for short in (1, 2)]
@@ -84,7 +83,7 @@ def answers_matter(
     paths = every_path(functools.partial(retrace, None))
     for questions, path in paths:
         keeps_numbers = NUMBERS in questions.by_topic and path.changes.keys() - first.changes.keys()
-        if keeps_numbers or not path.is_whole or _differ(first, path, trained):
+        if keeps_numbers or not path.is_whole or differ(first, path, trained):
             return True
         again = functools.partial(retrace, questions=questions)
         if frozen_state(path, again, evaluate and functools.partial(evaluate, questions=questions), trained):
@@ -97,14 +96,14 @@ def answers_matter_beyond_the_example(
 ) -> bool:
     """As `answers_matter`, for what no comparison shows: later calls, and the paths through a `try`.
 
-    A branch that a module leaves out when it is compiled is taken for a shortcut.
+    A branch that a module leaves out when it is compiled may be a shortcut, and is left to the steps.
     """
     paths = every_path(functools.partial(retrace, None))
     passing = [path for questions, path in paths if not questions.failed]
-    if CAUGHT in first.doubts and any(_differ(passing[0], it, trained) for it in passing[1:]):
+    if CAUGHT in first.doubts and any(differ(passing[0], it, trained) for it in passing[1:]):
         return True
     for questions, path in paths:
-        if questions.failed and all(_differ(it, path, trained) for it in passing):
+        if questions.failed and all(differ(it, path, trained) for it in passing):
             return True
         again = functools.partial(retrace, questions=questions)
         if frozen_state(path, again, evaluate and functools.partial(evaluate, questions=questions), trained):
@@ -122,7 +121,7 @@ def frozen_state(
     if first.has_drawn:
         for seeds in _SEEDS:
             with _seeded(*seeds), contextlib.suppress(UnsupportedModel):
-                if _differ(first, retrace(None), trained):
+                if differ(first, retrace(None), trained):
                     return [_DRAWN_ONCE]
         _warn("draws Python's or NumPy's random numbers, but no step will draw them again. Use torch.rand")
     if not first.changes and not first.has_hidden_state:
@@ -131,7 +130,7 @@ def frozen_state(
         second = retrace(_NEXT)
     except UnsupportedModel:
         return [_refusal(first.changes)]
-    if _differ(first, second, trained):
+    if differ(first, second, trained):
         return [_refusal(first.changes)]
     kept_lengths = {name: (new, new) for name, (_, new) in first.changes.items() if is_length(new)}
     moving = {**kept_lengths, **second.changes}
@@ -144,7 +143,7 @@ def frozen_state(
         with contextlib.suppress(UnsupportedModel):
             untrained, after = evaluate(None), evaluate(_NEXT)
             may_differ = moving or _has_new_doubts(untrained, after, trained)
-            if _differ(untrained, after, trained) or (
+            if differ(untrained, after, trained) or (
                 may_differ and _differs_later(untrained, evaluate, moving, trained)
             ):
                 return [_READ_IN_EVALUATION.format(list(first.changes)[:_MOST_LISTED])]
@@ -166,7 +165,7 @@ def _differs_later(first: Trace, retrace: Retrace, moving: Changes, trained: Col
         later = functools.partial(retrace, Ahead(moving, count, bounds))
         try:
             trace = later()
-            if (differs := _differ(first, trace, trained)) or not _has_new_doubts(first, trace, trained):
+            if (differs := differ(first, trace, trained)) or not _has_new_doubts(first, trace, trained):
                 return differs
         except UnsupportedModel as refusal:
             # This is how what has no translation is refused, such as unfreezing. A hook may only log.
@@ -176,7 +175,7 @@ def _differs_later(first: Trace, retrace: Retrace, moving: Changes, trained: Col
             if not is_for_want_of_values(refusal.__cause__):
                 return False
         paths = [path for _, path in every_path(later)]
-        if any(_differ(first, path, trained) for path in paths):
+        if any(differ(first, path, trained) for path in paths):
             return True
         # With a single path, nothing that it changes follows from an answer.
         known = {*moving, *first.changes}
@@ -195,10 +194,10 @@ def _differs_later(first: Trace, retrace: Retrace, moving: Changes, trained: Col
     return any(outcome(bound + step) for bound in ahead for step in (-1, 0, 1))
 
 
-def _differ(a: Trace, b: Trace, trained: Collection[str]) -> bool:
-    return (a.results, a.leaves_frozen) != (b.results, b.leaves_frozen) or _digest(
-        a.program, trained
-    ).effects != _digest(b.program, trained).effects
+def differ(a: Trace, b: Trace, trained: Collection[str], in_values: bool = False) -> bool:
+    """Whether they compute in different ways. `in_values`, it does not count where gradients stop."""
+    ours, theirs = (_digest(it.program, trained, _KEEP_VALUES * in_values).effects for it in (a, b))
+    return (a.results, a.leaves_frozen, ours) != (b.results, b.leaves_frozen, theirs)
 
 
 def _has_new_doubts(first: Trace, later: Trace, trained: Collection[str]) -> bool:
@@ -212,7 +211,7 @@ def _has_new_doubts(first: Trace, later: Trace, trained: Collection[str]) -> boo
 
 def repeated_draws(program: Program) -> list[str]:
     """The refusal of a program whose module has set the seed, if it draws random numbers."""
-    return [_SEEDED] if any(map(_DRAWS.match, (it.op.removeprefix("aten.") for it in program.nodes))) else []
+    return [_SEEDED] if any(it.draws for it in program.nodes) else []
 
 
 def global_draws() -> bytes:
@@ -225,7 +224,7 @@ class MarkedDraws(TorchFunctionMode):
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         result = function(*args, **(kwargs or {}))
-        is_drawn = torch.is_tensor(result) and _DRAWS.fullmatch(getattr(function, "__name__", ""))
+        is_drawn = torch.is_tensor(result) and DRAWS.fullmatch(getattr(function, "__name__", ""))
         return result.clone() if is_drawn else result
 
 
@@ -257,7 +256,7 @@ def _seeded(python: int, numpy: int) -> Iterator[None]:
         np.random.set_state(states[1])
 
 
-def _digest(program: Program, trained: Collection[str]) -> _Digest:
+def _digest(program: Program, trained: Collection[str], ignored: Collection[str] = ()) -> _Digest:
     """Equal for programs that compute their results in the same way, whatever their nodes are called.
 
     An earlier call is given copies of the inputs and the weights, so what is kept from it shows, unless it
@@ -277,7 +276,9 @@ def _digest(program: Program, trained: Collection[str]) -> _Digest:
         return [resolved(item) for item in value] if isinstance(value, list) else value
 
     for node in program.nodes:
-        if node.op == "aten.clone.default" and node.args[0].name in fixed:
+        if node.op in ignored:
+            digests[node.name] = resolved(node.args[0])
+        elif node.op == "aten.clone.default" and node.args[0].name in fixed:
             digests[node.name] = resolved(node.args[0])
             fixed.add(node.name)
         elif (shape := _shape_taken(node, types)) and all(evaluate(n, lengths) is not None for n in shape[0]):

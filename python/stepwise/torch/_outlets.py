@@ -1,7 +1,8 @@
 """Keeps what a made-up call of a module logs from reaching a file, a database or a service.
 
 What it writes to a file is dropped. Anything else that would leave the thread may wait for an answer, so the
-call is stopped there, and is made again without the function that was logging.
+call is stopped there, and is made again without the function that was logging. A thread that the module's own
+code starts for one job does not run.
 """
 
 from __future__ import annotations
@@ -52,8 +53,9 @@ _WAYS_OUT = {
 _QUERIES = frozenset({"commit", "execute", "executemany", "executescript"})
 _CHANGES_A_FILE = ("close", "seek", "truncate", "write", "writelines")
 _CANNOT_BE_SKIPPED = (
-    "at {}, the forward pass uses a database, a connection or a queue, in a call that has to be tried with "
-    "made-up values: turn that off while loading, or move it to a function with a name such as log_*"
+    "at {}, the forward pass uses a database, a connection or a queue, or waits for a thread, in a call that "
+    "has to be tried with made-up values: turn that off while loading, or move it to a function with a name "
+    "such as log_*"
 )
 
 
@@ -70,6 +72,8 @@ class Outlets:
         self._functions: list[types.FunctionType] = []
         self._stops: list[tuple[tuple[CodeType, CodeType] | None, str]] = []
         """For each stop in the latest trace, the call to skip if there is one, and the module's line."""
+        self._unstarted: list[threading.Thread] = []
+        """The threads that the latest call takes to have started."""
 
     def retrying(self, trace: Callable[[], T]) -> T:
         """Traces until no call is stopped. It raises `Stopped`, with a refusal, if skipping does not help."""
@@ -108,6 +112,10 @@ class Outlets:
             for home, names in _WAYS_OUT.items():
                 for name in names.split():
                     stack.enter_context(replacing(home, name, self._stop))
+            self._unstarted = []
+            for name, patch in (("start", self._start), ("join", self._join)):
+                original = getattr(threading.Thread, name)
+                stack.enter_context(replacing(threading.Thread, name, functools.partial(patch, original)))
             for function in self._functions:
                 stack.enter_context(_skipping(function, self._skipped[function.__code__]))
             stack.enter_context(_profiled_by(self._watch))
@@ -126,10 +134,27 @@ class Outlets:
             stack.enter_context(replacing(file, name, patch))
         stack.enter_context(replacing(file, "flush", lambda *_, **__: None))
 
-    def _watch(self, _: FrameType, event: str, function: Any) -> None:
+    def _start(self, start: Callable[..., None], thread: threading.Thread) -> None:
+        """A worker may be needed after the call, and nothing that is made up gets into its queue."""
+        starter = next(it for it in callers(sys._getframe()) if package_of(it) != "stepwise")
+        if _is_librarys(starter) or _has_queue(thread):
+            unstarted, self._unstarted = self._unstarted, []
+            start(thread)
+            self._unstarted = unstarted
+        else:
+            self._unstarted.append(thread)
+
+    def _join(self, join: Callable[..., None], thread: threading.Thread, *args: Any, **kwargs: Any) -> None:
+        if thread not in self._unstarted:
+            join(thread, *args, **kwargs)
+
+    def _watch(self, caller: FrameType, event: str, function: Any) -> None:
         if event == "c_call":
             name, owner = function.__name__, getattr(function, "__self__", None)
             if name in _QUERIES or (type(owner) is queue.SimpleQueue and name.startswith("put")):
+                self._stop()
+            # It might wait for ever for a thread that has not been started.
+            if self._unstarted and _may_wait(caller, name, owner):
                 self._stop()
 
     def _stop(self, *_: Any, **__: Any) -> None:
@@ -137,6 +162,27 @@ class Outlets:
         place = next((it for it in frames if not _is_librarys(it)), frames[0])
         self._stops.append((_logging_call(frames), f"{place.f_code.co_filename}:{place.f_lineno}"))
         raise Stopped
+
+
+def _has_queue(thread: threading.Thread) -> bool:
+    """Whether it is handed one: as an argument, in a closure, in a global or in an attribute."""
+    target = vars(thread).get("_target") or thread.run
+    given = [*vars(thread).get("_args", ()), *vars(thread).get("_kwargs", {}).values()]
+    given += getattr(getattr(target, "__self__", None), "__dict__", {}).values()
+    if inspect.isfunction(target):
+        given += gc.get_referents(*target.__closure__ or ())
+        given += map(target.__globals__.get, target.__code__.co_names)
+    return any(isinstance(it, queue.Queue | queue.SimpleQueue) for it in given)
+
+
+def _may_wait(caller: FrameType, name: str, owner: Any) -> bool:
+    if name == "acquire":
+        return caller.f_code is threading.Condition.wait.__code__ or not _is_in_a_package(caller)
+    return name == "sleep" or (name == "get" and type(owner) is queue.SimpleQueue)
+
+
+def _is_in_a_package(frame: FrameType) -> bool:
+    return _is_librarys(frame) or package_of(frame) in ("stepwise", "torch")
 
 
 def _logging_call(frames: list[FrameType]) -> tuple[CodeType, CodeType] | None:

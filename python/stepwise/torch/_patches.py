@@ -90,6 +90,17 @@ def sparing_files(is_made_up: bool) -> Iterator[None]:
         patches += [(os, "open", harmless_os_open), (os, "write", harmless_write)]
         patches += [(os, name, skip) for name in _CHANGE_A_PATH]
     with contextlib.ExitStack() as stack:
+        if is_made_up:
+            stack.callback(_reopen_logs)
         for patch in patches:
             stack.enter_context(replacing(*patch))
         yield
+
+
+def _reopen_logs() -> None:
+    """Has each handler that was given the null device open its own file when it is next used."""
+    for handler in [reference() for reference in vars(logging)["_handlerList"]]:
+        stream: Any = vars(handler).get("stream") if isinstance(handler, logging.FileHandler) else None
+        if getattr(stream, "name", None) == os.devnull and handler.baseFilename != os.devnull:
+            handler.stream = None
+            stream.close()

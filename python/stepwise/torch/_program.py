@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import math
 import operator
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -17,6 +18,12 @@ from stepwise.errors import GraphError
 Expression = Any
 """A number; the name of a length that varies; a tuple of one of `OPERATORS` and its operands; or None if the
 exporter's formula has no such form."""
+
+DRAWS = re.compile(r"rand\w*|(normal|uniform|bernoulli|exponential)_?|multinomial|\w*dropout\w*")
+"""The names of PyTorch's random functions."""
+
+ANSWERED = "another path is taken"
+"""The message of each assertion that selects an `OtherPath`."""
 
 
 class Ref(NamedTuple):
@@ -44,6 +51,11 @@ class Node(NamedTuple):
     origin: str
     """The module and the line that make the call."""
 
+    @property
+    def draws(self) -> bool:
+        """Whether its results are random."""
+        return bool(DRAWS.match(self.op.removeprefix("aten.")))
+
 
 class Program(NamedTuple):
     """The nodes of a forward pass, in order, and what goes in and comes out."""
@@ -62,6 +74,17 @@ class Program(NamedTuple):
     """How the module's own code has compared lengths that vary, which the exporter takes to be at least 2."""
     folded: Sequence[str] = ()
     """The buffers whose first values are among the constants, or went into them."""
+    other_paths: Sequence[OtherPath] = ()
+
+
+class OtherPath(NamedTuple):
+    """What PyTorch computes instead for some values. A step fails if it meets them and the results differ."""
+
+    program: Program
+    """Its assertions hold for just those values."""
+    may_agree: bool
+    """False if it is known to differ, whatever values it gives."""
+    message: str
 
 
 class UnsupportedModel(GraphError):

@@ -43,7 +43,7 @@ FALLS_BACK = (
 NUMBERS = "numbers"
 """The topic of the questions for which numbers are made up."""
 
-_MOST_PATHS, _MOST_FAILING_PATHS = 16, 128
+MOST_PATHS, _MOST_FAILING_PATHS = 16, 128
 # A loop may ask until it gets another answer.
 _MOST_ANSWERS = 64
 _BETWEEN = re.compile(r"stepwise\..*|torch\.overrides|torch\._tensor|typing_extensions")
@@ -109,21 +109,21 @@ class Questions(TorchFunctionMode):
         if (
             function == torch.Tensor.grad.__get__
             and args[0].requires_grad
-            and package_of(_asker()) != "torch"
+            and package_of(find_asker()) != "torch"
         ):
-            self._note(_asker())
+            self._note(find_asker())
             if self.script is not None and self._answer("gradients"):
                 return torch.rand_like(args[0].detach())
         if self.script is not None and function is torch.Tensor.__format__:
             return "a tensor"
         if self.script is not None and function is torch.Tensor.item:
             # A log may need a real number, as JSON does.
-            asker = _asker()
-            if asker.f_lineno in _logging_lines(asker.f_code.co_filename, by_name=True):
+            asker = find_asker()
+            if asker.f_lineno in logging_lines(asker.f_code.co_filename, by_name=True):
                 return np.ones((), dtype_name(args[0].dtype)).item()
         if self.script is not None and function in _COMPARISONS and len(self.answers) < _MOST_ANSWERS:
             # Even a call of these that fails would stay in the program.
-            return self._decide(_asker())
+            return self._decide(find_asker(), lambda: _compared(function, *args, **(kwargs or {})))
         if self.script is not None and function in (torch.Tensor.__bool__, *_READS):
             return self._read(function, *args, **(kwargs or {}))
         return function(*args, **(kwargs or {}))
@@ -142,16 +142,16 @@ class Questions(TorchFunctionMode):
         return not fails
 
     def _check(self, check: Any, condition: Any, *args: Any, **kwargs: Any) -> None:
-        asker = _asker()
+        asker = find_asker()
         is_open = isinstance(condition, torch.SymBool) and condition.node.hint is None
         if is_open and package_of(asker) != "torch" and not self.passes(asker):
             self.failed[-1], condition = torch._check_with.__code__, False
         check(condition, *args, **kwargs)
 
     def _is_compiled(self) -> bool:
-        asker = _asker()
+        asker = find_asker()
         while asker.f_back and _PASSES_IT_ON.fullmatch(asker.f_code.co_name):
-            asker = _asker(asker.f_back)
+            asker = find_asker(asker.f_back)
         if package_of(asker) in TRUSTED:
             return True
         if not self._is_eager:
@@ -165,30 +165,31 @@ class Questions(TorchFunctionMode):
         try:
             return function(x, *args, **kwargs)
         except Exception as error:
-            asker, name = _asker(), function.__name__
+            asker, name = find_asker(), function.__name__
             is_open = is_for_want_of_values(error) and len(self.answers) < _MOST_ANSWERS
             if not is_open or package_of(asker) == "torch":
                 raise
             if name == "__bool__":
-                return self._decide(asker)
+                return self._decide(asker, lambda: _truth(x))
             # Numbers cannot all be tried, so one is made up only where nothing can branch on it.
-            if asker.f_lineno not in _logging_lines(asker.f_code.co_filename):
+            if asker.f_lineno not in logging_lines(asker.f_code.co_filename):
                 raise
         self._note(asker)
-        self.has_gaps |= asker.f_lineno not in _logging_lines(asker.f_code.co_filename, by_name=True)
+        self.has_gaps |= asker.f_lineno not in logging_lines(asker.f_code.co_filename, by_name=True)
         number = 2**20 if self._answer(NUMBERS) else 0.125
         if name in ("__float__", "__int__"):
             return float(number) if name == "__float__" else int(number) + 1
         shape = [n if isinstance(n, int) else n.node.hint or 2 for n in x.shape]
         return np.full(shape, number, dtype_name(x.dtype))
 
-    def _decide(self, asker: FrameType) -> bool:
+    def _decide(self, asker: FrameType, truth: Callable[[], torch.Tensor]) -> bool:
+        """`truth` traces what PyTorch would answer."""
         self._note(asker)
         file, line = asker.f_code.co_filename, asker.f_lineno
         if line in validations(file):
             return validations(file)[line] == self.passes(asker)
-        topic = "logs" if line in _logging_tests(file) else None
-        self.has_gaps |= topic in self.by_topic and line not in _logging_tests(file, by_name=True)
+        topic = "logs" if line in logging_tests(file) else None
+        self.has_gaps |= topic in self.by_topic and line not in logging_tests(file, by_name=True)
         return self._answer(topic)
 
     def _answer(self, topic: str | None = None) -> bool:
@@ -198,6 +199,20 @@ class Questions(TorchFunctionMode):
         if topic is not None:
             self.by_topic[topic] = self.answers[-1]
         return self.answers[-1]
+
+
+def _truth(x: Any) -> torch.Tensor:
+    if torch.is_tensor(x):
+        return x.bool().all()
+    return torch.scalar_tensor(x, dtype=torch.bool if isinstance(x, torch.SymBool) else torch.float64).bool()
+
+
+def _compared(
+    function: Any, input: torch.Tensor, other: torch.Tensor, *args: Any, **kwargs: Any
+) -> torch.Tensor:
+    if function.__name__ == "allclose":
+        return torch.isclose(input, other, *args, **kwargs).all()
+    return (input == other).all() if input.shape == other.shape else torch.tensor(False)
 
 
 def every_path(trace: Callable[..., T]) -> list[tuple[Questions, T]]:
@@ -220,7 +235,7 @@ def every_path(trace: Callable[..., T]) -> list[tuple[Questions, T]]:
         answers = questions.answers
         # Each branch adds a path, so a long loop need not be traced again to know that there are too many.
         branches = 0 if questions.failed else len(answers) - questions.checks
-        if max(tried, branches) > _MOST_PATHS or failing > _MOST_FAILING_PATHS:
+        if max(tried, branches) > MOST_PATHS or failing > _MOST_FAILING_PATHS:
             return []
         scripts += [[*answers[:at], True] for at in range(len(script), len(answers))]
     return found
@@ -273,7 +288,7 @@ def _answered_by(function: Any, answer: Callable[[], bool]) -> Iterator[None]:
         function.__kwdefaults__ = defaults
 
 
-def _asker(frame: FrameType | None = None) -> FrameType:
+def find_asker(frame: FrameType | None = None) -> FrameType:
     frame = frame or sys._getframe(1)
     while frame.f_back and _BETWEEN.fullmatch(str(frame.f_globals.get("__name__"))):
         frame = frame.f_back
@@ -314,7 +329,7 @@ def _may_log(statement: ast.stmt, by_name: bool) -> bool:
 
 
 @functools.cache
-def _logging_tests(file: str, by_name: bool = False) -> set[int]:
+def logging_tests(file: str, by_name: bool = False) -> set[int]:
     """The lines of each `if` that only makes calls, and does if all its answers are yes, or if all are no."""
     found = set[int]()
     for node in _nodes_in(file):
@@ -329,7 +344,7 @@ def _logging_tests(file: str, by_name: bool = False) -> set[int]:
 
 
 @functools.cache
-def _logging_lines(file: str, by_name: bool = False) -> set[int]:
+def logging_lines(file: str, by_name: bool = False) -> set[int]:
     """The lines of calls whose results are dropped, and of assignments to locals that only such calls use."""
     found, others = set[int](), set[int]()
     for function in (it for it in _nodes_in(file) if isinstance(it, ast.FunctionDef)):

@@ -196,7 +196,7 @@ def _agree(
             run_exact = compiled(exact, [spec.shape for spec in specs])
             free = [[n if isinstance(n, int) else None for n in ty.shape] for ty in general.inputs.values()]
             run_general = compiled(general, free)
-            for arrays in _made_up_inputs(arguments, specs):
+            for arrays in made_up_inputs(arguments, specs):
                 try:
                     expected = run_exact(arrays)
                 except sw.StepFailed:
@@ -226,7 +226,8 @@ def _made_up_weight(g: sw.Graph, name: str, tensor: torch.Tensor) -> sw.Variable
     return g.variable(name, tuple(tensor.shape), dtype_name(tensor.dtype), init)
 
 
-def _made_up_inputs(arguments: Any, specs: Sequence[Spec]) -> Iterator[list[np.ndarray]]:
+def made_up_inputs(arguments: Any, specs: Sequence[Spec]) -> Iterator[list[np.ndarray]]:
+    """A few sets of flat inputs, in the hope that the module can take one."""
     random = np.random.default_rng(0)
     for least_float, least, greatest in _TRIALS:
         arrays = []

@@ -22,12 +22,13 @@ from stepwise._graph.origin import graph_error
 from stepwise.torch._arguments import Flattener, Spec, bind, rebuild, split_example
 from stepwise.torch._comparison import can_compare, differences
 from stepwise.torch._export import Exported, export, for_tracing
-from stepwise.torch._program import Expression, Program, UnsupportedModel
+from stepwise.torch._program import Expression, OtherPath, Program, UnsupportedModel
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.embeddings import TABLE_OPERATIONS
 from stepwise.torch._short_lengths import wrong_lengths
 from stepwise.torch._state import in_mode
 from stepwise.torch._translate import accepts, translate
+from stepwise.torch._trial import differences_when_run
 from stepwise.torch._weights import dtype_name, to_array, weights_of
 
 
@@ -181,10 +182,20 @@ class Tracer:
 
     def _export(self, arguments: Any, specs: list[Spec]) -> Exported:
         exported = self._exported(arguments, specs)
-        # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
-        untranslatable = contextvars.Context().run(self._untranslatable, exported.program, specs)
-        if problems := [*exported.problems, *untranslatable]:
+
+        def untranslatable(*paths: OtherPath) -> list[str]:
+            program = exported.program._replace(other_paths=paths)
+            # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
+            return contextvars.Context().run(self._untranslatable, program, specs)
+
+        problems = [*exported.problems, *untranslatable()]
+        if not problems and exported.traced and not can_compare(self.weights, self._flat.tensors):
+            problems = differences_when_run(self._module, self.weights, exported.traced, arguments, specs)
+        if problems:
             raise UnsupportedModel(problems)
+        # A path that has no translation may still be a shortcut.
+        paths = [it for it in exported.program.other_paths if not untranslatable(it)]
+        exported = exported._replace(program=exported.program._replace(other_paths=paths), traced=None)
         if stale := sorted(self._folded.intersection(exported.program.mutations)):
             reason = f"this call changes the buffers {stale}, which an earlier call took for constants"
             raise UnsupportedModel([f"{reason}: make them persistent"])

@@ -2,14 +2,34 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+import collections
+import functools
+import itertools
+import operator
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import stepwise as sw
 from stepwise._graph import dtypes
-from stepwise.torch._program import OPERATORS, Node, Program, Ref, Type, UnsupportedModel, evaluate, refs_in
+from stepwise.torch._program import (
+    ANSWERED,
+    OPERATORS,
+    Node,
+    OtherPath,
+    Program,
+    Ref,
+    Type,
+    UnsupportedModel,
+    evaluate,
+    refs_in,
+)
 from stepwise.torch._rules import RULES, Call, Context, Unsupported
 
+TOLERANCE = 1e-3
+"""How far a result may be from PyTorch's, as a share of its largest element."""
+
+# What is left of terms that cancel.
+_ROUNDING = 1e-6
 _OTHER_LENGTHS = (
     "the module was not traced for inputs of these lengths, for which it computes something else: declare "
     "the input with the length that it really has, or give its dataset drop_remainder=True. If a length is "
@@ -31,7 +51,13 @@ def translate(
     program: Program, inputs: Sequence[sw.Tensor], weights: Mapping[str, sw.Tensor], context: Context
 ) -> Translated:
     """Raises `UnsupportedModel` with every node that has no translation."""
-    return _Translator(program, inputs, weights, context).run()
+    outputs, buffers = _Translator(program, inputs, weights, context).run()
+    for path in program.other_paths:
+        # A path may have been traced for fewer lengths than the program.
+        if path.program.inputs == program.inputs or accepts(path.program, [x.shape for x in inputs]):
+            other = _OtherPath(path, inputs, weights, context)
+            context.require(sw.asarray(other.is_harmless(program, outputs, buffers)), path.message)
+    return Translated(outputs, buffers, context.take_checks())
 
 
 def accepts(program: Program, shapes: Sequence[Sequence[int | None]]) -> bool:
@@ -70,8 +96,14 @@ class _Translator:
         self._problems: list[str] = []
         self._bind(inputs)
 
-    def run(self) -> Translated:
-        for position, node in enumerate(self._program.nodes):
+    def run(self) -> tuple[list[Any], dict[str, sw.Tensor]]:
+        """The outputs, and the new values of buffers."""
+        self._add(enumerate(self._program.nodes))
+        return self._results()
+
+    def _add(self, nodes: Iterable[tuple[int, Node]]) -> None:
+        """Each node comes with the position that selects its random numbers."""
+        for position, node in nodes:
             try:
                 self._values[node.name] = self._visit(node, position)
             except (Unsupported, sw.GraphError) as error:
@@ -79,8 +111,10 @@ class _Translator:
                 self._values[node.name] = _Lost
         if self._problems:
             raise UnsupportedModel(self._problems)
+
+    def _results(self) -> tuple[list[Any], dict[str, sw.Tensor]]:
         buffers = {name: self._resolve(ref) for name, ref in self._program.mutations.items()}
-        return Translated(self._resolve(self._program.outputs), buffers, self._context.take_checks())
+        return self._resolve(self._program.outputs), buffers
 
     def _bind(self, inputs: Sequence[sw.Tensor]) -> None:
         """Takes in the inputs, and requires of their lengths what the exporter has assumed."""
@@ -158,6 +192,94 @@ class _Translator:
         if isinstance(argument, Ref):
             return self._values[argument.name]
         return [self._resolve(item) for item in argument] if isinstance(argument, list) else argument
+
+
+class _Conditions(Context):
+    """Collects what a path requires, which only decides whether the path is taken."""
+
+    def __init__(self, outer: Context) -> None:
+        super().__init__(outer.seed, outer.random_keys, outer.is_steady)
+        self.old_padding = outer.old_padding
+        self.found: list[Any] = []
+
+    def require(self, condition: bool | sw.Tensor, message: str) -> None:
+        self.found.append(condition)
+
+
+class _OtherPath(_Translator):
+    """Computes each part of a path only in a step that comes to it, as it may fail on other values."""
+
+    def __init__(
+        self, path: OtherPath, inputs: Sequence[sw.Tensor], weights: Mapping[str, sw.Tensor], context: Context
+    ) -> None:
+        self._path, self._weights, self._conditions = path, weights, _Conditions(context)
+        super().__init__(path.program, inputs, weights, self._conditions)
+
+    def is_harmless(self, usual: Program, outputs: list[Any], buffers: Mapping[str, sw.Tensor]) -> Any:
+        """Whether the path is not taken, or gives the results that the `usual` program has given."""
+
+        def agrees() -> Any:
+            own_outputs, own_buffers = self._results()
+            if not self._path.may_agree or len(own_outputs) != len(outputs):
+                return False
+            pairs = list(zip(outputs, own_outputs, strict=True))
+            for name in sorted({*buffers, *own_buffers}):
+                pairs.append(
+                    (buffers.get(name, self._weights[name]), own_buffers.get(name, self._weights[name]))
+                )
+            return _all([_is_close(sw.asarray(a), sw.asarray(b)) for a, b in pairs])
+
+        def add(nodes: list[tuple[int, Node]]) -> Any:
+            ends = (at + 1 for at, (_, node) in enumerate(nodes) if ANSWERED in node.args)
+            end = next(ends, len(nodes))
+            self._add(nodes[:end])
+            return go_on(nodes[end:])
+
+        def go_on(nodes: list[tuple[int, Node]]) -> Any:
+            holds, self._conditions.found = _all(self._conditions.found), []
+            return _if(holds, functools.partial(add, nodes) if nodes else agrees, otherwise=True)
+
+        positions = _positions(self._path.program, usual)
+        return positions is None or go_on(list(zip(positions, self._program.nodes, strict=True)))
+
+
+def _positions(path: Program, usual: Program) -> list[int] | None:
+    """Those at which a path's nodes draw as the usual ones do, or None if each has draws of its own."""
+
+    def keyed(program: Program) -> dict[tuple[Any, ...], Node]:
+        counts = collections.defaultdict[Any, Any](itertools.count)
+        return {(it.op, it.origin, next(counts[it.op, it.origin])): it for it in program.nodes}
+
+    ours, theirs = keyed(path), keyed(usual)
+    if all(any(a[key].draws for key in a.keys() - b.keys()) for a, b in ((ours, theirs), (theirs, ours))):
+        return None
+    known = {key: at for at, key in enumerate(theirs)}
+    return [known.get(key, len(known) + at) for at, key in enumerate(ours)]
+
+
+def _all(conditions: Sequence[Any]) -> Any:
+    tensors = [it for it in conditions if isinstance(it, sw.Tensor)]
+    if not all(it for it in conditions if not isinstance(it, sw.Tensor)):
+        return False
+    return functools.reduce(operator.and_, tensors) if tensors else True
+
+
+def _if(condition: Any, then: Callable[[], Any], otherwise: bool) -> Any:
+    if isinstance(condition, sw.Tensor):
+        return sw.cond(condition, then, lambda: otherwise)
+    return then() if condition else otherwise
+
+
+def _is_close(a: sw.Tensor, b: sw.Tensor) -> Any:
+    def in_values() -> sw.Tensor:
+        if b.dtype.kind != "f":
+            return (a == b).all()
+        is_finite = sw.isfinite(b)
+        sizes = sw.concatenate([sw.ravel(sw.where(is_finite, abs(b), 0)), sw.zeros(1, b.dtype)])
+        return (~is_finite | (abs(a - b) <= TOLERANCE * sizes.max() + _ROUNDING)).all()
+
+    lengths = zip(sw.shape(a), sw.shape(b), strict=False)
+    return _if(_all([a.ndim == b.ndim, *(m == n for m, n in lengths)]), in_values, otherwise=False)
 
 
 class _Lost:

@@ -82,10 +82,12 @@ def to_array(tensor: torch.Tensor) -> np.ndarray:
 
 
 @contextlib.contextmanager
-def on_the_processor(module: torch.nn.Module) -> Iterator[None]:
+def on_the_processor(
+    module: torch.nn.Module, make: Callable[[torch.Tensor], torch.Tensor] | None = None
+) -> Iterator[None]:
     """Puts stand-ins in place of weights on other devices, since the exporter cannot mix devices.
 
-    A large stand-in takes no memory: all of its elements are one.
+    Unless there is a function to `make` them, a large stand-in takes no memory: all of its elements are one.
     """
     stand_ins: dict[int, torch.Tensor] = {}
     replaced = []
@@ -94,7 +96,7 @@ def on_the_processor(module: torch.nn.Module) -> Iterator[None]:
             for name, tensor in holder.items():
                 if tensor is not None and tensor.device.type != "cpu":
                     replaced.append((holder, name, tensor))
-                    holder[name] = stand_ins.setdefault(id(tensor), _stand_in(tensor))
+                    holder[name] = stand_ins.setdefault(id(tensor), (make or _stand_in)(tensor))
     try:
         yield
     finally:

@@ -1,0 +1,185 @@
+"""A step that would take a branch which tracing has left out fails, unless the branch changes nothing."""
+
+import numpy as np
+import pytest
+import torch
+from known_issues import expect_fixed, known_issue
+from test_idioms import Around, assert_trains_as_in_pytorch, run
+from test_questions import guarded, in_a_try, unless_compiled
+from torch import nn
+from torch.nn import functional as F
+
+import stepwise as sw
+
+pytestmark = pytest.mark.filterwarnings("ignore:torch.load")
+SMALL, LARGE = torch.zeros(5, 4), torch.arange(20.0).view(5, 4)
+TAKEN = r"PyTorch would take a branch at \S*test_\w+.py:\d+"
+
+
+def loaded(guard, middle):
+    """Its `h` is near 0.84 for `SMALL`, and anywhere from -1 to 1 for `LARGE`."""
+    module = guarded(guard, middle)
+    with torch.no_grad():
+        module.below.bias.fill_(1)
+    return module, sw.torch.load(module, SMALL, sw.Graph())
+
+
+def by_tensor(_, h):
+    return h.abs() if h.min() < -0.5 else h
+
+
+def by_item(_, h):
+    return h.abs() if h.min().item() < -0.5 else h
+
+
+def by_comparison(_, h):
+    return h if torch.allclose(h, h.relu()) else h.abs()
+
+
+def by_equality(_, h):
+    return h if h.equal(h.relu()) else h.abs()
+
+
+def by_numpy(_, h):
+    return h.abs() if h.detach().numpy().min() < -0.5 else h
+
+
+def by_numpys_functions(_, h):
+    values = h.detach().cpu().numpy()
+    return h.abs() if np.any(np.sign(values[:, :4]) < 0) else h
+
+
+def nested(_, h):
+    if h.max() > 0 and h.min() < 0:
+        return h if h.min() > -0.5 else h.abs()
+    return h
+
+
+def in_place(_, h):
+    h = h.clone()
+    if h.max() > 9:
+        h.zero_()
+    if h.min() < -0.5:
+        h.abs_()
+    return h
+
+
+def counted(self, h):
+    if h.min() < -0.5:
+        self.state += 1
+    return h
+
+
+def without_gradient(_, h):
+    return h.detach() if h.min() < -0.5 else h
+
+
+def without_some_rows(_, h):
+    return h[h[:, 0] > 0] if h.min() < -0.5 else h
+
+
+def with_noise(_, h):
+    return h + torch.randn_like(h) if h.min() < -0.5 else h
+
+
+def always(_, h):
+    return h.clamp(min=0)
+
+
+BRANCHES = [by_tensor, by_item, by_comparison, by_equality, by_numpy, nested, in_place, counted]
+BRANCHES += [without_gradient, without_some_rows, with_noise, always]
+
+
+@pytest.mark.parametrize(
+    ("guard", "middle"),
+    [*((unless_compiled, it) for it in BRANCHES), (in_a_try, by_numpy), (in_a_try, by_numpys_functions)],
+)
+def test_a_step_that_takes_the_branch_fails_and_applies_nothing(guard, middle):
+    module, model = loaded(guard, middle)
+    x = model.graph.input("x", (None, 4))
+    loss = sw.square(model(x)).mean()
+    with sw.serial() as session:
+        step = session.compile(loss, sw.optim.SGD(0.1).minimize(loss))
+        with pytest.raises(sw.StepFailed, match=TAKEN):
+            step.run({x: LARGE})
+        np.testing.assert_allclose(step.run({x: SMALL}).value, module(SMALL).square().mean().item(), 1e-5)
+
+
+def test_it_fails_if_one_replica_takes_it_and_not_if_the_call_is_not_made():
+    _, model = loaded(unless_compiled, by_tensor)
+    is_on, scale = model.graph.input("is_on", (), "bool"), model.graph.input("scale", ())
+
+    def tower():
+        with sw.when(is_on):
+            return model(sw.asarray(LARGE.numpy()) * scale * sw.replica_index().astype("float32")).mean()
+
+    loss = sw.replicate(tower, 2)().mean()
+    run(loss, {is_on: True, scale: 0})
+    run(loss, {is_on: False, scale: 1})
+    with pytest.raises(sw.StepFailed, match=TAKEN):
+        run(loss, {is_on: True, scale: 1})
+
+
+def skip_a_mask_of_ones(_, h):
+    mask = h < 0.99
+    return h if not torch.compiler.is_compiling() and mask.all() else h * mask
+
+
+def skip_an_empty_selection(_, h):
+    if not torch.compiler.is_compiling() and (h > 0.99).any():
+        # This would fail in a step that does not come here.
+        return h - (h > 0.99) * h.flatten()[h.flatten() > 0.99][0].sign()
+    return h - (h > 0.99).float()
+
+
+@pytest.mark.parametrize("middle", [skip_a_mask_of_ones, skip_an_empty_selection])
+def test_a_shortcut_trains_whether_or_not_it_is_taken(middle):
+    assert_trains_as_in_pytorch(lambda: Around(middle), SMALL)
+    module = Around(middle)
+    model = sw.torch.load(module, SMALL, sw.Graph())
+    for batch in (SMALL, LARGE, LARGE[:1]):
+        np.testing.assert_allclose(run(model(batch)), module(batch).detach(), atol=1e-5)
+
+
+def test_so_does_one_that_every_layer_has():
+    def middle(self, h):
+        for _ in range(20):
+            h = skip_a_mask_of_ones(self, h)
+        return h
+
+    assert_trains_as_in_pytorch(lambda: Around(middle), SMALL)
+
+
+def test_both_paths_have_the_same_dropout():
+    module = Around(lambda self, h: F.dropout(skip_a_mask_of_ones(self, F.dropout(h, 0.1))))
+    model = sw.torch.load(module, SMALL, sw.Graph())
+    run([model(SMALL), model(LARGE)])
+
+
+class Looked(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.table = nn.Embedding(100, 4)
+
+    def forward(self, ids):
+        if not torch.compiler.is_compiling() and (ids < 100).all():
+            return self.table(ids)
+        return self.table(ids % 100)
+
+
+def test_a_shortcut_that_looks_rows_up_does_so_only_when_it_is_taken():
+    module = Looked()
+    model = sw.torch.load(module, torch.arange(3), sw.Graph(), shards=2)
+    ids = model.graph.input("ids", (None,), "int64")
+    for batch in (torch.arange(4), torch.arange(98, 102)):
+        np.testing.assert_allclose(run(model(ids), {ids: batch}), module(batch).detach())
+
+
+@known_issue("torch_branch_that_the_example_does_not_take")
+def test_a_branch_on_a_python_float_is_right_or_fails():
+    module, model = loaded(unless_compiled, lambda _, h: h.abs() if float(h.min()) < -0.5 else h)
+    try:
+        actual = run(model(LARGE))
+    except sw.StepFailed:
+        return
+    expect_fixed(np.allclose(actual, module(LARGE).detach(), atol=1e-5), "it left the branch out")
