@@ -19,8 +19,8 @@ a shortcut computes the forward pass twice, and so does every step of a module t
 differ even in a part of the output that the loss ignores.
 
 **Still open.** No step checks a path that cannot be traced or translated. `float(x)` and `np.asarray(x)` must give a real number or array, which cannot carry a trace. Paths
-beyond the first 16, or with over 8 questions, are left out: their number doubles with each question, and a graph's branches nest only 16 deep. Nor is a path checked that draws its random numbers
-on other lines, and a path that changes values and gradients is judged by its values. Failing every step that leaves the known paths would stop models that have a shortcut in each layer.
+beyond the first 16, or with over 8 questions, are left out: their number doubles with each question, and a graph's branches nest only 16 deep. Nor is a path checked whose random numbers
+cannot be paired with the usual ones, and a path that changes values and gradients is judged by its values. Failing every step that leaves the known paths would stop models that have a shortcut in each layer.
 With an example on the meta device, all of these are refused.
 
 **Test.** `test_but_not_if_it_hides_a_branch_that_the_example_does_not_take`, in `tests/with_torch/test_questions.py`, and `tests/with_torch/test_other_paths.py`. For what is open,

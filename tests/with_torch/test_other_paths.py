@@ -156,6 +156,35 @@ def test_both_paths_have_the_same_dropout():
     run([model(SMALL), model(LARGE)])
 
 
+def skip_an_idle_expert(_, h):
+    total = 0
+    for is_chosen in (h > 0.99, h <= 0.99):
+        if torch.compiler.is_compiling() or is_chosen.any():
+            total = total + F.dropout(h) * is_chosen
+    return total
+
+
+def drop_out_only_the_chosen(_, h):
+    is_chosen = h[:, 0] > 0
+    rows = slice(None) if torch.compiler.is_compiling() else is_chosen
+    result = torch.zeros_like(h)
+    result[rows] = F.dropout(h[rows])
+    return result * is_chosen[:, None]
+
+
+@pytest.mark.parametrize("middle", [skip_an_idle_expert, drop_out_only_the_chosen])
+def test_a_shortcut_may_draw_fewer_numbers(middle):
+    _, model = loaded(lambda it, *args: it(*args), middle)
+    run([model(SMALL), model(LARGE)])
+
+
+def test_a_branch_before_dropout_is_still_noticed():
+    _, model = loaded(lambda *args: F.dropout(unless_compiled(*args)), by_tensor)
+    run(model(SMALL))
+    with pytest.raises(sw.StepFailed, match=TAKEN):
+        run(model(LARGE))
+
+
 class Looked(nn.Module):
     def __init__(self):
         super().__init__()

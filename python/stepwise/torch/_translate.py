@@ -244,17 +244,27 @@ class _OtherPath(_Translator):
 
 
 def _positions(path: Program, usual: Program) -> list[int] | None:
-    """Those at which a path's nodes draw as the usual ones do, or None if each has draws of its own."""
+    """Those at which a path's nodes draw as the usual ones do, or None if their draws cannot be paired."""
 
     def keyed(program: Program) -> dict[tuple[Any, ...], Node]:
         counts = collections.defaultdict[Any, Any](itertools.count)
         return {(it.op, it.origin, next(counts[it.op, it.origin])): it for it in program.nodes}
 
     ours, theirs = keyed(path), keyed(usual)
-    if all(any(a[key].draws for key in a.keys() - b.keys()) for a, b in ((ours, theirs), (theirs, ours))):
+    a, b = _draws_by_place(path), _draws_by_place(usual)
+    if (a.keys() - b.keys() and b.keys() - a.keys()) or any(a[it] != b[it] for it in a.keys() & b.keys()):
         return None
     known = {key: at for at, key in enumerate(theirs)}
     return [known.get(key, len(known) + at) for at, key in enumerate(ours)]
+
+
+def _draws_by_place(program: Program) -> dict[tuple[str, str], list[Any]]:
+    """The types of what each line draws."""
+    found: dict[tuple[str, str], list[Any]] = {}
+    for node in program.nodes:
+        if node.draws:
+            found.setdefault((node.op, node.origin), []).append(node.result)
+    return found
 
 
 def _all(conditions: Sequence[Any]) -> Any:
