@@ -3,11 +3,20 @@
 **How it showed.** `docs/data.md` had gained an exception to its promise that new files begin at their first batch, so [we tried it](promises-since-0.2.md). Monday's loop stopped after 15 of 20 batches.
 Tuesday's 20 files had the same names and footers, and other labels in every second file. `fit` went on from batch 15, and 150 of 200 rows were never trained on. It warns if the files have moved.
 
-**Cause.** [The sample](bug-second_night_skips_rows_of_look_alike_files.md) takes at most 16 files, and of a large one only a little of its first row group. It needs files whose sizes and statistics all stay the same.
+**Cause.** [The sample](bug-second_night_skips_rows_of_look_alike_files.md) took at most 16 files, and of a large one only a little of its first row group. The bug needs files whose sizes and statistics all stay the same.
 
-**Still open.** No fix was built. These were weighed against the code:
+**Fix.** `sw.data.parquet` hashes every byte of the files, 16 files at a time. Nothing less tells a copy from new files: by the time of the comparison the old ones may be gone,
+and taking whatever has moved or been touched for new would train twice on files that were only copied.
 
-- Taking any file that has moved or been touched for new would train twice on the rows of files that were only copied, which breaks the same promise. With `compare_times=False` it would not see this case at all.
-- Hashing all of the data tells the two apart, but the old hash is needed too. So every `sw.data.parquet` would read the whole dataset on the client.
+The hash is mixed into the low 32 bits of the second number of `NAME/order`. So the graph is unchanged, and a position that has only footers or a sample is still compared by those.
+The next new loop on the same files records the hash. Files that differ pass for the same once in 2^32 times.
 
-**Test.** `test_new_files_begin_at_their_first_batch_wherever_they_differ`, in `tests/client/test_fit_recovery.py`, is expected to fail.
+`compare_data=False` leaves the hash out, for a dataset that the client cannot afford to read. A program may turn it on or off and keep its position.
+
+A sibling: a step that is run without `fit` compared the files only until they first agreed. A restore could then bring back a position in the earlier files, and the step went on from there.
+It now compares them again after each rollback that its session accepts.
+
+**Test.** In `tests/client/test_fit_recovery.py`, `test_new_files_begin_at_their_first_batch_wherever_they_differ` and the two after it.
+
+**Cost.** Each call of `sw.data.parquet` reads the whole dataset on the client, at the speed of its disk or network, and holds up to 128 MiB meanwhile. Ctrl-C stops that.
+A file whose corrupt page has been mended cannot be told from a new one. So `fit` warns and begins again, or raises `KeyConflict` if it is resuming a loop, unless `compare_data=False` and the page is outside the sample.

@@ -36,6 +36,9 @@ So do the two cases of `connect`. `OutcomeUnknown` for such steps would hide the
 
 The simulator's own programs reach such a drop once in 4,000 seeds. With programs that were changed to fail often, 3,000 seeds made 1,660. One, `relapses` 662001724, broke the judge of time, and made none.
 On real processes, 496 rounds raced failing and cancelled steps against other sessions' calls. No variable went that a call had seen, and none stayed that no call had.
+A second look found no wrong drop. 62 random programs of steps, keys, drops, saves and restores agreed with `sw.serial()`. About 1,770 variables that were made by compiles, uploads, writes and steps all outlasted
+another session's 30,000 refused steps, while masters were killed under a third of them. It did find that a check which is left to a step had a time limit of its own. `run` now gives both one
+(`test_such_a_check_shares_its_steps_time`).
 
 **Cost.** A write to a missing variable makes one more request, and reads its values twice if they are integers of a wider type. One that makes its variable and then fails for its own fault gives that fault's own error only when it is made once more.
 A bad padding row is reported by the first step, and not by `compile`. Each retry of a refused step makes its dropped variables again, and copies their first values again, so a `timeout` that is shorter than that

@@ -6,7 +6,7 @@ and 150 of 200 rows were never trained on.
 **Cause.** Files were known only by their names and footers.
 
 **Fix.** Their identity now has a sample of up to 16 files: the whole of one up to 1 MiB, and of a larger one the last 64 KiB of each column
-in its first row group. A sample [cannot prove](bug-new_files_that_differ_outside_the_sample_are_begun_in_the_middle.md) that files are the same, so `fit` also warns when it reads on in files that have moved. The
+in its first row group. A sample [cannot prove](bug-new_files_that_differ_outside_the_sample_are_begun_in_the_middle.md) that files are the same, and all of the data has since been hashed too. `fit` also warns when it reads on in files that have moved. The
 check inside each step is as it was, because changing the graph would keep a run of release 0.2 from resuming. So
 [the client compares the sample](bug-look_alike_files_pass_a_resumed_loop_and_a_plain_step.md).
 

@@ -158,8 +158,9 @@ def parquet(
     drop_remainder: bool = False,
     window: int = 32_768,
     compare_times: bool = True,
+    compare_data: bool = True,
 ) -> Dataset:
-    """The examples in some Parquet files. Only footers and a sample are read here; tasks read the rest.
+    """The examples in some Parquet files. They are hashed here, and the tasks read them for themselves.
 
     Args:
         graph: The graph whose steps will read it.
@@ -175,14 +176,16 @@ def parquet(
         window: How many consecutive rows a replica shuffles together. It holds two or three such windows.
         compare_times: Whether a file counts as changed when only its time of modification has. Turn it off
             if each machine has its own copy. Sizes and footers are always compared.
+        compare_data: Whether all of the files are hashed here, to tell new ones from copies. Without it only
+            footers and a sample are read, so call `restart` when new files may differ in nothing else.
     """
     operation = f"dataset {name!r}"
     if not isinstance(columns, Mapping) or not columns:
         raise graph_error(operation, "columns must be a dict from each column's name to its dtype")
     location = os.fspath(location)
     try:
-        folder, listing, sample = _core.survey(
-            location if location.startswith("s3://") else os.path.abspath(location)
+        folder, listing, sample, digest = _core.survey(
+            location if location.startswith("s3://") else os.path.abspath(location), bool(compare_data)
         )
     except OSError as error:
         raise graph_error(operation, str(error)) from None
@@ -197,16 +200,15 @@ def parquet(
     wanted = {key: kind if isinstance(kind, Column) else column(kind) for key, kind in columns.items()}
     for same in (data for data in graph._datasets if data.name == name):
         # A notebook's cell may be run twice.
-        if (same._folder, same._files, same._sample, same.columns, same._order, same.epochs) == (
+        has_same_files = (same._folder, same._files, same._sample, same._digest) == (
             folder,
             files,
             sample,
-            wanted,
-            order,
-            epochs,
-        ):
+            digest,
+        )
+        if has_same_files and (same.columns, same._order, same.epochs) == (wanted, order, epochs):
             return same
-    return Dataset(graph, name, folder, files, wanted, order, epochs, sample)
+    return Dataset(graph, name, folder, files, wanted, order, epochs, sample, digest)
 
 
 class _Order(NamedTuple):
@@ -216,13 +218,19 @@ class _Order(NamedTuple):
     seed: int | None
 
 
+_DIGEST_BITS = 32
+
+
 class _Pass(NamedTuple):
     """What a position was counted in. The variable `NAME/order` holds these three numbers."""
 
     order: int
     """A hash of all that decides which examples a position stands for. The files may move, or be copied."""
     contents: int
-    """A hash of the files' names, sizes and footers, and of a sample of their data."""
+    """A hash of the files' names, sizes and footers, and of a sample of their data.
+
+    Its low `_DIGEST_BITS` are mixed with a hash of all their data, if that was read.
+    """
     steps: int
     """The batches in all epochs, or -1 if they never end."""
 
@@ -249,10 +257,11 @@ class Dataset:
         order: _Order,
         epochs: int | None,
         sample: int = 0,
+        digest: int | None = None,
     ) -> None:
         self.name, self.columns, self.epochs = name, columns, epochs
         self._graph, self._folder, self._files, self._order = graph, folder, files, order
-        self._sample = sample
+        self._sample, self._digest = sample, digest
         self._batch: dict[str, Tensor | Bag] | None = None
         self._lanes: int | None = None
         self.rows: int = sum(file["rows"] for file in files)
@@ -357,8 +366,7 @@ class Dataset:
         """Restarts if the position was counted in other files. A step for that has its key in `prefix`."""
         position, last, this = int(session.read(self.position)), self._last_pass(session), self._pass()
         has_ended = 0 <= last.steps <= position
-        # New files can have the old ones' footers and sample. So files that have moved count as the same only
-        # while there is still some of them to read.
+        # Files that have moved count as the same only while there is still some of them to read.
         if not self._is_alike(last) or (has_ended and has_moved):
             if 0 < position < last.steps:
                 warnings.warn(
@@ -380,11 +388,14 @@ class Dataset:
             self._record(session, None, f"{prefix}begin-{secrets.token_hex(4)}")
 
     def _is_alike(self, last: _Pass) -> bool:
+        """Whether the files agree in all that is known of both."""
+        if self._digest is None and last.contents >> _DIGEST_BITS == self._sampled() >> _DIGEST_BITS:
+            return True
         # Release 0.2 took no sample.
-        return last.contents in (self._pass().contents, _hash(self._footers()))
+        return last.contents in (self._pass().contents, self._sampled(), _hash(self._footers()))
 
     def _is_lookalike(self, session: Session) -> bool:
-        """Whether the position was counted in files that only the sample tells from these."""
+        """Whether the position was counted in files that only their data tells from these."""
         last = self._last_pass(session)
         return last.order == self._pass().order and not self._is_alike(last)
 
@@ -453,11 +464,16 @@ class Dataset:
         )
 
     def _pass(self) -> _Pass:
+        # It is never 0, which would say that the data was not read.
+        digest = 0 if self._digest is None else 1 + self._digest % (2**_DIGEST_BITS - 1)
         return _Pass(
             order=_hash([self._footers(), self._order, self._lanes or 1]),
-            contents=_hash([self._footers(), self._sample]),
+            contents=self._sampled() ^ digest,
             steps=-1 if self.steps is None else self.steps,
         )
+
+    def _sampled(self) -> int:
+        return _hash([self._footers(), self._sample])
 
     def _footers(self) -> list[tuple[str, int, int]]:
         return [(file["name"], file["rows"], file["footer"]) for file in self._files]

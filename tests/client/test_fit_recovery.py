@@ -12,7 +12,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 from waiting import eventually
 
 import stepwise as sw
@@ -203,22 +202,73 @@ def test_new_files_with_the_footers_of_unfinished_ones_begin_at_their_first_batc
     assert (session.read("tuesday") == 1).all()
 
 
-@known_issue("new_files_that_differ_outside_the_sample_are_begun_in_the_middle")
-@pytest.mark.filterwarnings("ignore:.*dataset")
-def test_new_files_begin_at_their_first_batch_wherever_they_differ(session, folder):
-    def night(name, clicked, **options):
-        (folder / name).mkdir(parents=True)
-        # Of these 20 files every second is sampled, and only the others change.
-        for at, ids in enumerate(np.split(np.arange(ROWS), 20)):
-            table = pa.table({"id": ids, "clicked": ids % 2 == clicked * at % 2})
-            pq.write_table(table, folder / name / f"{at:02}.parquet")
-        step, data = counting(session, folder / name, name)
-        sw.fit(step, data, **options)
-        return [file["footer"] for file in data._files]
+def write_many(folder, clicked):
+    """Of these 20 files every second is sampled, and only the others change."""
+    folder.mkdir(parents=True)
+    for at, ids in enumerate(np.split(np.arange(ROWS), 20)):
+        table = pa.table({"id": ids, "clicked": ids % 2 == clicked * at % 2})
+        pq.write_table(table, folder / f"{at:02}.parquet")
+    return ROWS
 
-    assert night("monday", 0, steps=15) == night("tuesday", 1)
-    trained = session.read("tuesday").sum()
-    expect_fixed(trained == ROWS, f"only {trained} of the new rows were trained on")
+
+def write_large(folder, clicked):
+    """Only the labels of its last row group change, which lie beyond its first 8 MiB."""
+    folder.mkdir(parents=True)
+    ids = np.arange(1_200_000)
+    table = pa.table({"id": ids, "clicked": ids % 2 == clicked * (ids >= 1_100_000)})
+    pq.write_table(table, folder / "part.parquet", 100_000, compression="none", use_dictionary=False)
+    return len(ids)
+
+
+@pytest.mark.parametrize("write_files", [write_many, write_large])
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_new_files_begin_at_their_first_batch_wherever_they_differ(session, folder, write_files, is_in_place):
+    def night(name, clicked, **options):
+        shutil.rmtree(folder, ignore_errors=True)
+        place = folder if is_in_place else folder / name
+        step, data = counting(session, place, name, write_files(place, clicked), compare_times=False)
+        sw.fit(step, data, name=name, **options)
+        return data._footers(), data._sample
+
+    monday = night("monday", 0, steps=15)
+    with pytest.warns(RuntimeWarning, match="left at batch 15"):
+        assert night("tuesday", 1) == monday
+    assert (session.read("tuesday") == 1).all()
+
+
+@pytest.mark.filterwarnings("ignore:.*have moved")
+@pytest.mark.parametrize("name", [None, "train"])
+@pytest.mark.parametrize(("first", "second"), [(True, True), (False, True), (True, False)])
+def test_the_same_files_are_read_on_whether_or_not_all_was_hashed(cluster, folder, name, first, second):
+    write_many(folder / "old", 0)
+    with cluster.session(folder.name, run="night") as session:
+        step, data = counting(session, folder / "old", compare_data=first)
+        sw.fit(step, data, steps=5, name=name)
+    with cluster.session(folder.name, run="night") as session:
+        step, data = counting(session, folder / "old", compare_data=second)
+        assert sw.fit(step, data, steps=10, name=name).resumed_from == 5
+        step.run()
+    shutil.copytree(folder / "old", folder / "new", copy_function=shutil.copy)
+    shutil.rmtree(folder / "old")
+    with cluster.session(folder.name, run="next night") as session:
+        sw.fit(*counting(session, folder / "new", compare_data=second))
+        assert (session.read("seen") == 1).all()
+
+
+def test_a_plain_step_refuses_a_position_in_other_files_that_a_restore_has_brought_back(session, folder):
+    for clicked, name in enumerate(["monday", "tuesday"]):
+        write_many(folder / name, clicked)
+    counting(session, folder / "monday")[0].run()
+    monday = session.save()
+    step, data = counting(session, folder / "tuesday")
+    data.restart(session)
+    step.run()
+    tuesday = session.save()
+    session.restore(monday)
+    with pytest.raises(sw.StepFailed, match="not those that its position was counted in"):
+        step.run()
+    session.restore(tuesday)
+    step.run()
 
 
 def test_files_that_have_been_copied_are_read_on_with_a_warning(session, folder):

@@ -1,5 +1,7 @@
 """Calls that wait for a store that is away, and others that fail after they have made something."""
 
+import contextlib
+
 import numpy as np
 import pytest
 from known_issues import expect_fixed, known_issue
@@ -155,6 +157,15 @@ def test_a_check_that_refuses_a_compile_which_has_made_variables_refuses_its_ste
             run()
     is_mended = True
     assert step.run().step == 1
+
+
+def test_such_a_check_shares_its_steps_time(monkeypatch):
+    with sw.serial() as session:
+        g, budgets = sw.Graph(), []
+        g._compile_checks.append(lambda *_: budgets or fail_with(sw.GraphError("it has no budget"))())
+        step = session.compile(g.variable("count", ()))
+        monkeypatch.setattr(session, "_budget", lambda: contextlib.nullcontext(budgets.append(1)))
+        step.run()
 
 
 @known_issue("training_stops_if_the_store_goes_just_after_a_save")

@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parquet::basic::ConvertedType;
 use parquet::column::reader::get_column_reader;
@@ -30,6 +31,8 @@ const SAMPLED_FILES: usize = 16;
 const WHOLLY_SAMPLED_BYTES: u64 = 1 << 20;
 /// How much of each column's end is sampled, in a larger file's first row group.
 const SAMPLED_BYTES: u64 = 64 << 10;
+/// How much of a file is held at a time, while the whole of it is hashed.
+const DIGESTED_BYTES: u64 = 8 << 20;
 
 pub(crate) struct ParquetFile {
     place: String,
@@ -114,6 +117,41 @@ pub fn sample(location: &str, folder: &str, files: &[DataFile]) -> Result<u64> {
             Ok(XxHash3_64::oneshot_with_seed(hash, &sample.to_le_bytes()))
         })
     })
+}
+
+/// A hash of every byte of the files that [`survey`] found. It gives up once `stop` is set, and sets that if a file fails.
+///
+/// Workspaces keep this hash too.
+pub fn digest(location: &str, folder: &str, files: &[DataFile], stop: &Arc<AtomicBool>) -> Result<u64> {
+    let roots = Arc::new(Roots::default().allow(&["/".into(), location.into()])?);
+    let digest_of = |file: &DataFile| {
+        let (place, stopped) = (format!("{folder}/{}", file.name), stop.clone());
+        let digest = roots.watch(folder, move |roots| {
+            hash_whole(&roots.open(&place)?, &stopped).map_err(|error| DataError::file(&place, error))
+        });
+        digest.inspect_err(|_| stop.store(true, Relaxed))
+    };
+    let shares: Vec<Vec<_>> = std::thread::scope(|scope| {
+        let shares = files.chunks(files.len().div_ceil(SURVEY_THREADS).max(1));
+        let wanted = |_: &&DataFile| !stop.load(Relaxed);
+        let threads: Vec<_> = shares
+            .map(|files| scope.spawn(move || files.iter().take_while(wanted).map(digest_of).collect()))
+            .collect();
+        threads.into_iter().map(|thread| thread.join().expect("nothing is decoded")).collect::<Result<_>>()
+    })?;
+    if stop.load(Relaxed) {
+        return Err(DataError::file(folder, "its reading was stopped"));
+    }
+    Ok(shares.concat().iter().fold(0, |hash, file| XxHash3_64::oneshot_with_seed(hash, &file.to_le_bytes())))
+}
+
+/// The hash means nothing if `stop` has been set.
+fn hash_whole(object: &Object, stop: &AtomicBool) -> io::Result<u64> {
+    let mut hasher = XxHash3_64::new();
+    for start in (0..object.bytes).step_by(DIGESTED_BYTES as usize).take_while(|_| !stop.load(Relaxed)) {
+        hasher.write(&object.read(start..object.bytes.min(start + DIGESTED_BYTES))?);
+    }
+    Ok(hasher.finish())
 }
 
 /// The decoder trusts some of what a file says, and panics when that is absurd.

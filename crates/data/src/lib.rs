@@ -23,7 +23,7 @@ mod window;
 
 pub use column::bucket_of;
 pub use error::{DataError, Result};
-pub use file::{sample, survey};
+pub use file::{digest, sample, survey};
 pub use lane::{Lanes, Loading, Waker};
 pub use roots::Roots;
 pub use tensor_file::{HeaderCache, HeaderRoom, TensorRead, TensorRows};

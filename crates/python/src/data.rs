@@ -1,6 +1,6 @@
 //! Finding a dataset's files, and reading them for the serial interpreter.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
@@ -26,9 +26,12 @@ pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(buckets_of, module)?)
 }
 
-/// The folder, its files as JSON, and a hash of some of their data. See [`stepwise_data::survey`].
+/// The folder, its files as JSON, a hash of some of their data, and one of all of it if that is wanted.
+/// See [`stepwise_data::survey`].
 #[pyfunction]
-fn survey(py: Python<'_>, location: String) -> PyResult<(String, String, u64)> {
+fn survey(py: Python<'_>, location: String, reads_all: bool) -> PyResult<(String, String, u64, Option<u64>)> {
+    let stop = Arc::new(AtomicBool::new(false));
+    let stopped = stop.clone();
     let survey = move || {
         let location = location.as_str();
         let (folder, files) = stepwise_data::survey(location)?;
@@ -37,9 +40,12 @@ fn survey(py: Python<'_>, location: String) -> PyResult<(String, String, u64)> {
             *roots = Arc::new(Roots::clone(&roots).allow(&[location.into()])?);
         }
         let sample = stepwise_data::sample(location, &folder, &files)?;
-        Ok((folder, serde_json::to_string(&files).expect("it is plain data"), sample))
+        let digest =
+            reads_all.then(|| stepwise_data::digest(location, &folder, &files, &stopped)).transpose()?;
+        Ok((folder, serde_json::to_string(&files).expect("it is plain data"), sample, digest))
     };
-    interruptibly(py, survey)?
+    interruptibly(py, survey)
+        .inspect_err(|_| stop.store(true, Ordering::Relaxed))?
         .map_err(|error: stepwise_data::DataError| PyOSError::new_err(error.to_string()))
 }
 

@@ -85,19 +85,19 @@ class Variant:
         self._moved = [data.name for data in datasets if data.position.name in updated]
         self.handle, self.explanation = session._compile(built, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
-        self._unchecked: Explanation | None = self.explanation
+        self.unchecked: Explanation | None = self.explanation
         """The compile's answer, which says more than later ones, until the checks have passed."""
         with after_making_variables():
             self.check(session)
 
     def check(self, session: Session) -> None:
         """Makes the graph's own checks of the workspace, unless they have passed. No step runs before."""
-        if (answer := self._unchecked) is None:
+        if (answer := self.unchecked) is None:
             return
         for check in () if self.built.graph is None else self.built.graph._compile_checks:
             check(session, self.built, answer)
         unused = [it for it in answer.unused_initializers if not self._expects(session, it)]
-        self._unchecked = None
+        self.unchecked = None
         if unused:
             advice = "To start afresh, use session.drop(name) or another workspace"
             warn_of_unused_initializers(unused, f"the workspace has it already. {advice}")
@@ -142,6 +142,7 @@ class CompiledStep:
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
         self._kind = self._kind_of_key()
         self._lookalikes = self._possible_lookalikes()
+        self._lookalikes_as_of = session._notes.acknowledged
         with after_making_variables():
             self._review_lookalikes()
 
@@ -155,7 +156,8 @@ class CompiledStep:
         Ctrl-C cancels it too, but does not wait to learn which happened.
         """
         # Any other step is one call to the cluster.
-        if self._lookalikes or (isinstance(feeds, Mapping) and self._plain.built.fed_intermediates(feeds)):
+        has_checks = self._has_lookalikes() or self._plain.unchecked is not None
+        if has_checks or (isinstance(feeds, Mapping) and self._plain.built.fed_intermediates(feeds)):
             with self.session._budget():
                 return self._run(feeds, key, timeout)
         return self._run(feeds, key, timeout)
@@ -280,12 +282,18 @@ class CompiledStep:
         read = self._plain.built.native.read_variables()
         return [data for data in self._datasets() if f"{data.name}/order" in read]
 
+    def _has_lookalikes(self) -> bool:
+        """Whether any is still to be ruled out. A rollback may bring back a position in other files."""
+        if (acknowledged := self.session._notes.acknowledged) != self._lookalikes_as_of:
+            self._lookalikes, self._lookalikes_as_of = self._possible_lookalikes(), acknowledged
+        return bool(self._lookalikes)
+
     def _review_lookalikes(self) -> None:
         self._lookalikes = [data for data in self._lookalikes if data._is_lookalike(self.session)]
 
     def _check_files(self) -> None:
         """The step's own check of its datasets' files sees only their footers."""
-        if self._lookalikes:
+        if self._has_lookalikes():
             self._review_lookalikes()
         if self._lookalikes:
             raise StepFailed(self._lookalikes[0]._changed(), "check")
