@@ -8,7 +8,12 @@ When the masters' log was lost instead, it gave the same total and no warning. O
 The callback is called again only for batches that run again, and `Start.is_lost` looks only at the steps from before the loop. So the loop acknowledges the loss for the whole run.
 `Loop._note` warns only of the steps that a loss lists, and after a lost log it lists none.
 
-**Still open.** No fix has been tried. The loop could note, after each call of `on_result`, the session's newest step that is neither its own nor an evaluation, together with that batch's index.
-If a rollback undoes such a step and leaves its batch standing, the loop would raise `StepsLost`, as it does for [the steps before it](bug-fit_trains_on_after_losing_the_weights_written_before_it.md).
+**Fix.** While a loop calls `on_result` or asks for a batch, the session notes each step that the same thread submits, with the batch's index (`_session/side_steps.py`). Evaluations are left out,
+whatever their keys. After a rollback the loop looks for those steps in the history. If one is missing and its batch will not run again, it raises `StepsLost`, whoever has acknowledged the loss.
+An iterator is never asked twice, so the loss of any of its steps is raised. The notes outlast a call that raises, so the next call on that session finds the same until the program acknowledges the loss.
+A step that the callback leaves to another thread or another session is not seen as the loop's. Its loss gives the warning, as before.
 
-**Test.** `test_a_step_that_its_callback_ran_after_a_save_is_run_again_or_its_loss_is_raised`, in `tests/client/test_fit_callbacks.py`, is expected to fail.
+**Test.** `tests/client/test_fit_callbacks.py`. It also shows that callbacks which evaluate, log and save do not end the loop, and that a change whose batch is undone is made again.
+
+**Cost.** A loop whose callback changes a variable at every batch, with several steps in flight, now raises after most rollbacks. Counts that an evaluation keeps in plain variables are changes too,
+and so is a reset of a metric that the loop itself updates. The session keeps a key for each such step until the loop returns.

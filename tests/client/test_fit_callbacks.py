@@ -1,12 +1,14 @@
 """`sw.fit` does not train on without the steps that its callback has run."""
 
 import contextlib
+import itertools
 import os
 import shutil
 import signal
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 from waiting import eventually
 
 import stepwise as sw
@@ -30,7 +32,6 @@ def lose_the_log(cluster):
     cluster.restart(master)
 
 
-@known_issue("fit_trains_on_without_its_callbacks_step")
 @pytest.mark.parametrize("fault", [lose_the_shard, lose_the_log])
 def test_a_step_that_its_callback_ran_after_a_save_is_run_again_or_its_loss_is_raised(fault):
     with sw.local(1, 1, machines=2) as cluster, cluster.session(run="night") as session:
@@ -46,5 +47,129 @@ def test_a_step_that_its_callback_ran_after_a_save_is_run_again_or_its_loss_is_r
 
         with contextlib.suppress(sw.StepsLost):
             assert sw.fit(adding(session, 1), 10, 1, None, on_result=on_result).losses
-            total = session.read("total")
-            expect_fixed(total == 1010, f"fit went on without the callback's step, and ended with {total}")
+            assert session.read("total") == 1010
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with sw.local(1, 1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def session(cluster, request):
+    with cluster.session(request.node.name, run="night") as opened:
+        yield opened
+
+
+@pytest.fixture
+def operator(cluster, session):
+    with cluster.session(session.workspace) as opened:
+        yield opened
+
+
+class Night:
+    """A callback that saves at batch 4, does `action` at batch `at`, and goes back at batch 7."""
+
+    def __init__(self, session, restorer, action, at=4, saved=None):
+        self.checkpoint = saved
+        self.session, self.restorers, self.action, self.at = session, [restorer], action, at
+
+    def __call__(self, index, _):
+        if index == 4 and self.restorers:
+            self.checkpoint = self.session.save()
+        if index == self.at:
+            self.action()
+        if index == 7 and self.restorers:
+            self.session.read("total")
+            self.restorers.pop().restore(self.checkpoint)
+
+
+@pytest.mark.parametrize("by_itself", [False, True])
+@pytest.mark.parametrize("how", ["run", "submit", "write", "fit"])
+def test_it_raises_whoever_accepted_the_loss_and_however_the_step_was_made(session, operator, how, by_itself):
+    step, bonus = adding(session, 1), adding(session, 1000)
+    change = {
+        "run": bonus.run,
+        "submit": bonus.submit,
+        "write": lambda: session.write("total", 1005),
+        "fit": lambda: sw.fit(bonus, 1, name="bonus", save_every=None, final_save=False),
+    }[how]
+    night = Night(session, session if by_itself else operator, change)
+    for _ in range(1 if by_itself else 2):
+        with pytest.raises(sw.StepsLost, match="on_result, for batch 4") as lost:
+            sw.fit(step, 10, 1, None, on_result=night)
+    session.acknowledge(lost.value)
+    bonus.run()
+    assert sw.fit(step, 10, 1, None, on_result=Night(session, operator, int, saved=session.save())).losses
+    assert session.read("total") == 1010
+
+
+def test_it_raises_for_a_batch_that_was_in_flight_at_the_save(session, operator):
+    night = Night(session, operator, adding(session, 1000).run, at=6)
+    with pytest.raises(sw.StepsLost, match="on_result, for batch 6"):
+        sw.fit(adding(session, 1), 30, 4, None, on_result=night)
+
+
+def test_it_raises_for_a_step_that_the_rollback_refused_and_nobody_waited_for(session, operator):
+    bonus = adding(session, 1000)
+
+    def on_result(index, _):
+        if index == 4:
+            operator.restore(session.save())
+            bonus.submit()
+
+    with pytest.raises(sw.StepsLost, match="on_result, for batch 4"):
+        sw.fit(adding(session, 1), 10, 1, None, on_result=on_result)
+
+
+def test_a_later_call_raises_for_the_step_of_one_that_was_interrupted(session, operator):
+    step, night = adding(session, 1), Night(session, operator, adding(session, 1000).run)
+    with pytest.raises(ZeroDivisionError):
+        sw.fit(step, 10, 1, None, on_result=lambda index, _: night(index, _) or 1 / (index - 7))
+    with pytest.raises(sw.StepsLost, match="on_result, for batch 4"):
+        sw.fit(step, 10, 1, None)
+
+
+@pytest.mark.parametrize("is_iterator", [True, False])
+def test_a_step_that_made_a_batch_is_run_again_or_its_loss_is_raised(session, operator, is_iterator):
+    bonus = adding(session, 1000)
+
+    def make(index):
+        if index == 6:
+            bonus.run()
+        return {}
+
+    batches, night = map(make, range(10)) if is_iterator else make, Night(session, operator, int)
+    with pytest.raises(sw.StepsLost, match="the iterator") if is_iterator else contextlib.nullcontext():
+        sw.fit(adding(session, 1), batches, 1, None, steps=10, on_result=night)
+        assert session.read("total") == 1010
+
+
+@pytest.mark.parametrize(("at", "in_flight"), [(3, 1), (5, 1), (7, 1), (3, 4)])
+def test_a_step_that_stands_or_whose_batch_runs_again_ends_nothing(session, operator, at, in_flight):
+    night = Night(session, operator, adding(session, 1000).run, at)
+    assert sw.fit(adding(session, 1), 20, in_flight, None, on_result=night).losses
+    assert session.read("total") == 1020
+
+
+@pytest.mark.parametrize("in_flight", [1, 4])
+def test_a_callback_that_evaluates_logs_and_saves_ends_nothing(tmp_path, in_flight):
+    pq.write_table(pa.table({"score": [0.2, 0.9], "label": [0.0, 1.0]}), tmp_path / "part.parquet")
+    with sw.local(1, 1, read_roots=tmp_path) as cluster, cluster.session(run="night") as session:
+        g, keys = sw.Graph(), map(str, itertools.count())
+        data = sw.data.parquet(g, "held-out", tmp_path, {"score": "float32", "label": "float32"}, 2)
+        auc, batch = sw.metrics.StreamingAUC(g, "auc"), data.batch()
+        count = session.compile(updates=auc.update(batch["label"], batch["score"]))
+        reset, look = session.compile(updates=auc.reset()), session.compile(g.variable("total", (), "int64"))
+
+        def evaluate():
+            data.restart(session)
+            reset.run()
+            count.run(key=next(keys))
+            look.submit()
+            session.read("total")
+
+        night = Night(session, session, evaluate)
+        assert sw.fit(adding(session, 1), 20, in_flight, 100, on_result=night).losses
+        assert session.read("total") == 20

@@ -25,6 +25,8 @@ class Batches:
     kept_bytes = 0
     first = 0
     """The earliest index that can still be had."""
+    is_drawn = False
+    """Whether the program is asked for each batch only once."""
 
     def __init__(self, step: CompiledStep, make: Callable[[int], Any], length: int | None) -> None:
         self._step, self._make = step, make
@@ -40,7 +42,7 @@ class Batches:
 
     def count_done(self, committed: Callable[[], list[int]]) -> int:
         """How many batches have committed with no gap. `committed` finds their indices in the history."""
-        return _nth_missing(committed(), 0)
+        return nth_missing(committed(), 0)
 
 
 class Epochs(Batches):
@@ -66,12 +68,14 @@ class Epochs(Batches):
             )
         # Steps that committed behind a failed one have had their batches, and will not take another. If the
         # position is another order's, either this loop ended earlier, or its next step fails and says why.
-        self.length = dataset.steps if remaining is None else _nth_missing(indices, remaining)
-        return _nth_missing(indices, 0)
+        self.length = dataset.steps if remaining is None else nth_missing(indices, remaining)
+        return nth_missing(indices, 0)
 
 
 class Buffered(Batches):
     """An iterator's batches, kept as copies since it may refill the same arrays."""
+
+    is_drawn = True
 
     def __init__(self, step: CompiledStep, batches: Iterable[Any]) -> None:
         self._step, self._iterator = step, iter(batches)
@@ -107,7 +111,7 @@ class Buffered(Batches):
             self.first += 1
 
 
-def _nth_missing(indices: list[int], n: int) -> int:
+def nth_missing(indices: list[int], n: int) -> int:
     """Of the natural numbers that are not among `indices`, the one that has `n` before it."""
     for index in sorted(set(indices)):
         if index > n:

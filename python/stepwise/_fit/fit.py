@@ -49,7 +49,9 @@ def fit(
     flight behind it have ended. Those may have committed; on resuming, the failed batch then runs after them.
 
     It cannot run again the steps from before it, such as a `session.write`. So it first saves them, unless
-    `save_every` is None, and raises `StepsLost` if a rollback undoes them all the same.
+    `save_every` is None, and raises `StepsLost` if a rollback undoes them all the same. It raises that too
+    if a rollback undoes a change that `on_result` or an iterator of batches made on the session, and the loop
+    would not call for it again. An evaluation, which updates only other datasets and metrics, is no change.
 
     A dataset whose files are not those of the last night begins again at its first batch.
 

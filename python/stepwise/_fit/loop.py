@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 
-from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches
+from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches, nth_missing
 from stepwise._fit.display import Display
 from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Saver
@@ -23,6 +23,7 @@ from stepwise._fit.start import Displaced, Start, index_in
 from stepwise._session.cancellable import abandon, ends_within
 from stepwise._session.claims import is_claim
 from stepwise._session.records import Commit, Result
+from stepwise._session.side_steps import NEVER_AGAIN, SideSteps
 from stepwise._session.step import CompiledStep, Work
 from stepwise.errors import (
     Error,
@@ -94,9 +95,13 @@ class Loop:
     """No other batch is submitted while this one is under way."""
     fatal: str | None = None
     """Why a rollback has ended the loop, if one has."""
+    side_steps: SideSteps = field(default_factory=SideSteps)
 
     def run(self) -> FitReport:
-        with self.step.session._notes.listening() as self.heard:
+        notes = self.step.session._notes
+        self.side_steps = notes.side_steps.setdefault(self.prefix, self.side_steps)
+        self.side_steps.variables = self.step._variables()
+        with notes.listening() as self.heard:
             while not self._attempt():
                 pass
         if self.fatal is not None:
@@ -104,6 +109,7 @@ class Loop:
         if self.done < self.batches.first:
             message = f"batch {self.done} was undone, and is no longer kept for replay"
             raise StepsLost(message, self.report.losses)
+        del notes.side_steps[self.prefix]
         self.report.skipped_batches = self.skips.before(self.done)
         self.report.steps = self.done - self.report.skipped
         self.report.saves, self.report.checkpoint = self.saver.count, self.saver.last
@@ -211,7 +217,11 @@ class Loop:
     def _work(self, index: int) -> Work | None:
         """What to submit for a batch, or None past the end."""
         try:
-            work = self.batches.get(index)
+            # A batch stands only if the steps that made it do. But an iterator is not asked for it again.
+            with self.step.session._notes.watching(
+                self.side_steps, NEVER_AGAIN if self.batches.is_drawn else index
+            ):
+                work = self.batches.get(index)
         except StepFailed as error:
             _name_batch(error, index)
             raise
@@ -229,7 +239,8 @@ class Loop:
         if result is not None:
             self.report.last = result
             if self.on_result is not None:
-                self.on_result(self.done, result)
+                with self.step.session._notes.watching(self.side_steps, self.done):
+                    self.on_result(self.done, result)
         self.display.advance(self.done, result)
         self.done, self.failing_since = self.done + 1, None
         if self.done > self.furthest:
@@ -342,7 +353,10 @@ class Loop:
     def _recover(self) -> None:
         if not self.unsure:
             return
+        self.side_steps.wait()
         history = self.step.session.history()
+        if self.start is None and self.side_steps.acknowledged != self.step.session._notes.acknowledged:
+            self.side_steps.forget_undone(history)
         start = self.start = self.start or Start(
             self.step, self.prefix, history, self.is_nested, self._limit()
         )
@@ -358,6 +372,17 @@ class Loop:
                     "session.acknowledge(error), and repeat them"
                 )
                 return
+            if undone := self.side_steps.undone(history, self._goes_on_from(history)):
+                (index, key), loss = undone, self.unacknowledged.losses[-1]
+                origin = (
+                    "the iterator of batches" if index == NEVER_AGAIN else f"on_result, for batch {index},"
+                )
+                self.fatal = (
+                    f"a rollback to step {loss.restored_step} undid the step {key!r} that {origin} had "
+                    f"submitted, which the loop cannot run again: {loss.reason}. Call "
+                    "session.acknowledge(error), and repeat such steps"
+                )
+                return
             if names := self._replaced_variables(self.unacknowledged.losses):
                 self.fatal = (
                     f"a rollback undid the drop of {names[0]!r}, so the loop would use an older variable of "
@@ -366,6 +391,7 @@ class Loop:
                 return
             start.accept(self.unacknowledged)
             self.unacknowledged = None
+        self.side_steps.acknowledged = self.step.session._notes.acknowledged
         if self.reached is None and (waived := start.find_waived(history)):
             name, loss = waived
             self.report.losses += self._unknown([loss])
@@ -391,6 +417,11 @@ class Loop:
         self.saver.rewind(self.done)
         self.display.restart(self.done, self._limit())
         self.unsure = False
+
+    def _goes_on_from(self, history: list[Commit]) -> int:
+        """The next batch for which the program will be called, if this history stands."""
+        standing = nth_missing(self._indices(key for _, key in history), 0)
+        return standing if self.reached is None else min(self.done, standing)
 
     def _limit(self) -> float:
         return min(self.end, math.inf if self.batches.length is None else self.batches.length)

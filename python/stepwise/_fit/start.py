@@ -135,7 +135,7 @@ class Start:
         """A variable of a new loop's that is as a loss left it, if only another loop has accepted that."""
         waived = self._session._notes.waived
         # The order of a dataset matters only with its position.
-        names = self._variables().difference(f"{data.name}/order" for data in self._step._datasets())
+        names = self._step._variables().difference(f"{data.name}/order" for data in self._step._datasets())
         for name in sorted(names) if waived and not self._last_batch else ():
             for label in evaluations.labels_of(name).intersection(waived):
                 later = [commit for commit in history if commit.step > waived[label].restored_step]
@@ -157,13 +157,9 @@ class Start:
         datasets = (data for data in self._step._datasets() if data.name == name.rpartition("/")[0])
         return any(not data._is_alike(data._last_pass(session)) for data in datasets)
 
-    def _variables(self) -> set[str]:
-        native = self._step._plain.built.native
-        return {*native.read_variables(), *native.updated_variables()}
-
     def _evaluations(self, keys: Iterable[str]) -> set[str]:
         """Those whose steps only evaluated, and changed no variable that the loop uses."""
-        return evaluations.among(keys, spared=self._variables())
+        return evaluations.among(keys, spared=self._step._variables())
 
     def secure(self, history: list[Commit], saver: Saver) -> None:
         """Saves the steps before the loop, so that no failure can undo them."""

@@ -8,7 +8,9 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from stepwise._session.built import BuiltStep
 from stepwise._session.claims import Claim
+from stepwise._session.side_steps import SideSteps
 from stepwise.errors import Loss
 
 
@@ -40,9 +42,28 @@ class Notes:
     """For each dataset, the step of the newest claim that its steps went by before any loss."""
     loops: set[str] = field(default_factory=set)
     """The prefixes of the loops that have caught up with all that earlier sessions did under them."""
+    side_steps: dict[str, SideSteps] = field(default_factory=dict)
+    """By the prefix of each loop that is running, or that has raised."""
     acknowledging: threading.RLock = field(default_factory=threading.RLock)
     """While a thread holds this, no other can tell the listeners of a loss, or acknowledge one."""
     _listeners: dict[object, list[Loss]] = field(default_factory=dict)
+    _watching: dict[int, list[SideSteps]] = field(default_factory=dict)
+    """For each thread, the loops that have called the code which it is running."""
+
+    @contextlib.contextmanager
+    def watching(self, side_steps: SideSteps, index: int) -> Iterator[None]:
+        """The steps that this thread submits in the block are the program's own, for this batch of a loop."""
+        loops = self._watching.setdefault(threading.get_ident(), [])
+        side_steps.index = index
+        loops.append(side_steps)
+        try:
+            yield
+        finally:
+            loops.pop()
+
+    def watchers_of(self, built: BuiltStep) -> list[SideSteps]:
+        """The loops that must know of a step which this thread is submitting."""
+        return [it for it in self._watching.get(threading.get_ident(), ()) if it.counts(built)]
 
     @contextlib.contextmanager
     def listening(self) -> Iterator[list[Loss]]:

@@ -182,9 +182,12 @@ class CompiledStep:
         """
         given, key = key, self.session._key(key, self._kind)
         try:
-            return self._submit(self._prepare_for(feeds, given), key)
+            future = self._submit(self._prepare_for(feeds, given), key)
         except Error as error:
-            return self.session._refuse(key, error)
+            future = self.session._refuse(key, error)
+        for side_steps in self.session._notes.watchers_of(self._plain.built):
+            side_steps.follow(key, future)
+        return future
 
     __call__ = run
 
@@ -255,6 +258,11 @@ class CompiledStep:
         return built.graph is not None and not built.graph._side_effects.issuperset(
             built.native.updated_variables()
         )
+
+    def _variables(self) -> set[str]:
+        """Those that it reads or updates."""
+        native = self._plain.built.native
+        return {*native.read_variables(), *native.updated_variables()}
 
     def _datasets(self) -> list[Dataset]:
         """The datasets that it reads."""
@@ -348,8 +356,11 @@ class CompiledStep:
         acknowledged = notes.acknowledged
         for name in variant.built.resets:
             notes.resets[name] = key
+        watchers = [(side_steps, side_steps.index) for side_steps in notes.watchers_of(variant.built)]
 
         def finish(committed: Committed) -> Result:
+            for side_steps, index in watchers:
+                side_steps.keys.append((index, key))
             for name in variant.overwritten:
                 notes.assignments[name] = max(notes.assignments.get(name, 0), committed[0])
             notes.newest = max(notes.newest, (acknowledged, committed[0], key))
