@@ -7,6 +7,9 @@ With the name `warm-up`, the second loop saves the first before it begins, and n
 **Cause.** A loop's keys are `RUN/NAME/INDEX`. `Start`, in `_fit/start.py`, takes every key that begins with `RUN/NAME/` for the loop's own. So such a step is not among those that it saves first, and its loss is not fatal.
 `Loop._note` leaves it out of the warning for the same reason. Only `index_in` looks at the rest of the key.
 
-**Still open.** No fix has been tried. The loop's own keys are its indices, their `/skipped` marks, and its datasets' `restart-` and `begin-` steps, so one test for those could replace each `startswith`.
+**Fix.** One test, `is_own`, replaces each `startswith`. It knows the keys that a loop makes, as 0.2 made them too: an index, its `/skipped` mark, and its datasets' `restart-` and `begin-` steps.
+An index must be written as the loop writes it, so `RUN/NAME/007` is no batch.
 
-**Test.** `test_it_keeps_earlier_steps_whose_keys_begin_with_its_name`, in `tests/client/test_fit_names.py`, is expected to fail.
+**Test.** `test_it_keeps_earlier_steps_whose_keys_begin_with_its_name`, in `tests/client/test_fit_names.py`.
+
+**Cost.** None.

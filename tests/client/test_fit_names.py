@@ -36,18 +36,18 @@ def test_it_keeps_an_earlier_loop_of_another_name():
     assert total_after_a_lost_shard(lambda step: sw.fit(step, 1, name="warm-up", final_save=False)) == 1030
 
 
-@known_issue("fit_takes_steps_under_its_name_for_its_own")
 @pytest.mark.parametrize(
     "earlier",
     [
         lambda step: sw.fit(step, 1, name="train/warm-up", final_save=False),
         lambda step: step.run(key="night/train/first-weights"),
+        lambda step: sw.fit(step, 1, name="train/1", final_save=False),
+        lambda step: step.run(key="night/train/00"),
     ],
-    ids=["a loop", "a step"],
+    ids=["a loop", "a step", "a numbered loop", "a numbered step"],
 )
 def test_it_keeps_earlier_steps_whose_keys_begin_with_its_name(earlier):
-    total = total_after_a_lost_shard(earlier)
-    expect_fixed(total in (1030, None), f"fit went on without the earlier step, and ended with {total}")
+    assert total_after_a_lost_shard(earlier) == 1030
 
 
 @known_issue("fit_resumes_another_runs_loop")

@@ -19,7 +19,7 @@ from stepwise._fit.display import Display
 from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Saver
 from stepwise._fit.skips import SKIPPED, Skips
-from stepwise._fit.start import Displaced, Start, index_in
+from stepwise._fit.start import Displaced, Start, index_in, is_own
 from stepwise._session.cancellable import abandon, ends_within
 from stepwise._session.claims import is_claim
 from stepwise._session.records import Commit, Result
@@ -340,7 +340,7 @@ class Loop:
         self.display.say(
             f"Rolled back to step {loss.restored_step}, so {count} batches run again: {loss.reason}"
         )
-        if others := sum(not key.startswith(self.prefix) and not is_claim(key) for key in loss.keys):
+        if others := sum(not is_own(key, self.prefix) and not is_claim(key) for key in loss.keys):
             message = f"a rollback also undid {others} steps that are not this loop's"
             if not loss.exact:
                 message += ", and perhaps later ones that the masters have no record of"

@@ -19,6 +19,9 @@ from stepwise.errors import InvalidRequest, KeyConflict, Loss, StepsLost
 
 _STOPPED = "the cluster stopped while steps were running"
 """How the reason begins of a loss that is inexact only because nobody can vouch for the masters' disks."""
+_INDEX = re.compile(r"0|[1-9][0-9]*")
+_OWN = re.compile(rf"({_INDEX.pattern})({SKIPPED})?|begin-[0-9a-f]{{8}}|restart-[0-9a-f]{{12}}-\d+-\w+-\w+")
+"""What follows the prefix in the key of a batch, of a skip, and of a step that puts a dataset in position."""
 
 
 class Displaced(InvalidRequest):
@@ -28,7 +31,12 @@ class Displaced(InvalidRequest):
 def index_in(key: str, prefix: str) -> int | None:
     """The index of the batch that a key is for, if it is of the loop with this prefix."""
     tail = key.removeprefix(prefix).removesuffix(SKIPPED)
-    return int(tail) if key.startswith(prefix) and tail.isdecimal() else None
+    return int(tail) if key.startswith(prefix) and _INDEX.fullmatch(tail) else None
+
+
+def is_own(key: str, prefix: str) -> bool:
+    """Whether the loop with this prefix makes such a key. Other steps' keys may begin with that too."""
+    return key.startswith(prefix) and _OWN.fullmatch(key, len(prefix)) is not None
 
 
 class Start:
@@ -49,13 +57,13 @@ class Start:
         # The loop can do without these, but a drop that followed one would be undone with it.
         self._saved_too = {commit.step for commit in history[-1:] if commit.key in idle}
         history = [commit for commit in history if commit.key not in idle]
-        before = list(itertools.takewhile(lambda commit: not commit.key.startswith(prefix), history))
+        before = list(itertools.takewhile(lambda commit: not is_own(commit.key, prefix), history))
         # The program may also have run steps since an earlier call of this loop.
-        since = [commit for commit in history[-1:] if not commit.key.startswith(prefix)]
+        since = [commit for commit in history[-1:] if not is_own(commit.key, prefix)]
         self._needed = {commit.step for commit in before[-1:] + since}
         # The history lacks this step if a loss that the session has yet to hear of has undone it.
         acknowledged, newest, key = notes.newest
-        if newest and acknowledged == notes.acknowledged and not key.startswith(prefix):
+        if newest and acknowledged == notes.acknowledged and not is_own(key, prefix):
             self._needed.add(newest)
         digest = hashlib.sha256(prefix.encode()).digest()
         self._record = BegunLoop(
@@ -122,7 +130,7 @@ class Start:
         return any(key in to_redo and not claims.is_claim(key) for key in self._earlier_keys(loss))
 
     def _earlier_keys(self, loss: Loss) -> Iterable[str]:
-        return itertools.takewhile(lambda key: not key.startswith(self._prefix), loss.keys)
+        return itertools.takewhile(lambda key: not is_own(key, self._prefix), loss.keys)
 
     def accept(self, error: StepsLost) -> None:
         """Acknowledges losses. This loop can do without their evaluations, but a later one may not."""
@@ -235,7 +243,7 @@ class Start:
         first = claims.first_step_in(later, self._session.run, dataset.name)
         moves = {it: found[1] for it in later if it.step > first and (found := dataset._moved_from(it.key))}
         last = max(moves, default=None)
-        if last is None or last.key.startswith(self._prefix) or self._last_batch_in(later) > last.step:
+        if last is None or is_own(last.key, self._prefix) or self._last_batch_in(later) > last.step:
             return []
         return list(moves.values())
 
