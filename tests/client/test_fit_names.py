@@ -5,7 +5,7 @@ import os
 import signal
 
 import pytest
-from known_issues import expect_fixed, known_issue
+from test_fit_callbacks import lose_the_log
 from waiting import eventually
 
 import stepwise as sw
@@ -50,12 +50,44 @@ def test_it_keeps_earlier_steps_whose_keys_begin_with_its_name(earlier):
     assert total_after_a_lost_shard(earlier) == 1030
 
 
-@known_issue("fit_resumes_another_runs_loop")
 def test_it_does_not_resume_another_runs_loop():
     with sw.local(1, 1) as cluster:
         with cluster.session(run="ranker/monday") as session:
             sw.fit(adding(session, 1000), 5, name="train")
-        with cluster.session(run="ranker") as session, contextlib.suppress(sw.Error, ValueError):
-            sw.fit(adding(session), 5, name="monday/train")
-            total = session.read("total")
-            expect_fixed(total == 5005, f"fit ran {total - 5000} of its 5 batches")
+        with cluster.session(run="ranker") as session:
+            for _ in range(2):
+                with pytest.raises(sw.KeyConflict, match="another run"):
+                    sw.fit(adding(session), 5, name="monday/train")
+            assert session.read("total") == 5000
+            sw.fit(adding(session), 5, name="monday-train")
+        with cluster.session(run="ranker/monday") as session:
+            assert sw.fit(adding(session, 1000), 7, name="train").resumed_from == 5
+            assert session.read("total") == 7005
+
+
+@pytest.mark.parametrize("index", [2, 4])
+def test_it_does_not_take_another_runs_step_for_a_batch(index):
+    with sw.local(1, 1) as cluster, cluster.session(run="night") as session, cluster.session() as other:
+        sw.fit(adding(session), 2, name="train")
+        adding(other, 1000).run(key=f"night/train/{index}")
+        with pytest.raises(sw.KeyConflict, match="another run"):
+            sw.fit(adding(session), 5, name="train")
+        assert session.read("total") == 1002
+
+
+def test_it_does_not_go_by_another_runs_steps_when_the_log_is_lost():
+    with sw.local(1, 1, machines=2) as cluster, cluster.session(run="ranker") as session:
+        faults = [lose_the_log]
+
+        def on_result(index, _):
+            if index == 1:
+                with cluster.session() as other:
+                    for number in range(9):
+                        adding(other, 1000).run(key=f"ranker/train/{number}")
+                    other.save()
+            if index == 5 and faults:
+                faults.pop()(cluster)
+                eventually(session.losses)
+
+        with pytest.raises(sw.KeyConflict, match="another run"):
+            sw.fit(adding(session), 10, 1, None, name="train", on_result=on_result)

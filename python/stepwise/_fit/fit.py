@@ -71,7 +71,8 @@ def fit(
         logdir: A folder for TensorBoard. Every scalar that the step fetches is written there, by its index.
         name: Sets this loop's keys, `RUN/NAME/INDEX`, apart from those of others in the run. By default a
             session's loops are numbered, and one that raised is resumed by the next. Loops that run at once
-            on one session, as from `on_result`, need a name each.
+            on one session, as from `on_result`, need a name each. It raises `KeyConflict` if another run of
+            the workspace has committed such keys.
         final_save: Whether to save at the end.
         patience: Gives up, raising the last error, after this many seconds of nothing but failures.
         skip_nonfinite: Whether to leave out a batch whose loss or gradient is NaN or infinite, and count it

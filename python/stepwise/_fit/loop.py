@@ -20,6 +20,8 @@ from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Saver
 from stepwise._fit.skips import SKIPPED, Skips
 from stepwise._fit.start import Displaced, Start, index_in, is_own
+from stepwise._graph.graph import Graph
+from stepwise._ops.elementwise import check
 from stepwise._session.cancellable import abandon, ends_within
 from stepwise._session.claims import is_claim
 from stepwise._session.records import Commit, Result
@@ -41,6 +43,7 @@ from stepwise.errors import (
 LONG_WAIT_SECONDS = 1.0
 MOST_SETBACKS = 10
 """How often in a row the program itself may take a loop back, with the loop getting no further in between."""
+_FREE = "the run has not used this key"
 
 
 class _Acknowledged(StepsLost):
@@ -198,7 +201,9 @@ class Loop:
         return True
 
     def _submit(self, work: Work, index: int, suffix: str | None = None) -> Future[Result]:
-        key = f"{self.prefix}{index}{suffix or self.skips.suffix(index)}"
+        return self._submit_under(f"{self.prefix}{index}{suffix or self.skips.suffix(index)}", work)
+
+    def _submit_under(self, key: str, work: Work) -> Future[Result]:
         # A step that went after another thread's acknowledgement would commit on the state that was restored.
         with self.step.session._notes.acknowledging:
             self._check_heard()
@@ -400,6 +405,8 @@ class Loop:
                 f"took {name!r} back: {loss.reason}. Call session.acknowledge(error), or set it again"
             )
             return
+        if self.reached is None or not all(loss.exact for loss in self.report.losses):
+            self._check_is_same_run(history)
         if self.reached is None:
             start.check_writes(history)
             start.secure(history, self.saver)
@@ -433,6 +440,30 @@ class Loop:
             raise
         except (InvalidRequest, KeyConflict) as error:
             raise _Refused from error
+
+    def _check_is_same_run(self, history: list[Commit]) -> None:
+        """Refuses to go by another run's steps. The history does not say whose its keys are."""
+        keys = {index: key for _, key in history if (index := index_in(key, self.prefix)) is not None}
+        if not keys or not self.step.session._shares_run:
+            return
+        last = self._goes_on_from(history) - 1
+        # These decide where the loop goes on. Once it has begun, it goes no further than it has come.
+        indices = {last, max(keys)} if self.reached is None else {last}
+        # This step cannot commit, so it only asks whether the run has taken a key.
+        probe = self.step.session.compile(updates=check(Graph().constant(False), _FREE))._prepare({})
+        for key in (keys[index] for index in sorted(indices & keys.keys())):
+            try:
+                self._submit_under(key, probe).result()
+            except KeyConflict:
+                continue
+            except StepFailed as error:
+                if _FREE not in str(error):
+                    raise
+                raise KeyConflict(
+                    f"another run of the workspace has committed '{key}', so this loop cannot tell that "
+                    "run's steps from its own: give this loop, or its run, another name",
+                    key,
+                ) from None
 
     def _check_is_same_work(self, standing: int) -> None:
         """Submits the last batch from before resuming again. Other work under its key is refused."""
