@@ -3,7 +3,6 @@
 import contextlib
 
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 
@@ -24,7 +23,6 @@ def train(session, on_result=None):
     return report.skipped_batches, session.read(weight)
 
 
-@known_issue("fit_trains_on_a_bad_batch_after_later_ones")
 @pytest.mark.parametrize("error", [Crash, sw.Unavailable])
 def test_a_batch_that_failed_just_before_an_interruption_is_still_skipped(error):
     errors = [error("at batch 4")]
@@ -39,4 +37,4 @@ def test_a_batch_that_failed_just_before_an_interruption_is_still_skipped(error)
         for _ in range(2 if error is Crash else 1):
             with contextlib.suppress(Crash), cluster.session(run="night") as session:
                 found = train(session, interrupt)
-        expect_fixed(found == ([5], 9), f"it skipped {found[0]}, and the weight is {found[1]}")
+        assert found == ([5], 9)

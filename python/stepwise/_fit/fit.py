@@ -77,7 +77,7 @@ def fit(
         patience: Gives up, raising the last error, after this many seconds of nothing but failures.
         skip_nonfinite: Whether to leave out a batch whose loss or gradient is NaN or infinite, and count it
             in the report's `skipped`. After 100 in a row it raises, since the model is then the likely cause.
-            A step that both reads a dataset and is fed is then run one at a time.
+            Steps are then run one at a time, unless they read a dataset and are not fed.
     """
     if not isinstance(step, CompiledStep):
         raise TypeError(f"fit takes a step from session.compile(fetch, updates), not {step!r}")

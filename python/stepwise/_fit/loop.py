@@ -190,8 +190,7 @@ class Loop:
             # The user's code has seen a failure and ended the streak. The window's may be still to come.
             return False
         self.streak = streak
-        if self.skips.may_skip_rows and (work.variant.built.feeds or index in self.skips):
-            # If its feeds made it fail, the next step would take its rows, with other feeds.
+        if self.skips.runs_alone(work, index):
             self.alone = index
         if not self.window:
             self.start.record()

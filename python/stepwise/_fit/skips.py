@@ -29,13 +29,21 @@ class Skips:
         self._only_marked: set[int] = set()
         self._works: dict[bool, Work] = {}
         self.reads_datasets = bool(self._datasets)
-        self.may_skip_rows = allowed and self.reads_datasets
 
     def __contains__(self, index: int) -> bool:
         return index in self._indices
 
     def before(self, end: int) -> list[int]:
         return sorted(index for index in self._indices if index < end)
+
+    def runs_alone(self, work: Work, index: int) -> bool:
+        """Whether the next batch must wait for this one, in case it is to be skipped.
+
+        The history shows nothing of a failure. If later batches had committed, a loop that resumed would try
+        this one on their weights. And a later step would take its rows, with other feeds. Only steps that
+        read datasets and are not fed meet the same batch, and so fail together.
+        """
+        return self._allowed and (not self.reads_datasets or bool(work.variant.built.feeds) or index in self)
 
     def refusal(self, error: StepFailed, index: int) -> str | None:
         """None if the batch that failed so is to be skipped, or else what to add to the error's message."""
