@@ -350,6 +350,9 @@ class Loop:
                 message += ", and perhaps later ones that the masters have no record of"
             message += "; see session.losses()"
             warnings.warn(message, RuntimeWarning, stacklevel=1)
+        elif not loss.exact and not self.furthest:
+            message = "a rollback also undid any unsaved steps from before this call; see session.losses()"
+            warnings.warn(message, RuntimeWarning, stacklevel=1)
         if loss.undone_drops and not self._replaced_variables([loss]):
             message = f"a rollback also undid the drops of the variables {loss.undone_drops}"
             warnings.warn(message, RuntimeWarning, stacklevel=1)
@@ -368,7 +371,7 @@ class Loop:
         if refusal is not None and not start.is_overtaken(history):
             raise refusal
         if self.unacknowledged is not None:
-            if start.is_lost(history, self.unacknowledged.losses):
+            if start.is_lost(history, self.unacknowledged.losses, is_under_way=self.furthest > 0):
                 loss = self.unacknowledged.losses[-1]
                 self.fatal = (
                     f"a rollback to step {loss.restored_step} {'undid' if loss.exact else 'may have undone'} "

@@ -77,7 +77,7 @@ class Start:
         self.has_undone_restart = False
         """Whether it has put back a position that this session's program had restarted."""
 
-    def is_lost(self, history: list[Commit], losses: list[Loss]) -> bool:
+    def is_lost(self, history: list[Commit], losses: list[Loss], is_under_way: bool) -> bool:
         """Whether these losses, which left this history, undid a step from before the loop."""
         notes = self._session._notes
         if not self._needed.issubset(commit.step for commit in history):
@@ -90,7 +90,11 @@ class Start:
         has_begun = self._last_batch_in(history) > 0
         if not has_begun and any(map(self._undid_earlier_steps, losses)):
             return True
-        return self._session._shares_run and not self._was_there() and self._is_unaccounted(history, losses)
+        # So may any other run. Once the loop is under way, other runs' new steps are not before it.
+        if not has_begun and not is_under_way and any(self._undid_any_steps(it, history) for it in losses):
+            return True
+        may_have_missed = self._session._shares_run or not is_under_way
+        return may_have_missed and not self._was_there() and self._is_unaccounted(history, losses)
 
     def _was_there(self) -> bool:
         """Whether the session has seen all that the run's earlier ones did, before any loss undid it."""
@@ -124,10 +128,16 @@ class Start:
             self._recording = self._session._begin_loop(self._record)
 
     def _undid_earlier_steps(self, loss: Loss) -> bool:
+        return not self._earlier_changes(loss).isdisjoint(loss.keys_to_redo)
+
+    def _undid_any_steps(self, loss: Loss, history: list[Commit]) -> bool:
+        """Whether it undid an earlier step, of whichever run, that has not committed again."""
+        return bool(self._earlier_changes(loss).difference(key for _, key in history))
+
+    def _earlier_changes(self, loss: Loss) -> set[str]:
         # A drop that followed an evaluation is undone with it.
         idle = set() if loss.undone_drops else self._evaluations(loss.keys)
-        to_redo = set(loss.keys_to_redo) - idle
-        return any(key in to_redo and not claims.is_claim(key) for key in self._earlier_keys(loss))
+        return {key for key in self._earlier_keys(loss) if key not in idle and not claims.is_claim(key)}
 
     def _earlier_keys(self, loss: Loss) -> Iterable[str]:
         return itertools.takewhile(lambda key: not is_own(key, self._prefix), loss.keys)
