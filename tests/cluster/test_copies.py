@@ -16,6 +16,7 @@ from waiting import eventually
 
 import stepwise as sw
 from stepwise._local import executable
+from stepwise._session import control
 
 
 def machine_of(cluster, task):
@@ -123,6 +124,15 @@ def test_two_copies_need_two_machines():
         Trainer(cluster.session(), copies=2)
     with pytest.raises(sw.GraphError, match="copies"):
         sw.Graph().variable("x", (), copies=3)
+
+
+def test_a_move_says_so_if_its_variable_is_dropped_as_it_ends(monkeypatch):
+    with sw.local(2, 1, machines=2) as cluster, cluster.session() as session, cluster.session() as other:
+        session.write(sw.Graph().variable("x", ()), 1)
+        move = control.move
+        monkeypatch.setattr(control, "move", lambda *arguments: (move(*arguments), other.drop("x")))
+        with pytest.raises(sw.OutcomeUnknown, match=r"move was accepted.*no longer has a shard 0 of 'x'"):
+            session.move("x", to="parameter-1")
 
 
 @pytest.mark.parametrize("copies", [1, 2])

@@ -147,7 +147,9 @@ class RemoteSession(Session):
         state = [it for it, home in before.items() if it.startswith(f"{name}/") and home == before[name]]
         control.move(self._connection, [(it, int(shard)) for it in (name, *state)], to)
         with following_up("the move"):
-            return homes()[name]
+            if name not in (after := homes()):
+                raise InvalidRequest(f"the workspace no longer has a shard {shard} of {name!r}")
+            return after[name]
 
     def start_save(self, *, full: bool = False) -> Future[Checkpoint]:
         return control.start_save(self._connection, full=full)
