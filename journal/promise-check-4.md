@@ -21,8 +21,8 @@ The 42 scenarios committed 118,655 steps besides. The load reached about 175 on 
 - [`fit` takes earlier steps for its own](bug-fit_takes_steps_under_its_name_for_its_own.md) if their keys begin with its name, and so trains on without them after a rollback (rows 6 and 62).
 - [`fit` resumes another run's loop](bug-fit_resumes_another_runs_loop.md) if their names join to the same text, and so skips batches (row 62).
 
-Two smaller things were seen, and have no entry. `move` raises a bare `KeyError` if another session drops the variable just as the move ends. And if another run's write is lost after a session has opened
-and before its `fit` begins, the loop takes that for the other run's loss: it warns and goes on, and in an unnamed run after a lost log it does not warn.
+Two smaller things were seen. `move` [raises a bare `KeyError`](bug-move_raises_a_bare_key_error.md) if another session drops the variable just as the move ends. And if another run's write is lost after a session has opened
+and before its `fit` begins, the loop [takes that for the other run's loss](bug-fit_begins_without_another_runs_write.md): it warns and goes on, and in an unnamed run after a lost log it does not warn.
 
 ## What else was tried
 

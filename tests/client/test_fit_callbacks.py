@@ -9,6 +9,7 @@ import signal
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 from waiting import eventually
 
 import stepwise as sw
@@ -173,3 +174,14 @@ def test_a_callback_that_evaluates_logs_and_saves_ends_nothing(tmp_path, in_flig
         night = Night(session, session, evaluate)
         assert sw.fit(adding(session, 1), 20, in_flight, 100, on_result=night).losses
         assert session.read("total") == 20
+
+
+@known_issue("fit_resumes_without_its_callbacks_step")
+def test_a_program_that_crashes_before_its_callback_still_makes_the_change(cluster):
+    with cluster.session("crashing", run="night") as session, pytest.raises(ZeroDivisionError):
+        sw.fit(adding(session, 1), 10, 1, on_result=lambda index, _: 1 / (index - 4))
+    with cluster.session("crashing", run="night") as session, contextlib.suppress(sw.Error):
+        bonus = adding(session, 1000)
+        sw.fit(adding(session, 1), 10, 1, on_result=lambda index, _: index == 4 and bonus.run())
+        total = session.read("total")
+        expect_fixed(total == 1010, f"fit resumed without the callback's step, and ended with {total}")
