@@ -12,4 +12,4 @@ Counting only the step's own silences was tried first, and brought the late erro
 
 **Test.** `a_long_step_outlasts_one_drain_after_another_after_one_brief_freeze`, in the coordinator's `tests/stalls.rs`, with one freeze or a few.
 
-**Cost.** Drains can still fail a step that a silence has held up, while a machine goes on falling silent, even one that the step has left.
+**Cost.** At first [drains could still fail a step that would have outlasted its silences](bug-drains_fail_a_long_step_beside_silences_that_it_would_outlast.md). That entry has the present rule.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use stepwise_ledger::shard_versions::ShardSubset;
 use stepwise_program::{MachineId, Place, TaskId};
@@ -54,6 +55,12 @@ impl Route {
             Suspect::Machine(machine) => self.has(machine),
             Suspect::Task(task) => self.uses(task),
         }
+    }
+
+    /// Since when one of its machines, tasks or links has been silent, if any is, and which.
+    pub fn silence(&self, cx: &Context) -> Option<(Duration, String)> {
+        let link = cx.silent_link_among(|machine| self.has(machine));
+        cx.silence_among(|suspect| self.depends_on(suspect)).into_iter().chain(link).min()
     }
 
     pub fn writes_to(&self, variable: &VariableId) -> bool {

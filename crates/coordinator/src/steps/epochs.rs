@@ -1,6 +1,7 @@
 //! What a fault and the end of an epoch do to the steps: all that has not committed goes back to its queue.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
@@ -12,6 +13,7 @@ use super::sessions::{PendingRequest, RequestKind};
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::outbox::Caller;
+use crate::plans::Route;
 use crate::wait::Patience;
 
 impl Steps {
@@ -63,13 +65,18 @@ impl Steps {
         self.is_epoch_broken
     }
 
-    /// The first running step of each session: its caller, when it was launched, and how often it had been restarted.
-    pub fn first_attempts_of_sessions(&self) -> impl Iterator<Item = (Caller, Duration, u32)> {
+    /// The first running step of each session: its caller, when it was launched, where, and how often it had been restarted.
+    pub fn first_attempts_of_sessions(&self) -> impl Iterator<Item = (Caller, Duration, &Arc<Route>, u32)> {
         let mut sessions = BTreeSet::new();
         self.order.slots.iter().filter_map(move |Slot { pending, attempt }| {
             let (step, attempt) = pending.step().zip(attempt.as_ref())?;
             let restarts = step.restart_costs.restarts();
-            sessions.insert(pending.session).then_some((pending.caller, attempt.launched, restarts))
+            sessions.insert(pending.session).then_some((
+                pending.caller,
+                attempt.launched,
+                &attempt.route,
+                restarts,
+            ))
         })
     }
 

@@ -84,11 +84,7 @@ impl Steps {
             let Some(Attempt { route, launched, outcome, .. }) = attempt else { continue };
             let own = match outcome {
                 Some(Err(failure)) if failure.is_transient => Some((*launched, failure.message.clone())),
-                _ => cx
-                    .silence_among(|suspect| route.depends_on(suspect))
-                    .into_iter()
-                    .chain(cx.silent_link_among(|machine| route.has(machine)))
-                    .min(),
+                _ => route.silence(cx),
             };
             let followed = ahead.iter().find(|it| it.holds_others && route.conflicts_with(it.route));
             let of_session = ahead.iter().rfind(|it| it.session == pending.session);

@@ -440,6 +440,25 @@ fn a_drop_is_stalled_while_the_step_that_it_waits_for_is() {
 }
 
 #[test]
+fn a_reshard_is_stalled_while_the_step_that_it_waits_for_is_and_is_not_refused_for_that() {
+    let (mut world, mut near, mut far) = apart();
+    let step = world.submit(&mut near, "long");
+    world.pass(seconds(40));
+    assert_eq!(world.call(&mut far, Request::Reshard(vec![("far".into(), 3)])), Ok(Reply::Done));
+    world.pass(seconds(1));
+    let reshard = world.send(&mut far, Request::Reshard(vec![("far".into(), 4)]));
+    world.pass(seconds(10));
+    assert_eq!(world.stalled_for(&mut far, reshard), Duration::ZERO);
+    (0..10).for_each(|_| freeze(&mut world, PARAMETER, 1000));
+    assert_eq!(world.reply(&far, reshard), None);
+    assert!(world.stalled_for(&mut far, reshard) >= seconds(9));
+
+    let outcome = answer_under(&mut world, &near, step, |world| freeze(world, PARAMETER, 1000));
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+    assert_eq!(world.wait(&far, reshard), Ok(Reply::Done));
+}
+
+#[test]
 fn a_drop_that_has_waited_in_vain_for_a_step_is_followed_by_shorter_waits() {
     let (mut world, mut client) = started();
     let mut dropper = world.client("dropper");
@@ -1027,6 +1046,42 @@ fn a_long_step_outlasts_one_drain_after_another_after_one_brief_freeze() {
         });
         assert!(outcome.is_ok(), "{millis} {frozen_at:?}: {outcome:?}");
     }
+}
+
+/// Drains the first two machines in turn for 40 s, beside a step of a minute. `trouble` is told each second's number.
+fn step_beside_drains(trouble: impl Fn(&mut World, usize)) -> Outcome {
+    let (mut world, mut near, mut far) = apart();
+    let mut second = 0;
+    let pester = |world: &mut World| {
+        trouble(world, second);
+        if second % 5 == 1 {
+            drain_only(world, &mut far, (second < 40).then_some(second / 5 % 2));
+        }
+        second += 1;
+    };
+    step_beside(&mut world, &mut near, 60, pester).0
+}
+
+#[test]
+fn a_long_step_outlasts_drains_beside_silences_that_it_would_outlast_without_them() {
+    let outcome = step_beside_drains(|world, second| {
+        if second % 3 == 0 {
+            freeze(world, PARAMETER, 800);
+        }
+    });
+    assert!(outcome.is_ok(), "{outcome:?}");
+}
+
+#[test]
+fn a_long_step_outlasts_drains_after_one_brief_freeze_beside_a_hung_task_that_it_does_not_use() {
+    let outcome = step_beside_drains(|world, second| {
+        if second == 0 {
+            freeze(world, PARAMETER, 800);
+        } else {
+            world.agents[1].is_overdue = true;
+        }
+    });
+    assert!(outcome.is_ok(), "{outcome:?}");
 }
 
 #[test]

@@ -5,8 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use stepwise_protocol::PlanId;
 use stepwise_protocol::client::{CallId, Error, STEADY};
 use stepwise_protocol::stalls::{EVERY_CALL, Headway, LONG_ATTEMPT, Stalls, UNNOTICED, Waiter};
 
@@ -16,6 +18,7 @@ use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
+use crate::plans::Route;
 use crate::wait::{Stall, Wait};
 
 /// The leader gives a call up once it has been stalled for this long. That is a little less than its client allows, since only the
@@ -25,8 +28,6 @@ const MOST_STALLED: Duration = Duration::from_secs(19);
 const LEAST_WAIT: Duration = Duration::from_secs(24);
 /// A wait that goes on for this long after the last fault is for work, and not for the recovery from that fault.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(15);
-/// A workspace's machines keep falling silent once their silences add up to this.
-const LASTING_SILENCE: Duration = Duration::from_secs(8);
 /// The queued steps are checked for shards that are out of reach at every tick, unless their feeds are so large that the leader
 /// would go through more than this in a second.
 const CHECKED_BYTES_A_SECOND: f64 = 64e6;
@@ -42,8 +43,6 @@ pub(super) struct Accounts {
     /// When a fault last ended its epoch. Only such a fault holds up a step that is waiting for its turn.
     interrupted_at: Duration,
     queues_checked_at: Duration,
-    /// When any of its machines was silent, or a link between them.
-    silences: Stalls,
 }
 
 #[derive(Debug, Default)]
@@ -53,10 +52,19 @@ struct Account {
     recoveries: BTreeMap<CallId, Stalls>,
     /// Its waits for the store. The leader's requests to the store have limits of their own, so only the client acts on these.
     store_stalls: Stalls,
-    /// The attempts that drains have undone since a silence. They count only if the silences go on.
-    drained: Vec<Restart>,
+    held_up: Option<HeldUp>,
     /// The latest cause, to explain giving up.
     why: String,
+}
+
+/// A step that a silence has lately held up.
+#[derive(Debug)]
+struct HeldUp {
+    call: CallId,
+    /// The routes on which that happened, each with its silences since, whether or not the step has stayed on it.
+    routes: BTreeMap<PlanId, (Arc<Route>, Stalls)>,
+    /// Its attempts that drains have undone since, and that it has not been charged with.
+    drained: Vec<Restart>,
 }
 
 /// An attempt at a step that was undone.
@@ -81,6 +89,22 @@ impl Account {
         }
     }
 
+    /// Rule: drains do not put off the error that a step would have had if it had stayed where it was, and bring it no other.
+    fn follow_silent_routes(&mut self, cx: &Context) {
+        let Some(HeldUp { call, routes, drained }) = &mut self.held_up else { return };
+        let waiter = Waiter { call: *call, began: Duration::ZERO, is_step: true };
+        routes.retain(|_, (route, silences)| {
+            if let Some((since, _)) = route.silence(cx) {
+                silences.note_silence(*call, since.max(cx.now.saturating_sub(STEADY))..cx.now);
+            }
+            silences.forget_old(cx.now);
+            !silences.is_empty()
+        });
+        if routes.values().any(|(_, silences)| silences.stalled_for(waiter, cx.now) >= MOST_STALLED) {
+            std::mem::take(drained).into_iter().for_each(|restart| self.note_restart(restart));
+        }
+    }
+
     /// All that the leader itself acts on.
     fn charges(&self) -> Stalls {
         let mut charges = self.stalls.clone();
@@ -98,7 +122,7 @@ impl Account {
             stalls.forget_old(now);
             !stalls.is_empty()
         };
-        self.drained.retain(|restart| self.stalls.has_lone_silence(restart.call, now));
+        self.held_up.take_if(|step| !self.stalls.has_lone_silence(step.call, now));
         self.recoveries.retain(|_, waits| keep_recent(waits));
         keep_recent(&mut self.stalls) | keep_recent(&mut self.store_stalls) | !self.recoveries.is_empty()
     }
@@ -117,6 +141,7 @@ impl Accounts {
     pub fn note_commit(&mut self, caller: Caller, now: Duration) {
         if let Some(account) = self.by_connection.get_mut(&caller.connection) {
             account.stalls.note_commit(caller.call, now);
+            account.held_up = None;
         }
     }
 
@@ -130,23 +155,18 @@ impl Accounts {
     }
 
     fn note_restart_for_drain(&mut self, connection: ConnectionId, restart: Restart) {
-        if let Some(account) = self.by_connection.get_mut(&connection)
-            && account.stalls.has_lone_silence(restart.call, restart.attempt.end)
-        {
-            account.drained.push(restart);
+        let held_up = self.by_connection.get_mut(&connection).and_then(|account| account.held_up.as_mut());
+        if let Some(step) = held_up.filter(|step| step.call == restart.call) {
+            step.drained.push(restart);
         }
     }
 
-    /// Rule: drains do not put off the error of a step that was held up by silences, as long as those go on.
-    fn note_silence_of_machines(&mut self, since: Duration, now: Duration) {
-        self.silences.forget_old(now);
-        self.silences.note_silence(EVERY_CALL, since.max(now.saturating_sub(STEADY))..now);
-        let anyone = Waiter { call: EVERY_CALL, began: Duration::ZERO, is_step: false };
-        if self.silences.stalled_for(anyone, now) >= LASTING_SILENCE {
-            for account in self.by_connection.values_mut() {
-                std::mem::take(&mut account.drained).into_iter().for_each(|it| account.note_restart(it));
-            }
-        }
+    /// Notes that a session's first step is running on a route which is silent.
+    fn note_silent_route(&mut self, Caller { connection, call }: Caller, route: &Arc<Route>) {
+        let held_up = &mut self.by_connection.entry(connection).or_default().held_up;
+        held_up.take_if(|step| step.call != call);
+        let step = held_up.get_or_insert(HeldUp { call, routes: BTreeMap::new(), drained: Vec::new() });
+        step.routes.entry(route.plan).or_insert_with(|| (Arc::clone(route), Stalls::default()));
     }
 
     /// The error for a call, if it is time to give it up.
@@ -258,7 +278,7 @@ impl Workspace {
 
     /// Charges the running steps with the end of their epoch, unless they have been restarted fewer times than are `free`.
     pub(super) fn note_restarts(&mut self, cx: &Context, free: usize) {
-        for (caller, launched, restarts) in self.steps.first_attempts_of_sessions() {
+        for (caller, launched, _, restarts) in self.steps.first_attempts_of_sessions() {
             let restart = Restart { call: caller.call, attempt: launched..cx.now, is_first: restarts == 0 };
             if restarts as usize >= free {
                 self.accounts.note_restart(caller.connection, restart);
@@ -290,11 +310,12 @@ impl Workspace {
             callers.for_each(|caller| self.accounts.note_stall(caller, since, &why, cx.now));
         }
         if !self.accounts.by_connection.is_empty() {
-            let silence = cx.silence_among(|suspect| self.shards.was_told(suspect.machine()));
-            let silent_link = cx.silent_link_among(|machine| self.shards.was_told(machine));
-            if let Some((since, _)) = silence.into_iter().chain(silent_link).min() {
-                self.accounts.note_silence_of_machines(since, cx.now);
+            for (caller, _, route, _) in self.steps.first_attempts_of_sessions() {
+                if route.silence(cx).is_some() {
+                    self.accounts.note_silent_route(caller, route);
+                }
             }
+            self.accounts.by_connection.values_mut().for_each(|account| account.follow_silent_routes(cx));
             let open: BTreeSet<_> = self.steps.connections().map(|(connection, _)| connection).collect();
             let accounts = &mut self.accounts.by_connection;
             accounts.retain(|connection, account| open.contains(connection) && account.keep_recent(cx.now));
