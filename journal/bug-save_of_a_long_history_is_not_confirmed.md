@@ -11,6 +11,7 @@ patience run from then. A file that is on its way counts as having shown life 10
 
 Nothing else gets that time: not a save whose parts are still being written, nor one whose manifest has counted and whose mark hangs. Smaller files count for nothing. A session that has to open still has only its `timeout`.
 
-**Test.** In the coordinator's `tests/long_turns.rs`: `a_save_goes_on_while_its_history_is_being_written` and `so_does_a_step_that_needs_the_manifest_after_it_unless_a_write_fails`. The three after them show that a save still ends in time.
+**Test.** In the coordinator's `tests/long_turns.rs`: `a_save_goes_on_while_its_history_is_being_written` and `so_does_a_step_that_needs_the_manifest_after_it_unless_a_write_fails`. The four after them show that a step or a save still ends in time.
+The test that was expected to fail passes unchanged too, and `long_history` passes. With real processes and a throttled S3 server, a save of 26 MB of history succeeded after 57 s, and failed 15 or 16 s after the server fell silent.
 
 **Cost.** A call behind a long history waits for as long as the store keeps taking it.

@@ -3,9 +3,9 @@
 //! Rule: until then no save is acknowledged and nothing is deleted. So whenever the store is put back from a backup, the backup's own
 //! manifest and parts stay until a newer checkpoint is whole beside them.
 //!
-//! An inspection lists files first and manifests last. If the last manifest that was proven is still there, so is all that it named,
-//! and only the files that are new since then need be listed. Otherwise the whole folder is. If something is missing, a repair is owed,
-//! and the older manifests are read for a checkpoint to fall back on. Otherwise it is marked, and then they are deleted.
+//! An inspection lists files first and manifests last. If the last manifest that was proven is still there with its mark, so is all that
+//! it named, and only the files that are new since then need be listed. Otherwise the whole folder is. If something is missing, a repair is
+//! owed, and the older manifests are read for a checkpoint to fall back on. Otherwise it is marked, and then they are deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -375,7 +375,9 @@ impl Inspector {
         let Some(new_files) = &inspection.new_files else {
             return self.judge_whole(cx, inspection, &names, paths);
         };
-        if self.is_proven() && new_files.iter().all(|path| inspection.listing.has(path)) {
+        // A second copy of a manifest can land in a backup, and then lacks its mark.
+        let is_vouched_for = self.proven.as_ref().is_some_and(|it| paths.contains(&it.name.mark_path()));
+        if is_vouched_for && new_files.iter().all(|path| inspection.listing.has(path)) {
             self.prove(cx, inspection.candidate, paths);
             return None;
         }

@@ -379,8 +379,14 @@ fn a_save_goes_on_while_its_history_is_being_written() {
     for (files, pause, rows) in [(15, 2, 4), (15, 2, 1 << 20), (1, 60, 4)] {
         let (mut world, mut client) = with_unsaved_history((files << 16) - 1, rows);
         let call = world.send(&mut client, Request::Save);
-        let (outcome, waited) = wait_as_client(&mut world, &mut client, call, release_each(pause));
+        let (outcome, waited) = wait_as_client(&mut world, &mut client, call, |world, second| {
+            assert_eq!(world.held_calls.len(), 1);
+            release_each(pause)(world, second);
+        });
         assert!(outcome.is_ok() && waited >= 30, "{outcome:?} after {waited} s");
+        world.holds_call = |_| false;
+        world.release_calls();
+        world.call(&mut client, Request::Save).unwrap();
     }
 }
 
@@ -402,6 +408,18 @@ fn so_does_a_step_that_needs_the_manifest_after_it_unless_a_write_fails() {
         assert_eq!(outcome.is_ok(), fails_at > 50, "{outcome:?} after {waited} s");
         assert!((35..=fails_at.min(50) + 12).contains(&waited), "{outcome:?} after {waited} s");
     }
+}
+
+#[test]
+fn a_step_behind_a_long_history_fails_in_time_for_a_shard_that_is_out_of_reach() {
+    let (mut world, mut client) = with_unsaved_history(6 << 16, 4);
+    let mut other = world.client("other");
+    world.send(&mut other, Request::Save);
+    world.restart_task(PARAMETER);
+    world.disconnect(PARAMETER);
+    let call = world.submit(&mut client, "next");
+    let (outcome, waited) = wait_as_client(&mut world, &mut client, call, release_each(10));
+    assert!(outcome.is_err() && waited <= 25, "{outcome:?} after {waited} s");
 }
 
 #[test]

@@ -506,6 +506,29 @@ fn so_does_one_whose_manifest_lands_in_the_backup_a_second_time() {
     assert!(is_spared, "known issue: deletion_lands_in_a_backup");
 }
 
+/// The backup comes back after a save, and a second copy of that save's manifest lands in it before the leader has looked.
+#[test]
+fn a_manifest_that_lands_in_a_backup_without_its_mark_vouches_for_no_file() {
+    for (fault, costs_shards) in SECOND_FAULTS {
+        let (mut world, mut client, backup) = saved_since_backup();
+        let manifest = world.store.clone().into_iter().rfind(|(path, _)| is_manifest(path));
+        (world.store, world.saves) = (backup.clone(), Some(Vec::new()));
+        world.store.extend(manifest);
+        compile(&mut world, &mut client, "later", Tensor::scalar(0i64), 4);
+        world.pass(seconds(3));
+        assert!(backup.keys().all(|path| world.store.contains_key(path)));
+
+        if costs_shards {
+            world.saves = None;
+        } else {
+            world.release_saves();
+        }
+        fault(&mut world);
+        world.pass(seconds(15));
+        assert_eq!(recovered_history(&mut world), ["a", "b"][..if costs_shards { 1 } else { 2 }]);
+    }
+}
+
 /// Copies "w", with "a" saved, into the store of a cluster that has another workspace.
 fn with_copied_workspace(elections_there: usize, elections_here: usize) -> (World, Client) {
     let (mut there, _) = resting();
