@@ -125,6 +125,22 @@ fn a_peer_that_sends_nothing_is_kept_for_as_long_as_it_takes_a_backlog() {
 }
 
 #[test]
+fn a_link_that_brings_nothing_is_given_up_in_time_though_its_peer_goes_on_taking() {
+    let [mut a, mut b] = exchange(Security::from_folder(None).unwrap());
+    std::iter::repeat_n(parcel(1_000_000), 100).for_each(|parcel| a.mesh.queue(2, parcel));
+    for _ in 0..17 {
+        let heard = b.heard.len();
+        while b.heard.len() == heard && a.heard.is_empty() {
+            [&mut a, &mut b].into_iter().for_each(Node::turn);
+        }
+        a.turn();
+        (0..5).for_each(|_| a.mesh.tick());
+    }
+    a.turn();
+    assert_eq!(a.heard.first(), Some(&MeshEvent::Broke(2)));
+}
+
+#[test]
 fn another_cluster_is_refused() {
     let plain = Security::from_folder(None).unwrap();
     never_talk(pair([7, 8], [plain.clone(), plain]));

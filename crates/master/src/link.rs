@@ -99,8 +99,10 @@ pub(crate) async fn carry_agent(
     };
     let tell_of_delivery = async {
         loop {
-            delivery.progress().await;
-            inputs.send(Input::Taking(id).into()).await.map_err(|_| Error::Closed)?;
+            // Only a long queue holds heartbeats up. Without one, a frozen machine that is being fed must be found at once.
+            if delivery.progress().await == stepwise_transport::Backlog::Crawling {
+                inputs.send(Input::Taking(id).into()).await.map_err(|_| Error::Closed)?;
+            }
         }
     };
     let ended = tokio::select! {

@@ -15,6 +15,8 @@ pub struct Delivery {
     socket: RawFd,
     /// What the peer had acknowledged as of the last progress, or of the last look that found nothing waiting.
     acknowledged: u64,
+    /// What the socket had been given as of the last look.
+    written: u64,
 }
 
 /// What one look at a socket has found.
@@ -24,14 +26,23 @@ pub enum Backlog {
     Empty,
     /// The peer has taken no more, or only a trickle.
     Stuck,
-    /// The peer has taken more, and yet more is waiting. Its process need not be running: a frozen one's kernel takes megabytes.
-    Moving,
+    /// The peer has taken more, but not all that was waiting at the last look.
+    Crawling,
+    /// The peer has taken all of that, and what is waiting is newer. Any busy link looks like this.
+    Flowing,
+}
+
+impl Backlog {
+    /// Whether the peer has taken more. Its process need not be running: a frozen one's kernel takes megabytes.
+    pub fn is_moving(self) -> bool {
+        matches!(self, Self::Crawling | Self::Flowing)
+    }
 }
 
 impl Delivery {
     /// Watches a TCP socket.
     pub fn of(socket: &impl AsRawFd) -> Self {
-        Self { socket: socket.as_raw_fd(), acknowledged: 0 }
+        Self { socket: socket.as_raw_fd(), acknowledged: 0, written: 0 }
     }
 
     /// Compares the socket with how it was at the earlier looks.
@@ -40,19 +51,28 @@ impl Delivery {
         // What has arrived beyond a lost packet counts too.
         let acknowledged = info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss);
         let is_empty = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
+        let sent = info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans);
+        let written_before = std::mem::replace(&mut self.written, sent + u64::from(info.tcpi_notsent_bytes));
         if !is_empty && acknowledged < self.acknowledged + LEAST_PROGRESS_BYTES {
             return Backlog::Stuck;
         }
         self.acknowledged = acknowledged;
-        if is_empty { Backlog::Empty } else { Backlog::Moving }
+        if is_empty {
+            Backlog::Empty
+        } else if info.tcpi_bytes_acked < written_before {
+            Backlog::Crawling
+        } else {
+            Backlog::Flowing
+        }
     }
 
-    /// Looks now and then, until the backlog is [moving](Backlog::Moving).
-    pub async fn progress(&mut self) {
+    /// Looks now and then, until the backlog is [moving](Backlog::is_moving).
+    pub async fn progress(&mut self) -> Backlog {
         loop {
             tokio::time::sleep(PROGRESS_INTERVAL).await;
-            if self.look() == Backlog::Moving {
-                return;
+            let backlog = self.look();
+            if backlog.is_moving() {
+                return backlog;
             }
         }
     }
@@ -104,4 +124,41 @@ fn tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
     // SAFETY: the call writes at most `size` bytes at `value`, which are `info`, and keeps no pointer.
     let status = unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut size) };
     (status == 0).then_some(info)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use socket2::SockRef;
+
+    use super::*;
+
+    #[test]
+    fn a_busy_link_crawls_only_if_its_backlog_outlasts_a_look() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        SockRef::from(&listener).set_recv_buffer_size(64 << 10).unwrap();
+        let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        SockRef::from(&near).set_send_buffer_size(1 << 20).unwrap();
+        near.set_nonblocking(true).unwrap();
+        let (mut far, mut delivery) = (listener.accept().unwrap().0, Delivery::of(&near));
+        let (mut piece, mut fill) = ([0; 16 << 10], || while near.write(&[0; 64 << 10]).is_ok() {});
+        for _ in 0..3 {
+            for _ in 0..512 {
+                fill();
+                far.read_exact(&mut piece).unwrap();
+            }
+            fill();
+            assert_eq!(delivery.look(), Backlog::Flowing);
+        }
+        let backlog = loop {
+            far.read_exact(&mut piece).unwrap();
+            match delivery.look() {
+                Backlog::Stuck => {}
+                backlog => break backlog,
+            }
+        };
+        assert_eq!(backlog, Backlog::Crawling);
+    }
 }

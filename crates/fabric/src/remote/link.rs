@@ -14,6 +14,9 @@ use super::frame::{Decoder, Outbox};
 use super::stream::{Stream, Traffic};
 use crate::Payload;
 
+/// How long a backlog may excuse a link that brings nothing. A call allows 10 s for a fault to be noticed.
+const LONGEST_HOLD_UP_TICKS: u32 = 80;
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum Packet<M> {
     /// The dialler's first frame, and the answer to it. Nothing else is sent until both have passed.
@@ -50,6 +53,8 @@ pub(super) struct Link<M> {
     pub(super) greeted: bool,
     /// Since it last brought anything, or took more of a backlog.
     pub(super) ticks_since_read: u32,
+    /// Since it last brought anything, even beyond a lost packet.
+    pub(super) ticks_since_arrival: u32,
     pub(super) ticks_since_ping: u32,
     pub(super) lateness: Lateness,
     pub(super) silences: LinkSilences,
@@ -76,6 +81,7 @@ impl<M: Payload> Link<M> {
             peer,
             greeted: false,
             ticks_since_read: 0,
+            ticks_since_arrival: 0,
             ticks_since_ping: 0,
             lateness: Lateness::default(),
             silences: LinkSilences::default(),
@@ -98,16 +104,24 @@ impl<M: Payload> Link<M> {
 
     /// A link that is carrying a long frame either way is not silent, though there may be nothing to read for seconds. Whether
     /// the peer itself runs is for the leader to find.
+    ///
+    /// Rule: what the peer takes speaks for the link only briefly, since a link can fail in one direction and still carry acknowledgements.
     pub(super) fn watch_backlog(&mut self) {
         let backlog = (self.written_bytes >= LEAST_PROGRESS_BYTES).then(|| self.delivery.look());
         if backlog == Some(Backlog::Empty) {
             self.written_bytes = 0;
         }
-        let is_held_up = self.greeted && self.is_mid_frame && self.ticks_since_read > 0;
-        if backlog == Some(Backlog::Moving) || is_held_up && self.early.look().is_some() {
-            self.ticks_since_read = 0;
-            self.silences.note_busy();
+        let is_held_up = self.greeted && self.is_mid_frame && self.ticks_since_arrival > 0;
+        if is_held_up && self.early.look().is_some() {
+            self.ticks_since_arrival = 0;
+        } else if self.ticks_since_arrival >= LONGEST_HOLD_UP_TICKS {
+            self.ticks_since_read = self.ticks_since_arrival;
+            return;
+        } else if !backlog.is_some_and(Backlog::is_moving) {
+            return;
         }
+        self.ticks_since_read = 0;
+        self.silences.note_busy();
     }
 
     /// Reads once. True if there may be more.
@@ -122,7 +136,7 @@ impl<M: Payload> Link<M> {
             Ok(())
         })?;
         if traffic.received > before && self.greeted {
-            self.ticks_since_read = 0;
+            (self.ticks_since_read, self.ticks_since_arrival) = (0, 0);
         }
         Ok(more)
     }

@@ -296,6 +296,7 @@ impl<M: Payload> Mesh<M> {
             let link = self.links.get_mut(&token).expect("only this turn of the loop closes it");
             link.watch_backlog();
             link.ticks_since_read += 1;
+            link.ticks_since_arrival += 1;
             link.silences.tick();
             link.ticks_since_ping += 1;
             if link.ticks_since_read > SILENCE_TICKS * self.slack {
@@ -468,7 +469,8 @@ impl<M: Payload> Mesh<M> {
         let waited = peer.waiting_since.take().filter(|_| !peer.waiting.is_empty());
         self.delays.extend(waited.map(|since| LinkDelay::SendQueue(id, since.elapsed())));
         link.outbox.extend(std::mem::take(&mut peer.waiting));
-        (link.greeted, link.decoder.trusting, link.ticks_since_read) = (true, true, 0);
+        (link.greeted, link.decoder.trusting) = (true, true);
+        (link.ticks_since_read, link.ticks_since_arrival) = (0, 0);
         (peer.link, peer.silent_ticks) = (Some(token), 0);
         Ok(id)
     }
