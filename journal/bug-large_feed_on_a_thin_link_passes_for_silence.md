@@ -11,7 +11,7 @@ So is 16 KiB that the peer acknowledges while more is waiting, with a limit, sin
 
 - It excuses a machine's silence only for 8 s after the machine itself was last heard. From then on the whole of that silence counts against its steps, which so end in time.
 - The leader keeps the connection for up to 30 s, since the feed would only be sent again.
-- A link between machines needs no such limit, since the leader finds a frozen machine by itself.
+- A link between machines is closed after 8 s in which it has brought nothing. [At first it had no limit, and any busy link counted.](bug-taken_bytes_hid_faults.md)
 
 A link that really brings nothing for half a second or more at a time is still silent, [as documented](../docs/promises.md#how-long-a-call-waits). So is one whose shaper lets 64 kB through at a time, if it is slow enough: steps still failed
 at 300 kbit/s to the leader and at 1,200 between machines, and succeeded at 600 and 2,000. A queue of seconds that a machine's other connections fill can silence its link to the leader too. [Clients had faults of their own.](bug-clients_thin_link_passes_for_silence.md)

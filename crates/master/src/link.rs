@@ -178,6 +178,7 @@ async fn tell_of_backlog(
 struct UnaskedPings<'a> {
     connection: ConnectionId,
     inputs: &'a mpsc::Sender<Arrival>,
+    share: &'a Arc<Share>,
     next: CallId,
     /// What has arrived since the last, and how long it was waited for.
     bytes: u64,
@@ -188,10 +189,11 @@ impl UnaskedPings<'_> {
     fn note_read(&mut self, bytes: u64, waited: Duration) {
         self.bytes += bytes;
         self.waited += waited;
-        if self.waited >= UNASKED_PING_AFTER
-            && self.bytes >= LEAST_PROGRESS_BYTES
-            && self.inputs.try_send(Input::Request(self.connection, self.next, Request::Ping).into()).is_ok()
-        {
+        if self.waited < UNASKED_PING_AFTER || self.bytes < LEAST_PROGRESS_BYTES {
+            return;
+        }
+        let ping = Input::Request(self.connection, self.next, Request::Ping);
+        if self.inputs.try_send(Arrival { share: Some(self.share.clone()), ..ping.into() }).is_ok() {
             (self.bytes, self.waited) = Default::default();
             self.next.0 += 1;
         }
@@ -205,8 +207,14 @@ async fn read_requests(
     mut held_back: watch::Receiver<bool>,
     share: &Arc<Share>,
 ) -> Result<(), Error> {
-    let mut pings =
-        UnaskedPings { connection: id, inputs, next: FIRST_UNASKED_PING, bytes: 0, waited: Duration::ZERO };
+    let mut pings = UnaskedPings {
+        connection: id,
+        inputs,
+        share,
+        next: FIRST_UNASKED_PING,
+        bytes: 0,
+        waited: Duration::ZERO,
+    };
     loop {
         let note_read = |bytes, waited| pings.note_read(bytes, waited);
         held_back.wait_for(|held_back| !held_back).await.map_err(|_| Error::Closed)?;

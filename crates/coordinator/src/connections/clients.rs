@@ -7,7 +7,9 @@ use stepwise_ledger::change::Change;
 use stepwise_ledger::manifest::{new_folder, stem_of_folder, stem_of_name};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
-use stepwise_protocol::client::{Allowance, CallId, Error, Open, Reply, Request, SessionId, Subject};
+use stepwise_protocol::client::{
+    Allowance, CallId, Error, FIRST_UNASKED_PING, Open, Reply, Request, SessionId, Subject,
+};
 use stepwise_protocol::stalls::{Headway, Work};
 
 use crate::Coordinator;
@@ -33,6 +35,8 @@ pub(crate) struct Client {
     pub unanswered: usize,
     /// Whether its `Open` has made a workspace or a run.
     has_begun_opening: bool,
+    /// Steps come in order, so any that has yet to arrive has this id or a later one.
+    next_step: CallId,
 }
 
 impl Client {
@@ -44,6 +48,7 @@ impl Client {
             cluster_calls: BTreeSet::new(),
             unanswered: 0,
             has_begun_opening: false,
+            next_step: CallId(0),
         }
     }
 }
@@ -79,6 +84,9 @@ impl Coordinator {
         } else {
             client.unanswered += 1;
         }
+        if matches!(request, Request::Submit(_)) {
+            client.next_step = CallId(caller.call.0.saturating_add(1));
+        }
         if let Err(error) = client.access.check(&self.cx, client.user.as_deref()) {
             return self.cx.out.refuse(caller, error);
         }
@@ -86,7 +94,13 @@ impl Coordinator {
             (Request::Stranger, _) => {
                 self.cx.out.reply(caller, Ok(Reply::Stranger(client.access.stranger())))
             }
-            (Request::Ping, _) => {
+            (Request::Ping, binding) => {
+                if let &Binding::Session(id, session) = binding
+                    && caller.call >= FIRST_UNASKED_PING
+                    && let Some(workspace) = self.workspaces.get_mut(&id)
+                {
+                    workspace.watch_arrivals(&self.cx, session, Caller { call: client.next_step, ..caller });
+                }
                 let answer = self.answer_ping(caller.connection);
                 self.cx.out.reply(caller, Ok(answer))
             }

@@ -83,6 +83,11 @@ impl Plans {
         self.sessions[&session].compiled.get(&id).cloned()
     }
 
+    /// All such steps of a session.
+    pub fn compiled_by(&self, session: SessionId) -> impl Iterator<Item = &Arc<Compiled>> {
+        self.sessions.get(&session).into_iter().flat_map(|it| it.compiled.values())
+    }
+
     pub fn release(&mut self, session: SessionId, id: CompiledId) {
         self.sessions.entry(session).and_modify(|session| drop(session.compiled.remove(&id)));
     }

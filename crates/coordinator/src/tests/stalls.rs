@@ -6,7 +6,9 @@ use stepwise_graph::ops::BinaryOp;
 use stepwise_graph::{Constraint, Graph, NodeId, Op, Step, TensorType};
 use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::Rows;
-use stepwise_protocol::client::{CallId, CompiledId, Error, Move, Reply, Request, Submit};
+use stepwise_protocol::client::{
+    CallId, CompiledId, Error, FIRST_UNASKED_PING, Move, Reply, Request, Submit,
+};
 use stepwise_protocol::control::{Health, Report};
 use stepwise_protocol::stalls::{Headway, Waiter, Work};
 use stepwise_protocol::step::{Failure, Launch};
@@ -1191,6 +1193,22 @@ fn a_step_fails_in_time_on_a_frozen_machine_whose_kernel_goes_on_taking_its_feed
     assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
     take_in_silence(&mut world, PARAMETER, 10);
     assert!(world.agents[PARAMETER].connection.is_none());
+}
+
+#[test]
+fn a_step_that_is_still_arriving_is_stalled_while_a_shard_that_it_may_need_is_out_of_reach() {
+    let (mut world, mut near, mut far) = apart();
+    world.agents[1].stalled = Some(Vec::new());
+    for second in 0..22 {
+        world.pass(seconds(1));
+        for client in [&near, &far] {
+            world.send_as(client, CallId(FIRST_UNASKED_PING.0 + second), Request::Ping);
+        }
+    }
+    let (earlier, arriving) = (CallId(2), CallId(1000));
+    assert!(world.stalled_for(&mut far, arriving) >= seconds(20));
+    assert_eq!(world.stalled_for(&mut far, earlier), Duration::ZERO);
+    assert_eq!(world.stalled_for(&mut near, arriving), Duration::ZERO);
 }
 
 #[test]

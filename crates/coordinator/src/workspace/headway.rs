@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_protocol::PlanId;
-use stepwise_protocol::client::{CallId, Error, STEADY};
+use stepwise_protocol::client::{CallId, Error, STEADY, SessionId};
 use stepwise_protocol::stalls::{EVERY_CALL, Headway, LONG_ATTEMPT, Stalls, UNNOTICED, Waiter};
 
 use super::Workspace;
@@ -339,6 +339,21 @@ impl Workspace {
             self.accounts
                 .stalls_of(caller.connection, &first.why)
                 .note_lone_silence(caller.call, first.since..cx.now);
+        }
+    }
+
+    /// Charges the steps that have yet to arrive, from `first` on, if they may need a shard which is out of reach.
+    ///
+    /// Rule: a step that is still on a thin link is in its queue too. Nobody knows yet which of its session's compiled steps it is.
+    pub fn watch_arrivals(&mut self, cx: &Context, session: SessionId, first: Caller) {
+        let absent = self.shards.out_of_reach(cx);
+        if absent.is_empty() {
+            return;
+        }
+        let variables = self.plans.compiled_by(session).flat_map(|it| it.step.graph.variables());
+        let shards = variables.filter_map(|variable| absent.get(variable.name.as_str())?.first());
+        if let Some(shard) = shards.min_by_key(|shard| shard.since) {
+            self.accounts.note_silence(&(first, shard.since, shard.why.clone()), cx.now);
         }
     }
 
