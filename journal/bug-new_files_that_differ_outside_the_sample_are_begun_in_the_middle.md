@@ -14,9 +14,12 @@ The next new loop on the same files records the hash. Files that differ pass for
 `compare_data=False` leaves the hash out, for a dataset that the client cannot afford to read. A program may turn it on or off and keep its position.
 
 A sibling: a step that is run without `fit` compared the files only until they first agreed. A restore could then bring back a position in the earlier files, and the step went on from there.
-It now compares them again after each rollback that its session accepts.
+It now compares them again after each rollback that its session accepts, and after each restart by its session, which could take the position to other files too.
 
-**Test.** In `tests/client/test_fit_recovery.py`, `test_new_files_begin_at_their_first_batch_wherever_they_differ` and the two after it.
+A second look found two faults in the hashing. At 70 KB/s its reads of 1 MiB passed for a hang, where 0.2 read the footers in a second. Reads now begin at 64 KiB, and grow only while they are quick.
+And a file that was being copied over itself got the hash of neither copy, which would have restarted the dataset. That is now a `GraphError`.
+
+**Test.** In `tests/client/test_fit_recovery.py`, `test_new_files_begin_at_their_first_batch_wherever_they_differ` and the three after it. In `crates/data`, `a_file_that_is_written_before_its_hash_is_whole_is_refused`.
 
 **Cost.** Each call of `sw.data.parquet` reads the whole dataset on the client, at the speed of its disk or network, and holds up to 128 MiB meanwhile. Ctrl-C stops that.
-A file whose corrupt page has been mended cannot be told from a new one. So `fit` warns and begins again, or raises `KeyConflict` if it is resuming a loop, unless `compare_data=False` and the page is outside the sample.
+Mending a file changes its hash, which [needed a fix of its own](bug-mended_file_is_taken_for_a_new_one.md).

@@ -13,7 +13,7 @@ Each promise is back at its old strength, and the bug is fixed or is in the READ
 | `promises.md` | A drain's restarts count against a step that a silence has held up | [`drains_fail_a_long_step_after_one_brief_silence`](bug-drains_fail_a_long_step_after_one_brief_silence.md) |
 | `pytorch.md` | Threads and native code may log made-up values | [`torch_load_logs_made_up_values`](bug-torch_load_logs_made_up_values.md) |
 | `pytorch.md` | A module that is compared is judged by that alone | [`torch_branch_that_the_example_does_not_take`](bug-torch_branch_that_the_example_does_not_take.md) |
-| `data.md` | Files are known only by a sample | [`new_files_that_differ_outside_the_sample_are_begun_in_the_middle`](bug-new_files_that_differ_outside_the_sample_are_begun_in_the_middle.md), which had no test or README line |
+| `data.md` | Files are known only by a sample | [`new_files_that_differ_outside_the_sample_are_begun_in_the_middle`](bug-new_files_that_differ_outside_the_sample_are_begun_in_the_middle.md), which had no test or README line, and is now fixed |
 
 ## Costs of fixes
 
@@ -24,6 +24,8 @@ These stay, and the changelog says each. It had lacked or understated those that
   A long step fails on a machine that is silent for half of the time. A save is refused for a manifest of over 512 MiB, or while a first value is lost*, and a full save while a variable has no room*.
   A stuck read fails the slow reads of its folder*. More graphs and models are refused.
 - **Longer waits.** A drop can wait for more than 10 s*, and a stuck leader is replaced after 10 s. A machine with the only sound copy is waited for without end*. A user whose work has stopped two leaders is kept out.
+- **The client reads all of a dataset**, at each call of `sw.data.parquet`, unless `compare_data=False`. In 0.2 `data.md` said that nothing passes through the client, and that it need read only footers. That still holds of batches.
+  The reading cannot wait until two sets of files look alike, since the earlier may be gone by then. And a file that is mended [before `fit` has failed on it](bug-mended_file_is_taken_for_a_new_one.md) counts as new.
 - **Fewer copies.** Steps go on without a standby that has hardly run for 5 s*.
 - **Other changes.** A rollback can undo a drop. Removing a user restarts the workspace's steps*. The audit log can have `unknown` for an outcome*. Most of 0.2's loops cannot be resumed.
 

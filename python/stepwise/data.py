@@ -14,7 +14,7 @@ import os
 import re
 import secrets
 import warnings
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import numpy as np
@@ -29,8 +29,9 @@ from stepwise._graph.tensor import Tensor, emit_all
 from stepwise._graph.update import Update
 from stepwise._graph.variable import Variable
 from stepwise._ops.base import pure, spec
+from stepwise._ops.elementwise import where
 from stepwise._session import claims
-from stepwise.errors import InvalidRequest, KeyConflict
+from stepwise.errors import InvalidRequest, KeyConflict, StepFailed
 
 if TYPE_CHECKING:
     from stepwise._session.base import Session
@@ -184,7 +185,7 @@ def parquet(
         raise graph_error(operation, "columns must be a dict from each column's name to its dtype")
     location = os.fspath(location)
     try:
-        folder, listing, sample, digest = _core.survey(
+        folder, listing, sample, digests = _core.survey(
             location if location.startswith("s3://") else os.path.abspath(location), bool(compare_data)
         )
     except OSError as error:
@@ -200,15 +201,15 @@ def parquet(
     wanted = {key: kind if isinstance(kind, Column) else column(kind) for key, kind in columns.items()}
     for same in (data for data in graph._datasets if data.name == name):
         # A notebook's cell may be run twice.
-        has_same_files = (same._folder, same._files, same._sample, same._digest) == (
+        has_same_files = (same._folder, same._files, same._sample, same._digests) == (
             folder,
             files,
             sample,
-            digest,
+            digests,
         )
         if has_same_files and (same.columns, same._order, same.epochs) == (wanted, order, epochs):
             return same
-    return Dataset(graph, name, folder, files, wanted, order, epochs, sample, digest)
+    return Dataset(graph, name, folder, files, wanted, order, epochs, sample, digests)
 
 
 class _Order(NamedTuple):
@@ -230,6 +231,7 @@ class _Pass(NamedTuple):
     """A hash of the files' names, sizes and footers, and of a sample of their data.
 
     Its low `_DIGEST_BITS` are mixed with a hash of all their data, if that was read.
+    Once a file has failed a step, it is that file's mark instead. See `Dataset._marks`.
     """
     steps: int
     """The batches in all epochs, or -1 if they never end."""
@@ -237,6 +239,11 @@ class _Pass(NamedTuple):
 
 def _hash(value: Any) -> int:
     return int.from_bytes(hashlib.sha256(json.dumps(value).encode()).digest()[:8], "little", signed=True)
+
+
+def _digest_of(hashes: int) -> int:
+    """Of files whose hashes have this sum. It is never 0, which would say that the data was not read."""
+    return 1 + hashes % (2**_DIGEST_BITS - 1)
 
 
 def _label_of(name: str) -> str:
@@ -257,11 +264,12 @@ class Dataset:
         order: _Order,
         epochs: int | None,
         sample: int = 0,
-        digest: int | None = None,
+        digests: Sequence[int] = (),
     ) -> None:
         self.name, self.columns, self.epochs = name, columns, epochs
         self._graph, self._folder, self._files, self._order = graph, folder, files, order
-        self._sample, self._digest = sample, digest
+        self._sample, self._digests = sample, digests
+        self._accepted_mark: int | None = None
         self._batch: dict[str, Tensor | Bag] | None = None
         self._lanes: int | None = None
         self.rows: int = sum(file["rows"] for file in files)
@@ -389,10 +397,62 @@ class Dataset:
 
     def _is_alike(self, last: _Pass) -> bool:
         """Whether the files agree in all that is known of both."""
-        if self._digest is None and last.contents >> _DIGEST_BITS == self._sampled() >> _DIGEST_BITS:
+        if not self._digests and last.contents >> _DIGEST_BITS == self._sampled() >> _DIGEST_BITS:
             return True
         # Release 0.2 took no sample.
-        return last.contents in (self._pass().contents, self._sampled(), _hash(self._footers()))
+        known = (self._pass().contents, self._sampled(), _hash(self._footers()), self._accepted_mark)
+        return last.contents in known or self._accept_mark(last.contents)
+
+    def _marks(self) -> dict[str, int]:
+        """For each file, a hash of the folder and of all but that file's data, which mending it changes."""
+        rest, hashes = _hash([self._folder, self._footers()]), self._file_hashes()
+        total = sum(hashes.values())
+        return {
+            name: _hash([rest, name]) >> _DIGEST_BITS << _DIGEST_BITS
+            | (_digest_of(total - hashes[name]) if hashes else 0)
+            for name, _, _ in self._footers()
+        }
+
+    def _accept_mark(self, contents: int) -> bool:
+        """Whether it is the mark of one of the files. That one may also be new, so this warns."""
+        unknown_bits = 0 if self._digests and contents % 2**_DIGEST_BITS else _DIGEST_BITS
+        for name, mark in self._marks().items():
+            if mark >> unknown_bits == contents >> unknown_bits:
+                warnings.warn(
+                    f"a step could not read {self._folder}/{name}. It is taken to be that file still, or a "
+                    f"mended copy, so dataset {self.name!r} is read on. If it is new, call restart(session)",
+                    RuntimeWarning,
+                    stacklevel=1,
+                )
+                self._accepted_mark = contents
+                return True
+        return False
+
+    def _mark_damage(self, session: Session, error: StepFailed, prefix: str) -> int | None:
+        """If the error is of a column in one of the files, lets that be mended. Returns the step that did."""
+        for name in (
+            it["name"] for it in self._files if f"{self._folder}/{it['name']}, column " in str(error)
+        ):
+            last = self._last_pass(session)
+            if session.read(self.position) and last.order == self._pass().order and self._is_alike(last):
+                self._accepted_mark = self._marks()[name]
+                return self._swap_contents(session, last, self._accepted_mark, prefix)
+        return None
+
+    def _clear_mark(self, session: Session, prefix: str) -> None:
+        """Goes by all of the files' data again."""
+        if (
+            self._accepted_mark is not None
+            and (last := self._last_pass(session)).contents == self._accepted_mark
+        ):
+            self._swap_contents(session, last, self._pass().contents, prefix)
+
+    def _swap_contents(self, session: Session, last: _Pass, contents: int, prefix: str) -> int:
+        """It changes nothing if another session has recorded other files since `last` was read."""
+        order = self._graph.variables[f"{self.name}/order"]
+        old, new = np.array(last), np.array(last._replace(contents=contents))
+        update = self._outside_blocks(lambda: order.assign(where(order == old, new, order)))
+        return session.compile(updates=update).run(key=f"{prefix}begin-{secrets.token_hex(4)}").step
 
     def _is_lookalike(self, session: Session) -> bool:
         """Whether the position was counted in files that only their data tells from these."""
@@ -413,7 +473,10 @@ class Dataset:
         order = self._graph.variables[f"{self.name}/order"]
         updates = [self._outside_blocks(lambda: order.assign(np.array(self._pass())))]
         updates += [] if position is None else [self._outside_blocks(lambda: self.position.assign(position))]
-        session.compile(updates=updates).run(key=key)
+        try:
+            session.compile(updates=updates).run(key=key)
+        finally:
+            session._notes.passes_recorded += 1
 
     def _outside_blocks(self, make: Callable[[], Update]) -> Update:
         """An update to which no enclosing `sw.replicate`, `sw.when` or `g.after` applies."""
@@ -464,13 +527,19 @@ class Dataset:
         )
 
     def _pass(self) -> _Pass:
-        # It is never 0, which would say that the data was not read.
-        digest = 0 if self._digest is None else 1 + self._digest % (2**_DIGEST_BITS - 1)
+        digest = _digest_of(sum(self._file_hashes().values())) if self._digests else 0
         return _Pass(
             order=_hash([self._footers(), self._order, self._lanes or 1]),
             contents=self._sampled() ^ digest,
             steps=-1 if self.steps is None else self.steps,
         )
+
+    def _file_hashes(self) -> dict[str, int]:
+        """Of each file's name and data. There are none if the data was not read."""
+        return {
+            it["name"]: _hash([it["name"], digest])
+            for it, digest in zip(self._files, self._digests, strict=False)
+        }
 
     def _sampled(self) -> int:
         return _hash([self._footers(), self._sample])

@@ -271,6 +271,91 @@ def test_a_plain_step_refuses_a_position_in_other_files_that_a_restore_has_broug
     step.run()
 
 
+def test_a_plain_step_refuses_a_position_that_its_session_has_taken_to_other_files(session, folder):
+    for clicked, name in enumerate(["monday", "tuesday"]):
+        write_many(folder / name, clicked)
+    monday, _ = counting(session, folder / "monday")
+    monday.run()
+    tuesday, data = counting(session, folder / "tuesday", "tuesday")
+    data.restart(session)
+    with pytest.raises(sw.StepFailed, match="not those that its position was counted in"):
+        monday.run()
+    sw.fit(tuesday, data)
+    assert (session.read("tuesday") == 1).all()
+
+
+def write_damaged(folder, clicked=(), is_damaged=True):
+    """Four files, of which an epoch reads `3.parquet` after others. Some may have other labels."""
+    folder.mkdir(parents=True, exist_ok=True)
+    for at, ids in enumerate(np.split(np.arange(ROWS), 4)):
+        table = pa.table({"id": ids, "clicked": ids % 2 == (at in clicked)})
+        pq.write_table(table, folder / f"{at}.parquet", write_page_checksum=True)
+    chunk = pq.read_metadata(folder / "3.parquet").row_group(0).column(0)
+    contents = bytearray((folder / "3.parquet").read_bytes())
+    contents[chunk.dictionary_page_offset + chunk.total_compressed_size - 1] ^= is_damaged
+    (folder / "3.parquet").write_bytes(contents)
+
+
+def meet_damage(session, folder, name=None, **options):
+    write_damaged(folder)
+    step, data = counting(session, folder, window=10, **options)
+    with pytest.raises(sw.StepFailed, match=r"3\.parquet, column 'id'"):
+        sw.fit(step, data, name=name)
+    assert session.read(data.position) > 0
+    return step, data
+
+
+@pytest.mark.filterwarnings("ignore:.*have moved")
+@pytest.mark.parametrize("compare_times", [True, False])
+@pytest.mark.parametrize(("first", "second"), [(True, True), (False, True), (True, False), (False, False)])
+def test_a_loop_that_met_a_corrupt_page_reads_on_once_it_is_mended(
+    cluster, folder, compare_times, first, second
+):
+    with cluster.session(folder.name, run="night") as session:
+        meet_damage(session, folder, compare_times=compare_times, compare_data=first)
+    write_damaged(folder, is_damaged=False)
+    with cluster.session(folder.name, run="night") as session:
+        with pytest.warns(RuntimeWarning, match=r"could not read .*3\.parquet"):
+            step, data = counting(
+                session, folder, window=10, compare_times=compare_times, compare_data=second
+            )
+        sw.fit(step, data)
+        assert (session.read("seen") == 1).all() and data._last_pass(session) == data._pass()
+
+
+@pytest.mark.filterwarnings("ignore:.*have moved", "ignore:a step could not read")
+def test_a_file_can_still_be_mended_after_a_retry_and_a_rollback(session, folder):
+    step, data = meet_damage(session, folder, "train")
+    with pytest.raises(sw.StepFailed, match="column 'id'"):
+        sw.fit(step, data, name="train")
+    session.restore(max(session.checkpoints(), key=lambda it: it.step))
+    write_damaged(folder, is_damaged=False)
+    sw.fit(*counting(session, folder, window=10))
+    assert (session.read("seen") == 1).all()
+
+
+@pytest.mark.parametrize(("place", "clicked"), [("monday", [0]), ("tuesday", [3])])
+def test_a_corrupt_page_does_not_make_new_files_pass_for_mended_ones(session, folder, place, clicked):
+    _, old = meet_damage(session, folder / "monday")
+    write_damaged(folder / place, clicked, is_damaged=False)
+    step, data = counting(session, folder / place, "tuesday", window=10)
+    with pytest.warns(RuntimeWarning, match="has new files"):
+        sw.fit(step, data)
+    assert (session.read("tuesday") == 1).all() and data._footers() == old._footers()
+
+
+def test_a_position_can_be_kept_by_hand_in_files_that_seem_new(session, folder):
+    write_damaged(folder)
+    counting(session, folder, window=10)[0].run()
+    write_damaged(folder, is_damaged=False)
+    step, data = counting(session, folder, window=10)
+    position = session.read(data.position)
+    data.restart(session)
+    session.write(data.position, position)
+    sw.fit(step, data)
+    assert (session.read("seen") == 1).all()
+
+
 def test_files_that_have_been_copied_are_read_on_with_a_warning(session, folder):
     sw.fit(*counting(session, write(folder / "old", id=np.arange(ROWS))), steps=15)
     with pytest.warns(RuntimeWarning, match="read on from batch 15"):

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parquet::basic::ConvertedType;
 use parquet::column::reader::get_column_reader;
@@ -32,7 +33,11 @@ const WHOLLY_SAMPLED_BYTES: u64 = 1 << 20;
 /// How much of each column's end is sampled, in a larger file's first row group.
 const SAMPLED_BYTES: u64 = 64 << 10;
 /// How much of a file is held at a time, while the whole of it is hashed.
-const DIGESTED_BYTES: u64 = 8 << 20;
+const MOST_DIGESTED_BYTES: u64 = 8 << 20;
+/// The files that are hashed at once may share a thin link, on which a large read would pass for a hang. So reads begin at this size.
+const LEAST_DIGESTED_BYTES: u64 = 64 << 10;
+/// After a read that took less, the next is twice as large. After any other it is half.
+const QUICK_READ: Duration = Duration::from_secs(1);
 
 pub(crate) struct ParquetFile {
     place: String,
@@ -119,15 +124,15 @@ pub fn sample(location: &str, folder: &str, files: &[DataFile]) -> Result<u64> {
     })
 }
 
-/// A hash of every byte of the files that [`survey`] found. It gives up once `stop` is set, and sets that if a file fails.
+/// A hash of every byte of each file that [`survey`] found. It gives up once `stop` is set, and sets that if a file fails.
 ///
-/// Workspaces keep this hash too.
-pub fn digest(location: &str, folder: &str, files: &[DataFile], stop: &Arc<AtomicBool>) -> Result<u64> {
+/// Workspaces keep these hashes too.
+pub fn digest(location: &str, folder: &str, files: &[DataFile], stop: &Arc<AtomicBool>) -> Result<Vec<u64>> {
     let roots = Arc::new(Roots::default().allow(&["/".into(), location.into()])?);
     let digest_of = |file: &DataFile| {
-        let (place, stopped) = (format!("{folder}/{}", file.name), stop.clone());
+        let (place, stamp, stopped) = (format!("{folder}/{}", file.name), file.stamp, stop.clone());
         let digest = roots.watch(folder, move |roots| {
-            hash_whole(&roots.open(&place)?, &stopped).map_err(|error| DataError::file(&place, error))
+            hash_whole(&roots.open(&place)?, stamp, &stopped).map_err(|error| DataError::file(&place, error))
         });
         digest.inspect_err(|_| stop.store(true, Relaxed))
     };
@@ -142,14 +147,21 @@ pub fn digest(location: &str, folder: &str, files: &[DataFile], stop: &Arc<Atomi
     if stop.load(Relaxed) {
         return Err(DataError::file(folder, "its reading was stopped"));
     }
-    Ok(shares.concat().iter().fold(0, |hash, file| XxHash3_64::oneshot_with_seed(hash, &file.to_le_bytes())))
+    Ok(shares.concat())
 }
 
-/// The hash means nothing if `stop` has been set.
-fn hash_whole(object: &Object, stop: &AtomicBool) -> io::Result<u64> {
-    let mut hasher = XxHash3_64::new();
-    for start in (0..object.bytes).step_by(DIGESTED_BYTES as usize).take_while(|_| !stop.load(Relaxed)) {
-        hasher.write(&object.read(start..object.bytes.min(start + DIGESTED_BYTES))?);
+/// The hash means nothing if `stop` has been set. That of a half-written file would make the whole one seem new, so it is refused.
+fn hash_whole(object: &Object, stamp: Option<u64>, stop: &AtomicBool) -> io::Result<u64> {
+    let (mut hasher, mut start, mut piece_bytes) = (XxHash3_64::new(), 0, LEAST_DIGESTED_BYTES);
+    while start < object.bytes && !stop.load(Relaxed) {
+        let (end, began) = (object.bytes.min(start + piece_bytes), Instant::now());
+        hasher.write(&object.read(start..end)?);
+        start = end;
+        piece_bytes = if began.elapsed() < QUICK_READ { piece_bytes * 2 } else { piece_bytes / 2 }
+            .clamp(LEAST_DIGESTED_BYTES, MOST_DIGESTED_BYTES);
+    }
+    if stamp.is_some_and(|stamp| stamp != object.stamp) || object.has_changed()? {
+        return Err(io::Error::other("it changed while it was being read"));
     }
     Ok(hasher.finish())
 }
@@ -175,7 +187,7 @@ impl ParquetFile {
 
     fn sample(&self) -> io::Result<u64> {
         if self.object.bytes <= WHOLLY_SAMPLED_BYTES {
-            return Ok(XxHash3_64::oneshot(&self.object.read(0..self.object.bytes)?));
+            return hash_whole(&self.object, None, &AtomicBool::new(false));
         }
         let mut hasher = XxHash3_64::new();
         for chunk in self.footer.groups.iter().take(1).flat_map(|group| &group.chunks) {
@@ -294,4 +306,25 @@ fn read_footer(object: &Object) -> io::Result<Footer> {
     let (groups, memory) = footer::row_groups(&bytes, schema.num_columns())?;
     let hash = XxHash3_64::oneshot_with_seed(object.bytes, &bytes);
     Ok(Footer { schema, groups, hash, _memory: [memory, schema_memory] })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_written_before_its_hash_is_whole_is_refused() {
+        let (file, stop) = (tempfile::NamedTempFile::new().unwrap(), AtomicBool::new(false));
+        let contents = Vec::from_iter((0..1_000_003u32).map(|at| (at % 251) as u8));
+        std::fs::write(&file, &contents).unwrap();
+        let open = || Object::of_file(File::open(&file).unwrap()).unwrap();
+        let held = open();
+        let hash = |object: &Object| hash_whole(object, Some(held.stamp), &stop);
+        assert_eq!(hash(&held).unwrap(), XxHash3_64::oneshot(&contents));
+        file.as_file().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        assert!(hash(&held).is_err() && hash(&open()).is_err());
+    }
 }

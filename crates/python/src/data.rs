@@ -26,10 +26,10 @@ pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(buckets_of, module)?)
 }
 
-/// The folder, its files as JSON, a hash of some of their data, and one of all of it if that is wanted.
+/// The folder, its files as JSON, a hash of some of their data, and one of the whole of each if those are wanted.
 /// See [`stepwise_data::survey`].
 #[pyfunction]
-fn survey(py: Python<'_>, location: String, reads_all: bool) -> PyResult<(String, String, u64, Option<u64>)> {
+fn survey(py: Python<'_>, location: String, reads_all: bool) -> PyResult<(String, String, u64, Vec<u64>)> {
     let stop = Arc::new(AtomicBool::new(false));
     let stopped = stop.clone();
     let survey = move || {
@@ -40,9 +40,9 @@ fn survey(py: Python<'_>, location: String, reads_all: bool) -> PyResult<(String
             *roots = Arc::new(Roots::clone(&roots).allow(&[location.into()])?);
         }
         let sample = stepwise_data::sample(location, &folder, &files)?;
-        let digest =
-            reads_all.then(|| stepwise_data::digest(location, &folder, &files, &stopped)).transpose()?;
-        Ok((folder, serde_json::to_string(&files).expect("it is plain data"), sample, digest))
+        let digests =
+            if reads_all { stepwise_data::digest(location, &folder, &files, &stopped)? } else { Vec::new() };
+        Ok((folder, serde_json::to_string(&files).expect("it is plain data"), sample, digests))
     };
     interruptibly(py, survey)
         .inspect_err(|_| stop.store(true, Ordering::Relaxed))?

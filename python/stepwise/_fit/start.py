@@ -218,6 +218,7 @@ class Start:
                     "contents: give this loop, or its run, a name of its own",
                     f"{self._prefix}0",
                 )
+            dataset._clear_mark(self._session, self._prefix)
 
     def position_datasets(self, history: list[Commit]) -> None:
         """Puts each dataset where the loop's next batch is. It is repeated after a rollback."""

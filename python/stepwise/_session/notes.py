@@ -36,6 +36,8 @@ class Notes:
     """By a dataset's or a metric's label, a loss of its evaluations that only a loop has acknowledged."""
     restarts: Counter[str] = field(default_factory=Counter)
     """How often the program has restarted each dataset."""
+    passes_recorded: int = 0
+    """How often it has set which files a dataset's position is counted in."""
     claims: dict[str, Claim] = field(default_factory=dict)
     """For each dataset, the claim that its steps go by."""
     newest_claims: dict[str, int] = field(default_factory=dict)

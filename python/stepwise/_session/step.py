@@ -142,7 +142,7 @@ class CompiledStep:
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
         self._kind = self._kind_of_key()
         self._lookalikes = self._possible_lookalikes()
-        self._lookalikes_as_of = session._notes.acknowledged
+        self._lookalikes_as_of = session._notes.acknowledged, session._notes.passes_recorded
         with after_making_variables():
             self._review_lookalikes()
 
@@ -291,9 +291,10 @@ class CompiledStep:
         return [data for data in self._datasets() if f"{data.name}/order" in read]
 
     def _has_lookalikes(self) -> bool:
-        """Whether any is still to be ruled out. A rollback may bring back a position in other files."""
-        if (acknowledged := self.session._notes.acknowledged) != self._lookalikes_as_of:
-            self._lookalikes, self._lookalikes_as_of = self._possible_lookalikes(), acknowledged
+        """Whether any is still to be ruled out. A rollback or restart may take a position to other files."""
+        notes = self.session._notes
+        if (now := (notes.acknowledged, notes.passes_recorded)) != self._lookalikes_as_of:
+            self._lookalikes, self._lookalikes_as_of = self._possible_lookalikes(), now
         return bool(self._lookalikes)
 
     def _review_lookalikes(self) -> None:
