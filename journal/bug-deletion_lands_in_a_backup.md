@@ -33,6 +33,11 @@ In a bucket or a folder, no condition helps if the backup is put back by a tool 
 The look can also be deceived. S3's driver sends a slow write again, so a second copy of the new manifest can land in a backup that has come back while its mark is written. The manifests are then just those
 of a store that is well, so the backup's is deleted and the save is acknowledged. Only the next save or scrub finds that parts are missing, which took 79 s in a scripted case. A folder gets no second copy.
 
+A backup that comes back after the mark was written [is now told by the want of it](bug-manifest_in_a_backup_vouches_for_missing_files.md) at the next manifest. For the rest, one fix was tried. If a manifest's write had taken 2 s,
+after which the driver repeats it, the leader listed the whole folder again after the mark, and deleted that mark if a part was missing. In a scripted case that spared the backup and did not acknowledge the save. But the test above
+still failed, since a write that is repeated after a reset connection need not be slow. A log that was lost before the mark had gone left the workspace refused, and a sweep's look could still be deceived. It also adds a round to
+[just the saves that are short of time](bug-small_saves_crawl_on_a_slow_store.md). It was not run in the simulator, and not kept.
+
 **Cost.** A deletion from a folder makes and removes one folder, and renames each file. A master that dies meanwhile leaves that folder for an hour.
 
 **Test.** In the coordinator's `tests/repairs.rs`, `a_deletion_that_is_on_its_way_spares_a_backup_that_comes_back` and `so_does_one_whose_manifest_lands_in_the_backup_a_second_time` are expected to fail, and `no_deletion_from_a_folder_lands_in_a_backup_that_comes_back` passes.
