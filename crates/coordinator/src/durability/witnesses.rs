@@ -98,8 +98,13 @@ impl Witnesses {
     /// ledger too, and not by who is connected just now.
     pub fn choose(&self, cx: &Context) -> Option<BTreeSet<Witness>> {
         let (state, members) = (cx.state(self.id), &cx.members);
-        // A resting log asks no witness, and one in doubt must ask those that it has.
-        if state.activity == Activity::Resting || state.is_doubted {
+        // A log in doubt must ask those that it has. Once one has vouched for it, so can any that is named afterwards: no step commits
+        // in doubt, and one that commits on another copy of these disks needs a manifest, which shows them to be old.
+        let can_end_doubt = |witnesses: &BTreeSet<Witness>| {
+            !state.is_doubted || !witnesses.is_disjoint(&members.with_progress_reported)
+        };
+        // A resting log asks no witness.
+        if state.activity == Activity::Resting || !can_end_doubt(&state.witnesses) {
             return None;
         }
         let holders = state.machines_to_resume_on();
@@ -126,7 +131,7 @@ impl Witnesses {
             let others = members.by_connection.values().filter_map(|&machine| members.witness(machine));
             chosen.extend(expected.into_iter().chain(others).next());
         }
-        (!chosen.is_empty() && chosen != state.witnesses).then_some(chosen)
+        (!chosen.is_empty() && chosen != state.witnesses && can_end_doubt(&chosen)).then_some(chosen)
     }
 }
 

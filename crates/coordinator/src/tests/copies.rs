@@ -1,13 +1,14 @@
 //! Which copies a new leader starts with.
 
+use stepwise_ledger::Ledger;
 use stepwise_ledger::workspace::Activity;
 use stepwise_program::Placer;
 use stepwise_protocol::WorkspaceId;
-use stepwise_protocol::client::{CompiledId, Error, Move, Reply, Request};
-use stepwise_protocol::control::{Chore, ChoreError, Report};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Move, Reply, Request};
+use stepwise_protocol::control::{Chore, ChoreError, Liveness, Report};
 use stepwise_tensor::Tensor;
 
-use super::old_disks::busy;
+use super::old_disks::{busy, expect_loss};
 use super::world::{COMPUTE, Client, PARAMETER, World, adding_with_copies, seconds};
 use crate::{Input, TICK};
 
@@ -189,8 +190,16 @@ fn a_machine_becomes_a_witness_in_the_record_that_gives_it_a_copy() {
     }
 }
 
-#[test]
-fn a_hand_over_waits_for_a_new_copy_that_is_being_sealed() {
+fn move_to(shard: u32, to: String) -> Request {
+    Request::Move(Move { shards: vec![("v".into(), shard)], to: Some(to) })
+}
+
+fn last_passes(world: &World) -> usize {
+    world.chores.iter().filter(|it| matches!(&it.chore, Chore::Copy(pass) if pass.is_last)).count()
+}
+
+/// One call moves a shard, whose new copy is whole though the leader has yet to hear so. The other then hands a second shard over.
+fn hand_over_during_a_seal() -> (World, Client, [CallId; 2]) {
     let mut world = World::new();
     let mut client = world.stranger("run", None);
     world.open(&mut client).unwrap();
@@ -199,12 +208,7 @@ fn a_hand_over_waits_for_a_new_copy_that_is_being_sealed() {
     assert_eq!(world.run(&mut client, "a"), Ok(1));
     world.pass(seconds(2));
     let standby = world.ledger.copies().nth(1).unwrap().holders[1].0.to_string();
-    let move_to = |shard, to| Request::Move(Move { shards: vec![("v".into(), shard)], to: Some(to) });
-    let last_passes = |world: &World| {
-        world.chores.iter().filter(|it| matches!(&it.chore, Chore::Copy(pass) if pass.is_last)).count()
-    };
 
-    // The new copy is whole, but the leader has yet to hear so.
     world.agents[COMPUTE].stalled = Some(Vec::new());
     let copying = world.send(&mut client, move_to(0, format!("task-{COMPUTE}")));
     while last_passes(&world) == 0 {
@@ -214,11 +218,135 @@ fn a_hand_over_waits_for_a_new_copy_that_is_being_sealed() {
         }
     }
     let handing_over = world.send(&mut client, move_to(1, standby));
+    (world, client, [copying, handing_over])
+}
+
+#[test]
+fn a_hand_over_waits_for_a_new_copy_that_is_being_sealed() {
+    let (mut world, client, calls) = hand_over_during_a_seal();
     world.pass(seconds(1) / 5);
     world.wake(COMPUTE);
 
-    for call in [copying, handing_over] {
+    for call in calls {
         assert_eq!(world.wait(&client, call), Ok(Reply::Done));
     }
     assert_eq!(last_passes(&world), 1);
+}
+
+#[test]
+fn a_hand_over_goes_ahead_when_the_new_copys_machine_fails_during_the_seal() {
+    let faults: [fn(&mut World); 4] = [
+        |world| world.agents[COMPUTE].is_silent = true,
+        |world| world.disconnect(COMPUTE),
+        |world| {
+            world.agents[COMPUTE].stalled = None;
+            world.restart_task(COMPUTE);
+        },
+        |world| {
+            world.agents[COMPUTE].stalled = None;
+            world.agents[COMPUTE].liveness = Liveness::Frozen;
+        },
+    ];
+    for (index, fault) in faults.into_iter().enumerate() {
+        let (mut world, client, [_, handing_over]) = hand_over_during_a_seal();
+        let began = world.now;
+        fault(&mut world);
+        assert_eq!(world.wait(&client, handing_over), Ok(Reply::Done), "{index}");
+        assert!(world.now - began < seconds(5), "{index}");
+    }
+}
+
+#[test]
+fn a_hand_over_outwaits_a_long_seal() {
+    let (mut world, client, calls) = hand_over_during_a_seal();
+    let reports = world.agents[COMPUTE].stalled.take().unwrap();
+    world.pass(seconds(60));
+    reports.into_iter().for_each(|report| world.report(COMPUTE, report));
+    for call in calls {
+        assert_eq!(world.wait(&client, call), Ok(Reply::Done));
+    }
+}
+
+#[test]
+fn a_failover_does_not_wait_for_a_seal() {
+    let (mut world, ..) = hand_over_during_a_seal();
+    world.agents[COMPUTE].stalled = None;
+    let has_copy =
+        |world: &World, name: &str| world.ledger.copies().any(|it| it.holders.iter().any(|it| it.0 == name));
+    let standby = world.ledger.copies().next().unwrap().holders[1].0.to_string();
+    let machine = (0..2).find(|machine| standby == format!("machine-{machine}")).unwrap();
+    world.disconnect(machine);
+    world.pass(seconds(2));
+    assert!(!has_copy(&world, &standby));
+}
+
+/// Three steps are unsaved, and one machine has the only copy and is the only witness.
+fn down_to_one_machine() -> (World, Client) {
+    let (mut world, mut client) = give_up_a_copy_late();
+    world.elect();
+    world.reconnect(&mut client);
+    world.run(&mut client, "b").unwrap();
+    world.disconnect(COMPUTE);
+    world.run(&mut client, "c").unwrap();
+    world.pass(seconds(10));
+    (world, client)
+}
+
+/// The masters resume from these disks while the store is away, and a second machine comes back.
+fn resume_without_the_store(world: &mut World, disks: Ledger) {
+    world.store_is_down = true;
+    world.resume(disks);
+    world.join(PARAMETER);
+    world.pass(seconds(30));
+}
+
+/// The leader is lost together with the first witness, and the store comes back.
+fn lose_the_first_witness(world: &mut World) {
+    world.agents[OTHER_PARAMETER].connection = None;
+    world.store_is_down = false;
+    world.elect();
+    world.pass(seconds(120));
+}
+
+#[test]
+fn a_copy_that_is_made_while_the_log_is_in_doubt_has_a_witness_beside_it() {
+    let (mut world, mut client) = down_to_one_machine();
+    let disks = world.ledger.clone();
+    resume_without_the_store(&mut world, disks);
+    assert_eq!(world.coordinator.status(None).workspaces[0].missing_copies, 0);
+    lose_the_first_witness(&mut world);
+    world.reconnect(&mut client);
+    assert_eq!(world.run(&mut client, "d"), Ok(4));
+}
+
+#[test]
+fn old_disks_get_no_new_witness_before_one_of_their_own_has_spoken() {
+    let (mut world, mut client) = down_to_one_machine();
+    let old = world.ledger.clone();
+    let seen = world.run(&mut client, "d").unwrap();
+    world.agents[OTHER_PARAMETER].connection = None;
+    resume_without_the_store(&mut world, old.clone());
+    assert_eq!(world.ledger.workspaces[&WorkspaceId(0)].witnesses, old.workspaces[&WorkspaceId(0)].witnesses);
+    lose_the_first_witness(&mut world);
+    expect_loss(&mut world, seen);
+}
+
+#[test]
+fn a_witness_that_was_named_in_doubt_hides_no_step_that_ran_on_other_disks() {
+    let (mut world, mut client) = down_to_one_machine();
+    let first = world.ledger.clone();
+    resume_without_the_store(&mut world, first.clone());
+    let second = world.ledger.clone();
+
+    world.agents[PARAMETER].connection = None;
+    world.store_is_down = false;
+    world.resume(first);
+    world.pass(seconds(30));
+    world.reconnect(&mut client);
+    let seen = world.run(&mut client, "d").unwrap();
+
+    world.agents[OTHER_PARAMETER].connection = None;
+    resume_without_the_store(&mut world, second);
+    lose_the_first_witness(&mut world);
+    expect_loss(&mut world, seen);
 }
