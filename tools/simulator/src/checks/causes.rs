@@ -256,13 +256,16 @@ impl<'a> Causes<'a> {
         }) || self.is_last_copy_poisoned(&loss.workspace, &(since..at))
     }
 
-    /// Whether a lethal feed killed a task that held a shard in this time, soon after a fault had taken another machine that held one
-    /// of the same variable. Only that may leave a compute task with a last copy.
+    /// Whether a lethal feed killed a task that held a shard's last copy in this time, soon after a fault had taken another machine
+    /// that held that shard. Only that may leave a compute task with a last copy.
     fn is_last_copy_poisoned(&self, workspace: &str, time: &Range<Duration>) -> bool {
         let reliance = &self.world.env.reliance;
         let former = reliance.holdings(workspace, time);
-        let mut deaths = reliance.poisonings.iter().filter(|(at, ..)| time.contains(at));
-        deaths.any(|&(at, machine, task)| {
+        let deaths = || reliance.poisonings.iter().filter(|(at, ..)| time.contains(at));
+        let is_poisoned = |it: &Holding| {
+            deaths().any(|&(_, machine, task)| self.world.env.name(machine) == it.machine && task == it.task)
+        };
+        deaths().any(|&(at, machine, task)| {
             let (name, moment) = (self.world.env.name(machine), at..at);
             let is_taken = |holding: &Holding| {
                 let is_its_machine =
@@ -270,9 +273,12 @@ impl<'a> Causes<'a> {
                 let mut nodes = self.world.nodes(is_its_machine).into_iter();
                 nodes.any(|node| node != machine && self.is_out_of_use(node, holding.task, &moment))
             };
-            let held = reliance.holdings(workspace, &moment).into_iter();
-            held.filter(|it| it.machine == name && it.task == task)
-                .any(|last| former.iter().any(|other| other.variable == last.variable && is_taken(other)))
+            let held = reliance.holdings(workspace, &moment);
+            held.iter().filter(|it| it.machine == name && it.task == task).any(|last| {
+                let is_same_shard = |it: &&&Holding| it.variable == last.variable && it.shard == last.shard;
+                former.iter().filter(is_same_shard).any(|it| is_taken(it))
+                    && held.iter().filter(is_same_shard).all(|it| is_poisoned(it) || is_taken(it))
+            })
         })
     }
 }
@@ -324,6 +330,8 @@ fn first_of_series<'a>(history: &'a [Call], call: &'a Call) -> &'a Call {
 
 #[cfg(test)]
 mod tests {
+    use stepwise_program::{MachineId, TaskId};
+
     use super::*;
     use crate::faults::{Nemesis, STRAND};
     use crate::random::Random;
@@ -465,6 +473,65 @@ mod tests {
             let strikes = stall(&[stalled]);
             let causes = Causes::new(&world, &strikes, Duration::ZERO);
             assert_eq!(causes.is_last_copy_poisoned(workspace, &(at / 2..2 * at)), is_explained);
+        }
+    }
+
+    #[test]
+    fn a_lethal_feed_explains_no_loss_while_each_shard_of_its_task_has_another_copy() {
+        let (scenario, mut world) = calm_cluster();
+        let (workspace, at) = (&scenario.workspaces[0].name, Duration::from_secs(15));
+        let mut ledger = world.env.log.ledger().clone();
+        let task_on = |index| TaskId { machine: MachineId(index), index: 0 };
+        let nodes: Vec<_> = ledger
+            .machines
+            .iter()
+            .map(|entry| {
+                world.nodes(|role| matches!(role, Role::Machine(spec) if spec.name == entry.name))[0]
+            })
+            .collect();
+        let strikes = stall(&[nodes[2]]);
+        // The first shard's standbys are given. The stalled machine has every other shard.
+        for (standbys, is_explained) in [(&[2][..], true), (&[1], false), (&[1, 2], false)] {
+            for entry in ledger.workspaces.values_mut().flat_map(|it| it.metadata.catalog.values_mut()) {
+                entry.homes.fill(task_on(1));
+                entry.standbys.fill(vec![task_on(2)]);
+                entry.homes[0] = task_on(0);
+                entry.standbys[0] = standbys.iter().copied().map(task_on).collect();
+            }
+            world.env.reliance = Default::default();
+            world.env.reliance.note_ledger(Duration::ZERO, &ledger);
+            world.env.reliance.poisonings = vec![(at, nodes[0], 0)];
+            let causes = Causes::new(&world, &strikes, Duration::ZERO);
+            assert_eq!(causes.is_last_copy_poisoned(workspace, &(at / 2..2 * at)), is_explained);
+        }
+    }
+
+    #[test]
+    fn only_a_read_that_its_client_gave_up_goes_back_to_its_first_attempt() {
+        let call = |ask, began, ended, error| Call {
+            workspace: "space".into(),
+            run: "run".into(),
+            session: 0,
+            generation: None,
+            ask,
+            began: Duration::from_secs(began),
+            backlog_moved: None,
+            noticed: None,
+            computed: Default::default(),
+            attempts: Default::default(),
+            ended: Some(Duration::from_secs(ended)),
+            outcome: Some(Err(error)),
+        };
+        for (why, ended, began) in
+            [("stalled for 25s", 26, 0), ("stalled for 25s", 24, 20), ("other", 26, 20)]
+        {
+            let read = Ask::Read { pin: 0, variable: "v".into(), rows: Vec::new() };
+            let history = [
+                call(Ask::Pin, 0, 1, Error::Cancelled),
+                call(read, 1, 20, Error::NotLeader(None)),
+                call(Ask::Pin, 20, ended, Error::Unavailable(why.into())),
+            ];
+            assert_eq!(first_of_series(&history, &history[2]).began.as_secs(), began);
         }
     }
 

@@ -32,7 +32,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
             (Some(Error::Placement(why)), _) => why.message.contains("2 copies") && has_cause(),
             // It may follow a step that was turned away, or be told so when another attempt still waits.
             (Some(Error::Unavailable(_) | Error::OutcomeUnknown(_)), Ask::Submit(_) | Ask::Misuse(_)) => {
-                has_cause() || follows_a_failure(evidence, call)
+                has_cause() || follows_a_failure(&evidence.calls, call)
             }
             (Some(Error::Checkpoint(why)), Ask::Restore(checkpoint, _)) => {
                 may_be_retired(evidence, call, checkpoint)
@@ -84,8 +84,8 @@ fn known_issue(causes: &Causes, call: &Call) -> Option<&'static str> {
 /// Whether the step before it in its session failed for the cluster's reasons, and so took it along. That holds until its
 /// caller has looked at that error or a later one, or has acknowledged a loss, since a step that is submitted before then would
 /// overtake the retry.
-fn follows_a_failure(evidence: &Evidence, call: &Call) -> bool {
-    let earlier = evidence.calls.iter().take_while(|other| !std::ptr::eq(**other, call));
+fn follows_a_failure(calls: &[&Call], call: &Call) -> bool {
+    let earlier = calls.iter().take_while(|other| !std::ptr::eq(**other, call));
     let earlier: Vec<_> = earlier.filter(|it| it.session == call.session).collect();
     let mut ahead =
         earlier.iter().enumerate().filter(|(_, it)| matches!(it.ask, Ask::Submit(_) | Ask::Misuse(_)));
@@ -143,4 +143,50 @@ fn is_due_to_resharding(evidence: &Evidence, call: &Call) -> bool {
 
 fn asks_to_divide(ask: &Ask) -> bool {
     matches!(ask, Ask::Reshard(counts) | Ask::Restore(_, counts) if !counts.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_protocol::Generation;
+
+    use super::*;
+    use crate::programs::Work;
+
+    /// A call that ends in the second in which it begins, and that its caller may look at in a later one.
+    fn failed(ask: Ask, second: u64, noticed: Option<u64>) -> Call {
+        Call {
+            workspace: "space".into(),
+            run: "run".into(),
+            session: 0,
+            generation: None,
+            ask,
+            began: Duration::from_secs(second),
+            backlog_moved: None,
+            noticed: noticed.map(Duration::from_secs),
+            computed: Default::default(),
+            attempts: Default::default(),
+            ended: Some(Duration::from_secs(second)),
+            outcome: Some(Err(Error::Unavailable(String::new()))),
+        }
+    }
+
+    #[test]
+    fn a_failure_takes_later_steps_along_only_until_its_caller_has_looked() {
+        let step = || {
+            let (key, feeds) = Default::default();
+            Ask::Submit(
+                Work { key, index: 0, program: 0, feeds, is_sound: true, is_lethal: false, stand_in: None }
+                    .into(),
+            )
+        };
+        for (noticed, between, is_taken_along) in [
+            (None, failed(Ask::Save, 1, None), true),
+            (Some(2), failed(Ask::Save, 1, None), false),
+            (None, failed(step(), 1, Some(2)), false),
+            (None, failed(Ask::Acknowledge(Generation(1)), 1, None), false),
+        ] {
+            let (first, last) = (failed(step(), 0, noticed), failed(step(), 20, None));
+            assert_eq!(follows_a_failure(&[&first, &between, &last], &last), is_taken_along, "{between}");
+        }
+    }
 }

@@ -16,6 +16,7 @@ use super::Node;
 pub struct Holding {
     pub workspace: String,
     pub variable: String,
+    pub shard: u32,
     pub machine: String,
     pub task: usize,
 }
@@ -40,16 +41,17 @@ impl Reliance {
     pub fn note_ledger(&mut self, now: Duration, ledger: &Ledger) {
         let holdings = || {
             ledger.copies().flat_map(|it| {
-                it.holders
-                    .into_iter()
-                    .map(move |(machine, task)| (it.workspace, it.variable, machine, task.into()))
+                it.holders.into_iter().map(move |(machine, task)| {
+                    (it.workspace, it.variable, it.shard.1.index, machine, task.into())
+                })
             })
         };
         let last = self.holdings.last().into_iter().flat_map(|(_, holdings)| holdings);
-        if !holdings().eq(last.map(|it| (&*it.workspace, &*it.variable, &*it.machine, it.task))) {
-            let own = |(workspace, variable, machine, task): (&str, &str, &str, usize)| Holding {
+        if !holdings().eq(last.map(|it| (&*it.workspace, &*it.variable, it.shard, &*it.machine, it.task))) {
+            let own = |(workspace, variable, shard, machine, task): (&str, &str, u32, &str, usize)| Holding {
                 workspace: workspace.into(),
                 variable: variable.into(),
+                shard,
                 machine: machine.into(),
                 task,
             };
