@@ -324,10 +324,11 @@ fn old_disks_get_no_new_witness_before_one_of_their_own_has_spoken() {
     let (mut world, mut client) = down_to_one_machine();
     let old = world.ledger.clone();
     let seen = world.run(&mut client, "d").unwrap();
-    world.agents[OTHER_PARAMETER].connection = None;
+    world.reboot(OTHER_PARAMETER);
     resume_without_the_store(&mut world, old.clone());
     assert_eq!(world.ledger.workspaces[&WorkspaceId(0)].witnesses, old.workspaces[&WorkspaceId(0)].witnesses);
-    lose_the_first_witness(&mut world);
+    world.store_is_down = false;
+    world.pass(seconds(30));
     expect_loss(&mut world, seen);
 }
 
