@@ -20,7 +20,7 @@ that the rules need. Writes and deletions are not repeated. The slower copy of a
 
 **Still open.** In part. A save ended unconfirmed with no fault in 4 of 800 seeds of `flaky-stores` before, and in about 6 of 10,000 after. A save still waits in full for
 its parts, its manifest, one deletion and, as a seventh round since those figures, [a mark](bug-late_manifest_passes_for_a_backup.md). One that is queued is also charged with the time of those ahead of it, though they are acknowledged. Promise 5 has always
-allowed that, since a store that needs 25 s for so small a workspace counts as silent. A step that needs a manifest [now has as long](bug-step_gives_up_on_a_store_that_answers.md).
+allowed that, since a store that needs 25 s for so small a workspace counts as silent. A step that needs a manifest [now has as long](bug-step_gives_up_on_a_store_that_answers.md), unless one request takes 12 s, as in 520001616.
 
 Starting a queued save's clock again at each acknowledgement was tried twice, and undone. The first try let a save wait for 31 s while its shard was frozen (31001127).
 The second took the fresh start back as soon as any holder was found out of reach, and left 2 of 6,000 seeds with an unconfirmed save where there had been 6. But a small save

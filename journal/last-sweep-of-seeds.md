@@ -46,6 +46,30 @@ cancelled steps held up a client's slow ones. `reshards` 400089481 is among the 
 
 12,000 seeds from 520000000 and 521000000 had four failures. Two are the slow store's saves. The other two fail in the same way without those changes, and no judge was changed for them.
 
-- In `zones` 521001478 a loss was reported that undid no step. Most masters had restarted, and the log was still in doubt when copies were made in a second zone. Witnesses cannot be changed while it is, so both stayed in the first.
-  That zone then crashed while most masters were down again, and nothing was left to vouch for their disks. The simulator takes this for the loss of one zone alone. Unsaved steps would have been rolled back, and reported.
+- In `zones` 521001478 a loss was reported that undid no step. That was the engine's fault: [a new copy had no witness](bug-copy_made_in_doubt_has_no_witness.md), which is fixed.
 - In `flaky-stores` 520001616 a slow store took 12.4 s over the manifest that an idle workspace's first step needs, with no fault. The step was refused as `Unavailable`, and its retry committed.
+  One write took all of that time, and [a request that is silent for 12 s is an outage](bug-step_gives_up_on_a_store_that_answers.md). The promises list that step among the calls that need the store.
+
+`relapses` 884010896 was traced a third time. In the 127 s after the faults, 51 steps committed, 11 to 14 for each of the four clients, so none was starved. `Overloaded` came while their queue of six was full, as
+[the limits](../docs/sharing.md#limits) say. The judge asks for four steps in a row with no refusal, which nothing promises. It was left as it is.
+
+## A review of these changes
+
+Someone who had written none of them checked each reason against the code, and ran the same seeds before and after with bugs put into the engine. Every reason holds.
+
+| Change | The bug that was put in | Seeds that fail before | And after |
+|---|---|---|---|
+| `c6e00917`: histories with a known step | A restore leaves the shards as they were | 65 of 300 | The same |
+| `33cf8937`: shortages | New shards are refused if any parameter task is out; if any task is; or if only two machines are up | 50 and 64 of 600, 11 of 400 | The same |
+| `d09fb88f`: lethal feeds | A compute task's missing copy causes a rollback, though there is another | 4 of 3,000 | The same |
+| `d63adc39`: the term ends | Resumed masters trust their disks | 34 of 400 | 34, on other traces |
+| `0afbf56f`: deletions are spared | The leader does not name its manifest | | 410481193 fails again |
+| `c0296ff9`: steps that were ahead | Every stall counts at 70% | 6 of 400 | 6 |
+
+- `d09fb88f` was wider than its reason. It went by variables and not shards, and did not ask whether another copy was left. It now does both, and its seed still passes.
+- `b6158fce` and `9714d416` excuse only what was excused before, and less. Both narrowings of `9714d416` now have tests with made-up histories.
+- No seed of 1,600 caught a client that overlooks half of its caller's looks at a failure, before `9714d416` or after. The likely reason is that such a step gets the earlier error again, and `Overloaded` needs no cause.
+  Three of the client's own tests catch it.
+- [The wait for a seal](bug-hand_over_destroys_a_new_copy.md) could not be made endless. Streams open only in a review of the holders, which also makes the changes that waited. Of 3,163 seals in 2,000 seeds the longest took 3.1 s.
+  In scripted cases a hand-over goes ahead within about 3 s if the new copy's machine fails, it outwaits a seal of 60 s, and a failover does not wait.
+- `scripts/remove-rules` caught all 32 removals at `71e77ccd`.
