@@ -78,3 +78,11 @@ an earlier one's excuse. One of its tests showed that. A later attempt now earns
 
 One of the next 25,000 (830011785) failed another limit that assumed short steps: clients must finish within 120 s of the last fault's healing. Five sessions had a backlog on one slow task, and 56 steps committed steadily in
 that time. That clock now stands still by the same timesheet, but only for the steps that had been submitted before it started. Their number is fixed, so a client that goes round in circles earns nothing.
+
+## A step that shares its tasks with later ones
+
+In `relapses` 310013210 a step committed after 35.8 s. It was the first in the order, and had one attempt. Its 38 transfers came steadily, while it took turns on two slow tasks with 18 steps that were launched just after it.
+The only machine froze seven times, for 11.9 s in all and never for more than 2.4 s. That is far from the 20 s of 30 that make a shard unreachable, and the promise is that such a step outlasts the freezes.
+So the system was right not to fail it, which `a_long_step_outlasts_any_number_of_silences_while_its_machines_run_for_most_of_the_time` checks.
+
+This is the case in which the judge asks for more than is promised. With the work for later steps excused, the seed passes. The judge stays as it is, since that would also excuse a hang while any later step runs.

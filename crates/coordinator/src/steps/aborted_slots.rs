@@ -9,7 +9,7 @@
 //! the drop of a variable is put off in the same way, and so is the drop itself if the step uses that variable.
 //!
 //! An aborted slot that writes nothing is *set aside*: it holds up nobody, not even its session. So it waits for any long step,
-//! protected or not, and for any length of time, unless its attempt goes on running or takes room that another step needs.
+//! protected or not, and however long that is, unless its attempt goes on running or takes room that another step needs.
 
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ const RESTARTS_TO_PROTECT: u32 = 2;
 const HEAD_START: Duration = Duration::from_secs(1);
 /// The slots that are set aside wait for a step that has run for this long.
 const WORTH_KEEPING: Duration = Duration::from_secs(1);
+/// Or for this share of the time that they have waited, if that is longer. Steps may overlap for ever, and shards would keep old versions for as long.
+const SHARE_OF_WAIT: u32 = 8;
 /// How long an attempt that is set aside may go on running. Only the end of the epoch stops it.
 const TIME_TO_END: Duration = Duration::from_secs(1);
 /// How many windows of slots may be set aside. Workers keep their runs, and shards their versions.
@@ -136,19 +138,27 @@ impl Steps {
 
     /// Takes the step out of a slot, so that its attempt can never commit.
     pub(super) fn abort_slot(&mut self, cx: &Context, at: usize) -> PendingRequest {
+        let has_room = self.order.count_set_aside() < WINDOWS_SET_ASIDE * cx.settings.in_flight;
         let Slot { pending, attempt } = &mut self.order.slots[at];
         let (session, caller, patience) = (pending.session, pending.caller, Patience::new(cx.now));
         let step = std::mem::replace(
             pending,
             PendingRequest { session, caller, patience, kind: RequestKind::AbortedSlot, _permit: None },
         );
-        let is_reader = attempt.as_ref().is_some_and(|it| it.route.writes.is_empty() && !it.is_withdrawn);
-        if is_reader && self.order.count_set_aside() < WINDOWS_SET_ASIDE * cx.settings.in_flight {
+        if has_room
+            && let Some(reader) = attempt.as_mut().filter(|it| it.route.writes.is_empty() && !it.is_withdrawn)
+        {
+            reader.is_left_looping = step.step().is_some_and(|it| it.planned.loops());
             self.order.set_aside(at);
         } else {
             self.aborted_slots.note_left(cx.now);
         }
         step
+    }
+
+    /// Whether an attempt that is set aside, and so no session's, may still be running.
+    pub fn has_stray_attempt(&self) -> bool {
+        self.order.attempts_set_aside().any(|(attempt, _)| attempt.may_run_on())
     }
 
     /// Notes that a step waits because too many of its plan's hold memory, which those that are set aside do too.
@@ -168,17 +178,19 @@ impl Steps {
 
     /// Whether any slot is set aside, and either does harm there or would cost little to clear.
     fn should_clear_set_aside(&self, cx: &Context) -> bool {
+        let Some(waited) = self.order.attempts_set_aside().map(|(_, since)| cx.now - since).max() else {
+            return false;
+        };
+        let least_run = WORTH_KEEPING.max(waited / SHARE_OF_WAIT);
         let does_harm = |(attempt, since): (&Attempt, Duration)| {
             let mut short_of_memory = cx.lone_turns.values().flat_map(|turn| &turn.tasks);
-            attempt.outcome.is_none() && cx.now - since >= TIME_TO_END
+            attempt.may_run_on() && cx.now - since >= TIME_TO_END
                 || short_of_memory.any(|&task| attempt.route.uses(task))
         };
         let is_worth_keeping = |Slot { pending, attempt }: &Slot| {
-            pending.step().and(attempt.as_ref()).is_some_and(|it| cx.now - it.launched >= WORTH_KEEPING)
+            pending.step().and(attempt.as_ref()).is_some_and(|it| cx.now - it.launched >= least_run)
         };
-        self.order.count_set_aside() > 0
-            && (self.order.attempts_set_aside().any(does_harm)
-                || !self.order.slots.iter().any(is_worth_keeping))
+        self.order.attempts_set_aside().any(does_harm) || !self.order.slots.iter().any(is_worth_keeping)
     }
 
     /// Whether a drop should wait for a step that was launched before it, because the epoch would end with the drop.

@@ -160,8 +160,7 @@ impl Steps {
     }
 
     pub fn is_in_flight(&self, key: StepKey) -> bool {
-        let mut slots = self.order.slots.iter().filter(|slot| !slot.is_set_aside());
-        slots.any(|slot| slot.attempt.as_ref().is_some_and(|attempt| attempt.key == key))
+        self.order.attempts_not_set_aside().any(|attempt| attempt.key == key)
     }
 
     /// Whether some step is running, and all that are running are of this plan.
@@ -176,7 +175,7 @@ impl Steps {
 
     /// Whether a running step uses this machine or task.
     pub fn are_using(&self, suspect: Suspect) -> bool {
-        self.order.attempts().any(|attempt| attempt.route.depends_on(suspect))
+        self.order.attempts_not_set_aside().any(|attempt| attempt.route.depends_on(suspect))
     }
 
     /// Whether a session has any step or barrier in the order.

@@ -29,7 +29,7 @@ use super::sessions::{PendingRequest, RequestKind};
 use crate::plans::Route;
 
 /// The session of the aborted slots that have been set aside.
-const NOBODY: SessionId = SessionId(u64::MAX);
+pub(super) const NOBODY: SessionId = SessionId(u64::MAX);
 
 /// The part of the order that has not committed.
 #[derive(Debug, Default)]
@@ -72,6 +72,8 @@ pub struct Attempt {
     pub reserved_number: Option<StepNumber>,
     /// Whether it was refused memory or uses a dropped variable, and its step only waits for the next epoch.
     pub is_withdrawn: bool,
+    /// Whether it is set aside and has a loop, which a failure on another task does not stop.
+    pub is_left_looping: bool,
 }
 
 /// A slot that can be settled now.
@@ -238,6 +240,10 @@ impl Order {
         slots.filter_map(|slot| Some((slot.attempt.as_ref()?, slot.pending.patience.arrived())))
     }
 
+    pub fn attempts_not_set_aside(&self) -> impl Iterator<Item = &Attempt> {
+        self.slots.iter().filter(|slot| !slot.is_set_aside()).filter_map(|slot| slot.attempt.as_ref())
+    }
+
     /// The steps that can still commit in this epoch, because they follow no aborted slot or withdrawn attempt.
     pub fn viable_slots(&self) -> impl Iterator<Item = &Slot> {
         let mut ahead = Ahead::default();
@@ -355,6 +361,13 @@ impl Order {
         });
         readers.reverse();
         readers
+    }
+}
+
+impl Attempt {
+    /// Whether one that is set aside may go on running until the epoch ends.
+    pub fn may_run_on(&self) -> bool {
+        self.outcome.as_ref().is_none_or(|outcome| outcome.is_err() && self.is_left_looping)
     }
 }
 

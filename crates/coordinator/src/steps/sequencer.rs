@@ -317,7 +317,11 @@ impl Steps {
             cx.health.note_bulk(route.root);
         }
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
-        let (outcome, reserved_number, is_withdrawn) = Default::default();
-        (Attempt { key, route, launched: cx.now, outcome, reserved_number, is_withdrawn }, has_predecessor)
+        let (outcome, reserved_number, is_withdrawn, is_left_looping) = Default::default();
+        let launched = cx.now;
+        (
+            Attempt { key, route, launched, outcome, reserved_number, is_withdrawn, is_left_looping },
+            has_predecessor,
+        )
     }
 }

@@ -16,6 +16,7 @@ use super::Steps;
 use super::aborted_slots::RestartCosts;
 use super::barrier_room::BarrierPermit;
 use super::keys::KeyHash;
+use super::order::NOBODY;
 use super::shortages::Retry;
 use crate::context::Context;
 use crate::io::ConnectionId;
@@ -115,6 +116,9 @@ impl PendingRequest {
 impl Steps {
     /// Checks that this is a session's newest attempt to connect.
     pub fn check_attempt(&self, cx: &Context, open: &Open) -> Result<(), Error> {
+        if open.session == NOBODY {
+            return Err(Error::Invalid("no session may have that id".into()));
+        }
         // The log has the attempt, so a connection that its client gave up cannot come alive at a later leader.
         if cx.state(self.id).sessions.get(open.session).is_some_and(|trace| trace.attempt > open.attempt) {
             return Err(Error::Invalid("the session has a newer connection".into()));

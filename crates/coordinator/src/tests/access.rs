@@ -68,6 +68,21 @@ fn no_step_of_a_user_runs_or_is_answered_once_her_access_has_ended() {
 }
 
 #[test]
+fn a_step_that_a_user_has_cancelled_does_not_go_on_running_once_her_access_has_ended() {
+    let (mut world, mut ada, mut mallory) = shared_workspace();
+    world.take_launches();
+    world.submit(&mut ada, "slow");
+    world.pass(seconds(2));
+    let call = world.submit(&mut mallory, "endless");
+    world.call(&mut mallory, Request::Cancel(call)).unwrap();
+    let key = world.take_launches()[1].key;
+
+    let mut owner = client_of(&mut world, "w", Some("ada"), reading_v());
+    share(&mut world, &mut owner, &[]);
+    assert!(world.ledger.workspaces[&key.workspace].epoch > key.epoch);
+}
+
+#[test]
 fn an_idle_session_is_told_that_its_access_has_ended_and_goes_on_if_that_is_given_back() {
     let (mut world, mut ada, mut mallory) = shared_workspace();
     share(&mut world, &mut ada, &[]);

@@ -1,16 +1,21 @@
 //! Steps that keep failing, or keep being cancelled, must not keep a long one from finishing.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use stepwise_graph::NodeId;
+use stepwise_graph::ops::{BinaryOp, While};
+use stepwise_graph::{Graph, NodeId, Op, Pure, Region, Step, TensorType, Value};
+use stepwise_program::Placer;
 use stepwise_protocol::PlanId;
-use stepwise_protocol::client::{CallId, Error, Request};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SessionId};
 use stepwise_protocol::control::Report;
 use stepwise_protocol::step::{Failure, Launch};
+use stepwise_tensor::{DType, Tensor};
 
-use super::sharing::{adding_to, client_of, reading_v};
+use super::health::{holders, millis};
+use super::sharing::{adding_to, client_of, reading, reading_v};
 use super::shortages::refuse;
-use super::world::{Client, PARAMETER, World, number, seconds};
+use super::world::{Client, PARAMETER, World, adding_with_copies, number, seconds};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Ending {
@@ -178,9 +183,13 @@ struct Neighbours {
 
 impl Neighbours {
     fn new() -> Self {
+        Self::running(adding_to("u"), reading_v())
+    }
+
+    fn running(slow: Step, reader: Step) -> Self {
         let mut world = World::new();
-        let mut slow = client_of(&mut world, "w", None, adding_to("u"));
-        let reader = client_of(&mut world, "w", None, reading_v());
+        let mut slow = client_of(&mut world, "w", None, slow);
+        let reader = client_of(&mut world, "w", None, reader);
         world.take_launches();
         let call = world.submit(&mut slow, "slow");
         let launch = world.take_launches().remove(0);
@@ -252,6 +261,96 @@ fn a_cancelled_reader_that_goes_on_running_is_stopped() {
     it.spoil(Ending::IsCancelled);
     it.world.pass(seconds(1) + crate::TICK);
     assert!(it.is_restarted());
+}
+
+/// A step that reads `v`, and has a loop that never ends.
+fn reading_and_looping() -> Step {
+    let (name, ty) = (String::from("x"), TensorType::fixed(DType::I64, &[]));
+    let add = |graph: &mut Graph, op, inputs: &[Value]| -> Value {
+        graph.add(op, inputs, Default::default()).unwrap().into()
+    };
+    let input = |graph: &mut Graph| add(graph, Op::Input { name: name.clone(), ty: ty.clone() }, &[]);
+    let [condition, body] = [BinaryOp::Eq, BinaryOp::Add].map(|op| {
+        let mut graph = Graph::default();
+        let x = input(&mut graph);
+        let result = add(&mut graph, Op::Pure(op.into()), &[x, x]);
+        let (parameters, branch) = (vec![(name.clone(), ty.clone())], Some(NodeId(0)..NodeId(u32::MAX)));
+        let region = Region { parameters, branch, ..Region::default() };
+        graph.outline(&region, &[vec![result]]).unwrap().bodies.remove(0)
+    });
+    let mut graph = Graph::default();
+    let v = graph.declare(reading_v().graph.variables()[0].clone()).unwrap();
+    let x = input(&mut graph);
+    let endless = Op::Pure(Pure::from(While { condition, body }));
+    let fetches = [add(&mut graph, Op::Read(v), &[]), add(&mut graph, endless, &[x])];
+    Step::prune(&graph, &[x], &fetches, &[]).unwrap()
+}
+
+#[test]
+fn a_reader_that_fails_on_one_task_does_not_go_on_looping_on_another() {
+    for ending in [Ending::Fails, Ending::IsCancelled] {
+        let mut it = Neighbours::running(adding_to("u"), reading_and_looping());
+        let spoilt = it.spoil(ending);
+        it.world.report(PARAMETER, Report::Failed(spoilt.key, Failure::new(NodeId(0), "a bad batch")));
+        it.world.pass(seconds(1) + crate::TICK);
+        assert!(it.is_restarted());
+    }
+}
+
+#[test]
+fn a_cancelled_reader_whose_loop_has_ended_restarts_nothing() {
+    let mut it = Neighbours::running(adding_to("u"), reading_and_looping());
+    let spoilt = it.spoil(Ending::IsCancelled);
+    it.world.stage(&spoilt);
+    it.world.pass(seconds(5));
+    assert!(!it.is_restarted());
+}
+
+#[test]
+fn steps_that_overlap_for_ever_do_not_keep_a_failed_readers_versions_for_ever() {
+    let mut it = Neighbours::new();
+    it.spoil(Ending::Fails);
+    let mut running = VecDeque::from([it.launch.clone()]);
+    let is_cleared = (0..30).any(|second| {
+        it.world.submit(&mut it.slow, &second.to_string());
+        running.extend(it.world.take_launches());
+        it.world.pass(seconds(1));
+        if running.len() > 2 {
+            it.world.stage(&running.pop_front().unwrap());
+        }
+        running.iter().any(|launch| launch.key.epoch > it.launch.key.epoch)
+    });
+    assert!(is_cleared);
+}
+
+#[test]
+fn readers_that_are_set_aside_do_not_delay_going_on_without_a_silent_machine() {
+    let copied = |name| adding_with_copies(name, Tensor::scalar(0i64), 4, 2);
+    for spoilt in [0, 3] {
+        let mut it = Neighbours::running(reading(&[]), reading(&[]));
+        it.world.launches = None;
+        let mut writer = client_of(&mut it.world, "w", None, copied("v"));
+        it.world.run(&mut writer, "first").unwrap();
+        it.world.pass(seconds(2));
+        it.world.take_launches();
+        (0..spoilt).for_each(|_| drop(it.spoil(Ending::Fails)));
+        let mut other = it.world.stranger("run", None);
+        it.world.open(&mut other).unwrap();
+        it.world.agents[1].is_silent = true;
+        let step = Request::Compile(CompiledId(0), Box::new(copied("v")), Placer::Greedy);
+        it.world.send(&mut other, step);
+        it.world.submit(&mut other, "second");
+        it.world.pass(millis(900));
+        assert_eq!(holders(&it.world), [["machine-0"]; 2], "with {spoilt} set aside");
+    }
+}
+
+#[test]
+fn no_session_can_pass_for_the_slots_that_are_set_aside() {
+    let mut world = World::new();
+    let mut client = world.stranger("run", None);
+    client.open.session = SessionId(u64::MAX);
+    assert!(matches!(world.open(&mut client), Err(Error::Invalid(_))));
 }
 
 #[test]
