@@ -12,11 +12,15 @@ exactly as in PyTorch. Only inputs that take the branch can tell, so the step de
 under `sw.cond`, with the usual path's random numbers. A step that takes one fails if an output or a buffer differs, or if all that the path does is stop a gradient.
 In those traces NumPy's view of a tensor is a stand-in that PyTorch computes with, so a branch on it is a question like any other.
 
+Two ways to compute a score round differently, so a router or a codebook failed a step after some hundreds. The other path therefore takes the usual one's positions where they score as well, and its
+arguments to a comparison or a rounding where they are as near. Dropout inside attention or a recurrent layer counts as a draw, and numbers from `.item()` that only the other path returns are ignored.
+
 Choosing between the paths in the graph was not done. It would put the gradients of models that are right today through a branch, which cannot update buffers.
 
 **Cost.** A shortcut in a `try` that gives the same result in another way is refused. A module that asks such questions is traced up to 16 more times. A step that takes
 a shortcut computes the forward pass twice, and so does every step of a module that always computes in another way when it is not compiled. Such a step fails if the two
-differ even in a part of the output that the loss ignores.
+differ even in a part of the output that the loss ignores, in a buffer that only keeps statistics, in an output that is nothing but the rounding of large terms, or
+in the order of the elements that one line drops out.
 
 **Still open.** No step checks a path that cannot be traced or translated. `float(x)` and `np.asarray(x)` must give a real number or array, which cannot carry a trace. Paths
 beyond the first 16, or with over 8 questions, are left out: their number doubles with each question, and a graph's branches nest only 16 deep. Nor is a path checked whose random numbers

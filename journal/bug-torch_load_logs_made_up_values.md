@@ -11,7 +11,8 @@ a new process or a database's query stops the call before anything is sent. It i
 the nearest one that is named as a log, so that what follows is still judged. If there is neither, the module is refused.
 
 A thread that the module's own code starts in such a call does not run, and joining it returns at once. Any other wait after that stops the call, as it might never end. Stopping at
-every start would refuse a module that saves in the background, and would leave a library without its worker. So a thread that has a queue, or that a library starts, does run.
+every start would refuse a module that saves in the background, and would leave a library without its worker. So a thread that a library starts does run. So does one that polls, or that has a queue, a lock or an object
+that threads share. Those are not put back after the call, so a logger would go on counting on a flusher that never ran, and lose every real line.
 
 **Test.** `tests/with_torch/test_made_up_calls.py`.
 

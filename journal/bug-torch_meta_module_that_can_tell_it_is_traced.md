@@ -12,7 +12,8 @@ questions about values could go. If all compute the same, it is accepted. If onl
 Otherwise it is refused. PyTorch's own packages and Transformers keep the tracer's answers, since they ask only to take an equivalent path.
 
 No list of such questions can be whole: code may call `is_fake(x)`, or look at the stack. So the module is also run, untraced, on made-up values on the CPU, beside its trace, and
-is refused if they differ on every input that both can take. A large table stands for 61 rows that repeat. Comparing the operations on `meta` tensors instead was not done: it would
+is refused if they differ on every input that both can take. A large table stands for 61 rows that repeat. Each operation is sized on `meta` before it is run, since the module may compute what its trace
+lacks, such as a count for each row of that table. Comparing the operations on `meta` tensors instead was not done: it would
 refuse equivalent paths, and a module usually asks in order to read values, which fails there.
 
 **Cost.** Two forward passes on the CPU for each program, with up to 33 million made-up weights. Up to 16 more traces for a module that asks. On the meta device, a module of the user's is now refused if PyTorch's branch is equivalent but cannot

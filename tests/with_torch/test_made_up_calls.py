@@ -283,6 +283,46 @@ def test_a_worker_that_it_starts_lives_on():
     assert written.get(timeout=60) == "real"
 
 
+def test_so_does_one_that_has_no_queue():
+    class Writer:
+        def __init__(self):
+            self.has_lines, self.lines, self.thread = threading.Condition(), [], None
+
+        def log(self, line):
+            if self.thread is None:
+                self.thread = threading.Thread(target=self.work, daemon=True)
+                self.thread.start()
+            with self.has_lines:
+                self.lines.append(line)
+                self.has_lines.notify()
+
+        def work(self):
+            with self.has_lines:
+                self.has_lines.wait_for(lambda: "real" in self.lines)
+            is_written.set()
+
+    writer, is_written = Writer(), threading.Event()
+    load(counting(writer.log))
+    writer.log("real")
+    assert is_written.wait(60)
+
+
+def test_a_thread_that_is_kept_can_be_joined():
+    started = functools.cache(lambda: ((thread := threading.Thread(target=int)).start(), thread)[1])
+    load(counting(lambda _: started()))
+    started().join()
+
+
+def test_a_job_that_releases_a_lock_is_done():
+    def report(_):
+        if lock.acquire(timeout=60):
+            threading.Thread(target=lambda: lock.release()).start()
+
+    lock = threading.Lock()
+    load(counting(report))
+    assert lock.acquire(timeout=60)
+
+
 @known_issue("torch_load_logs_made_up_values")
 def test_native_code_writes_no_made_up_values(tmp_path):
     def report(count):

@@ -185,6 +185,88 @@ def test_a_branch_before_dropout_is_still_noticed():
         run(model(LARGE))
 
 
+def attend(_, h):
+    q = h[:, None, :, None]
+    if torch.compiler.is_compiling():
+        return (F.dropout((q @ q.mT).softmax(-1)) @ q).flatten(1)
+    return F.scaled_dot_product_attention(q, q, q, dropout_p=0.5).flatten(1)
+
+
+def test_dropout_inside_attention_counts_as_a_draw():
+    run(sw.torch.load(Around(attend), LARGE, sw.Graph())(LARGE))
+
+
+class Choosing(nn.Module):
+    """Its two ways to compute the scores round differently."""
+
+    def __init__(self, choose, eager=lambda x: (x + 8) - 8):
+        super().__init__()
+        self.choose, self.eager = choose, eager
+
+    def forward(self, x):
+        return self.choose(x if torch.compiler.is_compiling() else self.eager(x))
+
+
+CHOICES = [
+    lambda x: x.argmax(1),
+    lambda x: x.argmax(),
+    lambda x: (-x).min(-1, keepdim=True).indices,
+    lambda x: x.topk(2).indices,
+    lambda x: x.argsort(descending=True),
+    lambda x: x > 1,
+    lambda x: x == x.amax(1, keepdim=True),
+    lambda x: x.ceil(),
+    lambda x: (2 - x).long(),
+]
+
+
+@pytest.mark.parametrize("choose", CHOICES)
+def test_a_choice_that_only_rounding_decides_may_differ(choose):
+    example, nearly_tied = torch.tensor([[0.5, 0.25, 0.75]] * 2), torch.tensor([[1, 1 + 2.0**-23, 0.5]] * 2)
+    module = Choosing(choose)
+    assert not module(nearly_tied).equal(choose(nearly_tied))
+    model = sw.torch.load(module, example, sw.Graph())
+    x = model.graph.input("x", (None, 3))
+    np.testing.assert_array_equal(run(model(x), {x: nearly_tied}), choose(nearly_tied))
+    clamped = sw.torch.load(Choosing(choose, lambda x: x.clamp(max=1)), example, sw.Graph())
+    with pytest.raises(sw.StepFailed, match=TAKEN):
+        run(clamped(torch.tensor([[1, 1.5, 0.5]] * 2)))
+
+
+def test_even_if_the_scores_are_on_another_scale():
+    class Ranking(nn.Module):
+        def forward(self, x):
+            return x.argmax(1) if torch.compiler.is_compiling() else (8 - x).argmin(1)
+
+    model = sw.torch.load(Ranking(), LARGE, sw.Graph())
+    assert run(model(torch.tensor([[1, 1 + 2.0**-23, 0, 0]] * 2))).tolist() == [1, 1]
+
+
+class Reporting(nn.Module):
+    def __init__(self, report):
+        super().__init__()
+        self.report = report
+
+    def forward(self, x):
+        is_reported = not torch.compiler.is_compiling() and x.max() > 1
+        return (self.report(x) if is_reported else {}) | {"result": x.sin()}
+
+
+def test_a_path_may_add_plain_numbers_to_the_results_but_no_tensors():
+    model = sw.torch.load(Reporting(lambda x: {"mean": x.mean().item()}), SMALL, sw.Graph())
+    np.testing.assert_allclose(run(model(LARGE)["result"]), LARGE.sin(), atol=1e-5)
+    model = sw.torch.load(Reporting(lambda x: {"penalty": x.mean()}), SMALL, sw.Graph())
+    with pytest.raises(sw.StepFailed, match=TAKEN):
+        run(model(LARGE)["result"])
+
+
+def test_a_path_may_detach_what_has_no_gradient():
+    def middle(self, h):
+        return h + (self.state.detach() if not torch.compiler.is_compiling() and h.max() < 9 else self.state)
+
+    assert_trains_as_in_pytorch(lambda: Around(middle), SMALL)
+
+
 class Looked(nn.Module):
     def __init__(self):
         super().__init__()

@@ -289,6 +289,23 @@ def test_a_seed_that_the_forward_pass_sets_is_refused_if_anything_is_drawn():
     assert torch.initial_seed() == 0
 
 
+def test_so_it_is_if_only_attention_draws():
+    def middle(_, h):
+        torch.manual_seed(7)
+        return torch.nn.functional.scaled_dot_product_attention(h[None], h[None], h[None], dropout_p=0.5)[0]
+
+    assert_refused(Around(middle), "calls torch.manual_seed")
+
+
+def test_or_a_recurrent_layer():
+    def middle(self, h):
+        torch.manual_seed(7)
+        return self.rnn(h[:, None])[0][:, 0]
+
+    rnn = torch.nn.GRU(4, 4, 2, batch_first=True, dropout=0.5)
+    assert_refused(Around(middle, lambda self: setattr(self, "rnn", rnn)), "calls torch.manual_seed")
+
+
 def test_an_occasional_log_of_a_value_is_accepted():
     def log(kept, h):
         kept[0] += 1

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import inspect
+import os
 
 import numpy as np
 import pytest
@@ -63,6 +64,20 @@ def test_its_tables_may_be_of_any_size():
     sw.torch.load(Large(torch.tanh), ids, sw.Graph())
     with pytest.raises(sw.torch.UnsupportedModel, match="on made-up values"):
         sw.torch.load(Large(lambda h: -h if is_fake(h) else h), ids, sw.Graph())
+
+
+@pytest.mark.parametrize("count", [lambda n: torch.empty(n), lambda n: torch.bincount(torch.tensor([n]))])
+def test_it_is_not_run_as_far_as_a_large_tensor_that_its_trace_lacks(count):
+    def middle(_, h):
+        if not is_fake(h):
+            os.set_blocking(write_end, len(count(2**27 + 1)) < 0)
+        return h
+
+    # All that Python keeps is put back, so the mark is left in the kernel.
+    read_end, write_end = os.pipe()
+    with open(read_end), open(write_end):
+        sw.torch.load(Around(middle), EXAMPLE, sw.Graph())
+        assert os.get_blocking(write_end)
 
 
 def test_nothing_that_is_made_up_is_kept_or_written(tmp_path):

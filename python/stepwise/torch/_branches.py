@@ -19,14 +19,17 @@ import torch._numpy
 from torch.utils._pytree import tree_map_only
 
 from stepwise.torch._accidents import CAUGHT
+from stepwise.torch._arguments import Slot
 from stepwise.torch._idioms import validations
 from stepwise.torch._later_calls import Retrace, Trace, differ
 from stepwise.torch._outlets import Stopped
-from stepwise.torch._program import ANSWERED, OtherPath, Program, UnsupportedModel
+from stepwise.torch._program import ANSWERED, OtherPath, Program, Ref, UnsupportedModel
 from stepwise.torch._questions import MOST_PATHS, Questions, find_asker, logging_lines, logging_tests
 
 # Each becomes a branch inside the last, and those of a graph nest only 16 deep.
 _MOST_QUESTIONS = 8
+# Wherever one of these cuts a gradient off, the program says so with a stop.
+_ALIASES, _STOP = ("aten.alias.default", "aten.detach.default"), "stepwise.stop_gradient.default"
 _TAKEN = (
     "in this step PyTorch would take a branch at {} that tracing has left out, and compute something else: "
     "choose with torch.where, and outside any try or test of is_compiling()"
@@ -38,13 +41,16 @@ def with_other_paths(program: Program, first: Trace, retrace: Retrace, trained: 
     paths = []
     for questions, trace in itertools.islice(_traces(retrace), MOST_PATHS):
         # After an error that only tracing raises, it is no path of PyTorch's.
-        if trace is None or CAUGHT in trace.doubts - first.doubts or not differ(first, trace, trained):
+        if trace is None or CAUGHT in trace.doubts - first.doubts:
+            continue
+        trace = _without_statistics(trace, first)
+        if not differ(first, trace, trained, _ALIASES):
             continue
         lines = questions.branches or sorted(questions.places | (first.doubts - {CAUGHT}))
         places = " or ".join(dict.fromkeys(f"{file}:{line}" for file, line in lines))
         # Equal values would hide that the path only stops a gradient.
         may_agree = first.results == trace.results and (
-            not questions.branches or differ(first, trace, trained, in_values=True)
+            not questions.branches or differ(first, trace, trained, (*_ALIASES, _STOP))
         )
         paths.append(OtherPath(trace.program, may_agree, _TAKEN.format(places or "a try")))
     # A buffer that only another path changes is a constant to this one.
@@ -54,6 +60,30 @@ def with_other_paths(program: Program, first: Trace, retrace: Retrace, trained: 
         folded=list(dict.fromkeys(itertools.chain(program.folded, *(it.program.folded for it in paths)))),
         other_paths=paths,
     )
+
+
+def _without_statistics(trace: Trace, first: Trace) -> Trace:
+    """Gives it the results of `first`, if it only adds plain numbers from `.item()` or has another order."""
+    ours, theirs, outputs = dict(_leaves(trace.results)), dict(_leaves(first.results)), trace.program.outputs
+    numbers = {Ref(node.name) for node in trace.program.nodes if node.result is None}
+    for key, it in list(ours.items()):
+        if isinstance(it, Slot) and outputs[it.position] in numbers and key not in theirs:
+            del ours[key]
+    slots = [key for key, it in theirs.items() if isinstance(it, Slot)]
+    if not all(isinstance(ours.get(key), Slot) for key in slots):
+        return trace
+    if ours | {key: theirs[key] for key in slots} != theirs:
+        return trace
+    program = trace.program._replace(outputs=[outputs[ours[key].position] for key in slots])
+    return trace._replace(program=program, results=first.results)
+
+
+def _leaves(results: Any, keys: tuple[Any, ...] = ()) -> Iterator[tuple[tuple[Any, ...], Any]]:
+    if isinstance(results, dict | list | tuple):
+        for key, it in results.items() if isinstance(results, dict) else enumerate(results):
+            yield from _leaves(it, (*keys, key))
+    elif results is not None:
+        yield keys, results
 
 
 def _traces(retrace: Retrace) -> Iterator[tuple[_Asserted, Trace | None]]:

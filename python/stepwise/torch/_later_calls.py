@@ -28,7 +28,6 @@ from stepwise.torch._questions import NUMBERS, Questions, every_path
 
 # Seeds of Python's and NumPy's global generators, whose first draws are near 0 and then near 1.
 _SEEDS = ((31, 9), (2, 4))
-_KEEP_VALUES = ("aten.alias.default", "aten.detach.default", "stepwise.stop_gradient.default")
 _MOST_LISTED, _MOST_BOUNDS = 8, 3
 # Past any warm-up, and one and two short of a multiple of the usual periods.
 _FAR_COUNTS = [2**12 * 3**2 * 5**5 * 7 - short for short in (1, 2)]
@@ -194,9 +193,9 @@ def _differs_later(first: Trace, retrace: Retrace, moving: Changes, trained: Col
     return any(outcome(bound + step) for bound in ahead for step in (-1, 0, 1))
 
 
-def differ(a: Trace, b: Trace, trained: Collection[str], in_values: bool = False) -> bool:
-    """Whether they compute in different ways. `in_values`, it does not count where gradients stop."""
-    ours, theirs = (_digest(it.program, trained, _KEEP_VALUES * in_values).effects for it in (a, b))
+def differ(a: Trace, b: Trace, trained: Collection[str], ignored: Collection[str] = ()) -> bool:
+    """Whether they compute in different ways. The `ignored` operations are taken to give their arguments."""
+    ours, theirs = (_digest(it.program, trained, ignored).effects for it in (a, b))
     return (a.results, a.leaves_frozen, ours) != (b.results, b.leaves_frozen, theirs)
 
 

@@ -31,6 +31,8 @@ from collections.abc import Callable, Iterator
 from types import CodeType, FrameType
 from typing import Any, TypeVar
 
+import torch
+
 from stepwise.torch._patches import replacing
 from stepwise.torch._program import UnsupportedModel
 from stepwise.torch._questions import LOGS, callers, package_of
@@ -52,6 +54,10 @@ _WAYS_OUT = {
 # A database's methods are written in C and cannot be replaced, so their calls are watched for by name.
 _QUERIES = frozenset({"commit", "execute", "executemany", "executescript"})
 _CHANGES_A_FILE = ("close", "seek", "truncate", "write", "writelines")
+_SHARED = (
+    queue.Queue, queue.SimpleQueue, multiprocessing.queues.Queue, threading.Condition, threading.Semaphore,
+    type(threading.Lock()), type(threading.RLock()),
+)  # fmt: skip
 _CANNOT_BE_SKIPPED = (
     "at {}, the forward pass uses a database, a connection or a queue, or waits for a thread, in a call that "
     "has to be tried with made-up values: turn that off while loading, or move it to a function with a name "
@@ -72,8 +78,8 @@ class Outlets:
         self._functions: list[types.FunctionType] = []
         self._stops: list[tuple[tuple[CodeType, CodeType] | None, str]] = []
         """For each stop in the latest trace, the call to skip if there is one, and the module's line."""
-        self._unstarted: list[threading.Thread] = []
-        """The threads that the latest call takes to have started."""
+        self._has_idle_thread = False
+        """Whether the latest call has started a thread whose job was left out."""
 
     def retrying(self, trace: Callable[[], T]) -> T:
         """Traces until no call is stopped. It raises `Stopped`, with a refusal, if skipping does not help."""
@@ -112,10 +118,9 @@ class Outlets:
             for home, names in _WAYS_OUT.items():
                 for name in names.split():
                     stack.enter_context(replacing(home, name, self._stop))
-            self._unstarted = []
-            for name, patch in (("start", self._start), ("join", self._join)):
-                original = getattr(threading.Thread, name)
-                stack.enter_context(replacing(threading.Thread, name, functools.partial(patch, original)))
+            self._has_idle_thread = False
+            start = functools.partial(self._start, threading.Thread.start)
+            stack.enter_context(replacing(threading.Thread, "start", start))
             for function in self._functions:
                 stack.enter_context(_skipping(function, self._skipped[function.__code__]))
             stack.enter_context(_profiled_by(self._watch))
@@ -137,24 +142,21 @@ class Outlets:
     def _start(self, start: Callable[..., None], thread: threading.Thread) -> None:
         """A worker may be needed after the call, and nothing that is made up gets into its queue."""
         starter = next(it for it in callers(sys._getframe()) if package_of(it) != "stepwise")
-        if _is_librarys(starter) or _has_queue(thread):
-            unstarted, self._unstarted = self._unstarted, []
-            start(thread)
-            self._unstarted = unstarted
-        else:
-            self._unstarted.append(thread)
-
-    def _join(self, join: Callable[..., None], thread: threading.Thread, *args: Any, **kwargs: Any) -> None:
-        if thread not in self._unstarted:
-            join(thread, *args, **kwargs)
+        is_idle = not _is_librarys(starter) and not _is_relied_on(thread, starter)
+        if is_idle:
+            vars(thread)["run"] = lambda: None
+        # Starting waits for the thread.
+        had_idle_thread, self._has_idle_thread = self._has_idle_thread, False
+        start(thread)
+        self._has_idle_thread = had_idle_thread or is_idle
 
     def _watch(self, caller: FrameType, event: str, function: Any) -> None:
         if event == "c_call":
             name, owner = function.__name__, getattr(function, "__self__", None)
             if name in _QUERIES or (type(owner) is queue.SimpleQueue and name.startswith("put")):
                 self._stop()
-            # It might wait for ever for a thread that has not been started.
-            if self._unstarted and _may_wait(caller, name, owner):
+            # It might wait for ever for a job that was left out.
+            if self._has_idle_thread and _may_wait(caller, name, owner):
                 self._stop()
 
     def _stop(self, *_: Any, **__: Any) -> None:
@@ -164,15 +166,38 @@ class Outlets:
         raise Stopped
 
 
-def _has_queue(thread: threading.Thread) -> bool:
-    """Whether it is handed one: as an argument, in a closure, in a global or in an attribute."""
-    target = vars(thread).get("_target") or thread.run
-    given = [*vars(thread).get("_args", ()), *vars(thread).get("_kwargs", {}).values()]
-    given += getattr(getattr(target, "__self__", None), "__dict__", {}).values()
-    if inspect.isfunction(target):
-        given += gc.get_referents(*target.__closure__ or ())
-        given += map(target.__globals__.get, target.__code__.co_names)
-    return any(isinstance(it, queue.Queue | queue.SimpleQueue) for it in given)
+def _is_relied_on(thread: threading.Thread, starter: FrameType) -> bool:
+    """Whether it polls, or has a queue, a lock or an object that threads share.
+
+    Those are not put back after the call, so they would go on counting on a job that was never done.
+    """
+    own = vars(thread)
+    target = own.get("_target") or own.get("function") or thread.run
+    given = [*own.get("_args", ()), *own.get("_kwargs", {}).values(), starter.f_locals.get("self")]
+    given += [it for name, it in own.items() if not name.startswith("_") and name != "finished"]
+    function, names = getattr(target, "__func__", target), tuple[str, ...]()
+    given.append(getattr(target, "__self__", None))
+    if inspect.isfunction(function):
+        names = function.__code__.co_names
+        given += gc.get_referents(*function.__closure__ or ())
+        given += map(function.__globals__.get, names)
+    # An event of the starter's own is gone with the call.
+    local = map(starter.f_locals.get, (*starter.f_code.co_varnames, *starter.f_code.co_cellvars))
+    passing = {id(it) for it in local if type(it) is threading.Event}
+    given = [it for it in given if id(it) not in passing]
+    return not {"sleep", "wait"}.isdisjoint(names) or any(map(_is_shared, given))
+
+
+def _is_shared(value: Any) -> bool:
+    if issubclass(type(value), _SHARED):
+        return True
+    if issubclass(type(value), type | types.ModuleType) or not type(value).__dictoffset__:
+        return False
+    if issubclass(type(value), threading.Thread):
+        return any(issubclass(type(it), _SHARED) for it in vars(value).values())
+    # A module's own attributes are put back.
+    kinds = _SHARED if issubclass(type(value), torch.nn.Module) else (*_SHARED, threading.Thread)
+    return any(issubclass(type(it), (*kinds, threading.Event)) for it in vars(value).values())
 
 
 def _may_wait(caller: FrameType, name: str, owner: Any) -> bool:

@@ -22,6 +22,8 @@ exporter's formula has no such form."""
 DRAWS = re.compile(r"rand\w*|(normal|uniform|bernoulli|exponential)_?|multinomial|\w*dropout\w*")
 """The names of PyTorch's random functions."""
 
+_RECURRENT = re.compile(r"aten\.(lstm|gru|rnn_tanh|rnn_relu)\.input")
+
 ANSWERED = "another path is taken"
 """The message of each assertion that selects an `OtherPath`."""
 
@@ -54,6 +56,11 @@ class Node(NamedTuple):
     @property
     def draws(self) -> bool:
         """Whether its results are random."""
+        if self.op == "aten.scaled_dot_product_attention.default":
+            return bool(self.args[4])
+        if _RECURRENT.fullmatch(self.op):
+            depth, dropout, is_training = self.args[4:7]
+            return bool(depth > 1 and dropout and is_training)
         return bool(DRAWS.match(self.op.removeprefix("aten.")))
 
 

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import stepwise as sw
 from stepwise._graph import dtypes
+from stepwise.torch._near_ties import UsualChoices
 from stepwise.torch._program import (
     ANSWERED,
     OPERATORS,
@@ -51,11 +52,13 @@ def translate(
     program: Program, inputs: Sequence[sw.Tensor], weights: Mapping[str, sw.Tensor], context: Context
 ) -> Translated:
     """Raises `UnsupportedModel` with every node that has no translation."""
-    outputs, buffers = _Translator(program, inputs, weights, context).run()
+    usual = _Translator(program, inputs, weights, context)
+    outputs, buffers = usual.run()
     for path in program.other_paths:
         # A path may have been traced for fewer lengths than the program.
         if path.program.inputs == program.inputs or accepts(path.program, [x.shape for x in inputs]):
-            other = _OtherPath(path, inputs, weights, context)
+            choices = UsualChoices(path.program, program, usual._values)
+            other = _OtherPath(path, inputs, weights, context, choices)
             context.require(sw.asarray(other.is_harmless(program, outputs, buffers)), path.message)
     return Translated(outputs, buffers, context.take_checks())
 
@@ -164,6 +167,10 @@ class _Translator:
             return args[0][args[1]]
         if node.op in OPERATORS:
             return OPERATORS[node.op](*args)
+        return self._by_rule(node, position, args)
+
+    def _by_rule(self, node: Node, position: int, args: list[Any]) -> Any:
+        results = node.result if isinstance(node.result, list) else [node.result]
         first = next((ty for ty in results if ty is not None), None)
         result = RULES[node.op](Call(self._context, position, first and dtypes.BY_NAME[first.dtype]), args)
         if isinstance(node.result, list):
@@ -210,10 +217,20 @@ class _OtherPath(_Translator):
     """Computes each part of a path only in a step that comes to it, as it may fail on other values."""
 
     def __init__(
-        self, path: OtherPath, inputs: Sequence[sw.Tensor], weights: Mapping[str, sw.Tensor], context: Context
+        self,
+        path: OtherPath,
+        inputs: Sequence[sw.Tensor],
+        weights: Mapping[str, sw.Tensor],
+        context: Context,
+        choices: UsualChoices,
     ) -> None:
         self._path, self._weights, self._conditions = path, weights, _Conditions(context)
+        self._choices = choices
         super().__init__(path.program, inputs, weights, self._conditions)
+
+    def _by_rule(self, node: Node, position: int, args: list[Any]) -> Any:
+        args = self._choices.arguments(node, args)
+        return self._choices.result(node, args, super()._by_rule(node, position, args))
 
     def is_harmless(self, usual: Program, outputs: list[Any], buffers: Mapping[str, sw.Tensor]) -> Any:
         """Whether the path is not taken, or gives the results that the `usual` program has given."""

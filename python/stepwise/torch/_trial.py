@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch.export.graph_signature import InputKind, OutputKind
-from torch.utils._pytree import tree_leaves
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from stepwise.torch._arguments import Spec, flatten_results, rebuild
 from stepwise.torch._attributes import Attributes
@@ -196,7 +196,7 @@ class _WithSmallTables(Steady):
     def __init__(self, rows: Mapping[int, torch.Tensor]) -> None:
         """`rows` has the small table for the storage of each stand-in. Its last row is for padding."""
         super().__init__()
-        self._rows = rows
+        self._rows, self._computed = rows, 0
 
     def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if op is aten.native_dropout.default and args[2] is not False:
@@ -210,4 +210,25 @@ class _WithSmallTables(Steady):
         tensors = filter(torch.is_tensor, tree_leaves((args, kwargs)))
         if not op.is_view and any(storage_of(x) in self._rows for x in tensors):
             raise Incomparable
+        # The module may compute what its trace lacks, such as a count for each row of a table.
+        self._computed += 0 if op.is_view else _elements_of(op, args, kwargs or {})
+        if self._computed > _MOST_COMPUTED:
+            raise Incomparable
         return super().__torch_dispatch__(op, types, args, kwargs)
+
+
+def _elements_of(op: Any, args: Any, kwargs: Mapping[str, Any]) -> int:
+    """The size of an operation's results, before they are made. It is 0 if that cannot be told."""
+    try:
+        if op is aten.bincount.default:
+            return max(int(args[0].max()), *args[2:], 0)
+        args, shaped = tree_map_only(
+            torch.Tensor, lambda x: torch.empty_like(x, device="meta"), (args, kwargs)
+        )
+        if any(it.name == "device" for it in op._schema.arguments):
+            shaped["device"] = torch.device("meta")
+        elif not any(map(torch.is_tensor, tree_leaves(args))):
+            return 0
+        return sum(x.numel() for x in tree_leaves(op(*args, **shaped)) if torch.is_tensor(x))
+    except Exception:
+        return 0
