@@ -37,9 +37,10 @@ class StreamingAUC:
         return f"StreamingAUC({self.counts.name!r}, bins={len(self.counts)})"
 
     def update(self, labels: Any, probabilities: Any) -> sw.Update:
-        """Counts a batch. A probability below 0 or over 1, as a logit may be, fails the step."""
+        """Counts a batch. A probability below 0 or over 1, as a logit may be, fails the step. So does NaN."""
         bins, flat = len(self.counts), sw.ravel(probabilities)
         flat = sw.check(~((flat < 0) | (flat > 1)), "a probability is below 0 or over 1", flat)
+        flat = sw.check_finite(flat, "a probability is NaN") if flat.dtype.kind == "f" else flat
         ranks = (flat * bins).astype("int64").clip(0, bins - 1)
         return self._as_own(self.counts.add(_histogram(sw.ravel(labels) > 0.5, ranks, bins)))
 

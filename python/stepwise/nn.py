@@ -111,9 +111,11 @@ def mean_squared_error(predictions: Like, targets: Like) -> Tensor:
 
 def huber(predictions: Like, targets: Like, delta: float = 1.0) -> Tensor:
     """Half the square of each difference up to `delta`, and growing in a straight line from there."""
-    distance = abs(each.subtract(*_pair("huber", predictions, targets)))
-    within = each.minimum(distance, delta)
-    return 0.5 * each.square(within) + delta * (distance - within)
+    difference = each.subtract(*_pair("huber", predictions, targets))
+    is_far = abs(difference) > delta
+    # If `delta` were added to a near one's gradient and taken off again, its digits would go too.
+    within = each.where(is_far, delta, difference)
+    return 0.5 * each.square(within) + within * each.where(is_far, abs(difference) - delta, 0)
 
 
 def _pair(loss: str, predictions: Like, targets: Like) -> tuple[Tensor, Tensor]:

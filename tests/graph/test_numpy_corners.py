@@ -66,3 +66,40 @@ def test_the_logarithms_of_powers_are_whole_numbers(dtype):
     assert evaluate(sw.log10(10 ** tens[:19])).tolist() == tens[:19].tolist()
     check(lambda m, x: [m.log2(x), m.log10(x)], np.array([0, -0.0, -1, 0.3, np.inf, -np.inf, np.nan], dtype))
     check_gradient(lambda x: sw.log2(x) + sw.log10(x), sample((3,), low=0.5))
+
+
+@pytest.mark.parametrize("delta", [1.0, 1e6, np.inf])
+def test_the_gradient_of_huber_keeps_small_differences(delta):
+    differences = np.array([0, 1e-8, -1e-5, 0.01, 1, -3], "float32")
+    (x,), feeds = inputs([differences], False)
+    loss = sw.nn.huber(x, np.zeros(6), delta)
+    slope = sw.grad(loss.sum(), x)
+    within = differences.clip(-delta, delta)
+    expected = [within * (differences - within / 2), within, abs(differences) <= delta]
+    np.testing.assert_allclose(evaluate([loss, slope, sw.grad(slope.sum(), x)], feeds), expected, rtol=1e-6)
+
+
+def test_the_second_derivative_of_a_product_is_right_at_zeroes():
+    rows = np.array([[2.0, 3, 5, 7], [0, 3, 5, 7], [0, 3, 0, 7], [0, 0, 0, 7]])
+    check_gradient(lambda x: sw.grad(x.prod(1).sum(), x), rows)
+    (x,), feeds = inputs([rows], False)
+    third = sw.grad(sw.grad(sw.grad(x.prod(1).sum(), x)[:, 0].sum(), x)[:, 1].sum(), x)
+    found = evaluate(third[:, 2], feeds)
+    assert np.allclose(found[0], 7) and (np.isclose(found, 7) | np.isnan(found)).all()
+
+
+def test_a_zero_beside_factors_that_overflow_gives_no_nan():
+    (x,), feeds = inputs([np.array([1e30, 1e30, 0, 2], "float32")], False)
+    assert evaluate(sw.grad(x.prod(), x), feeds).tolist() == [0, 0, np.inf, 0]
+
+
+def test_a_streaming_auc_does_not_count_nan_as_zero():
+    g = sw.Graph()
+    auc, counts = sw.metrics.StreamingAUC(g, "auc"), g.input("counts", (), "bool")
+    with sw.when(counts):
+        update = auc.update([0, 1, 0, 1], [np.nan, 0.7, np.nan, 0.2])
+    with sw.serial() as session:
+        step = session.compile(updates=update)
+        step.run({counts: False})
+        with pytest.raises(sw.StepFailed, match="a probability is NaN"):
+            step.run({counts: True})

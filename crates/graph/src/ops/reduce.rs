@@ -46,8 +46,23 @@ impl Reduce {
         let nonzero = back.select(is_zero, back.number(1.0)?, back.inputs[0])?;
         let product = back.emit(Self { keep_dims: true, ..self.clone() }, &[nonzero])?;
         let zeroes = back.float(is_zero)?;
-        let no_other_zero = back.emit(BinaryOp::Eq, &[back.sum(zeroes, &self.axes, true)?, zeroes])?;
-        back.select(no_other_zero, back.div(product, nonzero)?, back.number(0.0)?)
+        let other_zeroes = back.sub(back.sum(zeroes, &self.axes, true)?, zeroes)?;
+        let others = back.div(product, nonzero)?;
+        let is_finite = back.is_zero(back.sub(others, others)?)?;
+        let factor = back.select(is_finite, others, back.number(0.0)?)?;
+        let vanished = back.mul(factor, self.product_of_other_zeroes(back, is_zero, other_zeroes)?)?;
+        back.select(back.is_zero(other_zeroes)?, others, vanished)
+    }
+
+    /// It is 0 where their `count` is positive, but it has their slope, which a second derivative needs.
+    ///
+    /// Of several it has no slope, and the power makes its own second derivative NaN, where 0 could be wrong.
+    fn product_of_other_zeroes(&self, back: &Backward<'_>, is_zero: Value, count: Value) -> Emitted {
+        let one = back.number(1.0)?;
+        let zeroes = back.select(is_zero, back.inputs[0], back.number(0.0)?)?;
+        let others = back.sub(back.sum(zeroes, &self.axes, true)?, zeroes)?;
+        let power = back.select(back.emit(BinaryOp::Gt, &[count, one])?, back.number(1.5)?, one)?;
+        back.emit(BinaryOp::Pow, &[others, power])
     }
 }
 
