@@ -222,12 +222,15 @@ def write_large(folder, clicked):
 
 @pytest.mark.parametrize("write_files", [write_many, write_large])
 @pytest.mark.parametrize("is_in_place", [False, True])
-def test_new_files_begin_at_their_first_batch_wherever_they_differ(session, folder, write_files, is_in_place):
+@pytest.mark.parametrize("has_defaults", [False, True])
+def test_new_files_begin_at_their_first_batch_wherever_they_differ(
+    session, folder, write_files, is_in_place, has_defaults
+):
     def night(name, clicked, **options):
         shutil.rmtree(folder, ignore_errors=True)
         place = folder if is_in_place else folder / name
-        step, data = counting(session, place, name, write_files(place, clicked), compare_times=False)
-        sw.fit(step, data, name=name, **options)
+        step, data = counting(session, place, name, write_files(place, clicked), compare_times=has_defaults)
+        sw.fit(step, data, name=None if has_defaults else name, **options)
         return data._footers(), data._sample
 
     monday = night("monday", 0, steps=15)
