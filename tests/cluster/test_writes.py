@@ -16,7 +16,8 @@ from waiting import eventually
 
 import stepwise as sw
 from harness import folders
-from stepwise._session.uploads import Upload
+from stepwise._session import uploads
+from stepwise._session.uploads import Route, Upload
 
 SHAPE = (300_000, 16)
 """Some 19 MB, so three pieces, which do not end where shards do."""
@@ -197,6 +198,28 @@ def test_a_write_goes_on_through_a_fault(fault):
         assert bits(session.read(table)) == bits(values) and len(session.history()) == 2
         if fault == "frozen agent":
             send(cluster, victim.name, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("taken", [0, 2])
+def test_a_write_tries_another_agent_however_long_the_first_took_to_fail(cluster, monkeypatch, taken):
+    routes, tries, pieces = Upload._routes, itertools.count(), itertools.count()
+
+    def failing_at_first(upload, addresses):
+        real = routes(upload, addresses)
+
+        def send_some(rows, values):
+            if next(pieces) >= taken:
+                raise sw.Unavailable("the agent did not answer in time")
+            return real[0].send(rows, values)
+
+        return real if next(tries) else [Route(send_some, real[0].answers)]
+
+    monkeypatch.setattr(uploads, "PATIENCE_SECONDS", 0)
+    monkeypatch.setattr(Upload, "_routes", failing_at_first)
+    table = sw.Graph().variable("table", SHAPE, shards=2)
+    with cluster.session(f"second-try-{taken}") as session:
+        session.write(table, numbers(SHAPE))
+        assert bits(session.read(table)) == bits(numbers(SHAPE))
 
 
 def test_a_client_that_can_reach_no_agent_goes_by_way_of_the_leader(cluster, monkeypatch):

@@ -29,7 +29,7 @@ if TYPE_CHECKING:
 PIECE_BYTES = 8 << 20
 PIECES_IN_FLIGHT = 4
 PATIENCE_SECONDS = 12
-"""It gives up once no piece has become durable for this long. A last try may take as long again."""
+"""It gives up once no piece has become durable for this long, and it has tried again since one did."""
 RETRY_SECONDS = 0.25
 PROBE_AFTER_SECONDS = 1
 """A piece may honestly be slow. So after this long with none done, its agent is connected to again."""
@@ -110,7 +110,7 @@ class Upload:
         total = sum(assignment.nbytes for assignment in assignments)
         id_bytes = sum(8 * len(it.rows) for it in assignments if not isinstance(it.rows, range))
         parts: dict[int, Part] = {}
-        folder, progress_at = None, time.monotonic()
+        folder, progress_at, has_failed = None, time.monotonic(), False
         silence = _Silence(self._connection)
         with bytes_bar("Sending", total, progress) as bar:
             while len(parts) < len(pieces):
@@ -124,10 +124,13 @@ class Upload:
                 silence.begin()
                 failure = sender.run(self._routes(targets.addresses))
                 if len(parts) > before:
-                    progress_at = sender.progress_at
+                    progress_at, has_failed = sender.progress_at, False
                 if failure and len(parts) < len(pieces):
-                    if time.monotonic() - progress_at >= PATIENCE_SECONDS or silence.is_too_long():
+                    # One silent agent can use up all of the patience, before another has been tried.
+                    is_hopeless = has_failed and time.monotonic() - progress_at >= PATIENCE_SECONDS
+                    if is_hopeless or silence.is_too_long():
                         raise failure
+                    has_failed = True
                     time.sleep(RETRY_SECONDS)
                     silence.charge()
         grouped: list[list[Part]] = [[] for _ in assignments]
