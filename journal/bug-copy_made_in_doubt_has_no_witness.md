@@ -9,7 +9,7 @@ When the leader was lost with the witnesses' zone, the next had every shard, and
 **Fix.** Witnesses are chosen in doubt too, once one that the log names has vouched for it, and if one of those chosen has spoken. That hides no step. None commits in doubt, and every later one is told to the new witness.
 One that commits on another copy of the disks needs a manifest first, and doubt still never ends before the store has been read.
 
-**Test.** In the coordinator's `tests/copies.rs`, `a_copy_that_is_made_while_the_log_is_in_doubt_has_a_witness_beside_it` fails without the fix. The two tests after it try to get a silent loss out of it.
+**Test.** In the coordinator's `tests/copies.rs`, `a_copy_that_is_made_while_the_log_is_in_doubt_has_a_witness_beside_it` fails without the fix. The three tests after it try to get a silent loss out of it.
 The seed passes, and no judge has changed for it.
 
 **Cost.** None is known.

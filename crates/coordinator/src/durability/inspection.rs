@@ -383,7 +383,8 @@ impl Inspector {
         }
         self.put_back(inspection.candidate);
         self.forget_proof();
-        Some(Setback::default())
+        // With only a mark missing, no repair brings the later manifest that the garbage is left for.
+        Some(Setback { needs_manifest: !is_vouched_for, ..Setback::default() })
     }
 
     /// Judges a manifest by a listing of its workspace's whole folder.

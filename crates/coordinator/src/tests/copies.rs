@@ -351,3 +351,13 @@ fn a_witness_that_was_named_in_doubt_hides_no_step_that_ran_on_other_disks() {
     lose_the_first_witness(&mut world);
     expect_loss(&mut world, seen);
 }
+
+#[test]
+fn a_witness_that_contradicts_old_disks_lets_no_other_vouch_for_them() {
+    let (mut world, mut client) = down_to_one_machine();
+    let old = world.ledger.clone();
+    let seen = world.run(&mut client, "d").unwrap();
+    resume_without_the_store(&mut world, old);
+    lose_the_first_witness(&mut world);
+    expect_loss(&mut world, seen);
+}

@@ -847,6 +847,59 @@ fn manifests_do_not_pile_up_in_a_store_that_refuses_their_marks() {
     assert_eq!(recovered_history(&mut world), ["a", "b", "c"]);
 }
 
+fn count_parts(world: &World) -> usize {
+    world.store.keys().filter(|path| path.contains("/parts/")).count()
+}
+
+/// The last save's sweep fails together with its mark, and the workspace is then left alone.
+#[test]
+fn a_mark_that_fails_leaves_no_garbage_in_an_idle_workspace() {
+    let (mut world, mut client) = resting();
+    save_steps(&mut world, &mut client, &["b", "c", "d", "e", "f", "g", "h"]);
+    world.pass(seconds(5));
+    let needed = count_parts(&world);
+    world.run(&mut client, "i").unwrap();
+    (world.refuses_deletions, world.holds_call) = (true, writes_mark);
+    let call = world.send(&mut client, Request::Save);
+    assert!(count_parts(&world) > needed);
+
+    world.holds_call = |_| false;
+    world.store_is_full = true;
+    world.release_calls();
+    (world.store_is_full, world.refuses_deletions) = (false, false);
+    assert!(matches!(world.wait(&client, call), Ok(Reply::Saved(_))));
+    world.pass(seconds(5));
+    assert_eq!(count_parts(&world), needed);
+    assert_one_marked_manifest(&world);
+
+    let settled = world.store.clone();
+    world.pass(seconds(60));
+    assert!(world.store == settled, "manifests go on being written");
+}
+
+#[test]
+fn a_store_without_marks_is_swept_like_any_other_and_not_taken_for_a_backup() {
+    for restart in [World::elect, restart_everything, lose_log_and_agents, |_: &mut World| {}] {
+        let (mut world, mut client) = resting();
+        save_steps(&mut world, &mut client, &["b", "c", "d", "e", "f", "g", "h"]);
+        world.pass(seconds(5));
+        let needed = count_parts(&world);
+        world.store.retain(|path, _| !path.ends_with(".whole"));
+        restart(&mut world);
+        world.pass(seconds(10));
+
+        let mut client = world.client("later");
+        save_steps(&mut world, &mut client, &["i"]);
+        world.pass(seconds(5));
+        assert_eq!(count_parts(&world), needed);
+        assert_one_marked_manifest(&world);
+        let settled = world.store.clone();
+        world.pass(seconds(60));
+        assert!(world.store == settled, "manifests go on being written");
+        assert_eq!(recovered_history(&mut world), ["a", "b", "c", "d", "e", "f", "g", "h", "i"]);
+    }
+}
+
 /// A later leader may have listed the manifests without the mark, and a backup has only the mark and not its manifest.
 #[test]
 fn a_mark_acknowledges_nothing_in_a_store_that_has_been_taken_over_or_found_to_have_gone_back() {
