@@ -10,7 +10,7 @@ use stepwise_protocol::client::{
     Allowance, CallId, CompiledId, Error, FIRST_UNASKED_PING, Move, Reply, Request, SessionId, SnapshotId,
     Subject,
 };
-use stepwise_protocol::stalls::{Headway, Stalls, Work};
+use stepwise_protocol::stalls::{ArrivingSteps, Headway, Stalls, Work};
 use stepwise_protocol::{Generation, Rows, StepNumber};
 use stepwise_tensor::Tensor;
 
@@ -88,7 +88,8 @@ impl World {
             Request::Ping => {
                 let on_store = |progress: Option<Duration>| Work::Store(progress.map(|at| self.now - at));
                 let work = self.store_progress.map_or(Work::Machines, on_store);
-                Some(Ok(Reply::Headway(Headway { work, stalls: self.stalls.clone(), now: self.now })))
+                let stalls = self.stalls.clone();
+                Some(Ok(Reply::Headway(Headway { work, stalls, now: self.now, arriving: None })))
             }
             Request::Compile(..) => Some(self.compile_outcome.clone()),
             Request::Recompile(..) => Some(self.compile_outcome.clone().map(|_| Reply::Done)),
@@ -224,6 +225,45 @@ fn a_lone_call_waits_for_as_long_as_its_answer_is_arriving() {
 }
 
 #[test]
+fn a_read_waits_for_as_long_as_its_chunks_are_arriving_but_vouches_for_no_other_call() {
+    let chunk = |snapshot| Request::Read(snapshot, "v".into(), Rows::Range(0..1));
+    let waits = |third: &dyn Fn([SnapshotId; 2]) -> Request| {
+        let mut world = World::new();
+        let snapshots = [1, 2].map(|number| {
+            let pin = world.call(Request::Pin);
+            world.answer(pin, Ok(Reply::Pinned(SnapshotId(number), Default::default())));
+            SnapshotId(pin.0)
+        });
+        let calls = [chunk(snapshots[0]), chunk(snapshots[0]), third(snapshots)].map(|it| world.call(it));
+        let link = world.seen[0].0;
+        world.frozen.push("a");
+        for _ in 0..60 {
+            world.pass(1);
+            world.session.receiving(world.now, link);
+        }
+        !world.outcomes.contains_key(&calls[2])
+    };
+    assert!(waits(&|[own, _]| chunk(own)));
+    assert!(!waits(&|[_, other]| chunk(other)));
+    assert!(!waits(&|_| Request::Save));
+}
+
+#[test]
+#[should_panic(expected = "known issue: buffered_answer_puts_off_the_error")]
+fn a_call_fails_in_time_though_its_frozen_leaders_kernel_goes_on_sending() {
+    let mut world = World::new();
+    let step = world.submit("large");
+    let link = world.seen[0].0;
+    world.frozen.push("a");
+    for _ in 0..15 {
+        world.pass(1);
+        world.session.receiving(world.now, link);
+    }
+    world.pass(15);
+    assert!(world.outcomes.contains_key(&step), "known issue: buffered_answer_puts_off_the_error");
+}
+
+#[test]
 #[should_panic(expected = "known issue: calls_behind_a_long_answer_run_out")]
 fn two_calls_wait_for_as_long_as_their_answers_are_arriving() {
     let mut world = World::new();
@@ -257,7 +297,7 @@ fn outcome_with_unasked_pings(
 
 #[test]
 fn unasked_pings_vouch_for_a_step_as_of_when_they_were_answered() {
-    let well = |now| Headway { work: Work::Machines, stalls: Stalls::default(), now };
+    let well = |now| Headway { work: Work::Machines, stalls: Stalls::default(), now, arriving: None };
     assert_eq!(outcome_with_unasked_pings(60, |_, time| well(time)), None);
     let long_on_their_way = |_, time| well(time / 100);
     assert_eq!(outcome_with_unasked_pings(30, long_on_their_way), Some(unknown("large")));
@@ -267,6 +307,22 @@ fn unasked_pings_vouch_for_a_step_as_of_when_they_were_answered() {
         headway
     };
     assert_eq!(outcome_with_unasked_pings(30, stalled), Some(unknown("large")));
+}
+
+#[test]
+fn an_arriving_step_fails_in_time_for_a_shard_of_its_own_and_for_no_other() {
+    let own = World::new().step;
+    let outcome = |seconds, compiled, arrived_steps| {
+        outcome_with_unasked_pings(seconds, |step, now| {
+            let (first, since) =
+                (CallId(step.0 + arrived_steps), now.saturating_sub(Duration::from_secs(10)));
+            let arriving = Some(ArrivingSteps { first, stalled_since: [(compiled, since)].into() });
+            Headway { now, arriving, ..Headway::default() }
+        })
+    };
+    assert_eq!(outcome(26, own, 0), Some(unknown("large")));
+    assert_eq!(outcome(60, CompiledId(own.0 + 1), 0), None);
+    assert_eq!(outcome(60, own, 1), None, "the leader judges a step that has arrived");
 }
 
 #[test]

@@ -372,6 +372,40 @@ mod tests {
         assert!(outcomes[3].0, "known issue: parts_silent_in_their_middles_fail_another_workspace");
     }
 
+    /// How many seconds two workspaces take to read a part each, from a store that takes `seconds` over every request.
+    fn seconds_to_read(seconds: u32) -> u32 {
+        let (mut intake, start) = (Intake::with_tries(1000), Instant::now());
+        let at = |tenth: u32| start + Duration::from_millis(100) * tenth;
+        ["w/0/1", "w/1/1"].into_iter().for_each(|it| intake.push(it, start));
+        // Each with when it began, and whether it is a try.
+        let (mut requests, mut tenth) = (Vec::<(&str, u32, bool)>::new(), 0);
+        loop {
+            let now = at(tenth);
+            for (path, began, is_try) in requests.extract_if(.., |it| tenth == it.1 + 10 * seconds) {
+                match is_try {
+                    true => drop(intake.try_ended(path.folder(), false, at(began), now)),
+                    false => intake.ended(path.folder(), 10, at(began), now),
+                }
+            }
+            while let Some(path) = intake.admit(now, |_| true) {
+                requests.push((path, tenth, false));
+            }
+            while let Some(&path) = intake.next_try(now, |_| true) {
+                requests.push((path, tenth, true));
+            }
+            if intake.running.is_empty() && !intake.has_waiting() {
+                return tenth / 10;
+            }
+            tenth += 1;
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: tries_slow_a_recovery_on_a_slow_store")]
+    fn two_workspaces_read_from_a_slow_store_within_a_calls_patience() {
+        assert!(seconds_to_read(11) < 25, "known issue: tries_slow_a_recovery_on_a_slow_store");
+    }
+
     /// The most reads that 80 tasks ever have in flight, from a store that serves so many a second, in order.
     fn most_in_flight(per_second: u32) -> usize {
         let (mut now, mut at_store, mut most) = (Instant::now(), VecDeque::new(), 0);

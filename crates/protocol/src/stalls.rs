@@ -5,12 +5,13 @@
 //!
 //! A stall is charged to one call and to all that its session made later, since those may have to follow it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::client::CallId;
+use crate::client::{CallId, CompiledId};
 
 /// Stalls add up over this long, however calm the time between them. Older ones are forgotten, so that work of hours outlasts them.
 pub const STALLS_ADD_UP_FOR: Duration = Duration::from_secs(300);
@@ -44,6 +45,17 @@ pub struct Headway {
     pub stalls: Stalls,
     /// The time now, on the clock of `stalls`.
     pub now: Duration,
+    /// Only an unasked answer has this, and only while a shard is out of reach.
+    pub arriving: Option<ArrivingSteps>,
+}
+
+/// What stalls the steps that are still on their way to the leader. Only the client knows which steps those are.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ArrivingSteps {
+    /// No earlier step has yet to arrive.
+    pub first: CallId,
+    /// The compiled steps that have a variable with a shard out of reach, and since when that counts.
+    pub stalled_since: BTreeMap<CompiledId, Duration>,
 }
 
 /// The kind of work that a session is waiting for.

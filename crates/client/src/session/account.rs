@@ -2,6 +2,7 @@
 //!
 //! Time counts against a call unless a leader vouches for it, and so do the stalls that the leader reports.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_protocol::client::CallId;
@@ -56,12 +57,18 @@ impl Account {
         self.own.note_silence(EVERY_CALL, since..now);
     }
 
+    /// A step that has yet to reach the leader may need a shard which was out of reach for this time.
+    pub fn note_arriving_step_stalled(&mut self, step: CallId, time: Range<Duration>) {
+        self.own.forget_old(time.end);
+        self.own.note_silence(step, time);
+    }
+
     /// Notes that no call has been waiting until now. An idle session seeks no leader, so it is no stall to have had none.
     pub fn note_idle(&mut self, now: Duration) {
         self.vouched_at = now;
     }
 
-    /// The only call that is waiting has been answered, and more of its answer has come.
+    /// The only call or read that is waiting has been answered, and more of its answer has come.
     pub fn note_answer_arriving(&mut self, now: Duration) {
         self.vouched_at = now;
     }
@@ -73,7 +80,7 @@ impl Account {
     }
 
     /// Takes in the answer to a ping that was sent at `pinged_at`.
-    pub fn note_headway(&mut self, Headway { work, stalls, now }: &Headway, pinged_at: Duration) {
+    pub fn note_headway(&mut self, Headway { work, stalls, now, .. }: &Headway, pinged_at: Duration) {
         if self.opened_at.is_none() {
             return;
         }

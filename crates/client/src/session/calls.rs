@@ -132,6 +132,15 @@ impl Calls {
         self.pending.len()
     }
 
+    /// Whether there are some, and all are for chunks of one snapshot.
+    pub(super) fn are_one_read(&self) -> bool {
+        let mut snapshots = self.pending.values().map(|call| match call.request {
+            Request::Read(snapshot, ..) => Some(snapshot),
+            _ => None,
+        });
+        snapshots.next().flatten().is_some_and(|first| snapshots.all(|other| other == Some(first)))
+    }
+
     pub(super) fn feed_bytes(&self) -> usize {
         self.feed_bytes
     }
@@ -158,6 +167,15 @@ impl Calls {
             let call = &self.pending[&id];
             (Waiter { call: id, began: call.began, is_step: call.step().is_some() }, &call.request)
         })
+    }
+
+    /// The earliest step of each compiled step, among those from `first` on.
+    pub(super) fn first_steps(&self, first: CallId) -> BTreeMap<CompiledId, CallId> {
+        let mut steps = BTreeMap::new();
+        for (&id, call) in self.pending.range(first..).rev() {
+            steps.extend(call.step().map(|step| (step.compiled, id)));
+        }
+        steps
     }
 
     pub(super) fn next_id(&self) -> CallId {

@@ -312,7 +312,9 @@ impl Session {
             _ if call >= FIRST_UNASKED_PING => {
                 if let (Ok(Reply::Headway(headway)), Some(oldest)) = (outcome, self.calls.waiting_since()) {
                     link.awaits_store = matches!(headway.work, Work::Store(_));
-                    self.account.note_headway(&headway, link.date(&headway, oldest).min(now));
+                    let answered_at = link.date(&headway, oldest).min(now);
+                    self.account.note_headway(&headway, answered_at);
+                    self.charge_arriving_steps(&headway, answered_at);
                 }
             }
             OPEN => {
@@ -338,8 +340,8 @@ impl Session {
     pub fn receiving(&mut self, now: Duration, from: LinkId) {
         if let Some(link) = self.link.as_mut().filter(|link| link.id == from) {
             let silent_since = std::mem::replace(&mut link.silent_since, now);
-            // The answers to pings wait behind it. A lone call needs none, since this is its own answer.
-            if link.open && self.calls.len() == 1 {
+            // The answers to pings wait behind it. A lone call needs none, since this is its own answer, or a chunk of it.
+            if link.open && (self.calls.len() == 1 || self.calls.are_one_read()) {
                 if now >= silent_since + PROMPT {
                     self.account.note_silence(silent_since, now);
                 }
@@ -374,6 +376,16 @@ impl Session {
         let finished =
             || self.calls.finished.pop_front().map(|(call, outcome)| Output::Finish(call, outcome));
         self.outputs.pop_front().or_else(finished)
+    }
+
+    fn charge_arriving_steps(&mut self, headway: &Headway, answered_at: Duration) {
+        let Some(arriving) = &headway.arriving else { return };
+        for (compiled, step) in self.calls.first_steps(arriving.first) {
+            if let Some(&since) = arriving.stalled_since.get(&compiled) {
+                let since = answered_at.saturating_sub(headway.now.saturating_sub(since));
+                self.account.note_arriving_step_stalled(step, since..answered_at);
+            }
+        }
     }
 
     /// Whether some call has been stalled for too long, or set back too often. A save keeps its work, so nothing sets it back.

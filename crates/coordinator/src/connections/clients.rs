@@ -94,14 +94,8 @@ impl Coordinator {
             (Request::Stranger, _) => {
                 self.cx.out.reply(caller, Ok(Reply::Stranger(client.access.stranger())))
             }
-            (Request::Ping, binding) => {
-                if let &Binding::Session(id, session) = binding
-                    && caller.call >= FIRST_UNASKED_PING
-                    && let Some(workspace) = self.workspaces.get_mut(&id)
-                {
-                    workspace.watch_arrivals(&self.cx, session, Caller { call: client.next_step, ..caller });
-                }
-                let answer = self.answer_ping(caller.connection);
+            (Request::Ping, _) => {
+                let answer = self.answer_ping(caller);
                 self.cx.out.reply(caller, Ok(answer))
             }
             (Request::Status, _) => {
@@ -154,12 +148,16 @@ impl Coordinator {
         }
     }
 
-    fn answer_ping(&self, connection: ConnectionId) -> Reply {
-        let workspace = match &self.clients[&connection].binding {
-            Binding::Session(id, _) => self.workspaces.get(id),
+    fn answer_ping(&self, Caller { connection, call }: Caller) -> Reply {
+        let client = &self.clients[&connection];
+        let headway = match client.binding {
+            Binding::Session(id, session) => self.workspaces.get(&id).map(|workspace| {
+                let first = (call >= FIRST_UNASKED_PING).then_some(client.next_step);
+                let arriving = first.and_then(|first| workspace.arriving_steps(&self.cx, session, first));
+                Headway { arriving, ..workspace.headway(&self.cx, connection) }
+            }),
             Binding::None | Binding::Opening(..) | Binding::Unshared(_) => None,
         };
-        let headway = workspace.map(|workspace| workspace.headway(&self.cx, connection));
         if self.durability.holds_request(&self.cx, connection) {
             return Reply::Headway(Headway { work: Work::Store(None), ..headway.unwrap_or_default() });
         }

@@ -84,8 +84,8 @@ impl Plans {
     }
 
     /// All such steps of a session.
-    pub fn compiled_by(&self, session: SessionId) -> impl Iterator<Item = &Arc<Compiled>> {
-        self.sessions.get(&session).into_iter().flat_map(|it| it.compiled.values())
+    pub fn compiled_by(&self, session: SessionId) -> impl Iterator<Item = (&CompiledId, &Arc<Compiled>)> {
+        self.sessions.get(&session).into_iter().flat_map(|it| &it.compiled)
     }
 
     pub fn release(&mut self, session: SessionId, id: CompiledId) {

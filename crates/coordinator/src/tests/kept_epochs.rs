@@ -41,7 +41,7 @@ fn launch_of(world: &mut World) -> Launch {
 }
 
 /// A session whose steps set one row of "table". No step has written that, and only its second shard is on the far machine.
-fn scatterer(world: &mut World) -> Client {
+pub(super) fn scatterer(world: &mut World) -> Client {
     let mut graph = Graph::default();
     let table = graph.declare(adding_to("table").graph.variables()[0].clone()).unwrap();
     let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();
@@ -56,7 +56,7 @@ fn scatterer(world: &mut World) -> Client {
     client
 }
 
-fn set_first_row(world: &mut World, client: &mut Client, key: &str) -> CallId {
+pub(super) fn set_first_row(world: &mut World, client: &mut Client, key: &str) -> CallId {
     let submit = Submit {
         resent: false,
         doomed: false,

@@ -352,7 +352,7 @@ fn wait_as_client(
     for second in 1..200 {
         world.pass(seconds(1));
         act(world, second);
-        let Headway { mut stalls, work, now } = world.headway(client);
+        let Headway { mut stalls, work, now, .. } = world.headway(client);
         let age = if let Work::Store(age) = work { age } else { Some(seconds(0)) };
         vouched_at = vouched_at.max(age.map_or(began, |age| now - age));
         stalls.note_stall(call, vouched_at..now);

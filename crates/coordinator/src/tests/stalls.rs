@@ -10,11 +10,12 @@ use stepwise_protocol::client::{
     CallId, CompiledId, Error, FIRST_UNASKED_PING, Move, Reply, Request, Submit,
 };
 use stepwise_protocol::control::{Health, Report};
-use stepwise_protocol::stalls::{Headway, Waiter, Work};
+use stepwise_protocol::stalls::{ArrivingSteps, Headway, Waiter, Work};
 use stepwise_protocol::step::{Failure, Launch};
 use stepwise_tensor::{DType, Tensor};
 
 use super::health::holders;
+use super::kept_epochs::{scatterer, set_first_row};
 use super::sharing::{adding_to, client_of, reading, reading_v};
 use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, adding, adding_with_copies, number, seconds};
 use crate::Input;
@@ -1195,20 +1196,48 @@ fn a_step_fails_in_time_on_a_frozen_machine_whose_kernel_goes_on_taking_its_feed
     assert!(world.agents[PARAMETER].connection.is_none());
 }
 
+/// The answer to the last of the pings that are asked in a client's place for 22 s.
+fn unasked_headway(world: &mut World, client: &Client) -> Headway {
+    let calls = (0..22).map(|second| {
+        world.pass(seconds(1));
+        let call = CallId(FIRST_UNASKED_PING.0 + second);
+        world.send_as(client, call, Request::Ping);
+        call
+    });
+    let last = Vec::from_iter(calls).pop().unwrap();
+    let Some(Ok(Reply::Headway(headway))) = world.reply(client, last) else { panic!("it has no answer") };
+    headway
+}
+
 #[test]
 fn a_step_that_is_still_arriving_is_stalled_while_a_shard_that_it_may_need_is_out_of_reach() {
-    let (mut world, mut near, mut far) = apart();
+    let (mut world, mut near, _) = apart();
+    let (earlier, far) = (world.submit(&mut near, "arrived"), CompiledId(7));
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    assert!(matches!(world.reply(&near, earlier), Some(Ok(_))));
+    world.call(&mut near, Request::Compile(far, Box::new(adding_to("far")), Placer::Cost)).unwrap();
     world.agents[1].stalled = Some(Vec::new());
-    for second in 0..22 {
-        world.pass(seconds(1));
-        for client in [&near, &far] {
-            world.send_as(client, CallId(FIRST_UNASKED_PING.0 + second), Request::Ping);
-        }
-    }
-    let (earlier, arriving) = (CallId(2), CallId(1000));
-    assert!(world.stalled_for(&mut far, arriving) >= seconds(20));
-    assert_eq!(world.stalled_for(&mut far, earlier), Duration::ZERO);
-    assert_eq!(world.stalled_for(&mut near, arriving), Duration::ZERO);
+    let Headway { stalls, now, arriving, .. } = unasked_headway(&mut world, &near);
+    let other = Waiter { call: CallId(1000), began: now - seconds(22), is_step: true };
+    assert_eq!(stalls.stalled_for(other, now), Duration::ZERO, "its other steps need no such shard");
+    let stalled_since = [(far, now - seconds(10))].into();
+    assert_eq!(arriving, Some(ArrivingSteps { first: earlier.next(), stalled_since }));
+}
+
+#[test]
+#[should_panic(expected = "known issue: arriving_step_fails_for_rows_that_it_leaves_alone")]
+fn an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows() {
+    let mut world = World::new();
+    let mut client = scatterer(&mut world);
+    let first = set_first_row(&mut world, &mut client, "first");
+    world.wait(&client, first).unwrap();
+    world.agents[1].stalled = Some(Vec::new());
+    let arriving = unasked_headway(&mut world, &client).arriving;
+    let step = set_first_row(&mut world, &mut client, "near");
+    world.pass(seconds(1));
+    assert_eq!(world.reply(&client, step).map(|outcome| outcome.map(drop)), Some(Ok(())));
+    let is_spared = arriving.is_none_or(|arriving| arriving.stalled_since.is_empty());
+    assert!(is_spared, "known issue: arriving_step_fails_for_rows_that_it_leaves_alone");
 }
 
 #[test]

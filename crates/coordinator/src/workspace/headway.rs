@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use stepwise_protocol::PlanId;
 use stepwise_protocol::client::{CallId, Error, STEADY, SessionId};
-use stepwise_protocol::stalls::{EVERY_CALL, Headway, LONG_ATTEMPT, Stalls, UNNOTICED, Waiter};
+use stepwise_protocol::stalls::{
+    ArrivingSteps, EVERY_CALL, Headway, LONG_ATTEMPT, Stalls, UNNOTICED, Waiter,
+};
 
 use super::Workspace;
 use crate::TICK;
@@ -245,7 +247,7 @@ impl Workspace {
             stalls = account.charges();
             stalls.add(&account.store_stalls, |time| time);
         }
-        Headway { work: self.work_of(cx, connection), stalls, now: cx.now }
+        Headway { work: self.work_of(cx, connection), stalls, now: cx.now, arriving: None }
     }
 
     /// Notes why some calls cannot go on yet. Large loads are left to `store_waits`, which sees how far they get.
@@ -342,19 +344,17 @@ impl Workspace {
         }
     }
 
-    /// Charges the steps that have yet to arrive, from `first` on, if they may need a shard which is out of reach.
+    /// Says which of the steps that have yet to arrive, from `first` on, may need a shard which is out of reach.
     ///
-    /// Rule: a step that is still on a thin link is in its queue too. Nobody knows yet which of its session's compiled steps it is.
-    pub fn watch_arrivals(&mut self, cx: &Context, session: SessionId, first: Caller) {
-        let absent = self.shards.out_of_reach(cx);
-        if absent.is_empty() {
-            return;
-        }
-        let variables = self.plans.compiled_by(session).flat_map(|it| it.step.graph.variables());
-        let shards = variables.filter_map(|variable| absent.get(variable.name.as_str())?.first());
-        if let Some(shard) = shards.min_by_key(|shard| shard.since) {
-            self.accounts.note_silence(&(first, shard.since, shard.why.clone()), cx.now);
-        }
+    /// Rule: a step that is still on a thin link is in its queue too.
+    pub fn arriving_steps(&self, cx: &Context, session: SessionId, first: CallId) -> Option<ArrivingSteps> {
+        let absent = Some(self.shards.out_of_reach(cx)).filter(|absent| !absent.is_empty())?;
+        let stalls = self.plans.compiled_by(session).filter_map(|(&id, compiled)| {
+            let variables = compiled.step.graph.variables().iter();
+            let shards = variables.filter_map(|variable| absent.get(variable.name.as_str())).flatten();
+            Some((id, shards.map(|shard| shard.since).min()?.max(cx.now.saturating_sub(STEADY))))
+        });
+        Some(ArrivingSteps { first, stalled_since: stalls.collect() })
     }
 
     /// Fails the calls in the queues and in the order that have had too many stalls. A step takes its session's later steps along.
