@@ -29,6 +29,8 @@ __all__ = [
 ]  # fmt: skip
 
 _MOST_NAMED = 8
+_LARGE_UNIT = 2.0**544
+"""In this unit, float64 holds the square of any number whose own square overflows either type of float."""
 
 
 @dataclass
@@ -102,12 +104,25 @@ def _divisor(root: sw.Tensor, epsilon: float) -> sw.Tensor:
     return root + epsilon if abs(epsilon) >= float(least) else sw.maximum(root, np.sqrt(least))
 
 
+def _sum_of_squares(values: Iterable[sw.Tensor]) -> Any:
+    # Row by row first, which for a sparse gradient happens where its rows live.
+    return sum(sw.square(x).sum(range(1, x.ndim)).sum() for x in values)
+
+
+def _norms(gradients: Iterable[Any]) -> tuple[sw.Tensor, sw.Tensor, float]:
+    """The norm in the gradients' own type, a float64 one for when that is infinite, and the latter's unit."""
+    values = [g._merged().values if isinstance(g, sw.SparseRows) else g for g in gradients if g is not None]
+    norm, wide = sw.sqrt(_sum_of_squares(values)), [sw.astype(x, "float64") for x in values]
+    unit = 1.0 if norm.dtype == "float32" else _LARGE_UNIT
+    squares = _sum_of_squares(wide if unit == 1 else [x * (1 / unit) for x in wide])
+    # Small squares vanish in that unit, and the slope of a root at 0 would make a gradient NaN.
+    return norm, sw.sqrt(sw.where(sw.isinf(norm), sw.astype(squares, "float64"), 1)), unit
+
+
 def global_norm(gradients: Iterable[Any] | Mapping[Any, Any]) -> sw.Tensor:
     """The length of a list or a dict of gradients, dense or sparse, as if they were one vector."""
-    listed = gradients.values() if isinstance(gradients, Mapping) else gradients
-    values = [g._merged().values if isinstance(g, sw.SparseRows) else g for g in listed if g is not None]
-    # Row by row first, which for a sparse gradient happens where its rows live.
-    return sw.sqrt(sum(sw.square(x).sum(range(1, x.ndim)).sum() for x in values))
+    norm, large, unit = _norms(gradients.values() if isinstance(gradients, Mapping) else gradients)
+    return sw.where(sw.isinf(norm), (large * unit).astype(norm.dtype), norm)
 
 
 def clip_by_global_norm(gradients: Iterable[Any] | Mapping[Any, Any], max_norm: float) -> Any:
@@ -115,8 +130,18 @@ def clip_by_global_norm(gradients: Iterable[Any] | Mapping[Any, Any], max_norm: 
     if isinstance(gradients, Mapping):
         return dict(zip(gradients, clip_by_global_norm(gradients.values(), max_norm), strict=True))
     gradients = list(gradients)
-    scale = max_norm / sw.maximum(global_norm(gradients), max_norm)
-    return [None if g is None else g * scale.astype(getattr(g, "values", g).dtype) for g in gradients]
+    norm, large, unit = _norms(gradients)
+    limit = sw.asarray(max_norm, "float64") / unit
+    # The scale for so large a norm may be too small for float32, so its root is applied twice.
+    root, overflows = sw.sqrt(limit / sw.maximum(large, limit)), sw.isinf(norm)
+    first = sw.where(overflows, root, max_norm / sw.maximum(norm, max_norm))
+    second = sw.where(overflows, root, 1)
+
+    def scaled(gradient: Any) -> Any:
+        dtype = getattr(gradient, "values", gradient).dtype
+        return gradient * first.astype(dtype) * second.astype(dtype)
+
+    return [None if g is None else scaled(g) for g in gradients]
 
 
 class Optimizer:

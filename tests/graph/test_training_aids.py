@@ -73,6 +73,37 @@ def test_clipping_counts_each_sparse_row_once(max_norm, scale):
 
 
 @pytest.mark.parametrize(
+    ("sparse", "dense", "size", "max_norm"),
+    [
+        ("float32", "float32", 1e20, 6.5),
+        ("float32", "float32", 1e20, 1e30),
+        ("float32", "float32", 2.8e37, 1e-9),
+        ("float32", "float64", 1e20, 6.5),
+        ("float64", "float64", 1e200, 6.5),
+    ],
+)
+def test_gradients_whose_squares_overflow_are_clipped_like_any(sparse, dense, size, max_norm):
+    g = sw.Graph()
+    table, w = g.variable("table", (2,), sparse, shards=2), g.variable("w", (), dense)
+    loss = (table[[0, 1, 0]] * np.array([size, 4 * size, 2 * size], sparse)).sum() + 12 * size * w
+    norm = evaluate(sw.optim.global_norm(sw.grad(loss, [table, w])))
+    np.testing.assert_allclose(norm, 13 * size if 13 * size <= float(np.finfo(dense).max) else np.inf, 1e-6)
+    with sw.serial() as session:
+        session.compile(updates=sw.optim.SGD(1).minimize(loss, clip_norm=max_norm)).run()
+        found = [*session.read(table), session.read(w)]
+    np.testing.assert_allclose(found, np.array([-3, -4, -12]) * min(size, max_norm / 13), 1e-6)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+def test_the_norm_and_the_clipped_gradients_have_gradients(dtype):
+    x = sw.Graph().input("x", (2,), dtype)
+    norm, (clipped,) = sw.optim.global_norm([x]), sw.optim.clip_by_global_norm([x], 1)
+    assert norm.dtype == clipped.dtype == dtype
+    found = evaluate([sw.grad(norm, x), sw.grad(clipped[0], x)], {"x": np.array([3, 4], dtype)})
+    np.testing.assert_allclose(found, [[0.6, 0.8], [0.128, -0.096]], 1e-6)
+
+
+@pytest.mark.parametrize(
     ("optimizer", "after_two_steps"),
     [
         (sw.optim.SGD(0.5, weight_decay=0.5), 1.375),  # 4 - (1 + 2) / 2 = 2.5, and then 2.5 - (1 + 1.25) / 2

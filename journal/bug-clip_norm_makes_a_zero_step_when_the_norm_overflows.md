@@ -1,0 +1,12 @@
+# `clip_norm` made a step of zero when the norm overflowed
+
+**How it showed.** With float32 gradients of 1e20, or float64 ones of 1e200, a clipped step committed with every gradient at 0. `global_norm` was infinite.
+
+**Cause.** The gradients were finite, and passed their check. Their squares were not, so the scale was `max_norm` over infinity.
+
+**Fix.** The squares are also summed in float64, in a larger unit if the gradients have that type. That sum is used only if the first is infinite, so other steps give the same bits as before.
+
+**Test.** `test_gradients_whose_squares_overflow_are_clipped_like_any`, in `tests/graph/test_training_aids.py`.
+
+**Cost.** A second pass over the gradients: a clipped step with a million weights and 8,192 rows of a table took about a tenth longer. Steps without clipping are unchanged.
+Even a mere check of the norm would be another graph. So a step that clips, or uses `global_norm`, is other work than in 0.2, and its loop cannot be resumed across the upgrade.
