@@ -16,10 +16,10 @@ The next new loop on the same files records the hash. Files that differ pass for
 A sibling: a step that is run without `fit` compared the files only until they first agreed. A restore could then bring back a position in the earlier files, and the step went on from there.
 It now compares them again after each rollback that its session accepts, and after each restart by its session, which could take the position to other files too.
 
-A second look found two faults in the hashing. At 70 KB/s its reads of 1 MiB passed for a hang, where 0.2 read the footers in a second. Reads now begin at 64 KiB, and grow only while they are quick.
+A second look found two faults in the hashing. At 70 KB/s its reads of 1 MiB passed for a hang, where 0.2 read the footers in a second. Each call to the file system now reads 64 KiB. Letting them grow while they were quick was not enough, since a file's start may be cached.
 And a file that was being copied over itself got the hash of neither copy, which would have restarted the dataset. That is now a `GraphError`.
 
-**Test.** In `tests/client/test_fit_recovery.py`, `test_new_files_begin_at_their_first_batch_wherever_they_differ` and the three after it. In `crates/data`, `a_file_that_is_written_before_its_hash_is_whole_is_refused`.
+**Test.** In `tests/client/test_fit_recovery.py`, `test_new_files_begin_at_their_first_batch_wherever_they_differ` and the three after it. In `crates/data`, `a_file_that_is_written_before_its_hash_is_whole_is_refused` and `no_call_that_hashes_a_file_would_pass_for_a_hang_on_a_thin_link`.
 
 **Cost.** Each call of `sw.data.parquet` reads the whole dataset on the client, at the speed of its disk or network, and holds up to 128 MiB meanwhile. Ctrl-C stops that.
 Mending a file changes its hash, which [needed a fix of its own](bug-mended_file_is_taken_for_a_new_one.md).

@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
 
 use parquet::basic::ConvertedType;
 use parquet::column::reader::get_column_reader;
@@ -33,11 +32,9 @@ const WHOLLY_SAMPLED_BYTES: u64 = 1 << 20;
 /// How much of each column's end is sampled, in a larger file's first row group.
 const SAMPLED_BYTES: u64 = 64 << 10;
 /// How much of a file is held at a time, while the whole of it is hashed.
-const MOST_DIGESTED_BYTES: u64 = 8 << 20;
-/// The files that are hashed at once may share a thin link, on which a large read would pass for a hang. So reads begin at this size.
-const LEAST_DIGESTED_BYTES: u64 = 64 << 10;
-/// After a read that took less, the next is twice as large. After any other it is half.
-const QUICK_READ: Duration = Duration::from_secs(1);
+const DIGESTED_BYTES: u64 = 8 << 20;
+/// How much of that one call to a file system reads. The files that are hashed at once may share a thin link, on which a large call would pass for a hang.
+const DIGEST_CALL_BYTES: usize = 64 << 10;
 
 pub(crate) struct ParquetFile {
     place: String,
@@ -152,13 +149,11 @@ pub fn digest(location: &str, folder: &str, files: &[DataFile], stop: &Arc<Atomi
 
 /// The hash means nothing if `stop` has been set. That of a half-written file would make the whole one seem new, so it is refused.
 fn hash_whole(object: &Object, stamp: Option<u64>, stop: &AtomicBool) -> io::Result<u64> {
-    let (mut hasher, mut start, mut piece_bytes) = (XxHash3_64::new(), 0, LEAST_DIGESTED_BYTES);
-    while start < object.bytes && !stop.load(Relaxed) {
-        let (end, began) = (object.bytes.min(start + piece_bytes), Instant::now());
-        hasher.write(&object.read(start..end)?);
-        start = end;
-        piece_bytes = if began.elapsed() < QUICK_READ { piece_bytes * 2 } else { piece_bytes / 2 }
-            .clamp(LEAST_DIGESTED_BYTES, MOST_DIGESTED_BYTES);
+    let mut hasher = XxHash3_64::new();
+    for start in (0..object.bytes).step_by(DIGESTED_BYTES as usize).take_while(|_| !stop.load(Relaxed)) {
+        hasher.write(
+            &object.read_in_calls(start..object.bytes.min(start + DIGESTED_BYTES), DIGEST_CALL_BYTES)?,
+        );
     }
     if stamp.is_some_and(|stamp| stamp != object.stamp) || object.has_changed()? {
         return Err(io::Error::other("it changed while it was being read"));
@@ -314,6 +309,21 @@ mod tests {
     use std::time::SystemTime;
 
     use super::*;
+    use crate::watchdog::calls_made;
+
+    #[test]
+    fn no_call_that_hashes_a_file_would_pass_for_a_hang_on_a_thin_link() {
+        // A second's worth of such a link. That earlier calls were quick says nothing, since a cache may have answered them.
+        const THIN_LINK_BYTES: u64 = 70_000;
+        for bytes in [WHOLLY_SAMPLED_BYTES, 20 << 20] {
+            let file = tempfile::tempfile().unwrap();
+            file.set_len(bytes).unwrap();
+            let object = Object::of_file(file).unwrap();
+            let before = calls_made();
+            hash_whole(&object, None, &AtomicBool::new(false)).unwrap();
+            assert!(bytes / (calls_made() - before) <= THIN_LINK_BYTES);
+        }
+    }
 
     #[test]
     fn a_file_that_is_written_before_its_hash_is_whole_is_refused() {

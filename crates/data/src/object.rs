@@ -120,6 +120,11 @@ impl Object {
     }
 
     pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        self.read_in_calls(range, CALL_BYTES)
+    }
+
+    /// A bucket is asked once, whatever `call_bytes` is, since each piece of its answer counts as headway.
+    pub fn read_in_calls(&self, range: Range<u64>, call_bytes: usize) -> io::Result<Bytes> {
         if range.start > range.end || range.end > self.bytes || range.end - range.start > MOST_READ_BYTES {
             return Err(io::Error::other(format!("it refers to bytes {range:?} of its {}", self.bytes)));
         }
@@ -127,7 +132,7 @@ impl Object {
             _ if range.is_empty() => Ok(Bytes::new()),
             Backend::File(file) => {
                 let mut bytes = vec![0; (range.end - range.start) as usize];
-                for (chunk, offset) in bytes.chunks_mut(CALL_BYTES).zip(range.step_by(CALL_BYTES)) {
+                for (chunk, offset) in bytes.chunks_mut(call_bytes).zip(range.step_by(call_bytes)) {
                     blocking(|| file.read_exact_at(chunk, offset))?;
                 }
                 Ok(bytes.into())
