@@ -48,9 +48,14 @@ def embedding_bag(
 
 
 def layer_norm(x: sw.Tensor, scale: Any = None, bias: Any = None, epsilon: float = 1e-5) -> sw.Tensor:
-    """Gives the last axis a mean of 0 and a variance of 1, and then scales and shifts it."""
+    """Gives the last axis a mean of 0 and a variance of 1, and then scales and shifts it.
+
+    A row whose variance overflows is NaN.
+    """
     centred = x - x.mean(-1, keepdims=True)
-    y = centred * sw.rsqrt(sw.square(centred).mean(-1, keepdims=True) + epsilon)
+    variance = sw.square(centred).mean(-1, keepdims=True)
+    # Dividing by infinity would give zeroes, which no check of the loss or of a gradient would notice.
+    y = centred * sw.rsqrt(sw.where(sw.isinf(variance), math.nan, variance) + epsilon)
     y = y if scale is None else y * scale
     return y if bias is None else y + bias
 

@@ -13,12 +13,13 @@ __all__ = ["StreamingAUC", "auc"]
 def auc(labels: Any, scores: Any) -> Any:
     """The exact area under the ROC curve: the chance that a positive outscores a negative, with ties as half.
 
-    A label over 0.5 is positive. It is NaN without both kinds, or if a score is NaN. Tensors give a float64
-    scalar tensor, and arrays give a float.
+    A label over 0.5 is positive. It is NaN without both kinds, or if a label or a score is NaN. Tensors
+    give a float64 scalar tensor, and arrays give a float.
     """
     positive, flat = sw.ravel(labels) > 0.5, sw.ravel(scores)
     values, ranks = sw.unique(flat, return_inverse=True)
-    area = sw.where(sw.isnan(flat).any(), float("nan"), _area(_histogram(positive, ranks, sw.size(values))))
+    has_nan = sw.isnan(flat).any() | sw.isnan(labels).any()
+    area = sw.where(has_nan, float("nan"), _area(_histogram(positive, ranks, sw.size(values))))
     if isinstance(labels, sw.Tensor) or isinstance(scores, sw.Tensor):
         return area
     with sw.serial() as session:
@@ -37,12 +38,13 @@ class StreamingAUC:
         return f"StreamingAUC({self.counts.name!r}, bins={len(self.counts)})"
 
     def update(self, labels: Any, probabilities: Any) -> sw.Update:
-        """Counts a batch. A probability below 0 or over 1, as a logit may be, fails the step. So does NaN."""
-        bins, flat = len(self.counts), sw.ravel(probabilities)
+        """Counts a batch. A probability below 0 or over 1, as a logit may be, fails the step. So does a NaN."""
+        bins, flat, classes = len(self.counts), sw.ravel(probabilities), sw.ravel(labels)
+        classes = sw.check_finite(classes, "a label is not finite") if classes.dtype.kind == "f" else classes
         flat = sw.check(~((flat < 0) | (flat > 1)), "a probability is below 0 or over 1", flat)
         flat = sw.check_finite(flat, "a probability is NaN") if flat.dtype.kind == "f" else flat
         ranks = (flat * bins).astype("int64").clip(0, bins - 1)
-        return self._as_own(self.counts.add(_histogram(sw.ravel(labels) > 0.5, ranks, bins)))
+        return self._as_own(self.counts.add(_histogram(classes > 0.5, ranks, bins)))
 
     def result(self) -> sw.Tensor:
         """The AUC of what earlier steps counted."""

@@ -103,3 +103,17 @@ def test_a_streaming_auc_does_not_count_nan_as_zero():
         step.run({counts: False})
         with pytest.raises(sw.StepFailed, match="a probability is NaN"):
             step.run({counts: True})
+
+
+def test_an_auc_does_not_count_a_nan_label_as_negative():
+    labels, probabilities = [0, 1, np.nan, 1], [0.1, 0.9, 0.95, 0.8]
+    assert np.isnan(sw.metrics.auc(labels, probabilities))
+    update = sw.metrics.StreamingAUC(sw.Graph(), "auc").update(labels, probabilities)
+    with sw.serial() as session, pytest.raises(sw.StepFailed, match="a label is not finite"):
+        session.compile(updates=update).run()
+
+
+@pytest.mark.parametrize(("dtype", "large"), [("float32", 1e20), ("float64", 1e200)])
+def test_a_layer_norm_whose_variance_overflows_is_nan_and_not_zero(dtype, large):
+    (x,), feeds = inputs([np.array([[-large, large], [-1e15, 1e15]], dtype)], False)
+    np.testing.assert_allclose(evaluate(sw.nn.layer_norm(x), feeds), [[np.nan, np.nan], [-1, 1]], 1e-6)
