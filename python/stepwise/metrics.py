@@ -38,7 +38,7 @@ class StreamingAUC:
         return f"StreamingAUC({self.counts.name!r}, bins={len(self.counts)})"
 
     def update(self, labels: Any, probabilities: Any) -> sw.Update:
-        """Counts a batch. A probability below 0 or over 1, as a logit may be, fails the step. So does a NaN."""
+        """Counts a batch. A probability below 0 or over 1, as a logit may be, fails the step. So does NaN."""
         bins, flat, classes = len(self.counts), sw.ravel(probabilities), sw.ravel(labels)
         classes = sw.check_finite(classes, "a label is not finite") if classes.dtype.kind == "f" else classes
         flat = sw.check(~((flat < 0) | (flat > 1)), "a probability is below 0 or over 1", flat)
