@@ -19,13 +19,17 @@ Choosing between the paths in the graph was not done. It would put the gradients
 
 **Cost.** A shortcut in a `try` that gives the same result in another way is refused. A module that asks such questions is traced up to 16 more times. A step that takes
 a shortcut computes the forward pass twice, and so does every step of a module that always computes in another way when it is not compiled. Such a step fails if the two
-differ even in a part of the output that the loss ignores, in a buffer that only keeps statistics, in an output that is nothing but the rounding of large terms, or
-in the order of the elements that one line drops out.
+differ even in a part of the output that the loss ignores, or in a buffer that only keeps statistics. Such a buffer is a variable that can be read, and it used to stay at its first value
+while PyTorch's changed. If it is not persistent and the example changes it, the module is now refused at `load`, as it was for a persistent one.
+Two kinds of path fail a step although they are equivalent, which is [a bug of its own](bug-torch_equivalent_path_fails_a_step.md).
 
 **Still open.** No step checks a path that cannot be traced or translated. `float(x)` and `np.asarray(x)` must give a real number or array, which cannot carry a trace. Paths
 beyond the first 16, or with over 8 questions, are left out: their number doubles with each question, and a graph's branches nest only 16 deep. Nor is a path checked whose random numbers
 cannot be paired with the usual ones, and a path that changes values and gradients is judged by its values. Failing every step that leaves the known paths would stop models that have a shortcut in each layer.
 With an example on the meta device, all of these are refused.
 
+A path that moves the argument of a comparison, a rounding or a ranking by under about a ten-thousandth of its size, or of 1, is taken to have only rounded it, even if that is meant to
+decide the choice, as in `x + 1e-5 > 0`. The values cannot tell the two apart, and without that allowance routers that are right fail their steps.
+
 **Test.** `test_but_not_if_it_hides_a_branch_that_the_example_does_not_take`, in `tests/with_torch/test_questions.py`, and `tests/with_torch/test_other_paths.py`. For what is open,
-`test_a_branch_on_a_python_float_is_right_or_fails`.
+`test_a_branch_on_a_python_float_is_right_or_fails` and `test_a_small_change_that_is_meant_to_decide_a_choice_is_right_or_fails`.

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 import torch
 import torchrec
+from known_issues import expect_fixed, known_issue
 from modules import MODULES, trained_in_pytorch
 from safetensors.torch import load_file
 from torch import nn
@@ -298,6 +299,30 @@ def test_a_module_on_the_meta_device_starts_as_its_own_initialization_says():
     assert (state["1.running_var"] == 1).all() and 0.45 < state["2.weight"].abs().max() <= 0.5
     module.load_state_dict(state, strict=True, assign=True)
     np.testing.assert_allclose(y, module.eval()(torch.tensor([1, 2, 3])).detach(), atol=1e-5)
+
+
+@pytest.mark.parametrize("width", [3, 1100])
+@pytest.mark.parametrize("name", ["spectral_norm", "weight_norm"])
+def test_a_parametrized_layer_on_the_meta_device_must_be_given_its_first_values(name, width):
+    parametrize = getattr(nn.utils.parametrizations, name)
+    real, x = parametrize(nn.Linear(width, width)).eval(), torch.ones(2, width)
+    module, state = copy.deepcopy(real).to("meta"), real.state_dict()
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"original0?' is on the meta device"):
+        sw.torch.load(module, x, sw.Graph())
+    model = sw.torch.load(module, x, sw.Graph(), init={key: it.numpy() for key, it in state.items()})
+    np.testing.assert_allclose(run(model(x)), real(x).detach(), atol=1e-4)
+
+
+def test_two_loads_of_a_module_on_the_meta_device_start_differently():
+    module, x = nn.Linear(3, 3, device="meta"), torch.ones(2, 3)
+    assert not np.allclose(*(run(sw.torch.load(module, x, sw.Graph())(x)) for _ in range(2)))
+
+
+@known_issue("torch_load_of_a_meta_module_advances_the_generator")
+def test_such_a_load_leaves_pytorchs_generator_as_it_was():
+    before = torch.get_rng_state()
+    sw.torch.load(nn.Linear(3, 3, device="meta"), torch.ones(2, 3), sw.Graph())
+    expect_fixed(torch.get_rng_state().equal(before), "it drew from the global generator")
 
 
 def test_a_night_of_failures_ends_with_the_same_bits_dropout_and_batch_norm_included():

@@ -1,5 +1,7 @@
 """A step that would take a branch which tracing has left out fails, unless the branch changes nothing."""
 
+import re
+
 import numpy as np
 import pytest
 import torch
@@ -284,6 +286,60 @@ def test_a_shortcut_that_looks_rows_up_does_so_only_when_it_is_taken():
     ids = model.graph.input("ids", (None,), "int64")
     for batch in (torch.arange(4), torch.arange(98, 102)):
         np.testing.assert_allclose(run(model(ids), {ids: batch}), module(batch).detach())
+
+
+def test_a_path_that_only_keeps_statistics_in_an_unsaved_buffer_differs_too():
+    def with_count(self):
+        self.register_buffer("state", torch.zeros(4), persistent=False)
+        self.below.bias.data.fill_(1)
+
+    module = Around(lambda *args: unless_compiled(counted, *args), with_count)
+    model = sw.torch.load(module, SMALL, sw.Graph())
+    run(model(SMALL))
+    with pytest.raises(sw.StepFailed, match=TAKEN):
+        run(model(LARGE))
+
+
+class Either(nn.Module):
+    def __init__(self, compiled, eager):
+        super().__init__()
+        self.compiled, self.eager = compiled, eager
+
+    def forward(self, x):
+        return self.compiled(x) if torch.compiler.is_compiling() else self.eager(x)
+
+
+def is_stopped(fetch):
+    try:
+        run(fetch)
+    except sw.StepFailed as error:
+        assert re.search(TAKEN, str(error))
+        return True
+    return False
+
+
+@known_issue("torch_equivalent_path_fails_a_step")
+def test_an_output_may_be_nothing_but_rounding():
+    module = Either(lambda x: (x + 2**14) - 2**14 - x, lambda x: (x + 2**14) - x - 2**14)
+    model = sw.torch.load(module, SMALL, sw.Graph())
+    expect_fixed(not is_stopped(model(LARGE / 7)), "rounding was taken for a difference")
+
+
+@known_issue("torch_equivalent_path_fails_a_step")
+def test_one_line_may_drop_out_the_same_elements_in_another_order():
+    def drop_out(x):
+        return F.dropout(x)
+
+    model = sw.torch.load(Either(drop_out, lambda x: drop_out(x.flip(0)).flip(0)), LARGE, sw.Graph())
+    expect_fixed(not is_stopped(model(LARGE)), "another mask was taken for a difference")
+
+
+@known_issue("torch_branch_that_the_example_does_not_take")
+def test_a_small_change_that_is_meant_to_decide_a_choice_is_right_or_fails():
+    module = Either(lambda x: x > 0, lambda x: x + 1e-5 > 0)
+    result = sw.torch.load(module, LARGE + 1, sw.Graph())(LARGE)
+    is_right = is_stopped(result) or np.array_equal(run(result), module(LARGE))
+    expect_fixed(is_right, "the change was taken for rounding")
 
 
 @known_issue("torch_branch_that_the_example_does_not_take")

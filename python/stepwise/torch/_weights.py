@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from torch.nn.utils.parametrize import is_parametrized
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
@@ -122,6 +123,9 @@ def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Any
     with torch.no_grad(), recorder:
         if (initialize := _torchrec_initializer(module, path)) is not None:
             initialize(recorder.tensor)
+        elif any(map(is_parametrized, owner.modules())):
+            # It cannot be copied, and its initialization would run the parametrization on scratch values.
+            return None
         elif reset := getattr(
             type(owner), "reset_parameters", getattr(type(owner), "_reset_parameters", None)
         ):
