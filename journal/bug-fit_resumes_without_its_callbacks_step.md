@@ -5,7 +5,18 @@ and before the callback had run. It was run again, resumed at batch 5, and never
 
 **Cause.** A batch and its callback are not one step. A loop resumes after the last batch in the history, and nothing there says for which batches the callback has run.
 
-**Still open.** No fix has been built. To call it again for the last `in_flight` batches would repeat the changes that it had made, and their results may have expired. To refuse would stop every program
-with a callback from resuming, though most only log.
+**Still open.** We built two fixes, and undid both. Each resumes `in_flight` batches early, asks for their results by key, and calls `on_result` for them. The first does so if the history ends with a batch.
+The second does so only if no other step lies among or after those batches, so that it can repeat no change.
+
+| The program that crashed | Right | First | Second |
+|---|---|---|---|
+| It had yet to make its one change | 1,010 | 1,010 | 1,010 |
+| The same, and it fetches over 64 KiB, which is not kept | 1,010 | **10** | **10** |
+| It had made the change, and now has more steps in flight | 1,010 | **2,010** | 1,010 |
+| It makes a change at every batch | 10,010 | **7,010** | **7,010** |
+
+Both also call back twice for batches that had been reported. With the second, a job whose callback ends the program at every hundredth batch, to be started again, never got past the first hundred.
+A callback that has run and made no change leaves the same history as one that has yet to run, so any rule repeats the one or leaves out the other. To refuse would stop every program with a callback from resuming,
+though most only log. A step to mark each callback's end would double their steps, and still could not bring back a result that is not kept.
 
 **Test.** `test_a_program_that_crashes_before_its_callback_still_makes_the_change`, in `tests/client/test_fit_callbacks.py`, is expected to fail.

@@ -9,11 +9,11 @@ The callback is called again only for batches that run again, and `Start.is_lost
 `Loop._note` warns only of the steps that a loss lists, and after a lost log it lists none.
 
 **Fix.** While a loop calls `on_result` or asks for a batch, the session notes each step that the same thread submits, with the batch's index (`_session/side_steps.py`). Evaluations are left out,
-whatever their keys. After a rollback the loop looks for those steps in the history. If one is missing and its batch will not run again, it raises `StepsLost`, whoever has acknowledged the loss.
-An iterator is never asked twice, so the loss of any of its steps is raised. The notes outlast a call that raises, so the next call on that session finds the same until the program acknowledges the loss.
-A step that the callback leaves to another thread or another session is not seen as the loop's. Its loss gives the warning, as before.
+whatever their keys. After a rollback the loop looks for those steps in the history. If one is missing and its batch will not run again, it [runs that step again](bug-fit_raises_for_a_callback_that_sets_the_learning_rate.md) or raises `StepsLost`, whoever has acknowledged the loss.
+An iterator is never asked twice, so that goes for any of its steps. The notes outlast a call that raises, so the next call on that session finds the same until the program acknowledges the loss.
+A step that the callback leaves to another thread or another session is [not seen as the loop's](bug-fit_misses_a_step_that_its_callback_handed_on.md).
 
 **Test.** `tests/client/test_fit_callbacks.py`. It also shows that callbacks which evaluate, log and save do not end the loop, and that a change whose batch is undone is made again.
 
-**Cost.** A loop whose callback changes a variable at every batch, with several steps in flight, now raises after most rollbacks. Counts that an evaluation keeps in plain variables are changes too,
+**Cost.** Counts that an evaluation keeps in plain variables are changes too,
 and so is a reset of a metric that the loop itself updates. The session keeps a key for each such step until the loop returns.

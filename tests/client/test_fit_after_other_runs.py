@@ -1,9 +1,6 @@
 """`sw.fit` does not begin without the steps that other runs took before it."""
 
-import contextlib
-
 import pytest
-from known_issues import expect_fixed, known_issue
 from test_fit_callbacks import adding, lose_the_log, lose_the_shard
 from waiting import eventually
 
@@ -53,15 +50,38 @@ def test_it_goes_on_after_the_loss_of_what_it_does_not_build_on(cluster, what):
         assert session.read("total") == 10 + 1000 * is_redone
 
 
-@known_issue("fit_begins_without_another_runs_write")
-def test_it_raises_if_the_write_was_lost_with_the_log_between_two_loops(cluster):
-    with cluster.session(run="night") as session, cluster.session() as other:
-        step = adding(session, 1)
-        sw.fit(step, 10)
+@pytest.mark.parametrize("run", [None, "night"])
+@pytest.mark.parametrize("name", [None, "one loop"])
+def test_it_raises_if_the_write_was_lost_with_the_log_between_two_loops(cluster, run, name):
+    with cluster.session(run=run) as session, cluster.session() as other:
+        step, end = adding(session, 1), 20 if name else 10
+        sw.fit(step, 10, name=name)
         other.write("total", 1000)
         lose_the_log(cluster)
         eventually(session.losses)
-        with contextlib.suppress(sw.StepsLost):
-            sw.fit(step, 10)
-            total = session.read("total")
-            expect_fixed(total == 1010, f"fit went on without the write, and ended with {total}")
+        for _ in range(2):
+            with pytest.raises(sw.StepsLost, match="from before this loop") as lost:
+                sw.fit(step, end, name=name)
+        session.acknowledge(lost.value)
+        session.write("total", 1000)
+        sw.fit(step, end, name=name)
+        assert session.read("total") == 1010
+
+
+@pytest.mark.parametrize("earlier", [0, 10])
+def test_an_unnamed_loop_goes_on_if_the_log_is_lost_before_its_first_step_but_after_it_began(
+    cluster, earlier
+):
+    with cluster.session() as session:
+        step, faults = adding(session, 1), [lose_the_log]
+        if earlier:
+            sw.fit(step, earlier)
+
+        def make(_):
+            if faults:
+                faults.pop()(cluster)
+                eventually(session.losses)
+            return {}
+
+        assert sw.fit(step, make, steps=10).losses
+        assert session.read("total") == earlier + 10

@@ -5,7 +5,9 @@ import itertools
 import os
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -88,7 +90,9 @@ class Night:
 
 @pytest.mark.parametrize("by_itself", [False, True])
 @pytest.mark.parametrize("how", ["run", "submit", "write", "fit"])
-def test_it_raises_whoever_accepted_the_loss_and_however_the_step_was_made(session, operator, how, by_itself):
+def test_it_runs_the_step_again_whoever_accepted_the_loss_and_however_it_was_made(
+    session, operator, how, by_itself
+):
     step, bonus = adding(session, 1), adding(session, 1000)
     change = {
         "run": bonus.run,
@@ -97,19 +101,101 @@ def test_it_raises_whoever_accepted_the_loss_and_however_the_step_was_made(sessi
         "fit": lambda: sw.fit(bonus, 1, name="bonus", save_every=None, final_save=False),
     }[how]
     night = Night(session, session if by_itself else operator, change)
+    assert sw.fit(step, 10, 1, None, on_result=night).losses
+    assert session.read("total") == 1010
+
+
+def uploading(session):
+    """A change that cannot be run again."""
+    session.read(sw.Graph().variable("table", (1 << 19,)), [0])
+    return lambda: session.write("table", 1.0)
+
+
+@pytest.mark.parametrize("by_itself", [False, True])
+@pytest.mark.parametrize("what", ["an upload", "a metric", "a drop", "a later change"])
+def test_it_raises_for_a_step_that_it_cannot_run_again_in_its_place(session, operator, what, by_itself):
+    step, bonus, g = adding(session, 1), adding(session, 1000), sw.Graph()
+    best = session.compile(
+        updates=g.variable("best", (), "float64").assign(sw.metrics.StreamingAUC(g, "auc").result())
+    )
+    change = {
+        "an upload": uploading(session),
+        "a metric": best.run,
+        "a drop": lambda: (bonus.run(), session.drop("table")),
+        "a later change": bonus.run,
+    }[what]
+    by_itself |= what == "a later change"
+    night = Night(session, session if by_itself else operator, change)
+
+    def on_result(index, result):
+        night(index, result)
+        if index == 7 and what == "a later change":
+            bonus.run()
+
     for _ in range(1 if by_itself else 2):
         with pytest.raises(sw.StepsLost, match="on_result, for batch 4") as lost:
-            sw.fit(step, 10, 1, None, on_result=night)
+            sw.fit(step, 10, 1, None, on_result=on_result)
     session.acknowledge(lost.value)
-    bonus.run()
+    session.write("total", 1005)
     assert sw.fit(step, 10, 1, None, on_result=Night(session, operator, int, saved=session.save())).losses
     assert session.read("total") == 1010
 
 
-def test_it_raises_for_a_batch_that_was_in_flight_at_the_save(session, operator):
+def test_it_runs_the_step_of_a_batch_that_was_in_flight_at_the_save(session, operator):
     night = Night(session, operator, adding(session, 1000).run, at=6)
-    with pytest.raises(sw.StepsLost, match="on_result, for batch 6"):
-        sw.fit(adding(session, 1), 30, 4, None, on_result=night)
+    assert sw.fit(adding(session, 1), 30, 4, None, on_result=night).losses
+    assert session.read("total") == 1030
+
+
+def scheduled(session, fault=int, at=None):
+    """Trains so that the result shows the order of all the steps, and gives that."""
+    g = sw.Graph()
+    total, rate = g.variable("total", (), "int64"), g.variable("rate", (), "int64")
+    step = session.compile(updates=total.assign((total * 31 + rate) % 1_000_003))
+    faults = [fault]
+
+    def on_result(index, _):
+        session.write(rate, index + 1)
+        if index == 20 and faults:
+            session.save()
+        if index == at and faults:
+            faults.pop()()
+
+    assert bool(sw.fit(step, 60, 16, None, on_result=on_result).losses) == (at is not None)
+    return session.read(total), session.read(rate)
+
+
+@pytest.mark.parametrize("fault", [lose_the_shard, lose_the_log])
+@pytest.mark.parametrize("at", [25, 50])
+def test_changes_at_every_batch_end_as_in_a_serial_run(fault, at):
+    with sw.local(1, 1, machines=2) as cluster, cluster.session() as session, sw.serial() as serial:
+        assert scheduled(session, lambda: (fault(cluster), eventually(session.losses)), at) == scheduled(
+            serial
+        )
+
+
+def fetching_much(session):
+    total = sw.Graph().variable("total", (), "int64")
+    return session.compile(total + np.zeros(1 << 14, np.int64), total.add(1))
+
+
+def test_it_calls_back_for_batches_whose_results_the_cluster_no_longer_has(session, operator):
+    night = Night(session, operator, adding(session, 1000).run, at=9)
+    assert sw.fit(fetching_much(session), 30, 8, None, on_result=night).losses
+    assert session.read("total") == 1030
+
+
+def test_it_raises_if_a_callback_that_makes_changes_has_to_be_left_out(session):
+    step, bonus = fetching_much(session), adding(session, 1000)
+
+    def on_result(index, _):
+        bonus.run()
+        if index == 3:
+            # The loop then gets no more than it would if its answer had been lost.
+            step.run(key="night/fit0/4")
+
+    with pytest.raises(sw.ResultExpired, match="batch 4"):
+        sw.fit(step, 10, 1, None, on_result=on_result)
 
 
 def test_it_raises_for_a_step_that_the_rollback_refused_and_nobody_waited_for(session, operator):
@@ -125,7 +211,7 @@ def test_it_raises_for_a_step_that_the_rollback_refused_and_nobody_waited_for(se
 
 
 def test_a_later_call_raises_for_the_step_of_one_that_was_interrupted(session, operator):
-    step, night = adding(session, 1), Night(session, operator, adding(session, 1000).run)
+    step, night = adding(session, 1), Night(session, operator, uploading(session))
     with pytest.raises(ZeroDivisionError):
         sw.fit(step, 10, 1, None, on_result=lambda index, _: night(index, _) or 1 / (index - 7))
     with pytest.raises(sw.StepsLost, match="on_result, for batch 4"):
@@ -133,7 +219,7 @@ def test_a_later_call_raises_for_the_step_of_one_that_was_interrupted(session, o
 
 
 @pytest.mark.parametrize("is_iterator", [True, False])
-def test_a_step_that_made_a_batch_is_run_again_or_its_loss_is_raised(session, operator, is_iterator):
+def test_a_step_that_made_a_batch_is_run_again(session, operator, is_iterator):
     bonus = adding(session, 1000)
 
     def make(index):
@@ -142,9 +228,27 @@ def test_a_step_that_made_a_batch_is_run_again_or_its_loss_is_raised(session, op
         return {}
 
     batches, night = map(make, range(10)) if is_iterator else make, Night(session, operator, int)
-    with pytest.raises(sw.StepsLost, match="the iterator") if is_iterator else contextlib.nullcontext():
-        sw.fit(adding(session, 1), batches, 1, None, steps=10, on_result=night)
-        assert session.read("total") == 1010
+    assert sw.fit(adding(session, 1), batches, 1, None, steps=10, on_result=night).losses
+    assert session.read("total") == 1010
+
+
+@pytest.mark.parametrize("is_iterator", [True, False])
+def test_the_step_that_made_the_first_batch_is_not_one_from_before_the_loop(session, operator, is_iterator):
+    step, bonus = adding(session, 1), adding(session, 1000)
+    checkpoints = [session.save()]
+
+    def make(index):
+        if index == 0:
+            bonus.run()
+        return {}
+
+    def on_result(index, _):
+        if index == 3 and checkpoints:
+            operator.restore(checkpoints.pop())
+
+    batches = map(make, range(10)) if is_iterator else make
+    assert sw.fit(step, batches, 1, None, steps=10, on_result=on_result).losses
+    assert session.read("total") == 1010
 
 
 @pytest.mark.parametrize(("at", "in_flight"), [(3, 1), (5, 1), (7, 1), (3, 4)])
@@ -185,3 +289,14 @@ def test_a_program_that_crashes_before_its_callback_still_makes_the_change(clust
         sw.fit(adding(session, 1), 10, 1, on_result=lambda index, _: index == 4 and bonus.run())
         total = session.read("total")
         expect_fixed(total == 1010, f"fit resumed without the callback's step, and ended with {total}")
+
+
+@known_issue("fit_misses_a_step_that_its_callback_handed_on")
+@pytest.mark.parametrize("to", ["a thread", "a session"])
+def test_a_step_that_its_callback_hands_on_is_run_again_or_its_loss_is_raised(session, operator, to):
+    bonus = adding(session if to == "a thread" else operator, 1000)
+    with ThreadPoolExecutor(1) as pool, contextlib.suppress(sw.StepsLost):
+        change = (lambda: pool.submit(bonus.run).result()) if to == "a thread" else bonus.run
+        sw.fit(adding(session, 1), 10, 1, None, on_result=Night(session, operator, change))
+        total = session.read("total")
+        expect_fixed(total == 1010, f"fit went on without the callback's step, and ended with {total}")

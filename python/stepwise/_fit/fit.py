@@ -49,24 +49,27 @@ def fit(
     flight behind it have ended. Those may have committed; on resuming, the failed batch then runs after them.
 
     It cannot run again the steps from before it, such as a `session.write`. So it first saves them, unless
-    `save_every` is None, and raises `StepsLost` if a rollback undoes them all the same. It raises that too
-    if a rollback undoes a change that `on_result` or an iterator of batches made on the session, and the loop
-    would not call for it again. An evaluation, which updates only other datasets and metrics, is no change.
+    `save_every` is None, and raises `StepsLost` if a rollback undoes them all the same.
+
+    If a rollback undoes a change that `on_result` or an iterator of batches made on the session, and the loop
+    will not call for it again, it runs that step again in its place. It raises `StepsLost` if it cannot: see
+    docs/promises.md. An evaluation, which updates only other datasets and metrics, is no change.
 
     A dataset whose files are not those of the last night begins again at its first batch.
 
     Args:
         step: What to run. It must update some variable.
         batches: A sequence or an iterable of feeds; a function from the index to its feeds, or to None at the
-            end; or a count, for a step that takes no feeds. An index must always give the same feeds. An
-            iterable's are kept in memory until a checkpoint holds them. Or the `sw.data` dataset that the
-            step reads, to go on until its epochs have ended.
+            end; or a count, for a step that takes no feeds. An index may be asked for twice, and must always
+            give the same feeds. An iterable's are kept in memory until a checkpoint holds them. Or the
+            `sw.data` dataset that the step reads, to go on until its epochs have ended.
         in_flight: How many steps are under way at once.
         save_every: An int counts steps, a float or a timedelta is seconds, and None saves only at the end.
         steps: Stops after this many batches.
         seconds: Starts no new batch after this long.
         on_result: Called with each batch's index and result, in order; and again if it is run again, or if
-            the call itself raised an error that the loop retries. A result that has expired is left out.
+            the call itself raised an error that the loop retries. A result that has expired is left out,
+            or raises `ResultExpired` if the callback has made changes.
         progress: Whether to show a progress bar. By default it shows on a terminal.
         logdir: A folder for TensorBoard. Every scalar that the step fetches is written there, by its index.
         name: Sets this loop's keys, `RUN/NAME/INDEX`, apart from those of others in the run. By default a

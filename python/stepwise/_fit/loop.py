@@ -27,7 +27,7 @@ from stepwise._session.cancellable import abandon, ends_within
 from stepwise._session.claims import is_claim
 from stepwise._session.records import Commit, Result
 from stepwise._session.side_steps import NEVER_AGAIN, SideSteps
-from stepwise._session.step import CompiledStep, Work
+from stepwise._session.step import CompiledStep, Variant, Work
 from stepwise.errors import (
     Error,
     InvalidRequest,
@@ -100,9 +100,14 @@ class Loop:
     fatal: str | None = None
     """Why a rollback has ended the loop, if one has."""
     side_steps: SideSteps = field(default_factory=SideSteps)
+    unreported: dict[int, Result] = field(default_factory=dict)
+    """The results that have come for batches from `done` on. The cluster may not give them a second time."""
+    was_interrupted: bool = False
+    """Whether the session's last call of this loop raised."""
 
     def run(self) -> FitReport:
         notes = self.step.session._notes
+        self.was_interrupted = self.prefix in notes.side_steps
         self.side_steps = notes.side_steps.setdefault(self.prefix, self.side_steps)
         self.side_steps.variables = self.step._variables()
         with notes.listening() as self.heard:
@@ -169,6 +174,7 @@ class Loop:
             self._take_oldest()
             self.saver.collect(wait=self.batches.kept_bytes > FULL_BYTES)
             self.batches.forget(self.saver.safe)
+            self.side_steps.let_go(self.saver.safe)
             # With no checkpoint to be had, memory stays bounded at the price of not being able to replay.
             if self.saver.failing and self.batches.kept_bytes > FULL_BYTES:
                 self.batches.forget(self.done)
@@ -179,6 +185,8 @@ class Loop:
         if time.monotonic() >= self.deadline:
             self.end = min(self.end, self.reached)
         if self.window and self.alone == index - 1:
+            return False
+        if not self._repeat_side_steps(index if index < self.end else math.inf):
             return False
         work = self._work(index) if index < self.end else None
         if work is None:
@@ -198,6 +206,27 @@ class Loop:
         self.window.append(self._submit(work, index))
         self.step.session._notes.loops.add(self.prefix)
         self.reached = max(self.reached, index + 1)
+        return True
+
+    def _repeat_side_steps(self, index: float) -> bool:
+        """Runs again the program's undone steps that came before this batch. False means not yet."""
+        due, session = self.side_steps.due, self.step.session
+        while due and due[0].place <= index:
+            if self.window and session._streak() != self.streak:
+                return False
+            if (recipe := due[0].recipe) is None:
+                raise RuntimeError(f"the step {due[0].key!r} was undone, and is no longer kept for replay")
+            variant = recipe.variant() or Variant(session, recipe.built, recipe.placer)
+            variant.check(session)
+            try:
+                self._submit_under(due[0].key, Work(variant, recipe.feeds)).result()
+            except ResultExpired:
+                pass
+            except StepFailed:
+                # The program hears of it once, as it would have the first time.
+                self.side_steps.steps.remove(due.popleft())
+                raise
+            due.popleft()
         return True
 
     def _submit(self, work: Work, index: int, suffix: str | None = None) -> Future[Result]:
@@ -224,7 +253,7 @@ class Loop:
         try:
             # A batch stands only if the steps that made it do. But an iterator is not asked for it again.
             with self.step.session._notes.watching(
-                self.side_steps, NEVER_AGAIN if self.batches.is_drawn else index
+                self.side_steps, NEVER_AGAIN if self.batches.is_drawn else index, place=index
             ):
                 work = self.batches.get(index)
         except StepFailed as error:
@@ -241,11 +270,16 @@ class Loop:
         self.window.popleft()
         if self.done in self.skips:
             result = None
+        elif result is None and self.on_result is not None and self.side_steps.has_callbacks():
+            message = f"batch {self.done} has committed, but on_result, which makes changes, cannot be called"
+            raise ResultExpired(f"{message}: the result is no longer kept. Call fit again to go on without")
         if result is not None:
-            self.report.last = result
+            self.report.last = self.unreported[self.done] = result
             if self.on_result is not None:
-                with self.step.session._notes.watching(self.side_steps, self.done):
+                place = self.done + 1 + len(self.window)
+                with self.step.session._notes.watching(self.side_steps, self.done, place):
                     self.on_result(self.done, result)
+        self.unreported.pop(self.done, None)
         self.display.advance(self.done, result)
         self.done, self.failing_since = self.done + 1, None
         if self.done > self.furthest:
@@ -305,8 +339,8 @@ class Loop:
             self.step.session._await_loads(True, until=future.done)
         try:
             return future.result()
-        except ResultExpired:
-            return None
+        except ResultExpired as error:
+            return next((it for it in self.unreported.values() if it.step == error.step), None)
         except InvalidRequest as error:
             if self.skips.reads_datasets and self.step.session._shares_run:
                 raise _Refused from error
@@ -315,7 +349,10 @@ class Loop:
     def _drain(self) -> None:
         """Lets the steps in flight end. Whatever became of them, submitting their keys again settles it."""
         while self.window:
-            self.window.popleft().exception()
+            if (future := self.window.popleft()).exception() is None:
+                index = index_in(future.result().key, self.prefix)
+                assert index is not None, "the window holds only batches"
+                self.unreported[index] = future.result()
 
     def _back_off(self, error: Error) -> None:
         self.failing_since = self.failing_since or time.monotonic()
@@ -376,7 +413,7 @@ class Loop:
         if self.start is None and self.side_steps.acknowledged != self.step.session._notes.acknowledged:
             self.side_steps.forget_undone(history)
         start = self.start = self.start or Start(
-            self.step, self.prefix, history, self.is_nested, self._limit()
+            self.step, self.prefix, history, self.is_nested, self.was_interrupted, self._limit()
         )
         refusal, self.refusal = self.refusal, None
         if refusal is not None and not start.is_overtaken(history):
@@ -390,8 +427,11 @@ class Loop:
                     "session.acknowledge(error), and repeat them"
                 )
                 return
-            if undone := self.side_steps.undone(history, self._goes_on_from(history)):
-                (index, key), loss = undone, self.unacknowledged.losses[-1]
+            # A step that ran after a drop would now meet an older variable of that name.
+            has_drops = any(loss.undone_drops for loss in self.unacknowledged.losses)
+            open_from = math.inf if has_drops else self._standing(history)
+            if undone := self.side_steps.review(history, self._goes_on_from(history), open_from):
+                index, key, loss = undone.index, undone.key, self.unacknowledged.losses[-1]
                 origin = (
                     "the iterator of batches" if index == NEVER_AGAIN else f"on_result, for batch {index},"
                 )
@@ -440,8 +480,11 @@ class Loop:
 
     def _goes_on_from(self, history: list[Commit]) -> int:
         """The next batch for which the program will be called, if this history stands."""
-        standing = nth_missing(self._indices(key for _, key in history), 0)
+        standing = self._standing(history)
         return standing if self.reached is None else min(self.done, standing)
+
+    def _standing(self, history: list[Commit]) -> int:
+        return nth_missing(self._indices(key for _, key in history), 0)
 
     def _limit(self) -> float:
         return min(self.end, math.inf if self.batches.length is None else self.batches.length)

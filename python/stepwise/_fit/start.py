@@ -43,11 +43,21 @@ class Start:
     """The workspace as one call of `sw.fit` found it."""
 
     def __init__(
-        self, step: CompiledStep, prefix: str, history: list[Commit], is_nested: bool, end: float
+        self,
+        step: CompiledStep,
+        prefix: str,
+        history: list[Commit],
+        is_nested: bool,
+        was_interrupted: bool,
+        end: float,
     ) -> None:
         self._step, self._session, self._prefix = step, step.session, prefix
         self._last_batch = self._last_batch_in(history)
         notes = self._session._notes
+        # It is read after the history, which so shows all that any later loss can undo from before the loop.
+        self._generation = max((loss.generation for loss in self._session.losses()), default=0)
+        self._was_interrupted = was_interrupted
+        self._has_returned = prefix in notes.loops and not was_interrupted
         # A program that is run again repeats what it did between its loops, but not what a callback did.
         self._is_rerun = self._last_batch > 0 and prefix not in notes.loops and not is_nested
         for name, claim in self._claims_in(history).items():
@@ -80,7 +90,7 @@ class Start:
     def is_lost(self, history: list[Commit], losses: list[Loss], is_under_way: bool) -> bool:
         """Whether these losses, which left this history, undid a step from before the loop."""
         notes = self._session._notes
-        if not self._needed.issubset(commit.step for commit in history):
+        if not self._needed.issubset(commit.step for commit in history) or self._hides_steps(history, losses):
             notes.refused[self._prefix] = max(loss.generation for loss in losses)
             return True
         # An earlier call found so, and the program has not acknowledged that.
@@ -93,8 +103,14 @@ class Start:
         # So may any other run. Once the loop is under way, other runs' new steps are not before it.
         if not has_begun and not is_under_way and any(self._undid_any_steps(it, history) for it in losses):
             return True
-        may_have_missed = self._session._shares_run or not is_under_way
-        return may_have_missed and not self._was_there() and self._is_unaccounted(history, losses)
+        return self._session._shares_run and not self._was_there() and self._is_unaccounted(history, losses)
+
+    def _hides_steps(self, history: list[Commit], losses: list[Loss]) -> bool:
+        """Whether a loss from before this call may have undone any run's steps, without listing them."""
+        earlier = [it for it in losses if it.generation <= self._generation]
+        if self._was_interrupted or all(it.exact or self._ends_evaluation(it) for it in earlier):
+            return False
+        return self._has_returned or self._is_unaccounted(history, earlier)
 
     def _was_there(self) -> bool:
         """Whether the session has seen all that the run's earlier ones did, before any loss undid it."""
@@ -140,7 +156,9 @@ class Start:
         return {key for key in self._earlier_keys(loss) if key not in idle and not claims.is_claim(key)}
 
     def _earlier_keys(self, loss: Loss) -> Iterable[str]:
-        return itertools.takewhile(lambda key: not is_own(key, self._prefix), loss.keys)
+        # The loop answers for a step that was run to make its first batch.
+        inner = {step.key for step in self._session._notes.side_steps[self._prefix].steps}
+        return itertools.takewhile(lambda key: not is_own(key, self._prefix) and key not in inner, loss.keys)
 
     def accept(self, error: StepsLost) -> None:
         """Acknowledges losses. This loop can do without their evaluations, but a later one may not."""

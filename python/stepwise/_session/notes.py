@@ -53,10 +53,10 @@ class Notes:
     """For each thread, the loops that have called the code which it is running."""
 
     @contextlib.contextmanager
-    def watching(self, side_steps: SideSteps, index: int) -> Iterator[None]:
+    def watching(self, side_steps: SideSteps, index: int, place: int) -> Iterator[None]:
         """The steps that this thread submits in the block are the program's own, for this batch of a loop."""
         loops = self._watching.setdefault(threading.get_ident(), [])
-        side_steps.index = index
+        side_steps.index, side_steps.place = index, place
         loops.append(side_steps)
         try:
             yield

@@ -1,20 +1,51 @@
 """The steps that a program runs from inside a loop, in its callback or as it makes a batch.
 
-The loop cannot run them again, except by calling the same code for the same batch.
+A checkpoint may hold a batch and not these. So the loop keeps them, to run again in their places.
 """
 
 from __future__ import annotations
 
+import weakref
+from collections import deque
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, NamedTuple
 
+from stepwise import _core
 from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import ends_within
 from stepwise._session.records import Commit
 from stepwise.errors import StepsLost
 
+if TYPE_CHECKING:
+    from stepwise._session.step import Variant
+
 NEVER_AGAIN = -1
 """In place of a batch's index, for code that the loop does not call twice."""
+MOST_KEPT_BYTES = 1 << 30
+_OVERHEAD_BYTES = 10_000
+"""About what the graph of one `session.write` takes."""
+
+
+class Recipe(NamedTuple):
+    """What it takes to run a step again. It holds nothing on the cluster, since each write compiles anew."""
+
+    variant: weakref.ref[Variant]
+    built: BuiltStep
+    placer: str
+    feeds: _core.Feeds
+
+
+@dataclass(slots=True)
+class SideStep:
+    """One of them."""
+
+    key: str
+    index: int
+    """The batch for which the program was called."""
+    place: int
+    """How many of the loop's batches were submitted before it."""
+    recipe: Recipe | None = None
 
 
 @dataclass
@@ -25,42 +56,81 @@ class SideSteps:
     """Those that the loop uses."""
     index: int = NEVER_AGAIN
     """The batch for which the loop is calling the program."""
-    keys: list[tuple[int, str]] = field(default_factory=list)
-    """The batch and the key of each step that has committed, or that a rollback has refused."""
+    place: int = 0
+    steps: list[SideStep] = field(default_factory=list)
+    """Those that have committed, or that a rollback has refused."""
+    due: deque[SideStep] = field(default_factory=deque)
+    """Those that have been undone, and are still to be run again."""
     acknowledged: int = 0
     """What the session had acknowledged when the loop last held them against the history."""
-    _submitted: list[tuple[int, str, Future]] = field(default_factory=list)
+    _submitted: deque[tuple[SideStep, Future]] = field(default_factory=deque)
+    _kept: deque[SideStep] = field(default_factory=deque)
+    _kept_bytes: int = 0
 
     def counts(self, built: BuiltStep) -> bool:
         """An evaluation does not. It updates at most such things as metrics, and none of the loop's."""
-        updated, graph = set(built.native.updated_variables()), built.graph
-        incidental = set() if graph is None else graph._tallies | graph._side_effects
-        return not updated <= incidental - self.variables
+        return not set(built.native.updated_variables()) <= self._incidental(built)
+
+    def begin(self, key: str, recipe: Recipe | None) -> SideStep:
+        """Takes a step that is being submitted. Its caller adds it to `steps` once it has committed."""
+        step = SideStep(key, self.index, self.place)
+        # Evaluations are not run again, so neither can a step be that goes by what they have counted.
+        if recipe and self._incidental(recipe.built).isdisjoint(recipe.built.native.read_variables()):
+            step.recipe = recipe
+            self._kept.append(step)
+            self._kept_bytes += recipe.feeds.nbytes + _OVERHEAD_BYTES
+            self.let_go(before=0)
+        return step
+
+    def let_go(self, before: int) -> None:
+        """Of the recipes of those that came before this batch, which a checkpoint holds, or are too many."""
+        while self._kept and (self._kept[0].place < before or self._kept_bytes > MOST_KEPT_BYTES):
+            step = self._kept.popleft()
+            assert step.recipe is not None, "only those that have one are kept"
+            self._kept_bytes -= step.recipe.feeds.nbytes + _OVERHEAD_BYTES
+            step.recipe = None
 
     def follow(self, key: str, future: Future) -> None:
-        """Takes a step for which the program may never wait."""
+        """Takes a step for which the program may never wait. If its future fails, it is not run again."""
         self._collect()
-        self._submitted.append((self.index, key, future))
+        self._submitted.append((SideStep(key, self.index, self.place), future))
 
-    def undone(self, history: list[Commit], again_from: int) -> tuple[int, str] | None:
-        """The first that this history lacks, unless the program is called again for its batch."""
+    def review(self, history: list[Commit], again_from: int, open_from: float) -> SideStep | None:
+        """Finds which are due, leaving out those of batches for which the program is called again.
+
+        Returns the first that this history lacks and that cannot be run again in its place, if there is one.
+        Places before `open_from` have been passed.
+        """
         standing = {key for _, key in history}
-        self.keys[:] = [(index, key) for index, key in self.keys if key in standing or index < again_from]
-        return next(((index, key) for index, key in self.keys if key not in standing), None)
+        self.steps[:] = [step for step in self.steps if step.key in standing or step.index < again_from]
+        first = next((n for n, step in enumerate(self.steps) if step.key not in standing), len(self.steps))
+        rest = self.steps[first:]
+        if not all(it.recipe and it.place >= open_from and it.key not in standing for it in rest):
+            return rest[0]
+        self.due = deque(rest)
+        return None
+
+    def has_callbacks(self) -> bool:
+        """Whether any came after its batch, and so from the callback."""
+        return any(NEVER_AGAIN < step.index < step.place for step in self.steps)
 
     def forget_undone(self, history: list[Commit]) -> None:
         """For losses that the program has accepted by itself."""
-        self.undone(history, again_from=NEVER_AGAIN)
+        self.review(history, NEVER_AGAIN, open_from=0)
 
     def wait(self) -> None:
         """Lets those that are in flight end, so that a history which is read next has them if they stand."""
-        for _, _, future in self._submitted:
+        for _, future in self._submitted:
             ends_within(future, None)
         self._collect()
 
+    def _incidental(self, built: BuiltStep) -> set[str]:
+        graph = built.graph
+        return set() if graph is None else (graph._tallies | graph._side_effects) - self.variables
+
     def _collect(self) -> None:
-        while self._submitted and self._submitted[0][2].done():
-            index, key, future = self._submitted.pop(0)
+        while self._submitted and self._submitted[0][1].done():
+            step, future = self._submitted.popleft()
             # The future's own method would count as the program's look at the failure.
             if not future.cancelled() and isinstance(Future.exception(future), StepsLost):
-                self.keys.append((index, key))
+                self.steps.append(step)

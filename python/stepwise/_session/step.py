@@ -19,6 +19,7 @@ from stepwise._session import claims, evaluations
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Explanation, Form, Result
+from stepwise._session.side_steps import Recipe
 from stepwise.errors import (
     Error,
     OutcomeUnknown,
@@ -139,6 +140,8 @@ class CompiledStep:
         self._updates = flatten_effects(updates, "compile")
         self._fed = (feed,) if isinstance(feed, (Tensor, str)) else tuple(feed)
         self._plain = self._compile(self._fed)
+        self._is_repeatable = True
+        """Whether the same feeds are all that it needs to run again later."""
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
         self._kind = self._kind_of_key()
         self._lookalikes = self._possible_lookalikes()
@@ -167,7 +170,7 @@ class CompiledStep:
         work = self._prepare_for(feeds, given)
         if timeout is not None:
             return wait_or_cancel(self._submit(work, key), timeout)
-        finish = self._finisher(work.variant, key)
+        finish = self._finisher(work, key)
         return finish(
             self.session._run(work.variant.handle, key, work.feeds, work.variant.unless(self.session))
         )
@@ -349,19 +352,25 @@ class CompiledStep:
     def _submit(self, work: Work, key: str) -> Future[Result]:
         variant, session = work.variant, self.session
         return session._submit(
-            variant.handle, key, work.feeds, variant.unless(session), self._finisher(variant, key)
+            variant.handle, key, work.feeds, variant.unless(session), self._finisher(work, key)
         )
 
-    def _finisher(self, variant: Variant, key: str) -> Callable[[Committed], Result]:
-        start, notes = time.perf_counter(), self.session._notes
+    def _recipe(self, work: Work) -> Recipe | None:
+        """There is none for a step that moves a dataset, since a loop puts those in position by itself."""
+        if not self._is_repeatable or work.variant._moved:
+            return None
+        return Recipe(weakref.ref(work.variant), work.variant.built, self._placer, work.feeds)
+
+    def _finisher(self, work: Work, key: str) -> Callable[[Committed], Result]:
+        start, notes, variant = time.perf_counter(), self.session._notes, work.variant
         acknowledged = notes.acknowledged
         for name in variant.built.resets:
             notes.resets[name] = key
-        watchers = [(side_steps, side_steps.index) for side_steps in notes.watchers_of(variant.built)]
+        watchers = [(it, it.begin(key, self._recipe(work))) for it in notes.watchers_of(variant.built)]
 
         def finish(committed: Committed) -> Result:
-            for side_steps, index in watchers:
-                side_steps.keys.append((index, key))
+            for side_steps, step in watchers:
+                side_steps.steps.append(step)
             for name in variant.overwritten:
                 notes.assignments[name] = max(notes.assignments.get(name, 0), committed[0])
             notes.newest = max(notes.newest, (acknowledged, committed[0], key))
