@@ -316,13 +316,44 @@ fn an_arriving_step_fails_in_time_for_a_shard_of_its_own_and_for_no_other() {
         outcome_with_unasked_pings(seconds, |step, now| {
             let (first, since) =
                 (CallId(step.0 + arrived_steps), now.saturating_sub(Duration::from_secs(10)));
-            let arriving = Some(ArrivingSteps { first, stalled_since: [(compiled, since)].into() });
+            let arriving = Some(ArrivingSteps {
+                first,
+                stalled_since: [(compiled, since)].into(),
+                snapshots_stalled_since: since,
+            });
             Headway { now, arriving, ..Headway::default() }
         })
     };
     assert_eq!(outcome(26, own, 0), Some(unknown("large")));
     assert_eq!(outcome(60, CompiledId(own.0 + 1), 0), None);
     assert_eq!(outcome(60, own, 1), None, "the leader judges a step that has arrived");
+}
+
+#[test]
+fn a_save_or_a_read_behind_an_arriving_step_fails_in_time_for_any_shard() {
+    let ends = |request: Request, is_behind: bool| {
+        let mut world = World::new();
+        let earlier = (!is_behind).then(|| world.call(request.clone()));
+        world.submit("large");
+        let call = earlier.unwrap_or_else(|| world.call(request));
+        let link = world.seen[0].0;
+        world.frozen.push("a");
+        for second in 1..=26 {
+            world.pass(1);
+            let now = Duration::from_secs(second);
+            let snapshots_stalled_since = now.saturating_sub(Duration::from_secs(10));
+            let arriving =
+                ArrivingSteps { first: CallId(0), stalled_since: [].into(), snapshots_stalled_since };
+            let answer = Ok(Reply::Headway(Headway { now, arriving: Some(arriving), ..Headway::default() }));
+            world.session.received(world.now, link, CallId(FIRST_UNASKED_PING.0 + second), answer);
+        }
+        world.outcomes.contains_key(&call)
+    };
+    for request in [Request::Pin, Request::Save, Request::SaveFull] {
+        assert!(ends(request.clone(), true));
+        assert!(!ends(request, false), "the leader judges a call that has arrived");
+    }
+    assert!(!ends(Request::Status, true));
 }
 
 #[test]

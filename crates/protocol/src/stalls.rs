@@ -56,6 +56,8 @@ pub struct ArrivingSteps {
     pub first: CallId,
     /// The compiled steps that have a variable with a shard out of reach, and since when that counts.
     pub stalled_since: BTreeMap<CompiledId, Duration>,
+    /// The same for a save or a read that follows such a step, since it takes all of the workspace's shards.
+    pub snapshots_stalled_since: Duration,
 }
 
 /// The kind of work that a session is waiting for.

@@ -63,6 +63,12 @@ impl Account {
         self.own.note_silence(step, time);
     }
 
+    /// The same for a save or a pin behind such a step. No later call has to follow it.
+    pub fn note_arriving_snapshot_stalled(&mut self, call: CallId, time: Range<Duration>) {
+        self.own.forget_old(time.end);
+        self.own.note_lone_silence(call, time);
+    }
+
     /// Notes that no call has been waiting until now. An idle session seeks no leader, so it is no stall to have had none.
     pub fn note_idle(&mut self, now: Duration) {
         self.vouched_at = now;

@@ -178,6 +178,14 @@ impl Calls {
         steps
     }
 
+    /// The saves and pins that were made after some step, among the calls from `first` on.
+    pub(super) fn snapshots_behind_steps(&self, first: CallId) -> impl Iterator<Item = CallId> {
+        let behind = self.pending.range(first..).skip_while(|(_, call)| call.step().is_none());
+        behind
+            .filter(|(_, call)| matches!(call.request, Request::Pin | Request::Save | Request::SaveFull))
+            .map(|(&id, _)| id)
+    }
+
     pub(super) fn next_id(&self) -> CallId {
         self.last.next()
     }

@@ -1220,8 +1220,9 @@ fn a_step_that_is_still_arriving_is_stalled_while_a_shard_that_it_may_need_is_ou
     let Headway { stalls, now, arriving, .. } = unasked_headway(&mut world, &near);
     let other = Waiter { call: CallId(1000), began: now - seconds(22), is_step: true };
     assert_eq!(stalls.stalled_for(other, now), Duration::ZERO, "its other steps need no such shard");
-    let stalled_since = [(far, now - seconds(10))].into();
-    assert_eq!(arriving, Some(ArrivingSteps { first: earlier.next(), stalled_since }));
+    let (first, since) = (earlier.next(), now - seconds(10));
+    let stalled_since = [(far, since)].into();
+    assert_eq!(arriving, Some(ArrivingSteps { first, stalled_since, snapshots_stalled_since: since }));
 }
 
 #[test]

@@ -348,13 +348,16 @@ impl Workspace {
     ///
     /// Rule: a step that is still on a thin link is in its queue too.
     pub fn arriving_steps(&self, cx: &Context, session: SessionId, first: CallId) -> Option<ArrivingSteps> {
-        let absent = Some(self.shards.out_of_reach(cx)).filter(|absent| !absent.is_empty())?;
+        let absent = self.shards.out_of_reach(cx).into_iter().filter_map(|(name, shards)| {
+            Some((name, shards.iter().map(|shard| shard.since).min()?.max(cx.now.saturating_sub(STEADY))))
+        });
+        let absent: BTreeMap<_, _> = absent.collect();
+        let snapshots_stalled_since = *absent.values().min()?;
         let stalls = self.plans.compiled_by(session).filter_map(|(&id, compiled)| {
             let variables = compiled.step.graph.variables().iter();
-            let shards = variables.filter_map(|variable| absent.get(variable.name.as_str())).flatten();
-            Some((id, shards.map(|shard| shard.since).min()?.max(cx.now.saturating_sub(STEADY))))
+            Some((id, *variables.filter_map(|variable| absent.get(variable.name.as_str())).min()?))
         });
-        Some(ArrivingSteps { first, stalled_since: stalls.collect() })
+        Some(ArrivingSteps { first, stalled_since: stalls.collect(), snapshots_stalled_since })
     }
 
     /// Fails the calls in the queues and in the order that have had too many stalls. A step takes its session's later steps along.
