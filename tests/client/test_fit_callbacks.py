@@ -1,10 +1,12 @@
 """`sw.fit` does not train on without the steps that its callback has run."""
 
 import contextlib
+import functools
 import itertools
 import os
 import shutil
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -136,6 +138,7 @@ def test_it_raises_for_a_step_that_it_cannot_run_again_in_its_place(session, ope
         with pytest.raises(sw.StepsLost, match="on_result, for batch 4") as lost:
             sw.fit(step, 10, 1, None, on_result=on_result)
     session.acknowledge(lost.value)
+    assert session.read("total") == (1005 if what == "a later change" else 5)
     session.write("total", 1005)
     assert sw.fit(step, 10, 1, None, on_result=Night(session, operator, int, saved=session.save())).losses
     assert session.read("total") == 1010
@@ -172,6 +175,80 @@ def test_changes_at_every_batch_end_as_in_a_serial_run(fault, at):
         assert scheduled(session, lambda: (fault(cluster), eventually(session.losses)), at) == scheduled(
             serial
         )
+
+
+def mixing(session):
+    """A step whose total shows the order in which it was fed."""
+    g = sw.Graph()
+    total = g.variable("total", (), "int64")
+    return session.compile(updates=total.assign((total * 31 + g.input("x", (), "int64")) % 1_000_003))
+
+
+def mixed(values):
+    return functools.reduce(lambda total, x: (total * 31 + x) % 1_000_003, values, 0)
+
+
+def test_it_runs_steps_again_in_the_order_submitted_though_their_answers_came_in_another(
+    session, operator, monkeypatch
+):
+    step, overtaken, submit = mixing(session), threading.Event(), session._submit
+
+    def submit_with_late_answer(handle, key, feeds, unless, finish):
+        return submit(handle, key, feeds, unless, lambda it: overtaken.wait() and finish(it))
+
+    def change():
+        buffer = np.array(100)
+        with monkeypatch.context() as patch:
+            patch.setattr(session, "_submit", submit_with_late_answer)
+            step.submit({"x": buffer})
+        buffer[...] = 200
+        try:
+            step.run({"x": buffer})
+        finally:
+            overtaken.set()
+        buffer[...] = 300
+
+    night = Night(session, operator, change)
+    assert sw.fit(step, [{"x": x} for x in range(10)], 1, None, on_result=night).losses
+    assert session.read("total") == mixed([*range(5), 100, 200, *range(5, 10)])
+
+
+def test_a_second_rollback_keeps_the_steps_of_the_callback_and_the_iterator_in_their_places(
+    session, operator
+):
+    step, checkpoints, saves = mixing(session), [], [5, 2]
+
+    def batches():
+        for x in range(15):
+            if x == 10:
+                step.run({"x": 200})
+            yield {"x": x}
+
+    def on_result(index, _):
+        if saves and index == saves[-1] and not checkpoints:
+            saves.pop()
+            checkpoints.append(session.save())
+        if index == 5:
+            step.run({"x": 100})
+        if index == 12 and checkpoints:
+            operator.restore(checkpoints.pop())
+
+    assert len(sw.fit(step, batches(), 1, None, on_result=on_result).losses) == 2
+    assert session.read("total") == mixed([*range(6), 100, *range(6, 10), 200, *range(10, 15)])
+
+
+def test_it_does_not_bring_back_a_change_that_the_callback_tried_and_took_back(session):
+    bonus = adding(session, 1000)
+
+    def on_result(index, _):
+        if index == 4:
+            checkpoint = session.save()
+            bonus.run()
+            session.restore(checkpoint)
+
+    with pytest.raises(sw.StepsLost, match="on_result, for batch 4"):
+        sw.fit(adding(session, 1), 10, 1, None, on_result=on_result)
+    assert session.read("total") == 5
 
 
 def fetching_much(session):

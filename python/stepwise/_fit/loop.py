@@ -226,7 +226,7 @@ class Loop:
                 # The program hears of it once, as it would have the first time.
                 self.side_steps.steps.remove(due.popleft())
                 raise
-            due.popleft()
+            self.side_steps.note_repeated()
         return True
 
     def _submit(self, work: Work, index: int, suffix: str | None = None) -> Future[Result]:

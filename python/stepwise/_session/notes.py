@@ -78,5 +78,8 @@ class Notes:
 
     def tell_listeners(self, losses: list[Loss]) -> None:
         with self.acknowledging:
+            if any(loss.generation > self.acknowledged for loss in losses):
+                for side_steps in self._watching.get(threading.get_ident(), ()):
+                    side_steps.let_go_of_this_call()
             for heard in list(self._listeners.values()):
                 heard.extend(loss for loss in losses if loss.generation > self.acknowledged)

@@ -5,6 +5,8 @@ A checkpoint may hold a batch and not these. So the loop keeps them, to run agai
 
 from __future__ import annotations
 
+import itertools
+import math
 import weakref
 from collections import deque
 from concurrent.futures import Future
@@ -25,6 +27,7 @@ NEVER_AGAIN = -1
 MOST_KEPT_BYTES = 1 << 30
 _OVERHEAD_BYTES = 10_000
 """About what the graph of one `session.write` takes."""
+_TURNS = itertools.count()
 
 
 class Recipe(NamedTuple):
@@ -46,6 +49,8 @@ class SideStep:
     place: int
     """How many of the loop's batches were submitted before it."""
     recipe: Recipe | None = None
+    turn: float = field(default_factory=lambda: next(_TURNS))
+    """Orders them as they were last submitted, which their answers do not. It is infinite while it is due."""
 
 
 @dataclass
@@ -85,10 +90,16 @@ class SideSteps:
     def let_go(self, before: int) -> None:
         """Of the recipes of those that came before this batch, which a checkpoint holds, or are too many."""
         while self._kept and (self._kept[0].place < before or self._kept_bytes > MOST_KEPT_BYTES):
-            step = self._kept.popleft()
-            assert step.recipe is not None, "only those that have one are kept"
-            self._kept_bytes -= step.recipe.feeds.nbytes + _OVERHEAD_BYTES
-            step.recipe = None
+            self._drop_recipe(self._kept.popleft())
+
+    def let_go_of_this_call(self) -> None:
+        """For a call that accepts a loss. It may mean to undo its own steps, or may make up for them."""
+        while self._kept and (self._kept[-1].index, self._kept[-1].place) == (self.index, self.place):
+            self._drop_recipe(self._kept.pop())
+
+    def note_repeated(self) -> None:
+        """The first of those that were due has been run again."""
+        self.due.popleft().turn = next(_TURNS)
 
     def follow(self, key: str, future: Future) -> None:
         """Takes a step for which the program may never wait. If its future fails, it is not run again."""
@@ -102,11 +113,14 @@ class SideSteps:
         Places before `open_from` have been passed.
         """
         standing = {key for _, key in history}
-        self.steps[:] = [step for step in self.steps if step.key in standing or step.index < again_from]
+        wanted = [step for step in self.steps if step.key in standing or step.index < again_from]
+        self.steps[:] = sorted(wanted, key=lambda step: step.turn)
         first = next((n for n, step in enumerate(self.steps) if step.key not in standing), len(self.steps))
         rest = self.steps[first:]
         if not all(it.recipe and it.place >= open_from and it.key not in standing for it in rest):
             return rest[0]
+        for step in rest:
+            step.turn = math.inf
         self.due = deque(rest)
         return None
 
@@ -123,6 +137,11 @@ class SideSteps:
         for _, future in self._submitted:
             ends_within(future, None)
         self._collect()
+
+    def _drop_recipe(self, step: SideStep) -> None:
+        assert step.recipe is not None, "only those that have one are kept"
+        self._kept_bytes -= step.recipe.feeds.nbytes + _OVERHEAD_BYTES
+        step.recipe = None
 
     def _incidental(self, built: BuiltStep) -> set[str]:
         graph = built.graph
