@@ -251,6 +251,20 @@ def test_it_does_not_bring_back_a_change_that_the_callback_tried_and_took_back(s
     assert session.read("total") == 5
 
 
+@pytest.mark.parametrize("is_one_graph", [True, False])
+def test_constants_count_once_towards_what_it_keeps(session, operator, monkeypatch, is_one_graph):
+    monkeypatch.setattr("stepwise._session.side_steps.MOST_KEPT_BYTES", 1 << 20)
+
+    def filling():
+        return session.compile(updates=sw.Graph().variable("v", (1 << 16,), "int64").add(np.arange(1 << 16)))
+
+    fill = filling()
+    night = Night(session, operator, lambda: [(fill if is_one_graph else filling()).run() for _ in range(3)])
+    with contextlib.nullcontext() if is_one_graph else pytest.raises(sw.StepsLost, match="for batch 4"):
+        assert sw.fit(adding(session, 1), 10, 1, None, on_result=night).losses
+        assert session.read("v")[1] == 3
+
+
 def fetching_much(session):
     total = sw.Graph().variable("total", (), "int64")
     return session.compile(total + np.zeros(1 << 14, np.int64), total.add(1))

@@ -20,6 +20,7 @@ from stepwise._session.records import Commit
 from stepwise.errors import StepsLost
 
 if TYPE_CHECKING:
+    from stepwise._graph.graph import Graph
     from stepwise._session.step import Variant
 
 NEVER_AGAIN = -1
@@ -49,6 +50,8 @@ class SideStep:
     place: int
     """How many of the loop's batches were submitted before it."""
     recipe: Recipe | None = None
+    nbytes: int = 0
+    """About what its recipe adds to the memory that is in use."""
     turn: float = field(default_factory=lambda: next(_TURNS))
     """Orders them as they were last submitted, which their answers do not. It is infinite while it is due."""
 
@@ -71,6 +74,7 @@ class SideSteps:
     _submitted: deque[tuple[SideStep, Future]] = field(default_factory=deque)
     _kept: deque[SideStep] = field(default_factory=deque)
     _kept_bytes: int = 0
+    _counted: weakref.WeakKeyDictionary[Graph, int] = field(default_factory=weakref.WeakKeyDictionary)
 
     def counts(self, built: BuiltStep) -> bool:
         """An evaluation does not. It updates at most such things as metrics, and none of the loop's."""
@@ -83,7 +87,8 @@ class SideSteps:
         if recipe and self._incidental(recipe.built).isdisjoint(recipe.built.native.read_variables()):
             step.recipe = recipe
             self._kept.append(step)
-            self._kept_bytes += recipe.feeds.nbytes + _OVERHEAD_BYTES
+            step.nbytes = recipe.feeds.nbytes + self._count_constants(recipe.built.graph) + _OVERHEAD_BYTES
+            self._kept_bytes += step.nbytes
             self.let_go(before=0)
         return step
 
@@ -139,9 +144,15 @@ class SideSteps:
         self._collect()
 
     def _drop_recipe(self, step: SideStep) -> None:
-        assert step.recipe is not None, "only those that have one are kept"
-        self._kept_bytes -= step.recipe.feeds.nbytes + _OVERHEAD_BYTES
+        self._kept_bytes -= step.nbytes
         step.recipe = None
+
+    def _count_constants(self, graph: Graph | None) -> int:
+        """The size of those that no earlier step has been charged with. A recipe keeps its graph alive."""
+        if graph is None:
+            return 0
+        before, self._counted[graph] = self._counted.get(graph, 0), graph._nodes.constant_bytes
+        return self._counted[graph] - before
 
     def _incidental(self, built: BuiltStep) -> set[str]:
         graph = built.graph
