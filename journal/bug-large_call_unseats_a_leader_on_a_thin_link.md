@@ -1,7 +1,7 @@
 # A large call unseats a leader whose own link is thin
 
-**How it showed.** With real processes, each of three masters had a cable of 1,200 kbit/s with a long queue. A read of 4.8 MB raised `Unavailable` after 25 s, and a step with as large a feed `OutcomeUnknown`.
-The leader changed about every five seconds meanwhile, which interrupts every other user too. A read failed likewise at 4 Mbit/s, and one of 9.6 MB at 10 Mbit/s. Nothing was lost, and work went on once the cables were mended.
+**How it showed.** With real processes, each of three masters had a cable of 1,200 kbit/s with a long queue. A read of 4.8 MB raised `Unavailable` after 25 s, and a step with as large a feed `OutcomeUnknown`, once only after 80 s, of which one leader had lasted 70.
+Otherwise the leader changed about every five seconds, which interrupts every other user too. A read failed likewise at 4 Mbit/s, and one of 9.6 MB at 10 Mbit/s. Nothing was lost, and work went on once the cables were mended.
 An idle cluster kept its leader on such cables. Release 0.2 loses its leaders in the same way, and there the read had not ended after 50 s.
 
 **Cause.** Feeds, fetches and reads pass through the leader, which sends and takes them as fast as TCP lets it. They fill the queue of its cable, and its heartbeats to the other masters wait behind them.
