@@ -20,6 +20,9 @@ failing readers and drains beside a long step; moves that race drops; reads, wri
 
 Row 39 held the first time. It is now broken by [a cost of waiting for long answers](bug-buffered_answer_puts_off_the_error.md). One known issue, [the logging of made-up values](bug-torch_load_logs_made_up_values.md), falls under no row.
 
+The recorder and the scenarios ran once more at `2fa1e57b`, after further changes to `fit` and to stalls, with seeds from 301000. The recorder's 117 episodes had 440,471 steps, of which 33 could not be replayed, and 68 forced rollbacks,
+and broke no promise. The scenarios committed 120,139 steps, and showed only the open bugs that they seek, in rows 18, 40, 42, 62 and 63.
+
 ## The first time, at `346a0079`
 
 73 rows held, 8 were broken in the runs, and 8 more by other known issues. Four new bugs showed, all in `sw.fit`, and each could give a wrong result in silence.
