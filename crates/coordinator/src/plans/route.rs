@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::sharing::precedence::Footprint;
 
 /// Where an installed plan runs and what it uses. It never changes, and each running step holds its own.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Route {
     pub(super) workspace: WorkspaceId,
     pub plan: PlanId,

@@ -231,6 +231,19 @@ fn a_machine_that_is_making_its_shards_may_be_silent_for_longer() {
 }
 
 #[test]
+fn a_plan_that_held_up_a_step_is_uninstalled_soon_after_its_machine_is_lost() {
+    let (mut world, mut client) = training(1);
+    let peer = world.agents[PARAMETER].peers[0].index();
+    let plans = world.agents[peer].plans.clone();
+    assert!(!plans.is_empty());
+    world.submit(&mut client, "held up");
+    world.agents[PARAMETER].is_silent = true;
+    world.pass(seconds(10));
+    // A peer that kept it would report a cut once the machine had restarted, and no plan could then use both.
+    assert!(world.agents[peer].plans.is_disjoint(&plans));
+}
+
+#[test]
 fn a_machine_that_stalls_while_it_makes_its_shards_is_not_taken_to_be_cut_off_from_its_peers() {
     let mut world = World::new();
     world.loads = Some(Vec::new());

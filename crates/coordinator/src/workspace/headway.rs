@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_protocol::PlanId;
@@ -64,7 +63,8 @@ struct Account {
 struct HeldUp {
     call: CallId,
     /// The routes on which that happened, each with its silences since, whether or not the step has stayed on it.
-    routes: BTreeMap<PlanId, (Arc<Route>, Stalls)>,
+    /// They are copies, since a plan stays installed for as long as its own route is held.
+    routes: BTreeMap<PlanId, (Route, Stalls)>,
     /// Its attempts that drains have undone since, and that it has not been charged with.
     drained: Vec<Restart>,
 }
@@ -164,11 +164,11 @@ impl Accounts {
     }
 
     /// Notes that a session's first step is running on a route which is silent.
-    fn note_silent_route(&mut self, Caller { connection, call }: Caller, route: &Arc<Route>) {
+    fn note_silent_route(&mut self, Caller { connection, call }: Caller, route: &Route) {
         let held_up = &mut self.by_connection.entry(connection).or_default().held_up;
         held_up.take_if(|step| step.call != call);
         let step = held_up.get_or_insert(HeldUp { call, routes: BTreeMap::new(), drained: Vec::new() });
-        step.routes.entry(route.plan).or_insert_with(|| (Arc::clone(route), Stalls::default()));
+        step.routes.entry(route.plan).or_insert_with(|| (route.clone(), Stalls::default()));
     }
 
     /// The error for a call, if it is time to give it up.

@@ -157,7 +157,9 @@ impl World {
             Command::ForgetWorkspace(workspace) => {
                 self.agents[machine].change_counts.remove(&workspace);
             }
+            Command::Uninstall(_, plan) => _ = self.agents[machine].plans.remove(&plan),
             Command::Install(install) => {
+                self.agents[machine].plans.insert(install.id);
                 self.queue_report(machine, Report::Installed(install.id));
                 let mut part =
                     MachinePlan { peers: self.agents[machine].peers.clone(), ..MachinePlan::default() };

@@ -55,6 +55,7 @@ pub struct Agent {
     pub leases: BTreeMap<UploadId, Duration>,
     pub task_lag: Duration,
     pub slow_link: Option<SlowLink>,
+    pub plans: BTreeSet<stepwise_protocol::PlanId>,
     /// Those of its newest plan.
     pub peers: Vec<MachineId>,
     /// The life of a second task, which is too small for any work, if it has one.
