@@ -112,28 +112,34 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The first independent check](independent-check.md), and [the second](lossless-check.md)
 - [An independent check of owners, sparse steps, layered saves and warm starts](mixed-check.md)
 - [Checking large work under faults](checking-large-work.md), and the promises that no recorder checks
-- [Every promise, checked from outside](promise-check-1.md), [a second time](promise-check-2.md) and [a third](promise-check-3.md), and [what the fixes cost](cost-of-the-fixes.md)
+- [Every promise, checked from outside](promise-check-1.md), [a second time](promise-check-2.md), [a third](promise-check-3.md) and [a fourth](promise-check-4.md), and [what the fixes cost](cost-of-the-fixes.md)
+- [The promises, compared with those of 0.2](promises-since-0.2.md)
 - [The last sweep of seeds](last-sweep-of-seeds.md)
 
 ## Bugs that are still open
 
+- [A step that is still arriving can fail for rows that it leaves alone](bug-arriving_step_fails_for_rows_that_it_leaves_alone.md)
+- [An answer that is on its way puts off the error](bug-buffered_answer_puts_off_the_error.md)
+- [Calls behind a long answer run out on a client's thin link](bug-calls_behind_a_long_answer_run_out.md)
 - [One session's cancelled or failed steps make another's slow step take several times as long](bug-cancels_restart_another_sessions_slow_step.md)
 - [A deletion that is on its way lands in a backup](bug-deletion_lands_in_a_backup.md)
-- [Drains fail a long step after one brief silence](bug-drains_fail_a_long_step_after_one_brief_silence.md)
+- [`fit` trains on without a step that its callback handed to another thread or session](bug-fit_misses_a_step_that_its_callback_handed_on.md)
+- [`fit` resumes after a crash without a step that its callback was to run](bug-fit_resumes_without_its_callbacks_step.md)
 - [`fit` trusts masters' disks that were put back to just after an evaluation](bug-fit_trusts_disks_that_were_put_back_to_an_evaluation.md)
-- [A large feed on a thin link passes for silence](bug-large_feed_on_a_thin_link_passes_for_silence.md)
+- [A large call unseats a leader whose own link is thin](bug-large_call_unseats_a_leader_on_a_thin_link.md)
 - [An ONNX export differs from PyTorch where the exporter has rewritten a call](bug-onnx_exporter_hides_a_call.md)
+- [Parts that are silent only in their middles can fail another workspace's recovery](bug-parts_silent_in_their_middles_fail_another_workspace.md)
 - [A refused call keeps the variables that it made](bug-refused_call_keeps_the_variables_that_it_made.md)
 - [A request that kills a master at once is not traced to its user](bug-request_that_kills_a_master_at_once_is_not_traced.md)
-- [A save of a long history is not confirmed](bug-save_of_a_long_history_is_not_confirmed.md)
 - [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md)
 - [A step that faults keep restarting gets its error late](bug-step_that_faults_keep_restarting_fails_late.md)
-- [Three workspaces' silent parts fail a fourth's recovery](bug-three_workspaces_silent_parts_fail_a_fourth.md)
 - [A hidden branch that the example does not take is left out](bug-torch_branch_that_the_example_does_not_take.md)
+- [A path that is equivalent can fail a step](bug-torch_equivalent_path_fails_a_step.md)
 - [Loading a module wrote made-up values to its open log](bug-torch_load_logs_made_up_values.md)
+- [Loading a module from the meta device advances PyTorch's generator](bug-torch_load_of_a_meta_module_advances_the_generator.md)
 - [A module on the meta device that can tell that it is traced](bug-torch_meta_module_that_can_tell_it_is_traced.md)
 - [Training stops if the store goes just after a save](bug-training_stops_if_the_store_goes_just_after_a_save.md)
-- [Drains that are undone early fail a long step](bug-undone_drains_fail_a_long_step.md)
+- [Tries slow a recovery on a store that is slow at every request](bug-tries_slow_a_recovery_on_a_slow_store.md)
 
 ## Bugs that are fixed
 
@@ -150,6 +156,8 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Agents exited when the nodes' certificate had expired](bug-agents_exit_when_a_certificate_has_expired.md)
 - [The alerts stayed quiet while work was lost](bug-alerts_stay_quiet_while_work_is_lost.md)
 - [One session's reconnections failed another's step](bug-another_sessions_reconnections_fail_a_step.md)
+- [A step that was still arriving failed for another step's shard](bug-arriving_step_fails_for_another_steps_shard.md)
+- [A step that was still arriving outlasted its shard](bug-arriving_step_outlasts_its_shard.md)
 - [A cluster that started on a backup deleted it](bug-backup_is_destroyed_when_put_back.md)
 - [A backup lost its manifest if it came back while a mark was written](bug-backup_loses_its_manifest_while_a_mark_is_written.md)
 - [A backup that replaced damaged allowances lost its revocations](bug-backup_over_damaged_allowances_loses_its_revocations.md)
@@ -159,6 +167,8 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A call in a future's callback hung the session](bug-call_in_a_callback_hangs_the_session.md)
 - [Calls ended late under a fault that repeats](bug-calls_end_late_under_a_fault_that_repeats.md)
 - [A check failed the step from a branch that was not taken](bug-check_in_an_untaken_branch_fails_the_step.md)
+- [A client's thin link passed for silence](bug-clients_thin_link_passes_for_silence.md)
+- [`clip_norm` made a step of zero when the norm overflowed](bug-clip_norm_makes_a_zero_step_when_the_norm_overflows.md)
 - [`close()` did not wait for another thread's `step.run`](bug-close_abandons_another_threads_step.md)
 - [A commit cleared the stalls of a step that was itself stuck](bug-commit_clears_the_stalls_of_a_step_that_is_stuck.md)
 - [A compile did not bring back a first value that it had](bug-compile_does_not_bring_back_a_lost_first_value.md)
@@ -168,13 +178,17 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [`sw.cond` applied the updates of both branches](bug-cond_applies_the_updates_of_both_branches.md)
 - [A copy of a data folder used the original's store](bug-copied_data_folder_uses_the_originals_store.md)
 - [A copied workspace outranked acknowledged saves](bug-copied_workspace_outranks_acknowledged_saves.md)
+- [A copy that is made while the log is in doubt has no witness](bug-copy_made_in_doubt_has_no_witness.md)
 - [Counting lost steps took time in the square of the losses](bug-counting_lost_steps_is_quadratic.md)
 - [Crafted files killed a task](bug-crafted_files_kill_a_task.md)
 - [Damaged allowances let a revoked user in](bug-damaged_allowances_let_a_revoked_user_in.md)
 - [The dashboard served an expired certificate](bug-dashboard_serves_an_expired_certificate.md)
 - [A dataset kept the `g.after` or `sw.when` block that it was first used in](bug-dataset_keeps_the_block_that_it_was_made_in.md)
 - [A machine was called drained while it was loading a shard](bug-drained_machine_is_given_shards.md)
+- [Drains fail a long step after one brief silence](bug-drains_fail_a_long_step_after_one_brief_silence.md)
+- [Drains fail a long step beside silences that it would outlast](bug-drains_fail_a_long_step_beside_silences_that_it_would_outlast.md)
 - [Drains put off the error of a stalled step](bug-drains_put_off_the_error_of_a_stalled_step.md)
+- [A drop behind a stalled step ends late](bug-drop_behind_a_stalled_step_fails_late.md)
 - [The drop of an unsaved variable was undone with the log](bug-drop_of_an_unsaved_variable_is_undone_with_the_log.md)
 - [A dropped variable came back after a lost connection](bug-dropped_variable_comes_back.md)
 - [Dropped variables came back and crowded out a saved model](bug-dropped_variables_return_and_crowd_out_a_saved_model.md)
@@ -189,21 +203,31 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [An export to a full disk succeeded with a cut file](bug-export_to_a_full_disk_succeeds_with_a_cut_file.md)
 - [A failing dataset stopped another session's step](bug-failing_dataset_stops_another_sessions_step.md)
 - [A file that failed took its user's other warm starts with it](bug-failing_file_fails_other_warm_starts.md)
+- [A failed step that wrote nothing restarted another session's long step](bug-failing_reader_restarts_a_long_step.md)
 - [A fault during a commit was blamed on no step](bug-fault_during_a_commit_is_blamed_on_no_step.md)
 - [The first calls of `sw.local` failed when they came from several threads](bug-first_local_from_several_threads_raises.md)
 - [A local user's first sessions raced for their credentials](bug-first_sessions_of_a_local_user_race_for_credentials.md)
 - [A first value that went with the store was not written again](bug-first_value_is_not_written_again.md)
 - [`fit` accepts an inexact loss that undid an earlier program's write](bug-fit_accepts_an_inexact_loss_of_an_earlier_programs_write.md)
+- [`fit` begins without another run's write that was lost just before it](bug-fit_begins_without_another_runs_write.md)
 - [A paused program took a batch under an index that its successor had skipped](bug-fit_counts_a_skipped_index_twice_after_a_paused_twin_wakes.md)
+- [`fit` keeps its callback's constants beyond its limit](bug-fit_keeps_its_callbacks_constants.md)
+- [`fit` leaves out its callback for batches whose results went with the log](bug-fit_leaves_out_its_callback_after_a_lost_log.md)
 - [`fit` trained on after losing a write between two calls of one loop](bug-fit_loses_a_write_between_two_calls_of_one_loop.md)
 - [`fit` missed a rollback that its callback had acknowledged](bug-fit_misses_a_rollback_that_its_callback_acknowledged.md)
 - [`fit` raised every night after a stop that had lost only an evaluation](bug-fit_raises_after_a_stop_that_lost_only_an_evaluation.md)
+- [`fit` raises after a rollback if its callback sets the learning rate](bug-fit_raises_for_a_callback_that_sets_the_learning_rate.md)
+- [`fit` runs its callback's steps again out of order, or against its wish](bug-fit_repeats_its_callbacks_steps_wrongly.md)
 - [A program of several passes made extra ones when it was run again](bug-fit_resumed_repeats_whole_passes.md)
+- [`fit` resumes another run's loop if their names join to the same text](bug-fit_resumes_another_runs_loop.md)
 - [`fit` carried on from weights that the program had dropped or assigned](bug-fit_resumes_on_weights_that_were_dropped_or_assigned.md)
 - [`fit` carried on from weights that the program had set back](bug-fit_resumes_on_weights_that_were_written_again.md)
 - [`fit(skip_nonfinite=True)` could spin for ever](bug-fit_skipping_spins_for_ever.md)
+- [`fit` takes earlier steps for its own if their keys begin with its name](bug-fit_takes_steps_under_its_name_for_its_own.md)
 - [`fit` trained a dropped variable after a rollback](bug-fit_trains_a_dropped_variable_after_a_rollback.md)
+- [`fit` trains on a batch that it should have skipped, after later ones](bug-fit_trains_on_a_bad_batch_after_later_ones.md)
 - [`fit` trained on after a rollback had undone the steps before it](bug-fit_trains_on_after_losing_the_weights_written_before_it.md)
+- [`fit` trains on without a step that its callback ran](bug-fit_trains_on_without_its_callbacks_step.md)
 - [A flapping machine failed a step that was only waiting for its turn](bug-flapping_machine_fails_a_step_that_waits_its_turn.md)
 - [A flapping machine restarts steps that do not use it](bug-flapping_machine_restarts_steps_that_do_not_use_it.md)
 - [A forked child hung on its parent's serial session](bug-fork_hangs_on_a_serial_session.md)
@@ -217,13 +241,18 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The gradient through `sw.unique` was zero](bug-gradient_through_unique_is_silently_zero.md)
 - [A deletion that was cut short left a manifest that passed for a backup's](bug-half_done_deletion_leaves_a_manifest_that_passes_for_a_backup.md)
 - [`SparseRows` that were made by hand trained wrongly if an id came twice](bug-hand_made_sparse_rows_train_wrongly.md)
+- [A hand-over destroys a new copy that has just been made](bug-hand_over_destroys_a_new_copy.md)
 - [The headers of many safetensors files took any amount of a task's memory](bug-headers_of_many_files_escape_task_memory.md)
 - [A sound copy is left behind for a stutter that is over, shared, or only a full link](bug-healthy_copy_is_left_behind_as_stuttering.md)
+- [A machine that restarted could be taken for cut off for 45 s](bug-held_route_keeps_a_restarted_machine_cut_off.md)
 - [`history()` could mix two timelines](bug-history_mixes_two_timelines.md)
 - [An honest job is barred until an operator comes](bug-honest_job_is_barred_for_good.md)
+- [`huber` lost the gradient of small differences](bug-huber_loses_the_gradient_of_small_differences.md)
 - [A hung credentials folder hung clients and masters](bug-hung_credentials_folder_hangs_clients_and_masters.md)
 - [A task whose main thread was stuck counted as well](bug-hung_spill_disk_hangs_steps_for_ever.md)
+- [An idle task's faults restart the steps of its neighbours](bug-idle_task_restarts_its_neighbours_steps.md)
 - [A first start that was killed blocked every later one](bug-killed_first_start_blocks_every_later_one.md)
+- [A large feed on a thin link passed for silence](bug-large_feed_on_a_thin_link_passes_for_silence.md)
 - [A large warm-started table could not be saved](bug-large_warm_started_table_cannot_be_saved.md)
 - [A large write can get its error after more than 30 seconds](bug-large_write_outlasts_the_bound.md)
 - [A late deletion removed a folder into which a backup was being copied](bug-late_deletion_removes_a_backups_empty_folder.md)
@@ -232,6 +261,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A later launch hung, or ran with one master](bug-later_launch_hangs_or_runs_one_master.md)
 - [A later loop began where a lost evaluation had left its dataset](bug-later_loop_begins_where_a_lost_evaluation_left_it.md)
 - [A later manifest ended a long sweep](bug-later_manifest_ends_a_long_sweep.md)
+- [`layer_norm` gave zeroes when the variance overflowed](bug-layer_norm_gives_zeroes_when_the_variance_overflows.md)
 - [A manifest that 0.2 left behind passed for a backup's](bug-leftover_manifest_of_an_earlier_release_passes_for_a_backup.md)
 - [Listing a hung folder hung the client](bug-listing_a_hung_folder_hangs_the_client.md)
 - [One call of `losses()` took the masters' memory](bug-listing_losses_exhausts_the_masters.md)
@@ -248,15 +278,20 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Compiling a scalar whose first value was lost stopped the leader](bug-lost_scalar_stops_the_leader.md)
 - [A machine that heard the leader only now and then passed for well](bug-machine_that_hears_late_passes_for_well.md)
 - [Machines that had left were never forgotten](bug-machines_that_left_are_never_forgotten.md)
+- [A manifest that landed in a backup vouched for files that were not there](bug-manifest_in_a_backup_vouches_for_missing_files.md)
+- [Manifests piled up when their marks were refused](bug-manifests_pile_up_when_marks_are_refused.md)
 - [Many users' warm starts took three times a task's memory](bug-many_users_warm_starts_escape_task_memory.md)
 - [The loss of a machine among thousands of variables left no leader](bug-many_variables_leave_no_leader_after_a_loss.md)
 - [A shard's marks of changed rows are not counted](bug-marks_of_changed_rows_escape_task_memory.md)
 - [A master that could not vote looked healthy](bug-master_that_cannot_vote_looks_healthy.md)
 - [Masters waited for peers that had been replaced](bug-masters_wait_for_peers_that_were_replaced.md)
+- [A file whose corrupt page had been mended was taken for a new one](bug-mended_file_is_taken_for_a_new_one.md)
 - [A missing part passed for a store that had been put back](bug-missing_part_passes_for_a_backup.md)
 - [A move that met an election was refused](bug-move_is_refused_after_an_election.md)
 - [A move over a breaking link never ended](bug-move_over_a_breaking_link_never_ends.md)
+- [`move` raised a bare `KeyError`](bug-move_raises_a_bare_key_error.md)
 - [Moves between a shard's copies failed a long step](bug-moves_between_copies_fail_a_long_step.md)
+- [New files that differ only outside the sample are begun in the middle](bug-new_files_that_differ_outside_the_sample_are_begun_in_the_middle.md)
 - [A new leader gave up the last sound copy of a shard](bug-new_leader_discards_the_last_sound_copy.md)
 - [A new master took the store from a cluster that was only silent](bug-new_master_takes_the_store_from_a_silent_cluster.md)
 - [A new variable was made on a drained machine](bug-new_variable_lands_on_a_drained_machine.md)
@@ -288,7 +323,9 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Versions that are pinned behind a staged write take memory that nothing reserved](bug-pins_behind_a_staged_write_escape_task_memory.md)
 - [A plan passed the memory check and never ran](bug-plan_passes_the_memory_check_and_never_runs.md)
 - [The planner panicked on a new variable that the step did not read](bug-planner_panics_on_a_new_variable_that_the_step_does_not_read.md)
+- [A read or a save behind an arriving step outlasted its shard](bug-read_behind_an_arriving_step_outlasts_its_shard.md)
 - [A step with no updates applied one through a shared constant](bug-read_only_step_applies_an_update_through_a_shared_constant.md)
+- [A read ran out on a client's thin link](bug-read_runs_out_on_a_thin_link.md)
 - [A read started again for ever](bug-read_starts_again_for_ever.md)
 - [The answers to clients' reads are not counted on a task](bug-reads_escape_task_memory.md)
 - [Reconnections restarted a long step for ever](bug-reconnections_restart_a_long_step_for_ever.md)
@@ -321,6 +358,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A save hung on a store that took no writes](bug-save_hangs_on_a_store_that_takes_no_writes.md)
 - [`save()` in a signal's handler could hang for good](bug-save_in_a_signal_handler_deadlocks.md)
 - [A save was acknowledged after its manifest had been found gone](bug-save_is_acknowledged_after_its_manifest_was_found_gone.md)
+- [A save of a long history was not confirmed](bug-save_of_a_long_history_is_not_confirmed.md)
 - [A save that faults had worn out blamed the store](bug-save_that_faults_wore_out_blames_the_store.md)
 - [A saved workspace found no room after recovery](bug-saved_workspace_finds_no_room_after_recovery.md)
 - [A saved workspace was too large to recover](bug-saved_workspace_is_too_large_to_recover.md)
@@ -330,6 +368,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A backup that was tried after an older one lost its checkpoints](bug-second_backup_loses_its_checkpoints.md)
 - [A second copy took the room of a saved variable that was coming back](bug-second_copy_takes_the_room_of_a_saved_variable.md)
 - [A second copy took the room of a variable that had made way](bug-second_copy_takes_the_room_of_a_variable_that_made_way.md)
+- [The second derivative of `prod` was wrong at zeroes](bug-second_derivative_of_a_product_is_wrong_at_zeroes.md)
 - [New files with last night's footers were begun in the middle](bug-second_night_skips_rows_of_look_alike_files.md)
 - [A restore in `sw.serial()` left other variables than on a cluster](bug-serial_restore_differs_from_a_clusters.md)
 - [Ctrl-C made a serial session apply a step twice](bug-serial_step_applies_twice_after_ctrl_c.md)
@@ -357,9 +396,12 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Every second step of a dense model failed for memory](bug-steps_that_fit_fail_for_memory_when_submitted_together.md)
 - [What a build between 0.2 and this release wrote was unreadable](bug-store_of_an_unreleased_build_is_unreadable.md)
 - [A store stayed refused after it was mounted again](bug-store_stays_refused_after_a_remount.md)
+- [`StreamingAUC` counted NaN as a probability of 0](bug-streaming_auc_counts_nan_as_zero.md)
 - [A master whose coordinator was stuck looked healthy](bug-stuck_master_looks_healthy.md)
 - [One stuck read made a slow folder fail for ever](bug-stuck_read_makes_a_slow_folder_fail_for_ever.md)
 - [A sum of rows took rows of the wrong shape](bug-sum_of_rows_takes_rows_of_the_wrong_shape.md)
+- [The bytes that a peer took hid its faults](bug-taken_bytes_hid_faults.md)
+- [Three workspaces' silent parts failed a fourth's recovery](bug-three_workspaces_silent_parts_fail_a_fourth.md)
 - [Tiny steps waited for over 30 s on a lossy link](bug-tiny_steps_wait_on_a_lossy_link.md)
 - [A tiny warm start failed for the time that its large headers took](bug-tiny_warm_start_fails_for_its_large_headers.md)
 - [A step ran another call's updates, and used up its data](bug-torch_a_step_runs_another_calls_updates_and_eats_its_data.md)
@@ -390,6 +432,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [An optimized ONNX file trained wrongly](bug-torch_optimized_onnx_trains_wrongly.md)
 - [PyTorch's own tests for a length of 1 are not checked](bug-torch_own_tests_for_a_length_of_one_are_unchecked.md)
 - [A parameter in a list or a closure became a constant](bug-torch_parameter_reached_another_way_is_frozen.md)
+- [A parametrized layer on the meta device raises PyTorch's own error](bug-torch_parametrized_layer_on_the_meta_device_raises.md)
 - [A reentrant checkpoint froze the model](bug-torch_reentrant_checkpoint_freezes_the_model.md)
 - [A squeeze of one selected row worked on other axes than in PyTorch](bug-torch_squeeze_of_one_selected_row.md)
 - [A module's state in a Python list is frozen](bug-torch_state_in_a_list_is_frozen.md)
@@ -414,6 +457,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [An unconfirmed check of a step's files lost a retry's key](bug-unconfirmed_check_of_files_loses_a_retrys_key.md)
 - [A manifest that could not be deleted passed for a backup's](bug-undeleted_manifest_passes_for_a_backup.md)
 - [Understated parts escaped the limit on the store](bug-understated_parts_escape_store_limit.md)
+- [Drains that are undone early fail a long step](bug-undone_drains_fail_a_long_step.md)
 - [A saved variable that a rollback brings back may find no room](bug-undone_drop_finds_no_room.md)
 - [An unfinished save hid a drop from the recovery that undid it](bug-unfinished_save_hides_an_undone_drop.md)
 - [A user went on reading and writing after losing access](bug-unshared_user_goes_on_reading_and_writing.md)
@@ -437,5 +481,6 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Warm starts from silent files failed in turn, and blamed the store](bug-warm_starts_from_silent_files_fail_in_turn.md)
 - [A workspace without its manifest is not in the status](bug-workspace_without_its_manifest_is_not_in_the_status.md)
 - [A workspace without its manifest opened empty](bug-workspace_without_its_manifest_opens_empty.md)
+- [A large write gives up at its first frozen agent](bug-write_gives_up_at_its_first_frozen_agent.md)
 - [A write to S3 that drains slowly is given up](bug-write_that_drains_slowly_is_given_up.md)
 - [A wrong clock ended deletions from a folder, in silence](bug-wrong_clock_ends_deletions.md)

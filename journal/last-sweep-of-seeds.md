@@ -73,3 +73,17 @@ Someone who had written none of them checked each reason against the code, and r
 - [The wait for a seal](bug-hand_over_destroys_a_new_copy.md) could not be made endless. Streams open only in a review of the holders, which also makes the changes that waited. Of 3,163 seals in 2,000 seeds the longest took 3.1 s.
   In scripted cases a hand-over goes ahead within about 3 s if the new copy's machine fails, it outwaits a seal of 60 s, and a failover does not wait.
 - `scripts/remove-rules` caught all 32 removals at `71e77ccd`.
+
+## After the last fixes
+
+200,000 seeds from 620000000 ran over all families at `88b63b81`, with 15 million steps, and 19 failed. None lost a save or gave a wrong value. No judge was changed for them.
+
+| Seeds | Cause |
+|---|---|
+| `amnesia` 620154284 and `lanes` 620161120 | [A restarted machine was taken for cut off](bug-held_route_keeps_a_restarted_machine_cut_off.md), which an earlier fix had caused. Both pass now |
+| `flaky-stores` 620001166, 620036741, 620043341, 620044141, 620062191, 620070516, 620096691 and 620184816; `uploads` 620150792 | [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md) |
+| `relapses` 620000524 and 620037899 | [A step that faults keep restarting](bug-step_that_faults_keep_restarting_fails_late.md). The second ended 27.6 s after the commit ahead of it, and passes at `346a0079` |
+| `relapses` 620104024 | [Restarts for another session's failed steps](bug-cancels_restart_another_sessions_slow_step.md) |
+| `relapses` 620163049 | Only partly traced. A step committed 28.6 s after the one ahead of it, while its task kept freezing. It passes at `346a0079` |
+| `reshards` 620001856 and 620182631; `uploads` 620013567 | The judge's mistake. Each refusal for want of a machine was true, but it counts neither a drained machine nor one that has yet to join |
+| `amnesia` 620045709 | The judge's mistake. A later save had retired the checkpoint that a restore asked for, and old disks brought it back after the refusal |
