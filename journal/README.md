@@ -482,5 +482,6 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A workspace without its manifest is not in the status](bug-workspace_without_its_manifest_is_not_in_the_status.md)
 - [A workspace without its manifest opened empty](bug-workspace_without_its_manifest_opens_empty.md)
 - [A large write gives up at its first frozen agent](bug-write_gives_up_at_its_first_frozen_agent.md)
+- [A write lands in the mount point of a store that has just gone](bug-write_lands_in_the_mount_point_of_a_store_that_has_just_gone.md)
 - [A write to S3 that drains slowly is given up](bug-write_that_drains_slowly_is_given_up.md)
 - [A wrong clock ended deletions from a folder, in silence](bug-wrong_clock_ends_deletions.md)

@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use crate::bin::Bin;
-use crate::direct;
 use crate::store::{Created, Fetched, Mode, buffer};
 use crate::stride::Disk;
 use crate::watchdog::{Watchdog, note_progress};
+use crate::{direct, identity};
 
 /// These end the name of a file that is being written, or whose writer died.
 const PART_DRAFT: &str = ".unfinished";
@@ -47,9 +47,26 @@ impl Folder {
         Err(io::Error::other("the store's folder is not there; every machine must see the same one"))
     }
 
-    pub fn put(&self, name: &str, head: &[u8], body: &[u8], mode: Mode) -> io::Result<Created> {
+    fn require_identity(&self) -> io::Result<()> {
+        match self.root.join(identity::NAME).try_exists() {
+            Ok(false) => Err(io::Error::other(format!("{}: it has no identity", identity::WRONG_STORE))),
+            // Any other fault is for the write itself to meet.
+            _ => Ok(()),
+        }
+    }
+
+    /// With `needs_identity`, it leaves nothing in a folder that has none, such as the mount point of a store that has just gone.
+    pub fn put(
+        &self,
+        name: &str,
+        head: &[u8],
+        body: &[u8],
+        mode: Mode,
+        needs_identity: bool,
+    ) -> io::Result<Created> {
         let path = self.root.join(name);
-        let (file, draft) = self.start_draft(name, mode)?;
+        let look = || if needs_identity { self.require_identity() } else { Ok(()) };
+        let (file, draft) = self.start_draft(name, mode, look)?;
         let written = direct::write(&file, head, body, self.disk.stride()).and_then(|()| file.sync_all());
         let published = written.and_then(|()| match mode {
             Mode::Replace => fs::rename(&draft, &path),
@@ -82,7 +99,13 @@ impl Folder {
         Ok(())
     }
 
-    fn start_draft(&self, name: &str, mode: Mode) -> io::Result<(File, PathBuf)> {
+    /// It takes the draft back if the store fails a `look` once that is made. In a store that comes later, there is no draft to publish.
+    fn start_draft(
+        &self,
+        name: &str,
+        mode: Mode,
+        look: impl Fn() -> io::Result<()>,
+    ) -> io::Result<(File, PathBuf)> {
         let ending = match mode {
             Mode::Replace => PART_DRAFT,
             Mode::IfAbsent => RECORD_DRAFT,
@@ -90,11 +113,18 @@ impl Folder {
         let draft = self.root.join(format!("{name}.{:016x}{ending}", RandomState::new().hash_one(name)));
         let attempt = || {
             self.require_root()?;
+            look()?;
             fs::create_dir_all(draft.parent().expect("it is under the root"))?;
             File::create_new(&draft)
         };
         // A delete may remove a folder between our making it and using it.
         let file = attempt().or_else(|_| attempt()).or_else(|_| attempt())?;
+        if let Err(error) = look() {
+            if fs::remove_file(&draft).is_ok() {
+                let _ = self.folders_above(&draft).try_for_each(fs::remove_dir);
+            }
+            return Err(error);
+        }
         Ok((file, draft))
     }
 
@@ -193,4 +223,32 @@ impl Folder {
 
 fn ignoring(outcome: io::Result<()>, harmless: ErrorKind) -> io::Result<()> {
     outcome.or_else(|error| if error.kind() == harmless { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_store_that_goes_just_before_a_write_leaves_its_mount_point_empty() {
+        let parent = tempfile::tempdir().unwrap();
+        let (root, mark) = (parent.path().join("store"), "manifests/night/1.whole");
+        let folder = Folder::new(root.clone());
+        folder.make_root().unwrap();
+        let _ = folder.put(identity::NAME, b"1", &[], Mode::IfAbsent, false).unwrap();
+        let has_gone = Cell::new(false);
+        let look_and_unmount = || {
+            let seen = folder.require_identity();
+            if !has_gone.replace(true) {
+                fs::rename(&root, parent.path().join("real")).unwrap();
+                fs::create_dir(&root).unwrap();
+            }
+            seen
+        };
+        assert!(folder.start_draft(mark, Mode::IfAbsent, look_and_unmount).is_err());
+        assert!(folder.put(mark, &[], &[], Mode::IfAbsent, true).is_err());
+        assert_eq!(fs::read_dir(&root).unwrap().count(), 0);
+    }
 }

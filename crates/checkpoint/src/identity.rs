@@ -5,6 +5,7 @@
 use stepwise_protocol::StoreId;
 
 pub(crate) const NAME: &str = "identity";
+pub(crate) const WRONG_STORE: &str = "this is not the cluster's checkpoint store";
 
 pub(crate) fn encode(identity: StoreId) -> Vec<u8> {
     format!("{:016x}\n", identity.0).into_bytes()
@@ -23,7 +24,7 @@ pub(crate) fn mismatch(expected: StoreId, contents: Option<&[u8]>) -> Option<Str
         None => "is missing".into(),
     };
     Some(format!(
-        "this is not the cluster's checkpoint store: its file '{NAME}' should say {:016x}, but {found}. \
+        "{WRONG_STORE}: its file '{NAME}' should say {:016x}, but {found}. \
          Check that every machine has the same store mounted",
         expected.0
     ))

@@ -341,10 +341,12 @@ impl Store {
 
     async fn put(&self, name: &str, head: Vec<u8>, body: Option<Tensor>, mode: Mode) -> Result<Created> {
         let path = parse(name)?;
+        let needs_identity = self.identity.is_some() && name != identity::NAME;
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
                 let put = move |folder: &Folder| {
-                    folder.put(path.as_ref(), &head, body.as_ref().map_or(&[], Tensor::bytes), mode)
+                    let body = body.as_ref().map_or(&[][..], Tensor::bytes);
+                    folder.put(path.as_ref(), &head, body, mode, needs_identity)
                 };
                 blocking(folder, put).await
             }
