@@ -161,7 +161,9 @@ def parquet(
     compare_times: bool = True,
     compare_data: bool = True,
 ) -> Dataset:
-    """The examples in some Parquet files. They are hashed here, and the tasks read them for themselves.
+    """The examples in some Parquet files. Only their footers should be read here; the tasks read the rest.
+
+    It is one of the README's known issues that the files are also hashed here. See `compare_data`.
 
     Args:
         graph: The graph whose steps will read it.

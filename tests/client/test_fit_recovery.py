@@ -5,6 +5,8 @@ import os
 import pathlib
 import shutil
 import signal
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,6 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 from waiting import eventually
 
 import stepwise as sw
@@ -256,6 +259,27 @@ def test_the_same_files_are_read_on_whether_or_not_all_was_hashed(cluster, folde
     with cluster.session(folder.name, run="next night") as session:
         sw.fit(*counting(session, folder / "new", compare_data=second))
         assert (session.read("seen") == 1).all()
+
+
+COUNT_READS = """
+import pathlib, sys
+import stepwise as sw
+
+for options in [{"compare_data": False}, {"compare_data": False}, {}]:
+    sw.data.parquet(sw.Graph(), "data", sys.argv[1], {"id": "int64"}, 10, **options)
+    print(pathlib.Path("/proc/self/io").read_text().split()[1])
+"""
+
+
+@known_issue("client_reads_the_whole_dataset")
+def test_the_client_reads_little_of_a_dataset(folder):
+    write_large(folder, 0)
+    size = (folder / "part.parquet").stat().st_size
+    # In a process of its own, where nothing else reads. Its first call takes in the imports.
+    totals = subprocess.check_output([sys.executable, "-c", COUNT_READS, folder])
+    sampled, by_default = np.diff([int(total) for total in totals.split()])
+    assert 0 < sampled < size / 10
+    expect_fixed(by_default < size / 10, f"it read {by_default} bytes of a file of {size}")
 
 
 def test_a_plain_step_refuses_a_position_in_other_files_that_a_restore_has_brought_back(session, folder):
