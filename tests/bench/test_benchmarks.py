@@ -16,6 +16,7 @@ from stepwise.bench import BENCHMARKS, Options, harness
 from stepwise.bench.__main__ import main
 from stepwise.bench.clicks import FEATURES, Clicks, GraphDraws, NumpyDraws, zipf_ranks
 from stepwise.bench.figures import Meter
+from stepwise.bench.night import pauses
 from stepwise.bench.site import open_site
 
 SMALL = ["--shard-mb=0.5", "--steps=200", "--save-every=0.1", "--verify", "--json"]
@@ -187,6 +188,10 @@ def test_the_crowd_comes_and_goes_and_every_job_equals_its_serial_run(capsys):
 def test_the_swarm_is_serial(capsys, cluster):
     status, found = bench(capsys, cluster, "swarm", "--users=6", "--seconds=1")
     assert (status, found["verified"]) == (0, True) and found["slowest_client_steps"] >= 16
+
+
+def test_the_pauses_of_a_night_print_as_plain_numbers():
+    assert set(map(repr, pauses(np.arange(0, 100, 0.5), 0, 100).values())) == {"0.5"}
 
 
 def test_the_bad_night_loses_no_step_and_ends_with_the_bits_of_a_calm_run(capsys, monkeypatch):

@@ -60,7 +60,9 @@ def pauses(times: Sequence[float] | np.ndarray, began: float, seconds: float) ->
     times = np.sort(times) - began
     gaps, bounds = np.diff(times), [(fault.share - EARLY) * seconds for fault in FAULTS]
     blamed = np.searchsorted(bounds, times[:-1], side="right") - 1
-    return {fault.name: round(gaps[blamed == at].max(initial=0.0), 3) for at, fault in enumerate(FAULTS)}
+    return {
+        fault.name: round(float(gaps[blamed == at].max(initial=0.0)), 3) for at, fault in enumerate(FAULTS)
+    }
 
 
 class _Night:

@@ -101,7 +101,7 @@ def sparse(options: Options) -> dict[str, Any]:
         for count, _, (shards, step) in itertools.product((1, 4), range(ROUNDS), steps.items()):
             seconds = [step.run({"ids": rng.integers(0, rows, count)}).seconds for _ in range(500)]
             found.setdefault(f"mean_ms_of_{count}_rows_at_{shards}_shards", []).append(
-                round(1e3 * np.mean(seconds), 2)
+                round(1e3 * float(np.mean(seconds)), 2)
             )
     return found | {"verified": None}
 
