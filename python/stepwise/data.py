@@ -378,10 +378,12 @@ class Dataset:
         has_ended = 0 <= last.steps <= position
         # Files that have moved count as the same only while there is still some of them to read.
         if not self._is_alike(last) or (has_ended and has_moved):
-            if 0 < position < last.steps:
+            # Endless files are always left unfinished. That is news only if they may have been mended.
+            if position > 0 and (position < last.steps or (last.steps < 0 and last.order == this.order)):
+                total = "" if last.steps < 0 else f" of {last.steps}"
                 warnings.warn(
                     f"dataset {self.name!r} has new files, and begins at their first batch. The files before "
-                    f"were left at batch {position} of {last.steps}; any that are still there are read again",
+                    f"were left at batch {position}{total}; any that are still there are read again",
                     RuntimeWarning,
                     stacklevel=1,
                 )

@@ -383,6 +383,14 @@ def test_a_position_can_be_kept_by_hand_in_files_that_seem_new(session, folder):
     assert (session.read("seen") == 1).all()
 
 
+def test_an_endless_dataset_warns_too_if_its_files_seem_new(session, folder):
+    write_damaged(folder)
+    counting(session, folder, window=10, epochs=None)[0].run()
+    write_damaged(folder, is_damaged=False)
+    with pytest.warns(RuntimeWarning, match="left at batch 1;"):
+        sw.fit(*counting(session, folder, window=10, epochs=None), steps=1)
+
+
 def test_files_that_have_been_copied_are_read_on_with_a_warning(session, folder):
     sw.fit(*counting(session, write(folder / "old", id=np.arange(ROWS))), steps=15)
     with pytest.warns(RuntimeWarning, match="read on from batch 15"):
