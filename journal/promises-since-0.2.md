@@ -1,6 +1,7 @@
 # Is any promise weaker than in 0.2?
 
 Someone who wrote none of the fixes went through every change to the README, `SECURITY.md`, `ARCHITECTURE.md`, `docs` and the public docstrings since `6402de0`, and compared each bug's cost with the changelog.
+Another did the same for the changes since `71f22754`.
 
 ## Exceptions that excused an open bug
 
@@ -14,6 +15,7 @@ Each promise is back at its old strength, and the bug is fixed or is in the READ
 | `pytorch.md` | Threads and native code may log made-up values | [`torch_load_logs_made_up_values`](bug-torch_load_logs_made_up_values.md) |
 | `pytorch.md` | A module that is compared is judged by that alone | [`torch_branch_that_the_example_does_not_take`](bug-torch_branch_that_the_example_does_not_take.md) |
 | `data.md` | Files are known only by a sample | [`new_files_that_differ_outside_the_sample_are_begun_in_the_middle`](bug-new_files_that_differ_outside_the_sample_are_begun_in_the_middle.md), which had no test or README line, and is now fixed |
+| `data.md`, `sw.data.parquet` | Only batches stay out of the client, which must be able to read whole files | [`client_reads_the_whole_dataset`](bug-client_reads_the_whole_dataset.md) |
 
 ## Costs of fixes
 
@@ -24,8 +26,9 @@ These stay, and the changelog says each. It had lacked or understated those that
   A long step fails on a machine that is silent for half of the time. A save is refused for a manifest of over 512 MiB, or while a first value is lost*, and a full save while a variable has no room*.
   A stuck read fails the slow reads of its folder*. More graphs and models are refused.
 - **Longer waits.** A drop can wait for more than 10 s*, and a stuck leader is replaced after 10 s. A machine with the only sound copy is waited for without end*. A user whose work has stopped two leaders is kept out.
-- **The client reads all of a dataset**, at each call of `sw.data.parquet`, unless `compare_data=False`. In 0.2 `data.md` said that nothing passes through the client, and that it need read only footers. That still holds of batches.
-  The reading cannot wait until two sets of files look alike, since the earlier may be gone by then. And a file that is mended [before `fit` has failed on it](bug-mended_file_is_taken_for_a_new_one.md) counts as new.
+- **Faults on thin links are found later.** A machine that freezes while it is taking a backlog is suspected up to 8 s later, and given up after up to 30 s where `failures.md` had 3.
+  A link between machines that fails in one direction is cut after 8 s* and not 3. The bound of 30 s on a step's error is unchanged.
+- **A mended file counts as new**, if it is mended [before `fit` has failed on it](bug-mended_file_is_taken_for_a_new_one.md).
 - **Fewer copies.** Steps go on without a standby that has hardly run for 5 s*.
 - **Other changes.** A rollback can undo a drop. Removing a user restarts the workspace's steps*. The audit log can have `unknown` for an outcome*. Most of 0.2's loops cannot be resumed.
 
