@@ -4,8 +4,8 @@
 
 **Cause.** The loop keeps each such step's graph, to run it again, but counted only the feeds.
 
-**Fix.** It counts a graph's constants too, once each.
+**Fix.** It counts a graph's constants too, once each. So it does the arrays that its variables begin with, unless they are mapped from files. What the loop's own graph had when it began is not counted.
 
-**Test.** `test_constants_count_once_towards_what_it_keeps`, in `tests/client/test_fit_callbacks.py`.
+**Test.** `test_constants_count_once_towards_what_it_keeps` and the test after it, in `tests/client/test_fit_callbacks.py`.
 
 **Cost.** Such a loop raises `StepsLost` at a rollback once it has passed the limit, as one with feeds does.

@@ -7,7 +7,7 @@ import os
 import shutil
 import signal
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -263,6 +263,179 @@ def test_constants_count_once_towards_what_it_keeps(session, operator, monkeypat
     with contextlib.nullcontext() if is_one_graph else pytest.raises(sw.StepsLost, match="for batch 4"):
         assert sw.fit(adding(session, 1), 10, 1, None, on_result=night).losses
         assert session.read("v")[1] == 3
+
+
+@pytest.mark.parametrize("is_the_loops_graph", [True, False])
+@pytest.mark.parametrize("length", [1 << 16, 1 << 22])
+def test_first_values_count_towards_what_it_keeps(session, operator, monkeypatch, length, is_the_loops_graph):
+    monkeypatch.setattr("stepwise._session.side_steps.MOST_KEPT_BYTES", 1 << 18)
+    g, other = sw.Graph(), sw.Graph()
+    (g if is_the_loops_graph else other).variable("v", (length,), "int64", np.arange(length))
+    step = session.compile(updates=g.variable("total", (), "int64").add(1))
+    bonus = session.compile(
+        updates=(g if is_the_loops_graph else other).variable("total", (), "int64").add(9)
+    )
+    with contextlib.nullcontext() if is_the_loops_graph else pytest.raises(sw.StepsLost, match="for batch 4"):
+        assert sw.fit(step, 10, 1, None, on_result=Night(session, operator, bonus.run)).losses
+        assert session.read("total") == 19
+
+
+def losing_an_answer(session, monkeypatch, key, then=int, skip=0):
+    """The step with this key commits and its answer is lost, once it has been submitted `skip` times."""
+    submit, times = session._submit, itertools.count()
+
+    def submit_and_lose(handle, given, *rest):
+        future = submit(handle, given, *rest)
+        if given == key and next(times) == skip:
+            future.result()
+            then()
+            (future := Future()).set_exception(sw.OutcomeUnknown("the link broke", key))
+        return future
+
+    monkeypatch.setattr(session, "_submit", submit_and_lose)
+
+
+def test_a_step_whose_second_answer_was_lost_keeps_its_place(session, operator, monkeypatch):
+    step, early = mixing(session), []
+
+    def on_result(index, _):
+        if index == 2:
+            early.extend([session.save()] * 2)
+            step.submit({"x": 100}, key="first").result()
+        if index == 5:
+            step.run({"x": 200})
+        if index == 7 and early:
+            operator.restore(early.pop())
+
+    losing_an_answer(session, monkeypatch, "first", lambda: operator.restore(operator.save()), skip=1)
+    assert len(sw.fit(step, [{"x": x} for x in range(12)], 4, None, on_result=on_result).losses) == 3
+    assert session.read("total") == mixed([*range(6), 100, *range(6, 9), 200, *range(9, 12)])
+
+
+def test_it_raises_if_a_restore_brings_back_a_step_that_it_would_repeat(session, operator):
+    bonus, checkpoints, restores = adding(session, 1000), {}, [(2, 5), (6, 1)]
+
+    def on_result(index, _):
+        if index == 4:
+            bonus.run()
+        if index in (1, 5) and index not in checkpoints:
+            checkpoints[index] = session.save()
+        if restores and index == restores[-1][0]:
+            operator.restore(checkpoints[restores.pop()[1]])
+
+    step = adding(session, 1)
+    with pytest.raises(sw.StepsLost, match=r"brought back .* on_result, for batch 4") as lost:
+        sw.fit(step, 10, 1, None, on_result=on_result)
+    session.acknowledge(lost.value)
+    sw.fit(step, 10, 1, None, on_result=on_result)
+    assert session.read("total") == 1010
+
+
+def test_a_loop_in_its_callback_does_not_overtake_a_batch_that_was_refused(session, operator):
+    step, restores = mixing(session), [operator]
+
+    def make(index):
+        if index == 3 and restores:
+            restores.pop().restore(session.save())
+        return {"x": index}
+
+    def on_result(index, _):
+        if index == 2:
+            sw.fit(step, [{"x": 100}], name="inner")
+
+    assert sw.fit(step, make, 2, None, steps=6, on_result=on_result).losses
+    assert session.read("total") == mixed([*range(4), 100, 4, 5])
+
+
+def changing(step, at, then=int, end=10):
+    """A function of the index that runs a step of its own."""
+
+    def make(index):
+        if index == at:
+            step.run({"x": 100})
+            then()
+        return {"x": index} if index < end else None
+
+    return make
+
+
+@pytest.mark.parametrize("is_iterator", [True, False])
+def test_it_calls_the_program_no_more_once_that_has_restored(session, is_iterator):
+    step = mixing(session)
+    make, night = changing(step, 8, end=12), Night(session, session, int)
+    assert sw.fit(step, map(make, range(12)) if is_iterator else make, 1, None, on_result=night).losses
+    assert session.read("total") == mixed([*range(8), 100, *range(8, 12)])
+
+
+def test_it_does_not_call_back_for_a_batch_that_the_callback_has_undone(session):
+    bonus, checkpoints = adding(session, 1000), [session.save()]
+
+    def on_result(index, _):
+        if index == 7 and checkpoints:
+            session.read("total")
+            session.restore(checkpoints.pop())
+        if index == 8:
+            bonus.run()
+
+    assert sw.fit(adding(session, 1), 10, 4, None, on_result=on_result).losses
+    assert session.read("total") == 1010
+
+
+def test_its_callback_keeps_its_place_after_the_program_has_seen_a_failure(session, monkeypatch):
+    step, failures = mixing(session), []
+    monkeypatch.setattr(session, "_streak", lambda: len(failures))
+
+    def on_result(index, _):
+        if index == 2:
+            failures.append(index)
+        if index == 3:
+            step.run({"x": 100})
+
+    sw.fit(step, [{"x": x} for x in range(10)], 4, None, on_result=on_result)
+    assert session.read("total") == mixed([*range(7), 100, *range(7, 10)])
+
+
+def test_a_retry_does_not_repeat_the_change_of_a_function_of_the_index(session, monkeypatch):
+    step = mixing(session)
+    losing_an_answer(session, monkeypatch, "night/fit0/4")
+    assert sw.fit(step, changing(step, 6), 4, None).retries
+    assert session.read("total") == mixed([*range(6), 100, *range(6, 10)])
+
+
+def test_a_rollback_does_not_repeat_a_change_that_was_saved_without_its_batch(session, operator):
+    step, checkpoints = mixing(session), []
+
+    def on_result(index, _):
+        if index == 8 and len(checkpoints) == 1:
+            checkpoints.append(operator.restore(checkpoints[0]))
+
+    make = changing(step, 6, lambda: checkpoints.append(session.save()))
+    assert sw.fit(step, make, 1, None, on_result=on_result).losses
+    assert session.read("total") == mixed([*range(6), 100, *range(6, 10)])
+
+
+def test_it_runs_again_the_step_that_a_function_ran_as_its_batches_ended(session, operator):
+    step = mixing(session)
+    assert sw.fit(step, changing(step, 10), 4, None, on_result=Night(session, operator, int)).losses
+    assert session.read("total") == mixed([*range(10), 100])
+
+
+@pytest.mark.parametrize("is_iterator", [True, False])
+@pytest.mark.parametrize(
+    "key", ["change", pytest.param(None, marks=known_issue("fit_resumes_and_repeats_a_batchs_change"))]
+)
+def test_a_loop_that_resumes_does_not_repeat_the_change_that_made_a_batch(session, key, is_iterator):
+    step, bonus = adding(session, 1), adding(session, 1000)
+
+    def make(index):
+        if index == 4:
+            bonus.run(key=key)
+        return {}
+
+    for steps in (5, 10):
+        sw.fit(step, map(make, range(10)) if is_iterator else make, steps=steps, name="train")
+    total = session.read("total")
+    expect_fixed(total == 1010, f"fit asked for the batch again, and ended with {total}")
 
 
 def fetching_much(session):

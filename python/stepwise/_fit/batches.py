@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sized
 from typing import Any
 
+from stepwise._session.side_steps import SideStep
 from stepwise._session.step import CompiledStep, Work
 from stepwise.data import Dataset
 from stepwise.errors import Error, InvalidRequest
@@ -109,6 +110,35 @@ class Buffered(Batches):
         while self.first < before and self._kept:
             self.kept_bytes -= self._kept.popleft().feeds.nbytes + _OVERHEAD_BYTES
             self.first += 1
+
+
+class Made:
+    """The batches for which a function of the index made changes, which another call would make again."""
+
+    def __init__(self) -> None:
+        self._kept: dict[int, tuple[Work, list[SideStep]]] = {}
+        self._kept_bytes = 0
+        self._first = 0
+        """No earlier index is kept."""
+
+    def get(self, index: int) -> tuple[Work, list[SideStep]] | None:
+        return self._kept.get(index)
+
+    def keep(self, index: int, work: Work, changes: list[SideStep]) -> None:
+        assert index not in self._kept, "it was dropped before the function was called again"
+        self._first = min(self._first, index) if self._kept else index
+        self._kept[index] = work, changes
+        self._kept_bytes += work.feeds.nbytes + _OVERHEAD_BYTES
+
+    def drop(self, index: int) -> None:
+        if kept := self._kept.pop(index, None):
+            self._kept_bytes -= kept[0].feeds.nbytes + _OVERHEAD_BYTES
+
+    def forget(self, saved: int, done: int) -> None:
+        """Lets go of those before `saved`, and of those before `done` while there are too many."""
+        while self._kept and self._first < (done if self._kept_bytes > HURRY_BYTES else saved):
+            self.drop(self._first)
+            self._first += 1
 
 
 def nth_missing(indices: list[int], n: int) -> int:

@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 
-from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches, nth_missing
+from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches, Made, nth_missing
 from stepwise._fit.display import Display
 from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Saver
@@ -26,7 +26,7 @@ from stepwise._ops.elementwise import check
 from stepwise._session.cancellable import abandon, ends_within
 from stepwise._session.claims import is_claim
 from stepwise._session.records import Commit, Result
-from stepwise._session.side_steps import NEVER_AGAIN, SideSteps
+from stepwise._session.side_steps import NEVER_AGAIN, SideStep, SideSteps, await_batches
 from stepwise._session.step import CompiledStep, Variant, Work
 from stepwise.errors import (
     Error,
@@ -78,7 +78,7 @@ class Loop:
     """Every batch before this one has committed, and has been reported. `window` holds the next few."""
     window: deque[Future[Result]] = field(default_factory=deque)
     streak: int = 0
-    """The session's streak, as it was when the window was last empty."""
+    """The session's streak, as it was when no batch in the window could still fail."""
     reached: int | None = None
     """No batch from this one on has ever been submitted. None until the loop knows where it begins."""
     unsure: bool = True
@@ -102,14 +102,17 @@ class Loop:
     side_steps: SideSteps = field(default_factory=SideSteps)
     unreported: dict[int, Result] = field(default_factory=dict)
     """The results that have come for batches from `done` on. The cluster may not give them a second time."""
+    made: Made = field(default_factory=Made)
     was_interrupted: bool = False
     """Whether the session's last call of this loop raised."""
 
     def run(self) -> FitReport:
         notes = self.step.session._notes
+        notes.await_enclosing_loops()
         self.was_interrupted = self.prefix in notes.side_steps
         self.side_steps = notes.side_steps.setdefault(self.prefix, self.side_steps)
         self.side_steps.variables = self.step._variables()
+        self.side_steps.exempt(self.step._plain.built.graph)
         with notes.listening() as self.heard:
             while not self._attempt():
                 pass
@@ -174,6 +177,7 @@ class Loop:
             self._take_oldest()
             self.saver.collect(wait=self.batches.kept_bytes > FULL_BYTES)
             self.batches.forget(self.saver.safe)
+            self.made.forget(self.saver.safe, self.done)
             self.side_steps.let_go(self.saver.safe)
             # With no checkpoint to be had, memory stays bounded at the price of not being able to replay.
             if self.saver.failing and self.batches.kept_bytes > FULL_BYTES:
@@ -181,6 +185,7 @@ class Loop:
 
     def _submit_next(self) -> bool:
         assert self.reached is not None and self.start, "the run finds where it stands before it submits"
+        self._check_heard()
         index = self.done + len(self.window)
         if time.monotonic() >= self.deadline:
             self.end = min(self.end, self.reached)
@@ -194,11 +199,8 @@ class Loop:
             # A known length needs no remembering, and a dataset's grows if steps before this loop are lost.
             self.end = min(self.end, index if self.batches.length is None else math.inf)
             return False
-        streak = self.step.session._streak()
-        if self.window and streak != self.streak:
-            # The user's code has seen a failure and ended the streak. The window's may be still to come.
+        if not self._follows_window():
             return False
-        self.streak = streak
         if self.skips.runs_alone(work, index):
             self.alone = index
         if not self.window:
@@ -208,11 +210,20 @@ class Loop:
         self.reached = max(self.reached, index + 1)
         return True
 
+    def _follows_window(self) -> bool:
+        """Whether a step that is submitted now cannot commit in place of one that is under way."""
+        streak = self.step.session._streak()
+        # The user's code has seen a failure and ended the streak. The window's may be still to come.
+        if streak != self.streak and not await_batches(self.window):
+            return False
+        self.streak = streak
+        return True
+
     def _repeat_side_steps(self, index: float) -> bool:
         """Runs again the program's undone steps that came before this batch. False means not yet."""
         due, session = self.side_steps.due, self.step.session
         while due and due[0].place <= index:
-            if self.window and session._streak() != self.streak:
+            if not self._follows_window():
                 return False
             if (recipe := due[0].recipe) is None:
                 raise RuntimeError(f"the step {due[0].key!r} was undone, and is no longer kept for replay")
@@ -251,15 +262,24 @@ class Loop:
     def _work(self, index: int) -> Work | None:
         """What to submit for a batch, or None past the end."""
         try:
-            # A batch stands only if the steps that made it do. But an iterator is not asked for it again.
-            with self.step.session._notes.watching(
-                self.side_steps, NEVER_AGAIN if self.batches.is_drawn else index, place=index
-            ):
-                work = self.batches.get(index)
+            work = self._make(index)
         except StepFailed as error:
             _name_batch(error, index)
             raise
         return self.skips.work() if work is not None and index in self.skips else work
+
+    def _make(self, index: int) -> Work | None:
+        """Asks the program for a batch, unless that would repeat changes which stand."""
+        if (kept := self.made.get(index)) and self.side_steps.all_stand(kept[1]):
+            return kept[0]
+        self.made.drop(index)
+        # A batch stands only if the steps that made it do. But an iterator is not asked for it again.
+        called_for = NEVER_AGAIN if self.batches.is_drawn else index
+        with self.step.session._notes.watching(self.side_steps, called_for, index, self.window):
+            work = self.batches.get(index)
+        if work is not None and self.side_steps.begun and not self.batches.is_drawn:
+            self.made.keep(index, work, self.side_steps.begun)
+        return work
 
     def _take_oldest(self) -> None:
         try:
@@ -276,8 +296,9 @@ class Loop:
         if result is not None:
             self.report.last = self.unreported[self.done] = result
             if self.on_result is not None:
+                self._check_heard()
                 place = self.done + 1 + len(self.window)
-                with self.step.session._notes.watching(self.side_steps, self.done, place):
+                with self.step.session._notes.watching(self.side_steps, self.done, place, self.window):
                     self.on_result(self.done, result)
         self.unreported.pop(self.done, None)
         self.display.advance(self.done, result)
@@ -427,18 +448,21 @@ class Loop:
                     "session.acknowledge(error), and repeat them"
                 )
                 return
+            loss = self.unacknowledged.losses[-1]
+            if revived := self.side_steps.find_revived(history):
+                self.fatal = (
+                    f"a rollback to step {loss.restored_step} brought back {_describe(revived)}, which the "
+                    f"loop would repeat: {loss.reason}. Call session.acknowledge(error), and see what stands"
+                )
+                return
             # A step that ran after a drop would now meet an older variable of that name.
             has_drops = any(loss.undone_drops for loss in self.unacknowledged.losses)
             open_from = math.inf if has_drops else self._standing(history)
-            if undone := self.side_steps.review(history, self._goes_on_from(history), open_from):
-                index, key, loss = undone.index, undone.key, self.unacknowledged.losses[-1]
-                origin = (
-                    "the iterator of batches" if index == NEVER_AGAIN else f"on_result, for batch {index},"
-                )
+            end = self.end if self.is_exhausted else None
+            if undone := self.side_steps.review(history, self._goes_on_from(history), open_from, end):
                 self.fatal = (
-                    f"a rollback to step {loss.restored_step} undid the step {key!r} that {origin} had "
-                    f"submitted, which the loop cannot run again: {loss.reason}. Call "
-                    "session.acknowledge(error), and repeat such steps"
+                    f"a rollback to step {loss.restored_step} undid {_describe(undone)}, which the loop "
+                    f"cannot run again: {loss.reason}. Call session.acknowledge(error), and repeat such steps"
                 )
                 return
             if names := self._replaced_variables(self.unacknowledged.losses):
@@ -561,6 +585,12 @@ class Loop:
 
     def _indices(self, keys: Iterable[str]) -> list[int]:
         return [index for key in keys if (index := index_in(key, self.prefix)) is not None]
+
+
+def _describe(step: SideStep) -> str:
+    caller = "on_result" if step.index < step.place else "the function of the index"
+    origin = "the iterator of batches" if step.index == NEVER_AGAIN else f"{caller}, for batch {step.index},"
+    return f"the step {step.key!r} that {origin} had submitted"
 
 
 def _name_batch(error: StepFailed, index: int, advice: str = "") -> None:

@@ -5,7 +5,8 @@ from __future__ import annotations
 import contextlib
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 
 from stepwise._session.built import BuiltStep
@@ -53,15 +54,23 @@ class Notes:
     """For each thread, the loops that have called the code which it is running."""
 
     @contextlib.contextmanager
-    def watching(self, side_steps: SideSteps, index: int, place: int) -> Iterator[None]:
+    def watching(
+        self, side_steps: SideSteps, index: int, place: int, ahead: Iterable[Future]
+    ) -> Iterator[None]:
         """The steps that this thread submits in the block are the program's own, for this batch of a loop."""
         loops = self._watching.setdefault(threading.get_ident(), [])
         side_steps.index, side_steps.place = index, place
+        side_steps.ahead, side_steps.begun = ahead, []
         loops.append(side_steps)
         try:
             yield
         finally:
             loops.pop()
+
+    def await_enclosing_loops(self) -> None:
+        """Lets the batches end that are in flight for the loops which have called this thread's code."""
+        for side_steps in self._watching.get(threading.get_ident(), ()):
+            side_steps.await_ahead()
 
     def watchers_of(self, built: BuiltStep) -> list[SideSteps]:
         """The loops that must know of a step which this thread is submitting."""

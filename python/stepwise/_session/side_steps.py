@@ -9,6 +9,7 @@ import itertools
 import math
 import weakref
 from collections import deque
+from collections.abc import Iterable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple
@@ -17,7 +18,7 @@ from stepwise import _core
 from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import ends_within
 from stepwise._session.records import Commit
-from stepwise.errors import StepsLost
+from stepwise.errors import OutcomeUnknown, Overloaded, ResultExpired, StepFailed, StepsLost, Unavailable
 
 if TYPE_CHECKING:
     from stepwise._graph.graph import Graph
@@ -29,6 +30,16 @@ MOST_KEPT_BYTES = 1 << 30
 _OVERHEAD_BYTES = 10_000
 """About what the graph of one `session.write` takes."""
 _TURNS = itertools.count()
+
+
+def await_batches(batches: Iterable[Future]) -> bool:
+    """Whether a step may follow these. It raises the error of the first that failed, if loops retry that."""
+    for future in batches:
+        if isinstance(error := future.exception(), Unavailable | Overloaded | OutcomeUnknown | StepsLost):
+            raise error
+        if error is not None and not isinstance(error, ResultExpired | StepFailed):
+            return False
+    return True
 
 
 class Recipe(NamedTuple):
@@ -65,12 +76,18 @@ class SideSteps:
     index: int = NEVER_AGAIN
     """The batch for which the loop is calling the program."""
     place: int = 0
+    ahead: Iterable[Future] = ()
+    """The batches that were in flight when this call began."""
+    begun: list[SideStep] = field(default_factory=list)
+    """Those that this call has submitted."""
     steps: list[SideStep] = field(default_factory=list)
     """Those that have committed, or that a rollback has refused."""
     due: deque[SideStep] = field(default_factory=deque)
     """Those that have been undone, and are still to be run again."""
     acknowledged: int = 0
     """What the session had acknowledged when the loop last held them against the history."""
+    _forgotten: dict[str, SideStep] = field(default_factory=dict)
+    """By key, those that were undone and left to another call of the program."""
     _submitted: deque[tuple[SideStep, Future]] = field(default_factory=deque)
     _kept: deque[SideStep] = field(default_factory=deque)
     _kept_bytes: int = 0
@@ -83,6 +100,7 @@ class SideSteps:
     def begin(self, key: str, recipe: Recipe | None) -> SideStep:
         """Takes a step that is being submitted. Its caller adds it to `steps` once it has committed."""
         step = SideStep(key, self.index, self.place)
+        self.begun.append(step)
         # Evaluations are not run again, so neither can a step be that goes by what they have counted.
         if recipe and self._incidental(recipe.built).isdisjoint(recipe.built.native.read_variables()):
             step.recipe = recipe
@@ -91,6 +109,10 @@ class SideSteps:
             self._kept_bytes += step.nbytes
             self.let_go(before=0)
         return step
+
+    def exempt(self, graph: Graph | None) -> None:
+        """No step is charged with the arrays that this graph has so far, since the loop keeps it anyway."""
+        self._count_constants(graph)
 
     def let_go(self, before: int) -> None:
         """Of the recipes of those that came before this batch, which a checkpoint holds, or are too many."""
@@ -111,14 +133,39 @@ class SideSteps:
         self._collect()
         self._submitted.append((SideStep(key, self.index, self.place), future))
 
-    def review(self, history: list[Commit], again_from: int, open_from: float) -> SideStep | None:
+    def await_ahead(self) -> None:
+        """For a loop in this call, whose retries must not overtake them. It raises their failure once."""
+        ahead, self.ahead = self.ahead, ()
+        await_batches(ahead)
+
+    def all_stand(self, steps: list[SideStep]) -> bool:
+        """Whether each has committed, and no review has found it undone."""
+        self.wait()
+        return set(map(id, steps)) <= set(map(id, self.steps))
+
+    def find_revived(self, history: list[Commit]) -> SideStep | None:
+        """One that a restore has brought back, though the program has been or will be called for it again."""
+        revived = self._forgotten.keys() - {step.key for step in self.steps}
+        return next((self._forgotten[key] for _, key in history if key in revived), None)
+
+    def review(
+        self, history: list[Commit], again_from: int, open_from: float, end: float | None = None
+    ) -> SideStep | None:
         """Finds which are due, leaving out those of batches for which the program is called again.
 
         Returns the first that this history lacks and that cannot be run again in its place, if there is one.
-        Places before `open_from` have been passed.
+        Places before `open_from` have been passed. If the batches ran out at `end`, nobody asks for it again.
         """
         standing = {key for _, key in history}
-        wanted = [step for step in self.steps if step.key in standing or step.index < again_from]
+        wanted = []
+        for step in self.steps:
+            if step.key in standing and step.turn == math.inf:
+                # It has been run again, and the answer was lost.
+                step.turn = next(_TURNS)
+            if step.key in standing or step.index < again_from or step.index == end:
+                wanted.append(step)
+            else:
+                self._forgotten[step.key] = SideStep(step.key, step.index, step.place)
         self.steps[:] = sorted(wanted, key=lambda step: step.turn)
         first = next((n for n, step in enumerate(self.steps) if step.key not in standing), len(self.steps))
         rest = self.steps[first:]
@@ -136,6 +183,7 @@ class SideSteps:
     def forget_undone(self, history: list[Commit]) -> None:
         """For losses that the program has accepted by itself."""
         self.review(history, NEVER_AGAIN, open_from=0)
+        self._forgotten.clear()
 
     def wait(self) -> None:
         """Lets those that are in flight end, so that a history which is read next has them if they stand."""
