@@ -431,6 +431,24 @@ def test_a_paused_program_accepts_the_skip_that_its_successor_made(cluster, fold
     assert program(on_result=once(2, lambda: program(steps=10))) == program() == (19, [5], 190)
 
 
+@pytest.mark.parametrize("in_flight", [1, 4])
+def test_it_reports_a_skip_whose_mark_was_lost_with_the_log(root, folder, monkeypatch, in_flight):
+    write(folder, x=np.where(np.arange(ROWS) == 55, np.nan, 1).astype("float32"))
+    with sw.local(1, 1, machines=2, read_roots=root) as cluster, cluster.session(run="night") as session:
+        submit, saves = session._submit, [session.save]
+
+        def save_before_the_mark(handle, key, *rest):
+            if key.endswith("/skipped") and saves:
+                saves.pop()()
+            return submit(handle, key, *rest)
+
+        monkeypatch.setattr(session, "_submit", save_before_the_mark)
+        wipe = once(8, lambda: wipe_log(cluster))
+        report = sw.fit(*summing(session, folder), in_flight, None, on_result=wipe, skip_nonfinite=True)
+        assert report.losses and not saves
+        assert (report.steps, report.skipped_batches, session.read("total")) == (19, [5], 190)
+
+
 @pytest.mark.parametrize("when", ["during", "before"])
 def test_it_raises_the_loss_of_a_step_between_two_calls_of_one_loop(cluster, folder, when):
     with cluster.session(folder.name) as session, cluster.session(folder.name) as operator:

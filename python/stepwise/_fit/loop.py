@@ -498,6 +498,8 @@ class Loop:
             # A loss that is not exact does not list them all.
             self.report.lost_steps += self.done - standing
             self.done = standing
+        # Nor does it list a skip's mark. Submitting that batch again finds the skip, and marks it.
+        self.done -= self.skips.take_lost_mark(self.done - 1)
         self.saver.rewind(self.done)
         self.display.restart(self.done, self._limit())
         self.unsure = False

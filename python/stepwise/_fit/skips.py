@@ -9,7 +9,7 @@ two sessions of one run cannot both take rows for one index. In release 0.2 the 
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from stepwise._graph.graph import Graph
 from stepwise._session.step import CompiledStep, Work
@@ -27,6 +27,7 @@ class Skips:
         self._indices: set[int] = set()
         self._marked: set[int] = set()
         self._only_marked: set[int] = set()
+        self._lost_marks: set[int] = set()
         self._works: dict[bool, Work] = {}
         self.reads_datasets = bool(self._datasets)
 
@@ -63,13 +64,21 @@ class Skips:
         """Takes the other view of a batch, which another session may have skipped or trained on."""
         self._indices ^= {index}
 
-    def reconcile(self, marked: Iterable[int], plain: Iterable[int]) -> None:
+    def reconcile(self, marked: Iterable[int], plain: Collection[int]) -> None:
         """Takes in the indices that the history holds with the suffix, and those that it holds without."""
         self._marked = set(marked)
         self._only_marked = self._marked.difference(plain)
+        if self.reads_datasets:
+            self._lost_marks = (self._lost_marks | self._indices).intersection(plain) - self._marked
         # A fed batch is the same after a rollback, so it is skipped again without being tried. But a rollback
         # may change which of a dataset's batches an index stands for.
         self._indices = {*self._marked, *([] if self.reads_datasets else self._indices)}
+
+    def take_lost_mark(self, index: int) -> bool:
+        """Whether a rollback has left the step that skipped this batch, and not its mark. It says so once."""
+        is_lost = index in self._lost_marks
+        self._lost_marks.discard(index)
+        return is_lost
 
     def suffix(self, index: int) -> str:
         """What follows the index in the key of the step that stands for a batch."""
