@@ -13,13 +13,14 @@ const ENDING: &str = "deleting";
 /// A bin that has not been used for this long was left by a master that died. Removing one that is in use only ends its deletion.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
-/// It has no folder if none could be made. A disk that is full must still take deletions.
+/// The name of its folder, under the `root` of whichever store is in place. It has none if none could be made. A disk that is full must still take deletions.
 pub(crate) struct Bin(Option<PathBuf>);
 
 impl Bin {
     /// Makes one at the root of a store, and removes those that were abandoned there.
     pub fn new(root: &Path) -> Self {
-        let folder = root.join(random_name()).with_extension(ENDING);
+        let name = PathBuf::from(random_name()).with_extension(ENDING);
+        let folder = root.join(&name);
         if fs::create_dir(&folder).is_err() {
             return Self(None);
         }
@@ -28,12 +29,12 @@ impl Bin {
             let paths = fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path());
             paths.filter(|path| is_abandoned(path, now)).for_each(|path| _ = fs::remove_dir_all(path));
         }
-        Self(Some(folder))
+        Self(Some(name))
     }
 
     /// Deletes a file, unless the bin has gone.
-    pub fn discard(&self, file: &Path) -> io::Result<()> {
-        let Some(folder) = &self.0 else { return fs::remove_file(file) };
+    pub fn discard(&self, root: &Path, file: &Path) -> io::Result<()> {
+        let Some(folder) = self.folder(root) else { return fs::remove_file(file) };
         let moved = folder.join(random_name());
         match fs::rename(file, &moved) {
             Ok(()) => fs::remove_file(moved),
@@ -46,14 +47,18 @@ impl Bin {
     }
 
     /// Whether its folder has been taken away, as by a backup that has come back.
-    pub fn has_gone(&self) -> io::Result<bool> {
-        self.0.as_ref().map_or(Ok(false), |folder| folder.try_exists().map(|exists| !exists))
+    pub fn has_gone(&self, root: &Path) -> io::Result<bool> {
+        self.folder(root).map_or(Ok(false), |folder| folder.try_exists().map(|exists| !exists))
     }
 
     /// Removes the bin, and says whether it had lasted. If not, files may have been spared.
-    pub fn close(&self) -> bool {
+    pub fn close(&self, root: &Path) -> bool {
         // A later deletion removes one that is left.
-        self.0.as_ref().is_none_or(|folder| fs::remove_dir_all(folder).is_ok() || folder.exists())
+        self.folder(root).is_none_or(|folder| fs::remove_dir_all(&folder).is_ok() || folder.exists())
+    }
+
+    fn folder(&self, root: &Path) -> Option<PathBuf> {
+        self.0.as_ref().map(|name| root.join(name))
     }
 }
 
@@ -93,15 +98,15 @@ mod tests {
             let root = parent.path().join("store");
             fill(&root, &["first", "second", "manifest"]);
             let folder = Folder::new(root.clone());
-            let bin = folder.open_bin("manifest").unwrap().unwrap();
-            folder.delete("first", Some(&bin)).unwrap();
+            let bin = folder.hold(None).unwrap().open_bin("manifest").unwrap().unwrap();
+            folder.hold(None).unwrap().delete("first", Some(&bin)).unwrap();
             assert!(!root.join("first").exists());
 
             put_away(&root);
             fill(&root, &["first", "second"]);
-            folder.delete("second", Some(&bin)).unwrap();
-            assert!(!bin.close());
-            assert!(folder.open_bin("manifest").unwrap().is_none());
+            folder.hold(None).unwrap().delete("second", Some(&bin)).unwrap();
+            assert!(!bin.close(&root));
+            assert!(folder.hold(None).unwrap().open_bin("manifest").unwrap().is_none());
             assert!(root.join("second").exists() && fs::read_dir(&root).unwrap().count() == 2);
         }
     }
@@ -112,17 +117,17 @@ mod tests {
         let root = parent.path().join("store");
         fill(&root, &["manifest"]);
         let folder = Folder::new(root.clone());
-        let bin = folder.open_bin("manifest").unwrap().unwrap();
+        let bin = folder.hold(None).unwrap().open_bin("manifest").unwrap().unwrap();
         fs::remove_dir_all(&root).unwrap();
         fill(&root.join("parts/1"), &[]);
-        folder.delete("parts/1/first", Some(&bin)).unwrap();
+        folder.hold(None).unwrap().delete("parts/1/first", Some(&bin)).unwrap();
         assert!(root.join("parts/1").exists());
     }
 
     #[test]
     fn a_bin_that_was_abandoned_is_removed_and_one_in_use_is_not() {
         let root = tempfile::tempdir().unwrap();
-        let [old, young] = [(); 2].map(|()| Bin::new(root.path()).0.unwrap());
+        let [old, young] = [(); 2].map(|()| Bin::new(root.path()).folder(root.path()).unwrap());
         fill(&old, &["part"]);
         fs::File::open(&old).unwrap().set_modified(SystemTime::now() - 2 * ABANDONED_AFTER).unwrap();
         Bin::new(root.path());

@@ -1,14 +1,22 @@
 //! A store in a folder, on one box or a shared file system. Everything here blocks.
+//!
+//! Rule: each operation holds the folder open, and reaches both its files and the identity through that handle. By path, it could
+//! meet another folder that had taken the store's place for just that moment.
 
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+use stepwise_protocol::StoreId;
+
 use crate::bin::Bin;
-use crate::store::{Created, Fetched, Mode, buffer};
+use crate::store::{Created, Fetched, MAX_RECORD_BYTES, Mode, buffer};
 use crate::stride::Disk;
 use crate::watchdog::{Watchdog, note_progress};
 use crate::{direct, identity};
@@ -17,14 +25,26 @@ use crate::{direct, identity};
 const PART_DRAFT: &str = ".unfinished";
 const RECORD_DRAFT: &str = ".unpublished";
 
+pub(crate) const NO_FOLDER: &str = "the store's folder is not there; every machine must see the same one";
+
 pub(crate) struct Folder {
     root: PathBuf,
     pub watchdog: Watchdog,
     /// The threads that tries of parts leave behind are counted apart, so that they fail no other call.
     pub tries: Watchdog,
     disk: Disk,
-    /// A part whose folders have all been synced.
+    /// The name of a part whose folders have all been synced.
     anchor: Mutex<Option<PathBuf>>,
+}
+
+/// The folder that was in the store's place when an operation began.
+pub(crate) struct Held<'a> {
+    folder: &'a Folder,
+    /// This leads to it through the handle, wherever it has been moved to.
+    root: PathBuf,
+    _handle: OwnedFd,
+    /// The identity that it must show.
+    identity: Option<StoreId>,
 }
 
 impl Folder {
@@ -40,34 +60,36 @@ impl Folder {
         folders.try_for_each(|folder| ignoring(folder.sync_all(), ErrorKind::InvalidInput))
     }
 
+    pub fn hold(&self, identity: Option<StoreId>) -> io::Result<Held<'_>> {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let handle = match rustix::fs::open(&self.root, flags, rustix::fs::Mode::empty()) {
+            Err(Errno::NOENT | Errno::NOTDIR) => return Err(io::Error::other(NO_FOLDER)),
+            handle => handle?,
+        };
+        let link = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
+        // A process that has no `/proc` can only go by the path.
+        let root = if link.is_symlink() { link } else { self.root.clone() };
+        Ok(Held { folder: self, root, _handle: handle, identity })
+    }
+}
+
+impl Held<'_> {
     fn require_root(&self) -> io::Result<()> {
-        if self.root.is_dir() {
-            return Ok(());
-        }
-        Err(io::Error::other("the store's folder is not there; every machine must see the same one"))
+        if self.folder.root.is_dir() { Ok(()) } else { Err(io::Error::other(NO_FOLDER)) }
     }
 
-    fn require_identity(&self) -> io::Result<()> {
-        match self.root.join(identity::NAME).try_exists() {
-            Ok(false) => Err(io::Error::other(format!("{}: it has no identity", identity::WRONG_STORE))),
-            // Any other fault is for the write itself to meet.
-            _ => Ok(()),
-        }
+    pub fn require_identity(&self) -> io::Result<()> {
+        let Some(expected) = self.identity else { return Ok(()) };
+        let shown = self.fetch(identity::NAME, 0..=MAX_RECORD_BYTES)?;
+        let contents = if let Fetched::Whole(contents) = &shown { Some(contents.bytes()) } else { None };
+        identity::mismatch(expected, contents).map_or(Ok(()), |why| Err(io::Error::other(why)))
     }
 
-    /// With `needs_identity`, it leaves nothing in a folder that has none, such as the mount point of a store that has just gone.
-    pub fn put(
-        &self,
-        name: &str,
-        head: &[u8],
-        body: &[u8],
-        mode: Mode,
-        needs_identity: bool,
-    ) -> io::Result<Created> {
+    pub fn put(&self, name: &str, head: &[u8], body: &[u8], mode: Mode) -> io::Result<Created> {
         let path = self.root.join(name);
-        let look = || if needs_identity { self.require_identity() } else { Ok(()) };
-        let (file, draft) = self.start_draft(name, mode, look)?;
-        let written = direct::write(&file, head, body, self.disk.stride()).and_then(|()| file.sync_all());
+        let (file, draft) = self.start_draft(name, mode, || self.require_identity())?;
+        let written =
+            direct::write(&file, head, body, self.folder.disk.stride()).and_then(|()| file.sync_all());
         let published = written.and_then(|()| match mode {
             Mode::Replace => fs::rename(&draft, &path),
             Mode::IfAbsent => fs::hard_link(&draft, &path),
@@ -79,27 +101,27 @@ impl Folder {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Created::AlreadyThere,
             Err(error) => return Err(error),
         };
-        self.sync_folders(path, mode).map(|()| outcome)
+        self.sync_folders(Path::new(name), mode).map(|()| outcome)
     }
 
     /// Syncs every level, since whoever made a folder or won a race may die before syncing it. But each sync flushes
     /// the disk, and a save puts many parts in one folder. Only empty folders are removed, so while an earlier part is
     /// still there, the levels above are those that were synced for it.
-    fn sync_folders(&self, path: PathBuf, mode: Mode) -> io::Result<()> {
-        let anchor = || self.anchor.lock().unwrap_or_else(PoisonError::into_inner);
-        let sibling = anchor().clone().filter(|part| *part != path && part.parent() == path.parent());
-        let levels = if sibling.is_some_and(|part| part.exists()) { 1 } else { usize::MAX };
-        for folder in self.folders_above(&path).chain([self.root.as_path()]).take(levels) {
+    fn sync_folders(&self, name: &Path, mode: Mode) -> io::Result<()> {
+        let anchor = || self.folder.anchor.lock().unwrap_or_else(PoisonError::into_inner);
+        let sibling = anchor().clone().filter(|part| part != name && part.parent() == name.parent());
+        let levels = if sibling.is_some_and(|part| self.root.join(part).exists()) { 1 } else { usize::MAX };
+        for folder in self.folders_above(&self.root.join(name)).chain([self.root.as_path()]).take(levels) {
             note_progress();
             File::open(folder)?.sync_all()?;
         }
         if matches!(mode, Mode::Replace) {
-            *anchor() = Some(path);
+            *anchor() = Some(name.into());
         }
         Ok(())
     }
 
-    /// It takes the draft back if the store fails a `look` once that is made. In a store that comes later, there is no draft to publish.
+    /// It takes the draft back if the store fails a `look` once that is made, as one does that is being emptied.
     fn start_draft(
         &self,
         name: &str,
@@ -163,12 +185,12 @@ impl Folder {
                 let name = format!("{folder}{}", entry.file_name().to_string_lossy());
                 match (name.starts_with(prefix), entry.file_type()?.is_dir()) {
                     (true, true) => folders.push(name + "/"),
-                    (true, false) if !name.ends_with(RECORD_DRAFT) => names.push(name),
+                    (true, false) => names.push(name),
                     _ => {}
                 }
             }
         }
-        self.require_root().map(|()| names)
+        self.require_root().and_then(|()| self.require_identity()).map(|()| names)
     }
 
     pub fn list_folders(&self, folder: &str) -> io::Result<Vec<String>> {
@@ -184,30 +206,38 @@ impl Folder {
                 names.push(format!("{folder}{}/", entry.file_name().to_string_lossy()));
             }
         }
-        self.require_root().map(|()| names)
+        self.require_root().and_then(|()| self.require_identity()).map(|()| names)
     }
 
     /// Gives a bin that only a store with this file has, or none if this store lacks it.
     pub fn open_bin(&self, required: &str) -> io::Result<Option<Bin>> {
-        self.require_root()?;
+        self.require_identity()?;
         // The bin comes first, so that a backup which comes back after the look takes it away.
         let bin = Bin::new(&self.root);
         match self.root.join(required).try_exists() {
             Ok(true) => Ok(Some(bin)),
             outcome => {
-                bin.close();
+                bin.close(&self.root);
                 outcome.map(|_| None)
             }
         }
     }
 
+    /// Removes a bin, and says whether it had lasted. If not, files may have been spared.
+    pub fn close_bin(&self, bin: &Bin) -> io::Result<bool> {
+        self.require_identity().map(|()| bin.close(&self.root))
+    }
+
     /// Durable, so that a manifest cannot come back after its parts are gone. Given a bin, it deletes nothing once that has gone.
     pub fn delete(&self, name: &str, bin: Option<&Bin>) -> io::Result<()> {
-        self.require_root()?;
+        self.require_identity()?;
         let path = self.root.join(name);
-        ignoring(bin.map_or_else(|| fs::remove_file(&path), |bin| bin.discard(&path)), ErrorKind::NotFound)?;
+        ignoring(
+            bin.map_or_else(|| fs::remove_file(&path), |bin| bin.discard(&self.root, &path)),
+            ErrorKind::NotFound,
+        )?;
         // An empty folder may then be one into which a backup is about to be copied.
-        if bin.map_or(Ok(false), Bin::has_gone)? {
+        if bin.map_or(Ok(false), |bin| bin.has_gone(&self.root))? {
             return Ok(());
         }
         let gone = |folder| ignoring(fs::remove_dir(folder), ErrorKind::NotFound).is_ok();
@@ -231,24 +261,41 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_store_that_goes_just_before_a_write_leaves_its_mount_point_empty() {
-        let parent = tempfile::tempdir().unwrap();
-        let (root, mark) = (parent.path().join("store"), "manifests/night/1.whole");
-        let folder = Folder::new(root.clone());
-        folder.make_root().unwrap();
-        let _ = folder.put(identity::NAME, b"1", &[], Mode::IfAbsent, false).unwrap();
-        let has_gone = Cell::new(false);
-        let look_and_unmount = || {
-            let seen = folder.require_identity();
+    const MARK: &str = "manifests/night/1.whole";
+
+    /// Begins a write to a store at `root`, which suffers a `fault` just after it has been looked at.
+    fn start_draft_as(root: &Path, fault: impl Fn()) -> io::Result<()> {
+        fs::create_dir(root).unwrap();
+        fs::write(root.join(identity::NAME), "1").unwrap();
+        let (folder, has_gone) = (Folder::new(root.into()), Cell::new(false));
+        let held = folder.hold(Some(StoreId(1))).unwrap();
+        let look_and_go = || {
+            let seen = held.require_identity();
             if !has_gone.replace(true) {
-                fs::rename(&root, parent.path().join("real")).unwrap();
-                fs::create_dir(&root).unwrap();
+                fault();
             }
             seen
         };
-        assert!(folder.start_draft(mark, Mode::IfAbsent, look_and_unmount).is_err());
-        assert!(folder.put(mark, &[], &[], Mode::IfAbsent, true).is_err());
+        let outcome = held.start_draft(MARK, Mode::IfAbsent, look_and_go).map(drop);
+        assert!(folder.hold(Some(StoreId(1))).unwrap().put(MARK, &[], &[], Mode::IfAbsent).is_err());
+        outcome
+    }
+
+    #[test]
+    fn a_store_that_goes_just_before_a_write_leaves_its_mount_point_empty() {
+        let parent = tempfile::tempdir().unwrap();
+        let (root, real) = (parent.path().join("store"), parent.path().join("real"));
+        start_draft_as(&root, || fs::rename(&root, &real).and_then(|()| fs::create_dir(&root)).unwrap())
+            .unwrap();
+        assert_eq!(fs::read_dir(&root).unwrap().count(), 0);
+        assert_eq!(fs::read_dir(real.join("manifests/night")).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn one_that_is_emptied_then_stays_empty() {
+        let parent = tempfile::tempdir().unwrap();
+        let root = parent.path().join("store");
+        start_draft_as(&root, || fs::remove_file(root.join(identity::NAME)).unwrap()).unwrap_err();
         assert_eq!(fs::read_dir(&root).unwrap().count(), 0);
     }
 }

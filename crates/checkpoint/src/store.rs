@@ -13,14 +13,14 @@ use url::Url;
 
 use crate::bin::Bin;
 use crate::bucket::Bucket;
-use crate::folder::Folder;
+use crate::folder::{Folder, Held, NO_FOLDER};
 use crate::format::{
     Encoded, {self},
 };
 use crate::{Result, StoreError, identity};
 
 /// The largest record, such as a manifest, that is written to the store or read from it.
-const MAX_RECORD_BYTES: u64 = 1 << 30;
+pub(crate) const MAX_RECORD_BYTES: u64 = 1 << 30;
 /// How many objects one call deletes from the store at a time.
 const DELETES_AT_ONCE: usize = 16;
 /// For this long after a bucket has proved its identity, writes to it begin without asking again.
@@ -161,7 +161,8 @@ impl Store {
 
     /// Reads a part, and makes sure that it is exactly what was written.
     pub async fn read_part(&self, part: &Part) -> Result<Piece> {
-        let piece = match self.fetch(&part.path, part.bytes..=part.bytes).await? {
+        let (fetched, proof) = self.fetch(&part.path, part.bytes..=part.bytes).await?;
+        let piece = match fetched {
             Fetched::Missing => Err("it is missing".into()),
             Fetched::WrongSize(size) => Err(format!("it has {size} bytes, but {} were written", part.bytes)),
             Fetched::Whole(file) => {
@@ -170,7 +171,7 @@ impl Store {
             }
         };
         if piece.is_err() {
-            self.prove_identity().await?;
+            self.prove_identity().await.and(proof)?;
         }
         piece.map_err(|reason| StoreError::Damaged { place: self.place(&part.path), reason })
     }
@@ -181,7 +182,7 @@ impl Store {
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
                 let own = folder.clone();
-                folder.tries.run(move || own.try_bytes(path.as_ref(), offsets)).await
+                folder.tries.run(move || own.hold(None)?.try_bytes(path.as_ref(), offsets)).await
             }
             Backend::Bucket(bucket) => bucket.try_bytes(&path, offsets).await,
         };
@@ -194,7 +195,11 @@ impl Store {
         let mut is_second_try = false;
         loop {
             let (place, reason) = match self.read_part(part).await {
-                Err(StoreError::Unavailable { place, reason }) if self.identity.is_some() => (place, reason),
+                Err(StoreError::Unavailable { place, reason })
+                    if self.identity.is_some() && !is_away(&reason) =>
+                {
+                    (place, reason)
+                }
                 outcome => return outcome,
             };
             self.prove_identity().await?;
@@ -226,7 +231,8 @@ impl Store {
     }
 
     async fn read_record(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        match self.fetch(name, 0..=MAX_RECORD_BYTES).await? {
+        let (fetched, proof) = self.fetch(name, 0..=MAX_RECORD_BYTES).await?;
+        match proof.map(|()| fetched)? {
             Fetched::Missing => Ok(None),
             Fetched::Whole(contents) => Ok(Some(contents.bytes().to_vec())),
             Fetched::WrongSize(size) => {
@@ -237,13 +243,13 @@ impl Store {
 
     /// Every name that starts with `prefix`, in order. The prefix need not end at a `/`.
     ///
-    /// A part that is half written shows under a longer name, so that whoever sweeps away unwanted parts
-    /// also gets those whose writers died. A record shows only once it is whole.
+    /// A part or a record that is half written shows under a longer name, so that whoever sweeps away unwanted
+    /// ones also gets those whose writers died.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
         parse(&format!("{prefix}*"))?;
         let owned = prefix.to_string();
         let names = match &self.backend {
-            Backend::Folder(folder) => blocking(folder, move |folder| folder.list(&owned)).await,
+            Backend::Folder(folder) => self.holding(folder, move |held| held.list(&owned)).await,
             Backend::Bucket(bucket) => bucket.list(prefix).await,
         };
         let mut names = names.map_err(|error| self.unavailable(prefix, error))?;
@@ -257,7 +263,7 @@ impl Store {
         parse(&format!("{folder}*"))?;
         let owned = folder.to_string();
         let names = match &self.backend {
-            Backend::Folder(root) => blocking(root, move |root| root.list_folders(&owned)).await,
+            Backend::Folder(root) => self.holding(root, move |held| held.list_folders(&owned)).await,
             Backend::Bucket(bucket) => bucket.list_folders(folder).await,
         };
         let mut names = names.map_err(|error| self.unavailable(folder, error))?;
@@ -294,12 +300,12 @@ impl Store {
         manifest: &str,
     ) -> Result<bool> {
         let path = parse(manifest)?;
-        let bin = blocking(folder, move |folder| folder.open_bin(path.as_ref())).await;
+        let bin = self.holding(folder, move |held| held.open_bin(path.as_ref())).await;
         let Some(bin) = bin.map_err(|error| self.unavailable(manifest, error))?.map(Arc::new) else {
             return Ok(false);
         };
         let outcome = self.delete_all(names, Some(&bin)).await;
-        let has_lasted = blocking(folder, move |_| Ok(bin.close())).await;
+        let has_lasted = self.holding(folder, move |held| held.close_bin(&bin)).await;
         outcome.and(has_lasted.map_err(|error| self.unavailable(manifest, error)))
     }
 
@@ -312,7 +318,7 @@ impl Store {
         let path = parse(name)?;
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
-                blocking(folder, move |folder| folder.delete(path.as_ref(), bin.as_deref())).await
+                self.holding(folder, move |held| held.delete(path.as_ref(), bin.as_deref())).await
             }
             Backend::Bucket(bucket) => bucket.delete(&path).await,
         };
@@ -341,12 +347,12 @@ impl Store {
 
     async fn put(&self, name: &str, head: Vec<u8>, body: Option<Tensor>, mode: Mode) -> Result<Created> {
         let path = parse(name)?;
-        let needs_identity = self.identity.is_some() && name != identity::NAME;
+        let identity = self.identity.filter(|_| name != identity::NAME);
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
                 let put = move |folder: &Folder| {
                     let body = body.as_ref().map_or(&[][..], Tensor::bytes);
-                    folder.put(path.as_ref(), &head, body, mode, needs_identity)
+                    folder.hold(identity)?.put(path.as_ref(), &head, body, mode)
                 };
                 blocking(folder, put).await
             }
@@ -355,15 +361,33 @@ impl Store {
         outcome.map_err(|error| self.unavailable(name, error))
     }
 
-    async fn fetch(&self, name: &str, sizes: RangeInclusive<u64>) -> Result<Fetched> {
-        let path = parse(name)?;
+    /// Also gives whether the very folder that answered shows the identity.
+    async fn fetch(&self, name: &str, sizes: RangeInclusive<u64>) -> Result<(Fetched, Result<()>)> {
+        let (path, is_identity) = (parse(name)?, name == identity::NAME);
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
-                blocking(folder, move |folder| folder.fetch(path.as_ref(), sizes)).await
+                let fetch = move |held: &Held| {
+                    let proof = || if is_identity { Ok(()) } else { held.require_identity() };
+                    match held.fetch(path.as_ref(), sizes) {
+                        Ok(fetched) => Ok((fetched, proof())),
+                        Err(error) => proof().and(Err(error)),
+                    }
+                };
+                self.holding(folder, fetch).await
             }
-            Backend::Bucket(bucket) => bucket.fetch(&path, sizes).await,
+            Backend::Bucket(bucket) => bucket.fetch(&path, sizes).await.map(|fetched| (fetched, Ok(()))),
         };
-        outcome.map_err(|error| self.unavailable(name, error))
+        let (fetched, proof) = outcome.map_err(|error| self.unavailable(name, error))?;
+        Ok((fetched, proof.map_err(|error| self.unavailable(name, error))))
+    }
+
+    async fn holding<T: Send + 'static>(
+        &self,
+        folder: &Arc<Folder>,
+        work: impl FnOnce(&Held) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let identity = self.identity;
+        blocking(folder, move |folder| work(&folder.hold(identity)?)).await
     }
 
     fn place(&self, name: &str) -> String {
@@ -371,7 +395,10 @@ impl Store {
     }
 
     fn unavailable(&self, name: &str, error: io::Error) -> StoreError {
-        StoreError::Unavailable { place: self.place(name), reason: error.to_string() }
+        let reason = error.to_string();
+        let is_wrong_store = reason.starts_with(identity::WRONG_STORE);
+        let place = if is_wrong_store { self.location.to_string() } else { self.place(name) };
+        StoreError::Unavailable { place, reason }
     }
 }
 
@@ -379,6 +406,11 @@ impl std::fmt::Debug for Store {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_tuple("Store").field(&self.location).finish()
     }
+}
+
+/// Whether the `reason` for a failure is that the store was not in its place, which tells nothing of its files.
+fn is_away(reason: &str) -> bool {
+    reason == NO_FOLDER || reason.starts_with(identity::WRONG_STORE)
 }
 
 /// Refuses any name that could lead outside the store, or be spelt in two ways.

@@ -112,7 +112,7 @@ async fn listing_and_deleting_go_by_prefix() {
     assert_eq!(store.list("w/b-").await.unwrap(), ["w/b-1", "w/b-2"]);
     store.delete(vec!["never/there".into()]).await.unwrap();
     store.delete(names).await.unwrap();
-    assert_eq!(store.list("").await.unwrap(), ["wide"]);
+    assert_eq!(store.list("").await.unwrap(), ["record.0123.unpublished", "wide"]);
     assert!(!root.path().join("w").exists());
 }
 

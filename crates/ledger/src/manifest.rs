@@ -133,7 +133,8 @@ pub fn deletion_batches(paths: Vec<String>, newest: &ManifestName) -> Vec<Vec<St
     let folder = manifests_of(&newest.stem);
     let mut cuts: Vec<_> = newest_marked(&paths).into_values().collect();
     if cuts.is_empty() {
-        let serials: BTreeSet<_> = paths.iter().filter_map(|path| Serial::under(&folder, path)).collect();
+        let serials: BTreeSet<_> =
+            paths.iter().filter_map(|path| Some(ManifestName::parse(path)?.serial)).collect();
         let earlier = serials.into_iter().filter(|serial| serial.token < newest.serial.token);
         cuts.extend(earlier.map(|serial| (serial.token, serial)).collect::<BTreeMap<_, _>>().into_values());
     }
