@@ -9,4 +9,4 @@ The newest marked manifest stays, and so does any that an earlier leader or rele
 
 **Test.** `manifests_do_not_pile_up_in_a_store_that_refuses_their_marks`, in the coordinator's `tests/repairs.rs`.
 
-**Cost.** One more deletion for each mark that fails after another. The leader still tries a new manifest every second.
+**Cost.** One more deletion for each mark that fails after another. The leader still tries a new manifest every second, [unless that deletion fails too](bug-refused_marks_bring_endless_manifests_and_keep_garbage.md).

@@ -39,6 +39,8 @@ const MANIFESTS_READ: usize = 8;
 const MOST_FAILED_READS: u32 = 3;
 /// If the new files are in more folders than this, one listing of the workspace's whole folder takes the place of theirs.
 const MOST_LISTINGS: usize = 8;
+/// The longest pause before a manifest that is written only for the sake of its mark.
+const MOST_MARK_PAUSE: Duration = Duration::from_secs(600);
 
 /// One workspace's inspections and sweeps, for one term.
 #[derive(Debug)]
@@ -59,6 +61,10 @@ pub(super) struct Inspector {
     /// The newest manifest whose mark counts, and the newest that no longer waits for the older ones to be deleted.
     marked: Option<Serial>,
     cleared: Option<Serial>,
+    /// The last call that deletes manifests whose marks have failed.
+    tidying: Option<StoreCallId>,
+    /// This doubles whenever such a call fails, since each further try then leaves a manifest behind.
+    mark_pause: Duration,
 }
 
 /// A manifest that counts.
@@ -76,6 +82,8 @@ pub(super) struct Candidate {
 pub(super) struct Setback {
     pub missing_history: Vec<String>,
     pub needs_manifest: bool,
+    /// Whether a manifest must follow because the last has no mark.
+    pub needs_mark: bool,
 }
 
 /// The last manifest that has been shown to be whole.
@@ -86,6 +94,8 @@ struct Proven {
     next_variable: VariableId,
     /// The call that writes its mark, or then looks for the next fence. No inspection begins meanwhile.
     marking: Option<StoreCallId>,
+    /// Whether that call has failed. It then vouches for nothing.
+    has_mark_failed: bool,
     /// The older manifests and their marks, until its own has been written.
     older: Vec<String>,
 }
@@ -148,11 +158,17 @@ impl Inspector {
             has_deletion_failed: false,
             marked: None,
             cleared: None,
+            tidying: None,
+            mark_pause: Duration::ZERO,
         }
     }
 
     pub fn is_proven(&self) -> bool {
         self.proven.is_some()
+    }
+
+    pub fn mark_pause(&self) -> Duration {
+        self.mark_pause
     }
 
     /// Takes a manifest that has just counted. It stands for any earlier one that is still waiting.
@@ -204,7 +220,11 @@ impl Inspector {
 
     /// The files of a manifest that are not known to be in the store, unless its whole folder must be listed.
     fn new_files(&self, metadata: &Metadata) -> Option<Vec<String>> {
-        let new_files = self.proven.as_ref().map(|proven| proven.new_files(metadata));
+        let new_files = self
+            .proven
+            .as_ref()
+            .filter(|proven| !proven.has_mark_failed)
+            .map(|proven| proven.new_files(metadata));
         new_files.filter(|paths| folders_of(paths).len() <= MOST_LISTINGS)
     }
 
@@ -233,6 +253,10 @@ impl Inspector {
     ) -> Option<Setback> {
         if let Some(manifest) = self.deletions.remove(&call) {
             self.follow_deletion(cx, &manifest, answer);
+        }
+        if self.tidying.take_if(|tidying| *tidying == call).is_some() {
+            let longer = (2 * self.mark_pause).clamp(STORE_RETRY, MOST_MARK_PAUSE);
+            self.mark_pause = if answer.is_err() { longer } else { Duration::ZERO };
         }
         if self.proven.as_ref().is_some_and(|proven| proven.marking == Some(call)) {
             return self.follow_mark(cx, answer);
@@ -295,7 +319,7 @@ impl Inspector {
     /// Rule: the older manifests are deleted only once the mark is written, so the store never loses its newest mark. Only those that this
     /// leader has failed to mark since may go sooner.
     fn follow_mark(&mut self, cx: &mut Context, answer: &StoreResult) -> Option<Setback> {
-        let Proven { name, marking, older, .. } = self.proven.as_mut()?;
+        let Proven { name, marking, has_mark_failed, older, .. } = self.proven.as_mut()?;
         *marking = None;
         match answer {
             Ok(StoreOutput::Created(_)) => {
@@ -309,16 +333,18 @@ impl Inspector {
             }
             Ok(StoreOutput::Got(None)) => {
                 self.marked = Some(name.serial);
+                (self.tidying, self.mark_pause) = (None, Duration::ZERO);
                 self.confirm_saves(cx);
             }
             _ => {
+                *has_mark_failed = true;
                 // Otherwise a store that refuses every mark would gain a manifest at each try.
                 let paths = unmarked_of_own_term(name, older);
                 if !paths.is_empty() {
                     let deletion = Deletion { paths, obsoleted_by: Some(name.path()) };
-                    cx.store(Some(self.id), StoreCall::Delete(deletion));
+                    self.tidying = Some(cx.store(Some(self.id), StoreCall::Delete(deletion)));
                 }
-                return Some(Setback { needs_manifest: true, ..Setback::default() });
+                return Some(Setback { needs_mark: true, ..Setback::default() });
             }
         }
         None
@@ -411,7 +437,7 @@ impl Inspector {
         let missing_history = inspection.missing_history();
         if !missing_history.is_empty() {
             self.forget_proof();
-            return Some(Setback { missing_history, needs_manifest: true });
+            return Some(Setback { missing_history, needs_manifest: true, needs_mark: false });
         }
         let was_owed = cx.state(self.id).saving.is_repair_owed();
         self.prove(cx, inspection.candidate, paths);
@@ -426,8 +452,14 @@ impl Inspector {
         let marking = Some(cx.store(Some(self.id), StoreCall::Create(name.mark_path(), Vec::new())));
         garbage.into_iter().for_each(|garbage| self.sweeps.start(cx, self.id, garbage));
         let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);
-        self.proven =
-            Some(Proven { name, newest_checkpoint, next_variable: metadata.next_variable, marking, older });
+        self.proven = Some(Proven {
+            name,
+            newest_checkpoint,
+            next_variable: metadata.next_variable,
+            marking,
+            has_mark_failed: false,
+            older,
+        });
     }
 
     /// Reads the next older manifest, or else records the repair that is owed.
@@ -457,7 +489,7 @@ impl Inspector {
         let fallback = salvage.choose_fallback(cx.state(self.id), &inspection.listing);
         self.set_repair(cx, Repair::Owed(fallback));
         self.forget_proof();
-        Some(Setback { missing_history: inspection.missing_history(), needs_manifest })
+        Some(Setback { missing_history: inspection.missing_history(), needs_manifest, needs_mark: false })
     }
 
     /// Answers the saves that this manifest was to confirm, given what it lacks.

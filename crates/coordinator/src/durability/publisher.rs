@@ -41,6 +41,8 @@ pub(super) struct Publisher {
     id: WorkspaceId,
     /// Whether the metadata has changed since the last manifest was begun.
     has_changed: bool,
+    /// Whether a mark has failed since then.
+    is_mark_owed: bool,
     /// Whether there may be parts that nothing needs.
     has_garbage: bool,
     /// When that may next be swept, and whether a manifest has come too soon for it.
@@ -94,6 +96,7 @@ impl Publisher {
         Self {
             id,
             has_changed: true,
+            is_mark_owed: false,
             has_garbage: true,
             sweep_at: Duration::ZERO,
             is_sweep_owed: false,
@@ -156,9 +159,11 @@ impl Publisher {
         self.has_old_history = true;
     }
 
-    fn follow_setback(&mut self, cx: &mut Context, Setback { missing_history, needs_manifest }: Setback) {
+    fn follow_setback(&mut self, cx: &mut Context, setback: Setback) {
+        let Setback { missing_history, needs_manifest, needs_mark } = setback;
         self.keep_garbage();
         self.has_changed |= needs_manifest;
+        self.is_mark_owed |= needs_mark;
         for path in missing_history {
             self.rewrite_history(cx, &path);
         }
@@ -257,10 +262,13 @@ impl Publisher {
         let (state, age) = (cx.state(self.id), cx.now - self.begun_at);
         let unused_numbers = state.reserved.0.saturating_sub(state.metadata.committed.0);
         let has_run = unused_numbers < RESERVED_STEPS;
+        let is_save_waiting = || cx.gate.awaits_store_since(&Awaited::Inspection(self.id)).is_some();
+        let is_mark_due = || age >= self.inspector.mark_pause() || is_save_waiting();
         !is_generation_published(state)
             || matches!(state.activity, Activity::Waking(_))
             || unused_numbers < RESERVED_STEPS / 2
             || (self.has_changed && age >= GATHER)
+            || (self.is_mark_owed && age >= GATHER && is_mark_due())
             || (self.is_sweep_owed && cx.now >= self.sweep_at && age >= GATHER)
             || (has_run && age >= HEARTBEAT)
     }
@@ -307,6 +315,7 @@ impl Publisher {
         }
         garbage.extend(std::mem::take(&mut self.has_old_history).then(|| Garbage::history(metadata)));
         self.has_changed = false;
+        self.is_mark_owed = false;
         self.begun_at = cx.now;
         // After a start from the disks there is none, since a record that they forgot may have had the last one deleted.
         let replaced = *published;

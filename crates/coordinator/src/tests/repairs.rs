@@ -847,6 +847,91 @@ fn manifests_do_not_pile_up_in_a_store_that_refuses_their_marks() {
     assert_eq!(recovered_history(&mut world), ["a", "b", "c"]);
 }
 
+/// Lets some seconds pass, and refuses the calls that are held in each.
+fn refuse_held_calls(world: &mut World, count: u32) {
+    for _ in 0..count {
+        for effect in std::mem::take(&mut world.held_calls) {
+            let Effect::Store(id, _) = effect else { panic!() };
+            world.input(Input::Stored(id, Err("access is denied".into())));
+        }
+        world.pass(seconds(1));
+    }
+}
+
+#[test]
+fn manifests_come_ever_more_rarely_to_a_store_that_refuses_deletions_too() {
+    let (mut world, mut client, _) = saved_since_backup();
+    (world.refuses_deletions, world.holds_call) = (true, writes_mark);
+    world.run(&mut client, "c").unwrap();
+    refuse_held_calls(&mut world, 300);
+    let manifests = world.store.keys().filter(|path| is_manifest(path)).count();
+    assert!(manifests <= 15, "{manifests}");
+
+    // A save does not wait for the pause to end.
+    let call = world.send(&mut client, Request::Save);
+    refuse_held_calls(&mut world, 1);
+    world.refuses_deletions = false;
+    world.holds_call = |_| false;
+    refuse_held_calls(&mut world, 3);
+    assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
+    world.pass(seconds(5));
+    assert_one_marked_manifest(&world);
+    assert_eq!(recovered_history(&mut world), ["a", "b", "c"]);
+}
+
+#[test]
+fn such_a_store_is_tidied_once_it_is_mended_though_nobody_saves() {
+    let (mut world, mut client, _) = saved_since_backup();
+    (world.refuses_deletions, world.holds_call) = (true, writes_mark);
+    world.run(&mut client, "c").unwrap();
+    refuse_held_calls(&mut world, 40);
+    world.refuses_deletions = false;
+    world.holds_call = |_| false;
+    refuse_held_calls(&mut world, 80);
+    assert_one_marked_manifest(&world);
+}
+
+#[test]
+fn garbage_goes_from_a_store_that_refuses_every_mark() {
+    let (mut world, mut client, _) = saved_since_backup();
+    let saved = world.store.clone();
+    let part = saved.keys().find(|path| path.contains("/parts/")).unwrap();
+    world.holds_call = writes_mark;
+    world.run(&mut client, "c").unwrap();
+    refuse_held_calls(&mut world, 15);
+    let garbage = format!("{part}.0123.unfinished");
+    world.store.insert(garbage.clone(), Vec::new());
+    refuse_held_calls(&mut world, 15);
+    assert!(!world.store.contains_key(&garbage));
+    assert!(
+        saved.keys().all(|path| world.store.contains_key(path)),
+        "the acknowledged save is to stay whole"
+    );
+}
+
+#[test]
+fn the_drafts_of_records_are_swept() {
+    let (mut world, mut client, _) = saved_since_backup();
+    let records = world.store.keys().filter(|path| path.starts_with(MANIFESTS) || path.contains("/history/"));
+    let drafts: Store = records.map(|path| (format!("{path}.0123.unpublished"), Vec::new())).collect();
+    world.store.extend(drafts);
+    save_steps(&mut world, &mut client, &["c"]);
+    assert_one_marked_manifest(&world);
+    world.elect();
+    world.pass(seconds(5));
+    assert!(!world.store.keys().any(|path| path.ends_with(".unpublished")));
+    assert_eq!(recovered_history(&mut world), ["a", "b", "c"]);
+}
+
+#[test]
+fn a_draft_does_not_pass_for_the_last_manifest_of_an_earlier_leader() {
+    let path = |count: u32| format!("manifests/w/0000000001-{count:010}");
+    let newest = ManifestName::parse("manifests/w/0000000002-0000000001").unwrap();
+    let draft = path(3) + ".0123.unpublished";
+    let batches = deletion_batches(vec![path(1), path(2), draft.clone()], &newest);
+    assert_eq!(batches, [vec![path(1)], vec![path(2), draft]]);
+}
+
 fn count_parts(world: &World) -> usize {
     world.store.keys().filter(|path| path.contains("/parts/")).count()
 }
