@@ -6,6 +6,7 @@
 //!
 //! Workspaces take turns, and the parts in flight are also bounded by the task's memory. A workspace may pass requests that
 //! are overdue. For a read it first *tries* its part, which takes no memory, so that those whose parts are silent keep no other out.
+//! A try takes as long as a read if the store is only slow, so a few reads that fit in the memory stand for their own tries.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -16,12 +17,14 @@ const BRIEF: Duration = Duration::from_secs(2);
 const MOST_AT_ONCE: usize = 64;
 /// Once all of a task's requests to the store have taken this long, a workspace that has none under way may begin one beyond the room.
 const OVERDUE: Duration = Duration::from_secs(4);
-/// No write passes overdue ones while this many workspaces have any under way.
+/// No write, and no read that has not been tried, passes overdue ones while this many workspaces have any under way.
 const MOST_OVERDUE_WORKSPACES: usize = 3;
-/// The most reads that may be under way beyond the room.
+/// The most reads that may be under way beyond the room on the strength of a try.
 const MOST_PASSING_READS: usize = 2;
 /// Requests that have had no turn for this long fail along with another workspace's that the store has left unanswered.
 const LONGEST_WAIT_FOR_A_TURN: Duration = Duration::from_secs(10);
+/// For this long after a task has met silence at the store, none of its reads passes others without a try.
+const WARY_FOR: Duration = Duration::from_secs(60);
 
 /// Something that waits for the store.
 pub(super) trait Request {
@@ -48,8 +51,21 @@ pub(super) struct Intake<T> {
     needs_tries: bool,
     /// The folders that have a try under way. They begin nothing until it ends.
     trying: BTreeSet<String>,
-    /// Whether the request that last ended had passed others on the strength of a try.
-    had_passed: bool,
+    /// That of the request that last ended.
+    last_turn: Turn,
+    /// When a request or a try last met silence.
+    silent_at: Option<Instant>,
+}
+
+/// How a workspace that had no request under way came to begin one.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Turn {
+    #[default]
+    Plain,
+    /// It passed others on the strength of a try.
+    Tried,
+    /// It passed others within the memory, in place of a try.
+    Untried,
 }
 
 /// One workspace's requests that wait. There is at least one.
@@ -65,8 +81,8 @@ struct Queue<T> {
 struct Running {
     count: usize,
     last_began: Instant,
-    /// Whether the first of them passed others on the strength of a try.
-    has_passed: bool,
+    /// That of the first of them.
+    turn: Turn,
 }
 
 impl<T: Request> Queue<T> {
@@ -82,7 +98,7 @@ impl<T: Request> Queue<T> {
 impl<T: Request> Intake<T> {
     /// One request may always go, even if it has more than `most_bytes`.
     pub fn new(most_bytes: u64) -> Self {
-        let (waiting, running, last_ended, needs_tries, trying, had_passed) = Default::default();
+        let (waiting, running, last_ended, needs_tries, trying, last_turn) = Default::default();
         Self {
             waiting,
             running,
@@ -92,7 +108,8 @@ impl<T: Request> Intake<T> {
             last_ended,
             needs_tries,
             trying,
-            had_passed,
+            last_turn,
+            silent_at: None,
         }
     }
 
@@ -116,21 +133,18 @@ impl<T: Request> Intake<T> {
     pub fn admit(&mut self, now: Instant, is_within_share: impl Fn(&str) -> bool) -> Option<T> {
         let is_ready =
             |queue: &Queue<T>| is_within_share(queue.folder()) && !self.trying.contains(queue.folder());
-        let mut next = self.waiting.iter().position(is_ready)?;
-        let must_pass = !self.has_room_for(&self.waiting[next].requests[0]);
-        if must_pass {
-            let passes = |queue: &Queue<T>| {
-                is_ready(queue)
-                    && !self.running.contains_key(queue.folder())
-                    && (queue.is_answered || !self.needs_tries)
-            };
-            let may_pass = self.has_place_to_pass() && self.are_all_overdue(now);
-            next = may_pass.then(|| self.waiting.iter().position(passes))??;
+        let (mut next, mut turn) = (self.waiting.iter().position(is_ready)?, Turn::Plain);
+        if !self.has_room_for(&self.waiting[next].requests[0]) {
+            let queues = self.waiting.iter().enumerate();
+            let mut passing = queues
+                .filter(|(_, queue)| is_ready(queue) && !self.running.contains_key(queue.folder()))
+                .filter_map(|(at, queue)| Some((at, self.way_to_pass(queue, now)?)));
+            (next, turn) = self.are_all_overdue(now).then(|| passing.next())??;
         }
         let mut requests = self.waiting.remove(next)?.requests;
         let request = requests.pop_front()?;
         self.waiting.extend((!requests.is_empty()).then_some(Queue::new(requests, now)));
-        let first = Running { count: 0, last_began: now, has_passed: must_pass && self.needs_tries };
+        let first = Running { count: 0, last_began: now, turn };
         let running = self.running.entry(request.folder().into()).or_insert(first);
         (running.count, running.last_began) = (running.count + 1, now);
         self.running_bytes += request.bytes();
@@ -142,15 +156,26 @@ impl<T: Request> Intake<T> {
         count == 0 || count < self.room && self.running_bytes + request.bytes() <= self.most_bytes
     }
 
+    /// A read that stands for a try puts off no other workspace, any more than the try would.
     fn are_all_overdue(&self, now: Instant) -> bool {
-        self.running.values().all(|running| now - running.last_began > OVERDUE)
+        let is_overdue = |running: &Running| now - running.last_began > OVERDUE;
+        self.running.values().any(is_overdue)
+            && self.running.values().all(|running| is_overdue(running) || running.turn == Turn::Untried)
     }
 
-    fn has_place_to_pass(&self) -> bool {
-        match self.needs_tries {
-            true => self.running.values().filter(|running| running.has_passed).count() < MOST_PASSING_READS,
-            false => self.running.len() < MOST_OVERDUE_WORKSPACES,
+    fn way_to_pass(&self, queue: &Queue<T>, now: Instant) -> Option<Turn> {
+        let are_few = self.running.len() < MOST_OVERDUE_WORKSPACES;
+        if !self.needs_tries {
+            return are_few.then_some(Turn::Plain);
         }
+        let tried = self.running.values().filter(|running| running.turn == Turn::Tried).count();
+        if queue.is_answered {
+            return (tried < MOST_PASSING_READS).then_some(Turn::Tried);
+        }
+        let fits = self.running_bytes + queue.requests[0].bytes() <= self.most_bytes;
+        // In a folder, each silent read leaves a thread behind.
+        let is_wary = self.silent_at.is_some_and(|at| now - at < WARY_FOR);
+        (are_few && fits && !is_wary).then_some(Turn::Untried)
     }
 
     /// The next request to try, once no more can be admitted. It goes on waiting. Each try must be [ended](Self::try_ended).
@@ -166,11 +191,15 @@ impl<T: Request> Intake<T> {
     /// only a read can tell what that means.
     pub fn try_ended(&mut self, folder: &str, has_failed: bool, began: Instant, now: Instant) -> Vec<T> {
         self.trying.remove(folder);
+        let was_silent = has_failed && now - began > OVERDUE;
+        if was_silent {
+            self.silent_at = Some(now);
+        }
         let Some(at) = self.waiting.iter().position(|queue| queue.folder() == folder) else {
             return Vec::new();
         };
         self.waiting[at].is_answered = true;
-        let failed = (has_failed && now - began > OVERDUE).then(|| self.waiting.remove(at)).flatten();
+        let failed = was_silent.then(|| self.waiting.remove(at)).flatten();
         failed.into_iter().flat_map(|queue| queue.requests).collect()
     }
 
@@ -192,12 +221,16 @@ impl<T: Request> Intake<T> {
     pub fn ended(&mut self, folder: &str, bytes: u64, began: Instant, now: Instant) {
         let running = self.running.get_mut(folder).expect("it had begun");
         running.count -= 1;
-        self.had_passed = running.has_passed;
+        self.last_turn = running.turn;
         self.running.retain(|_, running| running.count > 0);
         self.running_bytes -= bytes;
+        // Its turn has lasted until now, so it has not waited long if another's read then meets silence.
+        if self.last_turn == Turn::Untried {
+            self.waiting.iter_mut().filter(|it| it.folder() == folder).for_each(|it| it.since = now);
+        }
         self.last_ended = Some(now);
         // More room would go to those that it has passed.
-        if now - began < BRIEF && !self.had_passed {
+        if now - began < BRIEF && self.last_turn == Turn::Plain {
             self.room = MOST_AT_ONCE.min(self.room + 1);
         } else if now - began > 2 * BRIEF {
             self.room = self.room.div_ceil(2);
@@ -212,10 +245,14 @@ impl<T: Request> Intake<T> {
     pub fn give_up(&mut self, folder: &str, began: Instant, now: Instant) -> Vec<T> {
         let was_silent = now - began > OVERDUE;
         if was_silent {
-            self.room = 1;
+            (self.room, self.silent_at) = (1, Some(now));
         }
         let queues = std::mem::take(&mut self.waiting).into_iter();
-        let has_try = |it: &Queue<T>| self.trying.contains(it.folder()) || it.is_answered && !self.had_passed;
+        let has_try = |it: &Queue<T>| {
+            self.trying.contains(it.folder())
+                || self.running.get(it.folder()).is_some_and(|running| running.turn == Turn::Untried)
+                || it.is_answered && self.last_turn != Turn::Tried
+        };
         let is_late = |it: &Queue<T>| was_silent && now - it.since > LONGEST_WAIT_FOR_A_TURN && !has_try(it);
         let (failed, spared) = queues.partition(|queue| is_late(queue) || queue.folder() == folder);
         self.waiting = spared;
@@ -306,9 +343,14 @@ mod tests {
     /// Each workspace asks for three parts, a second after the one before, and again a second after a failure.
     /// Gives whether each had read them all when it was first told anything, and how many seconds after asking that was.
     fn first_outcomes(parts: &[Parts]) -> Vec<(bool, u32)> {
+        first_outcomes_within(10, parts).0
+    }
+
+    /// The same for a task with any allowance. Also gives how many reads met silence in a minute.
+    fn first_outcomes_within(most_bytes: u64, parts: &[Parts]) -> (Vec<(bool, u32)>, usize) {
         const PATHS: [&str; 8] = ["w/0/1", "w/1/1", "w/2/1", "w/3/1", "w/4/1", "w/5/1", "w/6/1", "w/7/1"];
         let owner = |path: &str| PATHS.iter().position(|&other| other == path).unwrap();
-        let (mut intake, start) = (Intake::with_tries(10), Instant::now());
+        let (mut intake, start, mut silent_reads) = (Intake::with_tries(most_bytes), Instant::now(), 0);
         let at = |tenth: u32| start + Duration::from_millis(100) * tenth;
         let mut asks_at = Vec::from_iter((0..parts.len() as u32).map(|index| 10 * index));
         let (mut outcomes, mut read) = (vec![None; parts.len()], vec![0; parts.len()]);
@@ -324,6 +366,7 @@ mod tests {
                 } else {
                     intake.ended(path.folder(), 10, at(began), now);
                     if is_silent {
+                        silent_reads += 1;
                         failed = [intake.give_up(path.folder(), at(began), now), vec![path]].concat();
                     } else {
                         read[index] += 1;
@@ -345,9 +388,9 @@ mod tests {
             while let Some(&path) = intake.next_try(now, |_| true) {
                 requests.push((path, tenth, true, parts[owner(path)] == Parts::Silent));
             }
-            assert!(intake.running_bytes <= 30, "only two reads may pass the allowance");
+            assert!(intake.running_bytes <= most_bytes + 20, "only two reads may pass the allowance");
         }
-        outcomes.into_iter().map(Option::unwrap).collect()
+        (outcomes.into_iter().map(Option::unwrap).collect(), silent_reads)
     }
 
     #[test]
@@ -357,6 +400,48 @@ mod tests {
             assert!(matches!(outcomes[silent], (true, ..=4)), "{outcomes:?}");
             assert!(outcomes[..silent].iter().all(|it| matches!(it, (false, ..=19))), "{outcomes:?}");
         }
+    }
+
+    #[test]
+    fn silent_reads_that_were_not_tried_keep_no_other_out_and_are_not_repeated() {
+        for (most_bytes, silent) in [20, 30, 1000].into_iter().flat_map(|it| (0..8).map(move |n| (it, n))) {
+            let parts = [vec![Parts::Silent; silent], vec![Parts::Sound]].concat();
+            let (outcomes, silent_reads) = first_outcomes_within(most_bytes, &parts);
+            assert!(matches!(outcomes[silent], (true, ..=4)), "{outcomes:?}");
+            assert!(outcomes[..silent].iter().all(|it| matches!(it, (false, ..=19))), "{outcomes:?}");
+            assert!(silent_reads <= first_outcomes_within(10, &parts).1 + 2);
+        }
+        let outcomes = first_outcomes_within(1000, &[Parts::SilentWithin; 8]).0;
+        assert!(outcomes.iter().all(|it| matches!(it, (false, ..=21))), "{outcomes:?}");
+    }
+
+    #[test]
+    fn a_read_that_was_not_tried_spares_its_workspace_from_anothers_failure() {
+        for has_ended in [false, true] {
+            let (mut intake, start) = (Intake::with_tries(1000), Instant::now());
+            let at = |seconds| start + Duration::from_secs(seconds);
+            ["w/a/1", "w/b/1", "w/b/2"].into_iter().for_each(|it| intake.push(it, start));
+            assert_eq!([0, 5].map(|it| intake.admit(at(it), |_| true)), [Some("w/a/1"), Some("w/b/1")]);
+            if has_ended {
+                intake.ended("b", 10, at(5), at(16));
+            }
+            intake.ended("a", 10, start, at(16));
+            assert!(intake.give_up("a", start, at(16)).is_empty());
+        }
+    }
+
+    #[test]
+    fn the_room_grows_again_after_one_overdue_read() {
+        let (mut intake, start) = (Intake::with_tries(1000), Instant::now());
+        (0..100).flat_map(|_| ["w/a/1", "w/b/1"]).for_each(|it| intake.push(it, start));
+        let mut reads = VecDeque::from_iter(intake.admit(start, |_| true).map(|it| (it, start)));
+        let now = start + Duration::from_secs(5);
+        for _ in 0..20 {
+            reads.extend(std::iter::from_fn(|| intake.admit(now, |_| true)).map(|it| (it, now)));
+            let (path, began) = reads.pop_front().unwrap();
+            intake.ended(path.folder(), 10, began, now);
+        }
+        assert!(reads.len() > 15, "{}", reads.len());
     }
 
     #[test]
@@ -372,11 +457,11 @@ mod tests {
         assert!(outcomes[3].0, "known issue: parts_silent_in_their_middles_fail_another_workspace");
     }
 
-    /// How many seconds two workspaces take to read a part each, from a store that takes `seconds` over every request.
-    fn seconds_to_read(seconds: u32) -> u32 {
+    /// How many seconds so many workspaces take to read a part each, from a store that takes `seconds` over every request.
+    fn seconds_to_read(workspaces: usize, seconds: u32) -> u32 {
         let (mut intake, start) = (Intake::with_tries(1000), Instant::now());
         let at = |tenth: u32| start + Duration::from_millis(100) * tenth;
-        ["w/0/1", "w/1/1"].into_iter().for_each(|it| intake.push(it, start));
+        ["w/0/1", "w/1/1", "w/2/1", "w/3/1"][..workspaces].iter().for_each(|&it| intake.push(it, start));
         // Each with when it began, and whether it is a try.
         let (mut requests, mut tenth) = (Vec::<(&str, u32, bool)>::new(), 0);
         loop {
@@ -401,9 +486,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: tries_slow_a_recovery_on_a_slow_store")]
     fn two_workspaces_read_from_a_slow_store_within_a_calls_patience() {
-        assert!(seconds_to_read(11) < 25, "known issue: tries_slow_a_recovery_on_a_slow_store");
+        assert_eq!([2, 3].map(|workspaces| seconds_to_read(workspaces, 11)), [15, 15]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: tries_slow_a_recovery_on_a_slow_store")]
+    fn four_workspaces_read_from_a_slow_store_within_a_calls_patience() {
+        assert!(seconds_to_read(4, 11) < 25, "known issue: tries_slow_a_recovery_on_a_slow_store");
     }
 
     /// The most reads that 80 tasks ever have in flight, from a store that serves so many a second, in order.
