@@ -8,6 +8,10 @@ def test_a_link_cut_one_way_fails_the_steps_that_cross_it(tmp_path):
     in_private_network("one_way_cut.py", tmp_path)
 
 
+def test_a_link_that_drops_large_packets_one_way_fails_a_step_that_keeps_the_other_way_busy(tmp_path):
+    in_private_network("large_packets_dropped.py", tmp_path)
+
+
 def test_a_shard_fails_over_from_a_home_that_is_killed_frozen_or_cut_off(tmp_path):
     in_private_network("lost_holder.py", tmp_path)
 

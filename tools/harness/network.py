@@ -164,6 +164,20 @@ class Routed:
                 ]
             )
 
+    def drop_large_packets(self, link: Link) -> None:
+        """For good, a link drops packets of 256 bytes or more. No throttled link may end at the same host."""
+        source, device = link[0], self._cables[link[1]]
+        match = f"filter add dev {device} parent 1: protocol ip prio 1 u32 match ip src {source}"
+        _tc(
+            [
+                f"qdisc add dev {device} root handle 1: htb",
+                f"class add dev {device} parent 1: classid 1:1 htb rate {FULL_RATE_KBIT}kbit quantum {MTU}",
+                f"qdisc add dev {device} parent 1:1 pfifo limit 0",
+                # The third byte of the IP header is the high byte of the packet's length.
+                *(f"{match} match u8 {1 << bit} {1 << bit:#x} at 2 flowid 1:1" for bit in range(8)),
+            ]
+        )
+
     def _set_impairments(self, host: str, impairments: list[Impairment]) -> None:
         for device, prefix in ((self._cables[host], []), ("eth0", self.wrap(host, []))):
             commands = [f"qdisc del dev {device} root"] if self._impairments.get(host) else []

@@ -402,6 +402,49 @@ mod tests {
         assert!(LaneSender::new(sender, COMMANDS).queue(Command::Pong).is_ok());
     }
 
+    /// The clock stands still between looks, and nothing here waits for it.
+    #[tokio::test]
+    async fn what_a_silent_agent_takes_speaks_for_it_only_while_its_backlog_outlasts_a_look() {
+        const PIECE_BYTES: usize = 16 << 10;
+        /// More than the buffers of two sockets hold.
+        const PIECES_A_LOOK: usize = (64 << 20) / PIECE_BYTES;
+        let mut listener = Listener::bind("127.0.0.1:0", Security::Plain, false).await.unwrap();
+        let address = listener.local_addr().to_string();
+        let (agent, master) =
+            tokio::join!(connect(&address, Service::Agent, &Security::Plain), listener.accept());
+        let (_reports, mut commands) = agent.unwrap().split::<Report, Command>();
+        let ((outbox, queued), (inputs, mut inbox)) = (mpsc::unbounded_channel(), mpsc::channel(1));
+        tokio::time::pause();
+        // While this runs, the runtime does not skip ahead to the next timer.
+        let (_stop, stopped) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || stopped.recv());
+        tokio::spawn(carry_agent(ConnectionId(1), master, queued, inputs));
+        let feed =
+            |pieces| (0..pieces).for_each(|_| outbox.send(Command::Refuse("x".repeat(PIECE_BYTES))).unwrap());
+        let mut is_excused_after_taking = async |pieces| {
+            for _ in 0..pieces {
+                feed(1);
+                commands.recv().await.unwrap();
+            }
+            for _ in 0..10 {
+                tokio::task::yield_now().await;
+            }
+            tokio::time::advance(Duration::from_millis(260)).await;
+            tokio::task::yield_now().await;
+            inbox.try_recv().is_ok_and(|it| matches!(it.input, Input::Taking(_)))
+        };
+        feed(PIECES_A_LOOK);
+        for _ in 0..4 {
+            assert!(!is_excused_after_taking(PIECES_A_LOOK).await, "a frozen machine would be found late");
+        }
+        for _ in 0..PIECES_A_LOOK {
+            if is_excused_after_taking(4).await {
+                return;
+            }
+        }
+        panic!("a machine on a thin link would be given up");
+    }
+
     #[tokio::test]
     async fn a_request_over_the_limit_is_refused_unread_and_the_next_ones_are_served() {
         let Ends { outbox: _outbox, mut inbox, mut requests, answers: _answers } = link().await;
