@@ -18,4 +18,4 @@ A part that answers at both ends and [is silent in between](bug-parts_silent_in_
 The silent ones had their errors within 26.2 s, as all six did when the whole store was silent.
 
 **Cost.** A read that passes overdue ones makes two more small requests first, and its workspace reads one part at a time meanwhile. A workspace that waits at a silent store may hear of that 4 s later.
-On a store that takes many seconds over every request, such a part takes twice as long, and so [a call that waits for it can fail](bug-tries_slow_a_recovery_on_a_slow_store.md).
+On a store that takes many seconds over every request, such a part takes twice as long, and so [a call that waits for it can fail](bug-tries_slow_a_recovery_on_a_slow_store.md). That entry has a later fix, which spares the first few reads their tries.
