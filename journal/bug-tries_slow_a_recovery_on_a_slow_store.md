@@ -21,3 +21,4 @@ Until the first answer, a slow store looks like a silent part, and more reads at
 
 **Cost.** A task may have five overdue reads under way where it had three, within the same bound on memory. Beside parts that are [silent in their middles](bug-parts_silent_in_their_middles_fail_another_workspace.md),
 sound workspaces failed less often in such mixes, 1,130 times against 1,606, but in 11 mixes one failed or was late that had not been.
+Likewise long loads beside slow and silent parts were late less often, but in 26 of 6,000 mixes one took over 25 s that had not.
