@@ -117,7 +117,7 @@ impl<'a> Causes<'a> {
     }
 
     /// Whether a call that had shards to place was refused for want of a parameter task, or of a second machine, which the cluster
-    /// would have had at that moment but for faults.
+    /// would have had at that moment but for faults. A machine that has been drained cannot stand in for one that they took.
     fn explain_shortage(&self, workspace: &Workspace, call: &Call) -> bool {
         let (Some(Error::Unavailable(why)), Some(ended)) = (call.error(), call.ended) else { return false };
         let is_late = |it: &&Strike| it.fault.name == JOIN.name && ended < it.time.start + AFTERMATH;
@@ -128,13 +128,19 @@ impl<'a> Causes<'a> {
             kinds.enumerate().map(move |(index, kind)| (node, index, kind))
         };
         let all: Vec<_> = machines.into_iter().flat_map(tasks_of).collect();
-        let mut usable = all.clone();
-        usable.retain(|&(node, index, _)| !self.is_out_of_use(node, index, &(ended..ended)));
+        let env = &self.world.env;
+        let mut undrained = all.clone();
+        undrained.retain(|&(node, ..)| !env.reliance.is_drained(env.name(node), ended));
         let has_host = |tasks: &[(Node, usize, TaskKind)]| tasks.iter().any(|it| it.2 == TaskKind::Parameter);
         let has_pair = |tasks: &[(Node, usize, TaskKind)]| tasks.iter().any(|it| it.0 != tasks[0].0);
-        let is_short = why.ends_with("nor any other parameter task") && !has_host(&usable)
-            || why.contains("it asks for 2 copies") && has_pair(&all) && !has_pair(&usable);
-        is_short && has_host(&all) && self.has_shards_to_place(workspace, call, ended)
+        let is_left_short = |tasks: &[(Node, usize, TaskKind)]| {
+            let mut usable = tasks.to_vec();
+            usable.retain(|&(node, index, _)| !self.is_out_of_use(node, index, &(ended..ended)));
+            let is_short = why.ends_with("nor any other parameter task") && !has_host(&usable)
+                || why.contains("it asks for 2 copies") && has_pair(tasks) && !has_pair(&usable);
+            is_short && has_host(tasks)
+        };
+        (is_left_short(&all) || is_left_short(&undrained)) && self.has_shards_to_place(workspace, call, ended)
     }
 
     /// Whether a call makes new shards, or uses a variable that had no holder at this moment.
@@ -423,30 +429,40 @@ mod tests {
         [Strike { fault: STRAND, injuries, time: Duration::from_secs(10)..Duration::from_secs(20) }]
     }
 
+    /// A call that is told `Unavailable` at this second.
+    fn refused(workspace: &Workspace, ask: &Ask, why: &str, seconds: u64) -> Call {
+        Call {
+            workspace: workspace.name.clone(),
+            run: "run".into(),
+            session: 0,
+            generation: None,
+            ask: ask.clone(),
+            began: Duration::ZERO,
+            backlog_moved: None,
+            noticed: None,
+            computed: Default::default(),
+            attempts: Default::default(),
+            ended: Some(Duration::from_secs(seconds)),
+            outcome: Some(Err(Error::Unavailable(why.into()))),
+        }
+    }
+
+    fn parameter_machines(world: &World) -> Vec<Node> {
+        let mut machines = world.nodes(|role| matches!(role, Role::Machine(_)));
+        machines.retain(|&node| world.tasks_of(node).iter().any(|task| task.kind == TaskKind::Parameter));
+        machines
+    }
+
     #[test]
     fn a_shortage_is_explained_only_if_faults_left_too_few_machines_for_new_shards() {
         let (scenario, world) = calm_cluster();
         let workspace = &scenario.workspaces[0];
         let is_explained = |stalled: &[Node], ask: &Ask, why: &str, seconds| {
-            let call = Call {
-                workspace: workspace.name.clone(),
-                run: "run".into(),
-                session: 0,
-                generation: None,
-                ask: ask.clone(),
-                began: Duration::ZERO,
-                backlog_moved: None,
-                noticed: None,
-                computed: Default::default(),
-                attempts: Default::default(),
-                ended: Some(Duration::from_secs(seconds)),
-                outcome: Some(Err(Error::Unavailable(why.into()))),
-            };
+            let call = refused(workspace, ask, why, seconds);
             Causes::new(&world, &stall(stalled), Duration::ZERO).explain_shortage(workspace, &call)
         };
         let machines = world.nodes(|role| matches!(role, Role::Machine(_)));
-        let mut hosts = machines.clone();
-        hosts.retain(|&node| world.tasks_of(node).iter().any(|task| task.kind == TaskKind::Parameter));
+        let hosts = parameter_machines(&world);
         let reshard = Ask::Reshard(vec![("table".into(), 2)]);
         let step = world.history.borrow().iter().find(|it| it.step().is_some()).unwrap().ask.clone();
         for (stalled, why) in
@@ -457,6 +473,41 @@ mod tests {
             assert!(!is_explained(stalled, &reshard, why, 26), "they were back");
             assert!(!is_explained(stalled, &reshard, "another reason", 15));
             assert!(!is_explained(stalled, &step, why, 15), "its variables had holders");
+        }
+    }
+
+    #[test]
+    fn a_drained_machine_adds_to_a_shortage_only_while_it_is_empty_and_a_fault_has_taken_the_rest() {
+        let (scenario, mut world) = calm_cluster();
+        let (workspace, ledger) = (&scenario.workspaces[0], world.env.log.ledger().clone());
+        let holder = ledger.copies().next().unwrap().holders[0].0;
+        let mut hosts = parameter_machines(&world);
+        let mut machines = world.nodes(|role| matches!(role, Role::Machine(_)));
+        for nodes in [&mut hosts, &mut machines] {
+            nodes.sort_by_key(|&node| world.env.name(node) != holder);
+        }
+        machines.pop();
+        let mut is_explained = |drained: &[Node], is_empty: bool, since, stalled: &[Node], why: &str| {
+            let mut ledger = ledger.clone();
+            for entry in &mut ledger.machines {
+                entry.draining = drained.iter().any(|&node| world.env.name(node) == entry.name);
+            }
+            if is_empty {
+                ledger.workspaces.clear();
+            }
+            world.env.reliance = Default::default();
+            world.env.reliance.note_ledger(Duration::from_secs(since), &ledger);
+            let call = refused(workspace, &Ask::Reshard(vec![("table".into(), 2)]), why, 15);
+            Causes::new(&world, &stall(stalled), Duration::ZERO).explain_shortage(workspace, &call)
+        };
+        for (nodes, why) in [(hosts, "nor any other parameter task"), (machines, "it asks for 2 copies")] {
+            let (first, rest) = nodes.split_at(1);
+            assert!(is_explained(first, true, 0, rest, why));
+            assert!(!is_explained(&[], true, 0, rest, why), "it was not drained");
+            assert!(!is_explained(first, true, 16, rest, why), "it was drained later");
+            assert!(!is_explained(first, false, 0, rest, why), "it still held shards");
+            assert!(!is_explained(first, true, 0, &rest[1..], why), "there were enough");
+            assert!(!is_explained(&nodes, true, 0, &[], why), "there was no fault");
         }
     }
 

@@ -25,6 +25,8 @@ pub struct Holding {
 pub struct Reliance {
     /// Where the log had the copies, from each moment at which that changed.
     holdings: Vec<(Duration, Vec<Holding>)>,
+    /// The machines that the log had, and whether each was drained and empty, from each moment at which that changed.
+    members: Vec<(Duration, Vec<(String, bool)>)>,
     /// By workspace, each time that a machine was sent a plan, a step or a chore, or was asked to witness.
     orders: BTreeMap<String, Vec<(Duration, Node)>>,
     /// By workspace, the witnesses from which masters that have restarted are waiting to hear, from each moment at which that changed.
@@ -57,6 +59,11 @@ impl Reliance {
             };
             self.holdings.push((now, holdings().map(own).collect()));
         }
+        let members = ledger.machines.iter().map(|it| {
+            let mut holders = ledger.copies().flat_map(|copies| copies.holders);
+            (it.name.clone(), it.draining && holders.all(|(machine, _)| machine != it.name))
+        });
+        note_change(&mut self.members, now, members.collect());
         for state in ledger.workspaces.values() {
             let metadata = &state.metadata;
             let witnesses = state.witnesses.iter().filter(|_| state.is_doubted);
@@ -114,6 +121,11 @@ impl Reliance {
         states.flat_map(|(_, holdings)| holdings).filter(|it| it.workspace == workspace).collect()
     }
 
+    /// Whether the log had a machine as drained at this moment, with no shard left on it.
+    pub fn is_drained(&self, machine: &str, at: Duration) -> bool {
+        state_at(&self.members, at).iter().any(|(name, is_drained)| name == machine && *is_drained)
+    }
+
     /// The witnesses that a workspace was waiting for at any moment of this time.
     pub fn awaited(&self, workspace: &str, time: &Range<Duration>) -> impl Iterator<Item = &str> {
         let states = self.awaited.get(workspace).map_or(&[][..], Vec::as_slice);
@@ -141,4 +153,14 @@ impl Reliance {
         let mut known = self.losses.get(&loss.generation)?.iter();
         known.find(|(name, to, _)| *name == loss.workspace && *to == loss.restored_step).map(|&(.., at)| at)
     }
+}
+
+fn note_change<T: PartialEq>(states: &mut Vec<(Duration, Vec<T>)>, now: Duration, state: Vec<T>) {
+    if state != state_at(states, now) {
+        states.push((now, state));
+    }
+}
+
+fn state_at<T>(states: &[(Duration, Vec<T>)], at: Duration) -> &[T] {
+    states.iter().rfind(|(since, _)| *since <= at).map_or(&[], |(_, state)| state)
 }
