@@ -133,10 +133,14 @@ impl<'a> Causes<'a> {
         undrained.retain(|&(node, ..)| !env.reliance.is_drained(env.name(node), ended));
         let has_host = |tasks: &[(Node, usize, TaskKind)]| tasks.iter().any(|it| it.2 == TaskKind::Parameter);
         let has_pair = |tasks: &[(Node, usize, TaskKind)]| tasks.iter().any(|it| it.0 != tasks[0].0);
+        let mut joined = all.clone();
+        joined.retain(|&(node, ..)| env.reliance.has_joined(env.name(node), ended));
+        let lacks_host = why.ends_with("nor any other parameter task")
+            || why.starts_with("no parameter task has joined") && !has_host(&joined);
         let is_left_short = |tasks: &[(Node, usize, TaskKind)]| {
             let mut usable = tasks.to_vec();
             usable.retain(|&(node, index, _)| !self.is_out_of_use(node, index, &(ended..ended)));
-            let is_short = why.ends_with("nor any other parameter task") && !has_host(&usable)
+            let is_short = lacks_host && !has_host(&usable)
                 || why.contains("it asks for 2 copies") && has_pair(tasks) && !has_pair(&usable);
             is_short && has_host(tasks)
         };
@@ -509,6 +513,22 @@ mod tests {
             assert!(!is_explained(first, true, 0, &rest[1..], why), "there were enough");
             assert!(!is_explained(&nodes, true, 0, &[], why), "there was no fault");
         }
+    }
+
+    #[test]
+    fn no_parameter_task_has_joined_only_if_the_log_has_none_and_faults_keep_them_all_away() {
+        let (scenario, mut world) = calm_cluster();
+        let (workspace, hosts) = (&scenario.workspaces[0], parameter_machines(&world));
+        world.env.reliance.note_ledger(Duration::from_secs(14), &Default::default());
+        let is_explained = |stalled: &[Node], seconds| {
+            let reshard = Ask::Reshard(vec![("table".into(), 2)]);
+            let call = refused(workspace, &reshard, "no parameter task has joined", seconds);
+            Causes::new(&world, &stall(stalled), Duration::ZERO).explain_shortage(workspace, &call)
+        };
+        assert!(is_explained(&hosts, 15));
+        assert!(!is_explained(&hosts, 13), "the log still had them");
+        assert!(!is_explained(&hosts[1..], 15), "one could have joined");
+        assert!(!is_explained(&hosts, 26), "they were back");
     }
 
     #[test]

@@ -121,6 +121,11 @@ impl Reliance {
         states.flat_map(|(_, holdings)| holdings).filter(|it| it.workspace == workspace).collect()
     }
 
+    /// Whether the log knew of a machine at this moment.
+    pub fn has_joined(&self, machine: &str, at: Duration) -> bool {
+        state_at(&self.members, at).iter().any(|(name, _)| name == machine)
+    }
+
     /// Whether the log had a machine as drained at this moment, with no shard left on it.
     pub fn is_drained(&self, machine: &str, at: Duration) -> bool {
         state_at(&self.members, at).iter().any(|(name, is_drained)| name == machine && *is_drained)
