@@ -88,6 +88,15 @@ impl<'a> Causes<'a> {
         damaging.any(|strike| !history.iter().any(|scrub| clears(scrub, strike.time.end)))
     }
 
+    /// Whether the log had really retired a checkpoint when a restore of it was refused, and a fault then took the log or its end
+    /// before `listed_at`. The save that retired it may have gone with that.
+    pub fn explain_revival(&self, restore: &Call, checkpoint: &str, listed_at: Duration) -> bool {
+        let is_retired = |at| self.world.env.reliance.is_retired(&restore.workspace, checkpoint, at);
+        let takes_log =
+            |it: &Strike| it.fault.harm == Harm::Log && (restore.began..listed_at).contains(&it.time.start);
+        restore.ended.is_some_and(is_retired) && self.strikes.iter().any(takes_log)
+    }
+
     /// Whether a call's variables had no holders yet, and faults left too few parameter machines to take them.
     fn explain_homelessness(&self, call: &Call, time: &Range<Duration>) -> bool {
         let says = |words| call.error().is_some_and(|error| error.to_string().contains(words));
@@ -343,9 +352,10 @@ mod tests {
     use stepwise_program::{MachineId, TaskId};
 
     use super::*;
-    use crate::faults::{Nemesis, STRAND};
+    use crate::faults::{LOSE_LOG, Nemesis, STRAND};
     use crate::random::Random;
     use crate::scenario::{Family, Scenario};
+    use crate::workloads::Script;
     use crate::world::Recording;
 
     /// For some storms in which machines are stranded, how many errors and losses have no cause once the judge has been misled.
@@ -529,6 +539,27 @@ mod tests {
         assert!(!is_explained(&hosts, 13), "the log still had them");
         assert!(!is_explained(&hosts[1..], 15), "one could have joined");
         assert!(!is_explained(&hosts, 26), "they were back");
+    }
+
+    #[test]
+    fn a_refused_checkpoint_may_come_back_only_if_it_was_retired_and_the_log_was_then_lost() {
+        let (scenario, mut world) = calm_cluster();
+        let (workspace, at) = (&scenario.workspaces[0], Duration::from_secs);
+        world.add(Role::Client(Script::last_save(workspace.clone(), false)));
+        world.run_for(at(10)).unwrap();
+        let ledger = world.env.log.ledger();
+        let state = ledger.workspaces.values().find(|it| it.metadata.name == workspace.name).unwrap();
+        let kept = state.metadata.checkpoints.last().unwrap().summary().id;
+        let restore = Call { began: at(29), ..refused(workspace, &Ask::Save, "", 30) };
+        let is_explained = |checkpoint: &str, fault, struck| {
+            let strikes = [Strike { fault, injuries: Vec::new(), time: at(struck)..at(struck + 1) }];
+            Causes::new(&world, &strikes, Duration::ZERO).explain_revival(&restore, checkpoint, at(40))
+        };
+        assert!(is_explained("retired", LOSE_LOG, 35));
+        assert!(!is_explained(&kept, LOSE_LOG, 35), "the refusal was false");
+        assert!(!is_explained("retired", STRAND, 35), "the log was whole");
+        assert!(!is_explained("retired", LOSE_LOG, 25), "the log was lost before the restore");
+        assert!(!is_explained("retired", LOSE_LOG, 45), "the log was lost after the list");
     }
 
     #[test]

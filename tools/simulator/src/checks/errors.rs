@@ -107,10 +107,11 @@ fn follows_a_failure(calls: &[&Call], call: &Call) -> bool {
     })
 }
 
-/// Whether no list has had the checkpoint since a restore of it was refused.
+/// Whether no list has had the checkpoint since a restore of it was refused, unless the loss of the log had brought it back.
 fn may_be_retired(evidence: &Evidence, restore: &Call, checkpoint: &Checkpoint) -> bool {
-    let mut later = evidence.calls.iter().filter(|call| restore.precedes(call));
-    !later.any(|call| matches!(call.reply(), Some(Reply::Checkpoints(kept)) if kept.iter().any(|it| it.id == checkpoint.id)))
+    let later = evidence.calls.iter().filter(|call| restore.precedes(call));
+    let lists = later.filter(|call| matches!(call.reply(), Some(Reply::Checkpoints(kept)) if kept.iter().any(|it| it.id == checkpoint.id)));
+    lists.filter_map(|list| list.ended).all(|at| evidence.causes.explain_revival(restore, &checkpoint.id, at))
 }
 
 /// Each of these errors needs its cause to have come at the right time, and not just somewhere in the history.

@@ -31,6 +31,8 @@ pub struct Reliance {
     orders: BTreeMap<String, Vec<(Duration, Node)>>,
     /// By workspace, the witnesses from which masters that have restarted are waiting to hear, from each moment at which that changed.
     awaited: BTreeMap<String, Vec<(Duration, Vec<String>)>>,
+    /// By workspace, the checkpoints that the log kept, from each moment at which that changed.
+    checkpoints: BTreeMap<String, Vec<(Duration, Vec<String>)>>,
     /// For each generation that a loss began, the workspace, the step that it went back to, and when the log first had it.
     losses: BTreeMap<Generation, Vec<(String, StepNumber, Duration)>>,
     /// For each workspace, the times from when the log no longer had it until it was back.
@@ -66,6 +68,8 @@ impl Reliance {
         note_change(&mut self.members, now, members.collect());
         for state in ledger.workspaces.values() {
             let metadata = &state.metadata;
+            let kept = metadata.checkpoints.iter().map(|it| it.summary().id).collect();
+            note_change(self.checkpoints.entry(metadata.name.clone()).or_default(), now, kept);
             let witnesses = state.witnesses.iter().filter(|_| state.is_doubted);
             let names: Vec<_> = witnesses
                 .filter_map(|it| Some(ledger.machines.get(it.machine.index())?.name.clone()))
@@ -129,6 +133,12 @@ impl Reliance {
     /// Whether the log had a machine as drained at this moment, with no shard left on it.
     pub fn is_drained(&self, machine: &str, at: Duration) -> bool {
         state_at(&self.members, at).iter().any(|(name, is_drained)| name == machine && *is_drained)
+    }
+
+    /// Whether the log kept some checkpoints of a workspace at this moment, and this was not among them.
+    pub fn is_retired(&self, workspace: &str, checkpoint: &str, at: Duration) -> bool {
+        let kept = self.checkpoints.get(workspace).map_or(&[][..], |states| state_at(states, at));
+        !kept.is_empty() && kept.iter().all(|id| id != checkpoint)
     }
 
     /// The witnesses that a workspace was waiting for at any moment of this time.
