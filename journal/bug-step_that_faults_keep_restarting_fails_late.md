@@ -6,7 +6,7 @@ commit ahead of it, which is more than the judge of time allows. In none was a s
 In 972003574 connections broke every 4 s, and the error came after 40 s. In 972003005 and 310007845, [other sessions](bug-cancels_restart_another_sessions_slow_step.md) restarted the step as well.
 
 **Cause.** The leader cannot see how far a step has come. It takes the time in which the step's machines answer for work, and [does not count](one-account-of-stalls.md) an attempt of 12 s or more as a stall. The judge
-allows only for the time in which it has seen tasks compute.
+allows only for the time in which it has seen tasks compute. Nor can a client that loses its connection see that an attempt was short, [unless it followed a stall or a commit](bug-lost_link_undoes_a_short_attempt_for_free.md).
 
 **Still open.** The step does end, at its tenth long attempt at the latest. No rule can both end it within 30 s of its best attempt and keep the other promises. Let a fault undo each attempt after `L` seconds,
 so that the first is the best. The leader must decide by `L + 30`, from the faults that it has seen by then.

@@ -1,6 +1,7 @@
 //! A session against scripted masters, under a fake clock.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Output, Session, TICK};
@@ -764,6 +765,24 @@ fn a_long_step_whose_link_keeps_being_reset_ends() {
         world.pass(1);
         assert_eq!(world.outcomes.get(&step), Some(&unknown("long")), "every {period} s");
     }
+}
+
+#[test]
+fn a_short_attempt_that_a_lost_link_undoes_is_a_stall_however_old_the_link() {
+    let fails = |note: fn(&mut Stalls, CallId, Range<Duration>), stalled: usize, attempt| {
+        let mut world = World::new();
+        let steps = [world.submit("first"), world.submit("second")];
+        world.pass(30);
+        note(&mut world.stalls, steps[stalled], world.now - Duration::from_secs(6)..world.now);
+        world.pass(attempt);
+        world.reset_link();
+        world.stall(steps[0], 10);
+        !world.outcomes.is_empty()
+    };
+    assert!(fails(Stalls::note_stall, 0, 10));
+    assert!(!fails(Stalls::note_stall, 0, 13), "it was a long attempt");
+    assert!(!fails(Stalls::note_silence, 0, 10), "the attempt outlasted the silence");
+    assert!(!fails(Stalls::note_stall, 1, 10), "only the later step had waited");
 }
 
 #[test]

@@ -198,6 +198,12 @@ impl Stalls {
         total
     }
 
+    /// When this very step was last restarted or had to wait for its launch. A silence only pauses an attempt, and is left out.
+    pub fn last_kept_from_running(&self, step: CallId) -> Option<Duration> {
+        let own = self.spans.iter().filter(|span| (span.first, span.counts_for) == (step, STALLS_ADD_UP_FOR));
+        own.map(|span| span.time.end).max()
+    }
+
     /// Whether a silence still counts against this call alone.
     pub fn has_lone_silence(&self, call: CallId, now: Duration) -> bool {
         self.lone_spans.iter().any(|Span { first, time, counts_for }| {

@@ -40,9 +40,16 @@ impl Account {
     }
 
     /// What was under way on a link begins again on the next.
-    pub fn note_link_lost(&mut self, heard_at: Duration) {
+    pub fn note_link_lost(&mut self, heard_at: Duration, first_step: Option<CallId>) {
         let Some(opened_at) = self.opened_at.take() else { return };
         self.has_lost_link = true;
+        // A step's attempt is no older than its last restart, however old the link is.
+        if let Some(step) = first_step
+            && let Some(since) = self.reported.last_kept_from_running(step)
+            && heard_at < since + LONG_ATTEMPT
+        {
+            self.own.note_stall(step, since..heard_at);
+        }
         self.own.add(&std::mem::take(&mut self.reported), |time| time);
         self.own.note_undone(EVERY_CALL, opened_at..heard_at);
         // The step after that one has had only a short attempt, and is charged as the leader would charge it.

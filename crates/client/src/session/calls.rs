@@ -169,6 +169,11 @@ impl Calls {
         })
     }
 
+    /// The earliest step that has no outcome.
+    pub(super) fn first_step(&self) -> Option<CallId> {
+        self.pending.iter().find(|(_, call)| call.step().is_some()).map(|(&id, _)| id)
+    }
+
     /// The earliest step of each compiled step, among those from `first` on.
     pub(super) fn first_steps(&self, first: CallId) -> BTreeMap<CompiledId, CallId> {
         let mut steps = BTreeMap::new();

@@ -527,7 +527,7 @@ impl Session {
             self.is_opening_in_doubt |= !link.open && self.refusal.is_none();
             self.outputs.push_back(Output::Close(link.id));
             self.calls.link_lost();
-            self.account.note_link_lost(link.silent_since);
+            self.account.note_link_lost(link.silent_since, self.calls.first_step());
         }
     }
 }
