@@ -76,14 +76,47 @@ Someone who had written none of them checked each reason against the code, and r
 
 ## After the last fixes
 
-200,000 seeds from 620000000 ran over all families at `88b63b81`, with 15 million steps, and 19 failed. None lost a save or gave a wrong value. No judge was changed for them.
+200,000 seeds from 620000000 ran over all families at `88b63b81`, with 15 million steps, and 19 failed. None lost a save or gave a wrong value.
 
 | Seeds | Cause |
 |---|---|
 | `amnesia` 620154284 and `lanes` 620161120 | [A restarted machine was taken for cut off](bug-held_route_keeps_a_restarted_machine_cut_off.md), which an earlier fix had caused. Both pass now |
 | `flaky-stores` 620001166, 620036741, 620043341, 620044141, 620062191, 620070516, 620096691 and 620184816; `uploads` 620150792 | [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md) |
-| `relapses` 620000524 and 620037899 | [A step that faults keep restarting](bug-step_that_faults_keep_restarting_fails_late.md). The second ended 27.6 s after the commit ahead of it, and passes at `346a0079` |
+| `relapses` 620000524 | [A step that faults keep restarting](bug-step_that_faults_keep_restarting_fails_late.md). It now takes another course, and fails the judge of progress while a client's backlog commits a step every 5 to 15 s |
+| `relapses` 620037899 | [A lost connection undid a short attempt for free](bug-lost_link_undoes_a_short_attempt_for_free.md), which is fixed |
 | `relapses` 620104024 | [Restarts for another session's failed steps](bug-cancels_restart_another_sessions_slow_step.md) |
-| `relapses` 620163049 | Only partly traced. A step committed 28.6 s after the one ahead of it, while its task kept freezing. It passes at `346a0079` |
-| `reshards` 620001856 and 620182631; `uploads` 620013567 | The judge's mistake. Each refusal for want of a machine was true, but it counts neither a drained machine nor one that has yet to join |
-| `amnesia` 620045709 | The judge's mistake. A later save had retired the checkpoint that a restore asked for, and old disks brought it back after the refusal |
+| `relapses` 620163049 | The judge of time asks for more than is promised. See below |
+| `reshards` 620001856 and 620182631; `uploads` 620013567; `amnesia` 620045709 | The judge's mistakes. See below |
+
+620037899 and 620163049 pass at `346a0079`, but neither shows a regression. Their traces part from the old ones within the first 7 s, and the calls that were late came after 297 and 501 s. The client's rule that the first one met is
+older than that commit, and the engine broke no promise in the second.
+
+### Three more rules of the judge of causes
+
+Each of these seeds was traced again, and passes now on the very trace that had failed. Each rule has a test with the near misses that it must not excuse.
+
+| Seeds | What happened | Now |
+|---|---|---|
+| `reshards` 620001856, `uploads` 620013567 | A machine was frozen, and the only one that could have stood in for it had been drained. New shards were refused | A machine that the log has as drained and empty does not count as one that was left. A fault must still have made the shortage |
+| `reshards` 620182631 | The masters had lost their log, and the only machine had no power. A reshard was told that no parameter task had joined | That needs the log to know of none, and faults to be keeping them all away |
+| `amnesia` 620045709 | A later save retired a checkpoint, so its restore was refused. Old disks then forgot that save, which no client had seen confirmed, and the checkpoint was listed again | It may be listed again only if the log had retired it at the refusal, and a fault took the log or its end before the list |
+
+### Three seeds whose judges stay as they are
+
+The engine kept its promises in each. No rule was found that passes them and is as strict.
+
+- In `relapses` 620163049, at `88b63b81`, a step ran on the parameter task alone. A compute task kept freezing under other steps, which ended two epochs. So its attempts took 25.8, 11.6 and 13.0 s, and the third committed, 28.6 s after
+  the step ahead. Nothing that it needed was ever out of reach, and only the second attempt was a stall. The judge gives a task's turns to the next step for which that task sends anything. So most of the last attempt went to later steps,
+  and earned no time. To give those turns to every step on the task would also excuse one that hangs while others run.
+- `relapses` 310013210 is [the same without a restart](judging-the-time-bound.md#a-step-that-shares-its-tasks-with-later-ones): one attempt, with seven freezes of 11.9 s in all.
+- In `relapses` 884010896, at `88b63b81`, the four clients saw 6 to 19 commits each after the faults, and `Overloaded` in between. To let any commit put off the judge of progress would excuse a client that goes round in circles.
+
+Only 310013210 still fails. The other two no longer meet their case.
+
+### Further seeds
+
+12,000 seeds from 730000000 had three failures with the new rules. Two are the slow store's saves. In `relapses` 730007599 [another session's lost connections](bug-cancels_restart_another_sessions_slow_step.md) restarted a step five times.
+With the client's fix as well, 4,000 seeds of `relapses` from 731000000 had none.
+
+[The fix for held routes](bug-held_route_keeps_a_restarted_machine_cut_off.md) was tried in 32 scripted cases. A step on one or two copies was held up, and was then left alone, cancelled, sent again or drained away. Its machine then
+restarted, fell silent, lost its task or lost its connection. The peer dropped the old plan within about 3 s each time. Without the fix that took 40 s or more in 12 of them.
