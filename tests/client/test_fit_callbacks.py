@@ -331,6 +331,27 @@ def test_it_raises_if_a_restore_brings_back_a_step_that_it_would_repeat(session,
     assert session.read("total") == 1010
 
 
+def test_it_raises_if_that_restore_comes_just_as_it_hears_of_the_first(session, operator, monkeypatch):
+    bonus, checkpoints, history = adding(session, 1000), {}, session.history
+
+    def go_forward():
+        monkeypatch.undo()
+        operator.restore(checkpoints[5])
+        return history()
+
+    def on_result(index, _):
+        if index == 4:
+            bonus.run()
+        if index in (1, 5) and index not in checkpoints:
+            checkpoints[index] = session.save()
+        if index == 6 and not session.losses():
+            operator.restore(checkpoints[1])
+            monkeypatch.setattr(session, "history", go_forward)
+
+    with pytest.raises(sw.StepsLost, match=r"brought back .* on_result, for batch 4"):
+        sw.fit(adding(session, 1), 10, 1, None, on_result=on_result)
+
+
 def test_a_loop_in_its_callback_does_not_overtake_a_batch_that_was_refused(session, operator):
     step, restores = mixing(session), [operator]
 

@@ -84,6 +84,8 @@ class Loop:
     unsure: bool = True
     """Whether `done` has to be held against the history."""
     unacknowledged: StepsLost | None = None
+    passed: int = 0
+    """What `done` was before the losses that are unacknowledged."""
     refusal: BaseException | None = None
     """It is raised unless the history shows a new claim on a dataset."""
     is_exhausted: bool = False
@@ -386,6 +388,8 @@ class Loop:
 
     def _rewind(self, error: StepsLost) -> None:
         news = self._unknown(error.losses)
+        if self.unacknowledged is None:
+            self.passed = self.done
         for loss in news:
             self._note(loss)
         self.unsure, self.unacknowledged = True, error
@@ -449,7 +453,8 @@ class Loop:
                 )
                 return
             loss = self.unacknowledged.losses[-1]
-            if revived := self.side_steps.find_revived(history):
+            recalled = range(self._goes_on_from(history), min(self.passed, self._standing(history)))
+            if revived := self.side_steps.find_revived(history, recalled):
                 self.fatal = (
                     f"a rollback to step {loss.restored_step} brought back {_describe(revived)}, which the "
                     f"loop would repeat: {loss.reason}. Call session.acknowledge(error), and see what stands"

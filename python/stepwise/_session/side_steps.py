@@ -143,10 +143,15 @@ class SideSteps:
         self.wait()
         return set(map(id, steps)) <= set(map(id, self.steps))
 
-    def find_revived(self, history: list[Commit]) -> SideStep | None:
-        """One that a restore has brought back, though the program has been or will be called for it again."""
-        revived = self._forgotten.keys() - {step.key for step in self.steps}
-        return next((self._forgotten[key] for _, key in history if key in revived), None)
+    def find_revived(self, history: list[Commit], recalled: range) -> SideStep | None:
+        """One that a restore has brought back, though the program has been or will be called for it again.
+
+        The `recalled` batches stand, but a loss that came just before has listed them.
+        """
+        known = {step.key for step in self.steps}
+        revived = {key: step for key, step in self._forgotten.items() if key not in known}
+        revived |= {it.key: it for it in self.steps if it.index in recalled and it.index < it.place}
+        return next((revived[key] for _, key in history if key in revived), None)
 
     def review(
         self, history: list[Commit], again_from: int, open_from: float, end: float | None = None
