@@ -15,4 +15,4 @@ The client dates it by the leader's clock, so one that was long on its way vouch
 
 **Cost.** The leader sends answers that nobody asked for, under ids of their own. A client on a thin link now keeps one of its user's two places for large requests until its request has all come.
 An upload to an agent that freezes goes on until that machine's buffers are full, which took 3 s more at 8 Mbit/s.
-Likewise a frozen leader's kernel goes on sending what it holds of an answer, and a lone call's 20 s run from the last of that. [Its error can so come late.](bug-buffered_answer_puts_off_the_error.md)
+Likewise the network goes on delivering what it holds of a frozen leader's answer, and a lone call's 20 s run from the last of that. [Its error can so come late.](bug-buffered_answer_puts_off_the_error.md)

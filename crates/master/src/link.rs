@@ -34,8 +34,13 @@ const BACKLOG_BYTES: usize = 16 << 20;
 /// A client that is behind is dropped if this much waits for all of its user's connections. An agent never is: what waits for
 /// it is bounded by the feeds and plans that the coordinator has admitted, and would only be sent again.
 const MAX_BACKLOG_BYTES: usize = frame::MAX_MESSAGE_BYTES;
+/// About the most of a client's answers that wait in the kernel, which goes on sending them if this process freezes or dies. The
+/// client takes them for signs of life, so on a thin link megabytes would put its error off.
+const UNSENT_BYTES: u32 = 32 << 10;
 /// A peer is dropped if it takes none of what is waiting for this long.
 const STALL: Duration = Duration::from_secs(30);
+/// How often a write that is getting nowhere looks at its peer.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A client is dropped if no more of a large request comes for this long, since its user's other large requests wait behind it.
 const LARGE_MESSAGE_STALL: Duration = Duration::from_secs(3);
 /// A client's ping is answered unasked each time that its requests have spent this long arriving.
@@ -106,7 +111,7 @@ pub(crate) async fn carry_agent(
         }
     };
     let ended = tokio::select! {
-        ended = write(LaneSender::new(sender, COMMANDS), outbox, |_| Ok(())) => ended,
+        ended = write(LaneSender::new(sender, COMMANDS), outbox, |_| Ok(()), || false) => ended,
         ended = tell_of_delivery => ended,
         ended = read => ended,
     };
@@ -122,6 +127,11 @@ pub(crate) async fn carry_client(
     share: Arc<Share>,
 ) {
     let (address, time_left) = (connection.address, connection.time_left);
+    if let Err(error) = connection.limit_unsent(UNSENT_BYTES) {
+        tracing::debug!(%address, %error, "cannot limit what the kernel holds for a client");
+    }
+    let mut delivery = connection.delivery();
+    let is_taking = || delivery.look().is_moving();
     let (sender, receiver) = connection.split();
     let ((backlogged, held_back), mut backlog) = (watch::channel(false), Backlog::new(share.clone()));
     let note_backlog = |bytes: usize| {
@@ -134,7 +144,7 @@ pub(crate) async fn carry_client(
     };
     let mut carry = pin!(async {
         tokio::select! {
-            ended = write(LaneSender::new(sender, ANSWERS), outbox, note_backlog) => ended,
+            ended = write(LaneSender::new(sender, ANSWERS), outbox, note_backlog, is_taking) => ended,
             ended = tell_of_backlog(id, &inputs, held_back.clone()) => ended,
             ended = read_requests(id, receiver, &inputs, held_back.clone(), &share) => ended,
             // A client that has renewed its certificate connects again, and notices nothing.
@@ -260,11 +270,13 @@ async fn read_requests(
     }
 }
 
-/// `note_backlog` is told how much waits to be written, and may give up on the peer.
+/// `note_backlog` is told how much waits to be written, and may give up on the peer. `is_taking` says whether the peer has had more of
+/// what is in flight. A link that has just become thin can take so long over that, that the socket has no room for a whole [`STALL`].
 async fn write<T: Serialize + Send + 'static>(
     mut sender: LaneSender<T>,
     mut outbox: mpsc::UnboundedReceiver<T>,
     mut note_backlog: impl FnMut(usize) -> Result<(), Error>,
+    mut is_taking: impl FnMut() -> bool,
 ) -> Result<(), Error> {
     let mut messages = Vec::new();
     // Whether the socket has yet to take something, and since when it has taken nothing.
@@ -275,7 +287,7 @@ async fn write<T: Serialize + Send + 'static>(
         let mut open = true;
         tokio::select! {
             biased;
-            flushed = timeout(Duration::from_secs(1), sender.flush()), if waiting_since.is_some() => {
+            flushed = timeout(LOOK_EVERY, sender.flush()), if waiting_since.is_some() => {
                 if let Ok(flushed) = flushed {
                     flushed?;
                     waiting_since = None;
@@ -288,6 +300,7 @@ async fn write<T: Serialize + Send + 'static>(
         }
         match &mut waiting_since {
             Some(since) if sender.written_bytes() > before => *since = Instant::now(),
+            Some(since) if since.elapsed() >= LOOK_EVERY && is_taking() => *since = Instant::now(),
             Some(since) if since.elapsed() > STALL => return Err(Error::TimedOut),
             _ => {}
         }
@@ -301,7 +314,10 @@ async fn write<T: Serialize + Send + 'static>(
 
 #[cfg(test)]
 mod tests {
-    use stepwise_transport::{Listener, Security, Sender, Service, connect};
+    use std::io::Read;
+    use std::os::fd::AsFd;
+
+    use stepwise_transport::{Listener, Security, Sender, Service, connect, connect_with};
 
     use super::*;
 
@@ -358,6 +374,45 @@ mod tests {
         assert!(matches!(ends.inbox.recv().await.map(|it| it.input), Some(Input::Backlogged(_, true))));
         assert!(matches!(ends.inbox.recv().await.map(|it| it.input), Some(Input::Disconnected(_))));
         assert!(began.elapsed() >= STALL);
+    }
+
+    #[tokio::test]
+    async fn a_client_is_kept_while_it_takes_what_is_in_flight() {
+        let mut listener = Listener::bind("127.0.0.1:0", Security::Plain, false).await.unwrap();
+        let address = listener.local_addr().to_string();
+        let (_client, master) =
+            tokio::join!(connect(&address, Service::Client, &Security::Plain), listener.accept());
+        let (sender, _requests) = master.split::<Answer, (CallId, Request)>();
+        let (outbox, queued) = mpsc::unbounded_channel();
+        outbox.send(large_answer()).unwrap();
+        tokio::time::pause();
+        let began = Instant::now();
+        let is_taking = || began.elapsed() <= 3 * STALL;
+        let ended = write(LaneSender::new(sender, ANSWERS), queued, |_| Ok(()), is_taking).await;
+        assert!(matches!(ended, Err(Error::TimedOut)) && began.elapsed() > 3 * STALL);
+    }
+
+    #[tokio::test]
+    async fn little_of_an_answer_arrives_after_its_leader_has_stopped() {
+        let mut listener = Listener::bind("127.0.0.1:0", Security::Plain, false).await.unwrap();
+        let address = listener.local_addr().to_string();
+        let dial =
+            connect_with(&address, Service::Client, &Security::Plain, |it| it.as_fd().try_clone_to_owned());
+        let (client, master) = tokio::join!(dial, listener.accept());
+        let mut socket = std::net::TcpStream::from(client.unwrap().1);
+        let ((outbox, queued), (inputs, mut inbox)) = (mpsc::unbounded_channel(), mpsc::channel(1));
+        let share = Arc::new(Share::new(1 << 20));
+        let leader = tokio::spawn(carry_client(ConnectionId(1), master, queued, inputs, share));
+        outbox.send(large_answer()).unwrap();
+        assert!(matches!(inbox.recv().await.map(|it| it.input), Some(Input::Backlogged(_, true))));
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        leader.abort();
+        assert!(leader.await.unwrap_err().is_cancelled());
+
+        socket.set_nonblocking(false).unwrap();
+        let arrived = socket.peek(&mut vec![0; BACKLOG_BYTES]).unwrap();
+        let late = socket.read_to_end(&mut Vec::new()).unwrap() - arrived;
+        assert!(late < 256 << 10, "{late} bytes were still in the leader's kernel");
     }
 
     #[tokio::test]

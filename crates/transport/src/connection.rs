@@ -105,6 +105,11 @@ impl Connection {
         Delivery::of(self.socket())
     }
 
+    /// Has the kernel take no more while about this much is waiting to be sent. What is in flight is not limited.
+    pub fn limit_unsent(&self, bytes: u32) -> std::io::Result<()> {
+        socket2::SockRef::from(self.socket()).set_tcp_notsent_lowat(bytes)
+    }
+
     fn socket(&self) -> &TcpStream {
         match &self.stream {
             Stream::Plain(socket) => socket,
