@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use stepwise_graph::{FedIds, Step};
 use stepwise_protocol::client::{CallId, CompiledId, Consequence, Error, Reply, Request, SnapshotId, Submit};
 use stepwise_protocol::limits::Limit;
-use stepwise_protocol::stalls::Waiter;
+use stepwise_protocol::stalls::{ArrivingSteps, Waiter};
 use stepwise_tensor::Tensor;
 
 use super::{LinkId, OPEN, Outcome, Output};
@@ -110,6 +111,27 @@ fn feed_bytes(step: &Submit) -> usize {
     step.feeds.iter().map(|feed| feed.bytes().len()).sum()
 }
 
+/// Since when some row that a step may touch has been out of reach. The leader judges the steps in its queues in the same way.
+fn rows_absent_since(
+    step: &Step,
+    fed_ids: &FedIds,
+    feeds: &[Tensor],
+    arriving: &ArrivingSteps,
+) -> Option<Duration> {
+    let ids = if step.check_feeds(feeds).is_ok() { fed_ids.evaluate(feeds) } else { Vec::new() };
+    let since = step.graph.variables().iter().enumerate().filter_map(|(position, variable)| {
+        let absent = arriving.absent_rows.get(&variable.name)?;
+        let Some(Some(ids)) = ids.get(position) else { return absent.iter().map(|&(_, since)| since).min() };
+        let since_of = |&id: &i64| {
+            let row = usize::try_from(id).ok()?;
+            let (rows, since) = absent.get(absent.partition_point(|(rows, _)| rows.end <= row))?;
+            rows.contains(&row).then_some(*since)
+        };
+        ids.iter().filter_map(since_of).min()
+    });
+    since.min()
+}
+
 impl Calls {
     pub(super) fn new() -> Self {
         Self {
@@ -174,13 +196,21 @@ impl Calls {
         self.pending.iter().find(|(_, call)| call.step().is_some()).map(|(&id, _)| id)
     }
 
-    /// The earliest step of each compiled step, among those from `first` on.
-    pub(super) fn first_steps(&self, first: CallId) -> BTreeMap<CompiledId, CallId> {
-        let mut steps = BTreeMap::new();
-        for (&id, call) in self.pending.range(first..).rev() {
-            steps.extend(call.step().map(|step| (step.compiled, id)));
-        }
-        steps
+    /// The steps that have yet to arrive and may need what is out of reach, and since when.
+    pub(super) fn stalled_steps(&self, arriving: &ArrivingSteps) -> Vec<(CallId, Duration)> {
+        let mut fed_ids = BTreeMap::new();
+        let stall = |(&id, call): (&CallId, &Call)| {
+            let Submit { compiled, feeds, .. } = call.step()?;
+            let for_rows = match self.compiled.get(compiled).map(|it| &it.request) {
+                Some(Request::Recompile(_, step, _)) if !arriving.absent_rows.is_empty() => {
+                    let fed_ids = fed_ids.entry(*compiled).or_insert_with(|| FedIds::new(step));
+                    rows_absent_since(step, fed_ids, feeds, arriving)
+                }
+                _ => None,
+            };
+            Some((id, for_rows.into_iter().chain(arriving.stalled_since.get(compiled).copied()).min()?))
+        };
+        self.pending.range(arriving.first..).filter_map(stall).collect()
     }
 
     /// The saves and pins that were made after some step, among the calls from `first` on.

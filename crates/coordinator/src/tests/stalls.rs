@@ -1222,23 +1222,27 @@ fn a_step_that_is_still_arriving_is_stalled_while_a_shard_that_it_may_need_is_ou
     assert_eq!(stalls.stalled_for(other, now), Duration::ZERO, "its other steps need no such shard");
     let (first, since) = (earlier.next(), now - seconds(10));
     let stalled_since = [(far, since)].into();
-    assert_eq!(arriving, Some(ArrivingSteps { first, stalled_since, snapshots_stalled_since: since }));
+    let absent_rows = [].into();
+    assert_eq!(
+        arriving,
+        Some(ArrivingSteps { first, stalled_since, snapshots_stalled_since: since, absent_rows })
+    );
 }
 
 #[test]
-#[should_panic(expected = "known issue: arriving_step_fails_for_rows_that_it_leaves_alone")]
 fn an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows() {
     let mut world = World::new();
     let mut client = scatterer(&mut world);
     let first = set_first_row(&mut world, &mut client, "first");
     world.wait(&client, first).unwrap();
     world.agents[1].stalled = Some(Vec::new());
-    let arriving = unasked_headway(&mut world, &client).arriving;
+    let Headway { now, arriving, .. } = unasked_headway(&mut world, &client);
     let step = set_first_row(&mut world, &mut client, "near");
     world.pass(seconds(1));
     assert_eq!(world.reply(&client, step).map(|outcome| outcome.map(drop)), Some(Ok(())));
-    let is_spared = arriving.is_none_or(|arriving| arriving.stalled_since.is_empty());
-    assert!(is_spared, "known issue: arriving_step_fails_for_rows_that_it_leaves_alone");
+    let ArrivingSteps { stalled_since, absent_rows, .. } = arriving.unwrap();
+    assert!(stalled_since.is_empty());
+    assert_eq!(absent_rows, [("table".into(), vec![(2..4, now - seconds(10))])].into());
 }
 
 #[test]

@@ -20,6 +20,7 @@ use crate::io::ConnectionId;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
 use crate::plans::Route;
+use crate::shards::AbsentShard;
 use crate::wait::{Stall, Wait};
 
 /// The leader gives a call up once it has been stalled for this long. That is a little less than its client allows, since only the
@@ -348,16 +349,23 @@ impl Workspace {
     ///
     /// Rule: a step that is still on a thin link is in its queue too.
     pub fn arriving_steps(&self, cx: &Context, session: SessionId, first: CallId) -> Option<ArrivingSteps> {
-        let absent = self.shards.out_of_reach(cx).into_iter().filter_map(|(name, shards)| {
-            Some((name, shards.iter().map(|shard| shard.since).min()?.max(cx.now.saturating_sub(STEADY))))
-        });
-        let absent: BTreeMap<_, _> = absent.collect();
-        let snapshots_stalled_since = *absent.values().min()?;
-        let stalls = self.plans.compiled_by(session).filter_map(|(&id, compiled)| {
-            let variables = compiled.step.graph.variables().iter();
-            Some((id, *variables.filter_map(|variable| absent.get(variable.name.as_str())).min()?))
-        });
-        Some(ArrivingSteps { first, stalled_since: stalls.collect(), snapshots_stalled_since })
+        let absent = self.shards.out_of_reach(cx);
+        let since = |shard: &AbsentShard| shard.since.max(cx.now.saturating_sub(STEADY));
+        let snapshots_stalled_since = absent.values().flatten().map(since).min()?;
+        let (mut stalled_since, mut absent_rows) = (BTreeMap::new(), BTreeMap::new());
+        for (&id, compiled) in self.plans.compiled_by(session) {
+            for variable in compiled.step.graph.variables() {
+                let Some(shards) = absent.get(variable.name.as_str()) else { continue };
+                if shards.iter().map(|shard| shard.rows.len()).sum::<usize>() < variable.sharding().rows {
+                    let rows = || shards.iter().map(|shard| (shard.rows.clone(), since(shard))).collect();
+                    absent_rows.entry(variable.name.clone()).or_insert_with(rows);
+                } else {
+                    let earliest = stalled_since.entry(id).or_insert(cx.now);
+                    *earliest = shards.iter().map(since).fold(*earliest, Duration::min);
+                }
+            }
+        }
+        Some(ArrivingSteps { first, stalled_since, snapshots_stalled_since, absent_rows })
     }
 
     /// Fails the calls in the queues and in the order that have had too many stalls. A step takes its session's later steps along.
