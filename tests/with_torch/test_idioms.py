@@ -655,3 +655,34 @@ def test_the_padding_row_of_a_large_table_is_zero_in_its_checkpoint_and_in_a_war
         warm = rows(lambda name, own: sw.init.from_checkpoint("monday", name))
         assert before[0].all() and not monday.read("weight", [299_998]).any()
         np.testing.assert_array_equal(cluster.session("tuesday").compile(warm).run().value, before)
+
+
+LIKELIHOODS = {
+    "normal": lambda h: torch.distributions.Normal(h, h.exp()).log_prob(h.cos()),
+    "log normal": lambda h: torch.distributions.LogNormal(h, h.exp()).log_prob(h.square() + 1),
+    "categorical": lambda h: h * torch.distributions.Categorical(logits=h).entropy()[:, None],
+}
+
+
+@pytest.mark.parametrize("name", LIKELIHOODS)
+def test_a_distribution_that_checks_its_arguments_trains(name):
+    assert_trains_as_in_pytorch(lambda: Around(lambda _, h: LIKELIHOODS[name](h).tanh()))
+
+
+def test_and_a_bad_argument_fails_the_step():
+    module = Around(lambda _, h: h + torch.distributions.Normal(h, h - 2).mean)
+    with pytest.raises(sw.StepFailed, match=r"check at \S*distribution\.py"):
+        run(sw.torch.load(module, EXAMPLE, sw.Graph())(torch.ones(5, 4)))
+
+
+TAKINGS = {
+    "sorted": lambda _, h: h.take_along_dim(h.argsort(1), 1),
+    "along the batch": lambda _, h: torch.take_along_dim(h, h.argsort(0), dim=0),
+    "from the end": lambda _, h: h.take_along_dim(torch.tensor([[-1, 0, -3, 2]]), -1),
+    "from one row": lambda self, h: h * self.gate[None].take_along_dim(h.argsort(1), 1),
+}
+
+
+@pytest.mark.parametrize("name", TAKINGS)
+def test_take_along_dim_lets_the_batch_vary(name):
+    assert_trains_as_in_pytorch(lambda: Around(TAKINGS[name]), EXAMPLE[:3])

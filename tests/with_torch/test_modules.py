@@ -114,6 +114,24 @@ def test_a_branch_on_a_length_is_taken_afresh_or_fails_the_step():
         run(y, {"x": np.zeros((3, 2))})
 
 
+@known_issue("torch_slice_of_length_one_fails_a_step")
+def test_a_slice_of_a_varying_axis_may_have_one_element():
+    class Shifted(nn.Module):
+        def forward(self, x):
+            return x[1:] * x[:-1]
+
+    g = sw.Graph()
+    y = sw.torch.load(Shifted(), torch.ones(5, 2), g)(g.input("x", (None, 2)))
+    assert run(y, {"x": np.ones((3, 2))}).shape == (2, 2)
+    try:
+        result = run(y, {"x": [[1, 2], [3, 4]]}).tolist()
+    except sw.StepFailed as error:
+        assert "was not traced for inputs of these lengths" in str(error)
+        result = None
+    expect_fixed(result is not None, "the step failed")
+    assert result == [[3, 8]]
+
+
 def test_a_modules_validation_of_its_input_fails_the_step():
     class Validating(nn.Module):
         def forward(self, x):
@@ -301,6 +319,67 @@ def test_a_module_on_the_meta_device_starts_as_its_own_initialization_says():
     np.testing.assert_allclose(y, module.eval()(torch.tensor([1, 2, 3])).detach(), atol=1e-5)
 
 
+class Adjusted(nn.Embedding):
+    def __init__(self, rows, adjust):
+        self.adjust = adjust
+        super().__init__(rows, 4, padding_idx=0, device="meta")
+
+    def reset_parameters(self):
+        super().reset_parameters()
+        self.adjust(self)
+
+
+ADJUSTMENTS = {
+    "truncated": lambda self: nn.init.trunc_normal_(self.weight, std=0.01),
+    "orthogonal": lambda self: nn.init.orthogonal_(self.weight),
+    "assigned to data": lambda self: setattr(self.weight, "data", self.weight.data / 100),
+    "replaced": lambda self: setattr(self, "weight", nn.Parameter(self.weight / 100)),
+    "drawn into": lambda self: torch.rand(self.weight.shape, out=self.weight.data),
+    "another row": lambda self: self.weight.data.normal_()[1].zero_(),
+    "padding of ones": lambda self: self.weight.data.normal_()[0].fill_(1),
+}
+
+
+@pytest.mark.parametrize("name", ADJUSTMENTS)
+def test_a_large_table_is_refused_if_its_shards_cannot_draw_what_its_initialization_ends_with(name):
+    module, ids = Adjusted(600_000, ADJUSTMENTS[name]), torch.tensor([1, 2])
+    with pytest.raises(sw.torch.UnsupportedModel, match="'weight' is on the meta device"):
+        sw.torch.load(module, ids, sw.Graph())
+    assert (run(sw.torch.load(module, ids, sw.Graph(), init={"weight": 3})(ids)) == 3).all()
+
+
+def test_a_small_table_starts_as_its_initialization_ends_unless_that_replaces_it():
+    ids = torch.arange(50)
+    for name in ("truncated", "assigned to data"):
+        model = sw.torch.load(Adjusted(50, ADJUSTMENTS[name]), ids, sw.Graph())
+        assert 0.007 < run(model(ids)).std() < 0.013
+    with pytest.raises(sw.torch.UnsupportedModel, match="'weight' is on the meta device"):
+        sw.torch.load(Adjusted(50, ADJUSTMENTS["replaced"]), ids, sw.Graph())
+
+
+def test_finding_a_tables_first_values_leaves_the_real_layers_beside_it_alone():
+    class Listed(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.table, self.head = nn.Parameter(torch.empty(9, 4, device="meta")), nn.Linear(4, 2)
+            self.layers = [self.head]
+
+        def reset_parameters(self):
+            nn.init.ones_(self.table)
+            for layer in self.layers:
+                layer.reset_parameters()
+                layer.bias.data = torch.zeros(2)
+
+        def forward(self, ids):
+            return self.head(self.table[ids])
+
+    module, ids = Listed(), torch.tensor([1, 2])
+    head = copy.deepcopy(module.head)
+    model = sw.torch.load(module, ids, sw.Graph())
+    assert_same_state(module.head.state_dict(), head.state_dict())
+    np.testing.assert_allclose(run(model(ids)), head(torch.ones(2, 4)).detach(), atol=1e-6)
+
+
 @pytest.mark.parametrize("width", [3, 1100])
 @pytest.mark.parametrize("name", ["spectral_norm", "weight_norm"])
 def test_a_parametrized_layer_on_the_meta_device_must_be_given_its_first_values(name, width):
@@ -316,6 +395,16 @@ def test_a_parametrized_layer_on_the_meta_device_must_be_given_its_first_values(
 def test_two_loads_of_a_module_on_the_meta_device_start_differently():
     module, x = nn.Linear(3, 3, device="meta"), torch.ones(2, 3)
     assert not np.allclose(*(run(sw.torch.load(module, x, sw.Graph())(x)) for _ in range(2)))
+
+
+def test_a_seed_decides_what_a_module_on_the_meta_device_starts_as():
+    def seeded():
+        torch.manual_seed(1)
+        return run(
+            sw.torch.load(nn.Linear(3, 3, device="meta"), torch.ones(2, 3), sw.Graph())(torch.ones(2, 3))
+        )
+
+    np.testing.assert_array_equal(seeded(), seeded())
 
 
 @known_issue("torch_load_of_a_meta_module_advances_the_generator")

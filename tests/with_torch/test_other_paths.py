@@ -325,6 +325,11 @@ def test_an_output_may_be_nothing_but_rounding():
     expect_fixed(not is_stopped(model(LARGE / 7)), "rounding was taken for a difference")
 
 
+def test_but_not_rounding_that_pytorchs_own_path_avoids():
+    module = Either(lambda x: x.square().mean(0) - x.mean(0).square(), lambda x: x.var(0, correction=0))
+    assert is_stopped(sw.torch.load(module, LARGE, sw.Graph())(LARGE / 7 + 1e4))
+
+
 @known_issue("torch_equivalent_path_fails_a_step")
 def test_one_line_may_drop_out_the_same_elements_in_another_order():
     def drop_out(x):

@@ -87,6 +87,8 @@ class Idioms(TorchFunctionMode):
             return args[0].detach()
         if function == torch.Tensor.data.__set__:
             raise NotImplementedError("assigning to .data has no translation")
+        if function in (torch.take_along_dim, torch.Tensor.take_along_dim):
+            function = _take_along_dim
         if function is torch.Tensor.register_hook:
             raise NotImplementedError(HOOKED)
         if function in (torch.Tensor.backward, torch.autograd.backward):
@@ -105,6 +107,18 @@ class Idioms(TorchFunctionMode):
         if torch.is_grad_enabled() or _needs_the_tensor_itself(function):
             return function(*args, **(kwargs or {}))
         return _call_detached(function, args, kwargs or {})
+
+
+def _take_along_dim(input: torch.Tensor, indices: torch.Tensor, dim: Any = None, **others: Any) -> Any:
+    """PyTorch's own would fix at the example's each length that varies."""
+    varies = any(isinstance(length, torch.SymInt) for length in (*input.shape, *indices.shape))
+    if not varies or others or dim is None or input.ndim != indices.ndim:
+        return torch.take_along_dim(input, indices, **others, **({} if dim is None else {"dim": dim}))
+    shape = [
+        n if isinstance(m, int) and m == 1 else m for m, n in zip(input.shape, indices.shape, strict=True)
+    ]
+    shape[dim] = -1
+    return input.expand(shape).gather(dim, indices.expand(shape) % input.size(dim))
 
 
 def _formula(length: Any) -> Any:

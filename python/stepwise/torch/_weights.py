@@ -11,8 +11,9 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 from torch.nn.utils.parametrize import is_parametrized
+from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import tree_leaves
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 import stepwise as sw
 
@@ -119,8 +120,8 @@ def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Any
         return to_array(tensor)
     path, _, attribute = name.rpartition(".")
     owner = module.get_submodule(path)
-    recorder = _Recorder(_scratch(tensor))
-    with torch.no_grad(), recorder:
+    recorder = _Recorder(_scratch(tensor), {storage_of(x) for x in (*owner.parameters(), *owner.buffers())})
+    with torch.no_grad(), recorder, _Bypasses(recorder):
         if (initialize := _torchrec_initializer(module, path)) is not None:
             initialize(recorder.tensor)
         elif any(map(is_parametrized, owner.modules())):
@@ -129,7 +130,10 @@ def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Any
         elif reset := getattr(
             type(owner), "reset_parameters", getattr(type(owner), "_reset_parameters", None)
         ):
-            reset(_with_scratch_weights(owner, attribute, recorder.tensor))
+            twin = _with_scratch_weights(owner, attribute, recorder.tensor)
+            reset(twin)
+            if not recorder.watches((twin._parameters | twin._buffers).get(attribute)):
+                return None
     if not recorder.writes:
         return None
     if not recorder.tensor.is_meta:
@@ -172,34 +176,65 @@ def _torchrec_initializer(module: torch.nn.Module, path: str) -> Any:
 class _Write(NamedTuple):
     op: Any
     arguments: list[Any]
-    offset: int | None
-    """Where the part that was written begins, or None if all was."""
+    rows: range | None
+    """Those that were written, or None if all were. It is empty for a part that is not whole rows."""
 
 
 class _Recorder(TorchDispatchMode):
-    """Notes the operations that write to one tensor."""
+    """Notes the operations that write to one tensor, and keeps them from the storages that are `spared`."""
 
-    def __init__(self, tensor: torch.Tensor) -> None:
+    def __init__(self, tensor: torch.Tensor, spared: set[int]) -> None:
         super().__init__()
-        self.tensor = tensor
+        self.tensor, self.spared = tensor, spared
         self.writes: list[_Write] = []
 
+    def watches(self, x: torch.Tensor | None) -> bool:
+        return x is not None and storage_of(x) == storage_of(self.tensor)
+
     def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        target = args[0] if op._schema.is_mutable and torch.is_tensor(args[0]) else None
-        if target is not None and _memory(target)[0] == _memory(self.tensor)[0]:
+        kwargs = kwargs or {}
+        written = written_by(op, args, kwargs)
+        for target in filter(self.watches, written):
             rest = op._schema.arguments[len(args) :]
-            arguments = [*args[1:], *((kwargs or {}).get(it.name, it.default_value) for it in rest)]
-            is_whole = target.numel() == self.tensor.numel()
-            self.writes.append(
-                _Write(op.overloadpacket, arguments, None if is_whole else target.storage_offset())
-            )
-        return op(*args, **(kwargs or {}))
+            arguments = [*args[1:], *(kwargs.get(it.name, it.default_value) for it in rest)]
+            self.writes.append(_Write(op.overloadpacket, arguments, self._rows_of(target)))
+        # A plain list or attribute gives the module's real weights, and not the scratch ones.
+        if copies := {id(x): x.clone() for x in written if storage_of(x) in self.spared}:
+            args, kwargs = tree_map_only(torch.Tensor, lambda x: copies.get(id(x), x), (args, kwargs))
+        return op(*args, **kwargs)
+
+    def _rows_of(self, part: torch.Tensor) -> range | None:
+        if part.numel() == self.tensor.numel():
+            return None
+        width, start = self.tensor.shape[1:].numel(), part.storage_offset()
+        if not part.is_contiguous() or start % width or part.numel() % width:
+            return range(0)
+        return range(start // width, (start + part.numel()) // width)
+
+
+class _Bypasses(TorchFunctionMode):
+    """Tells a recorder of what may change its tensor with no operation that writes to it."""
+
+    def __init__(self, recorder: _Recorder) -> None:
+        super().__init__()
+        self._recorder = recorder
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        recorder, is_assigned = self._recorder, function == torch.Tensor.data.__set__
+        if is_assigned and storage_of(args[0]) in recorder.spared:
+            return None
+        # Some initializers, such as `trunc_normal_`, ask so that they can skip a meta tensor.
+        may_bypass = is_assigned or function == torch.Tensor.is_meta.__get__
+        if may_bypass and recorder.tensor.is_meta and recorder.watches(args[0]):
+            recorder.writes.append(_Write(None, [], None))
+        return function(*args, **(kwargs or {}))
 
 
 def _distribution(writes: list[_Write], padding: int | None) -> Any:
     """What the writes amount to, if they end in a fill or draw of the whole, or then zero a padding row."""
     *earlier, last = writes
-    if padding is not None and earlier and last.offset is not None and last.op in (aten.fill_, aten.zero_):
+    is_zero = last.op is aten.zero_ or (last.op is aten.fill_ and last.arguments[0] == 0)
+    if padding is not None and earlier and last.rows == range(padding, padding + 1) and is_zero:
         whole = _distribution(earlier, None)
         if whole and isinstance(whole, float):
             whole = sw.init.uniform(whole, whole)
@@ -210,4 +245,4 @@ def _distribution(writes: list[_Write], padding: int | None) -> Any:
         aten.fill_: float,
         aten.zero_: float,
     }
-    return makers[last.op](*last.arguments) if last.offset is None and last.op in makers else None
+    return makers[last.op](*last.arguments) if last.rows is None and last.op in makers else None

@@ -42,6 +42,12 @@ _reduction(sw.all, "all", "all.dim")
 _reduction(sw.logsumexp, "", "logsumexp")
 
 
+@rule("_is_all_true")
+def is_all_true(x: Tensor) -> Tensor:
+    """With this `torch.distributions` checks its arguments."""
+    return sw.all(x)
+
+
 @rule("any.dims")
 def any_of(x: Tensor, dims: Dims, keep: bool) -> Tensor:
     return x if dims == [] else sw.any(x, axes_of(x, dims), keep)
