@@ -129,7 +129,8 @@ pub fn digest(location: &str, folder: &str, files: &[DataFile], stop: &Arc<Atomi
     let digest_of = |file: &DataFile| {
         let (place, stamp, stopped) = (format!("{folder}/{}", file.name), file.stamp, stop.clone());
         let digest = roots.watch(folder, move |roots| {
-            hash_whole(&roots.open(&place)?, stamp, &stopped).map_err(|error| DataError::file(&place, error))
+            hash_whole(&roots.open(&place)?, stamp, || stopped.load(Relaxed))
+                .map_err(|error| DataError::file(&place, error))
         });
         digest.inspect_err(|_| stop.store(true, Relaxed))
     };
@@ -147,13 +148,12 @@ pub fn digest(location: &str, folder: &str, files: &[DataFile], stop: &Arc<Atomi
     Ok(shares.concat())
 }
 
-/// The hash means nothing if `stop` has been set. That of a half-written file would make the whole one seem new, so it is refused.
-fn hash_whole(object: &Object, stamp: Option<u64>, stop: &AtomicBool) -> io::Result<u64> {
+/// The hash means nothing once `is_stopped` holds. That of a half-written file would make the whole one seem new, so it is refused.
+fn hash_whole(object: &Object, stamp: Option<u64>, is_stopped: impl Fn() -> bool + Sync) -> io::Result<u64> {
     let mut hasher = XxHash3_64::new();
-    for start in (0..object.bytes).step_by(DIGESTED_BYTES as usize).take_while(|_| !stop.load(Relaxed)) {
-        hasher.write(
-            &object.read_in_calls(start..object.bytes.min(start + DIGESTED_BYTES), DIGEST_CALL_BYTES)?,
-        );
+    for start in (0..object.bytes).step_by(DIGESTED_BYTES as usize).take_while(|_| !is_stopped()) {
+        let range = start..object.bytes.min(start + DIGESTED_BYTES);
+        hasher.write(&object.read_in_calls(range, DIGEST_CALL_BYTES, &is_stopped)?);
     }
     if stamp.is_some_and(|stamp| stamp != object.stamp) || object.has_changed()? {
         return Err(io::Error::other("it changed while it was being read"));
@@ -182,7 +182,7 @@ impl ParquetFile {
 
     fn sample(&self) -> io::Result<u64> {
         if self.object.bytes <= WHOLLY_SAMPLED_BYTES {
-            return hash_whole(&self.object, None, &AtomicBool::new(false));
+            return hash_whole(&self.object, None, || false);
         }
         let mut hasher = XxHash3_64::new();
         for chunk in self.footer.groups.iter().take(1).flat_map(|group| &group.chunks) {
@@ -320,19 +320,29 @@ mod tests {
             file.set_len(bytes).unwrap();
             let object = Object::of_file(file).unwrap();
             let before = calls_made();
-            hash_whole(&object, None, &AtomicBool::new(false)).unwrap();
+            hash_whole(&object, None, || false).unwrap();
             assert!(bytes / (calls_made() - before) <= THIN_LINK_BYTES);
         }
     }
 
     #[test]
+    fn a_hash_that_is_stopped_reads_no_further() {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(DIGESTED_BYTES).unwrap();
+        let object = Object::of_file(file).unwrap();
+        let last_read = calls_made() + 3;
+        hash_whole(&object, None, || calls_made() >= last_read).unwrap();
+        assert_eq!(calls_made(), last_read + 1, "the one call after it asks whether the file has changed");
+    }
+
+    #[test]
     fn a_file_that_is_written_before_its_hash_is_whole_is_refused() {
-        let (file, stop) = (tempfile::NamedTempFile::new().unwrap(), AtomicBool::new(false));
+        let file = tempfile::NamedTempFile::new().unwrap();
         let contents = Vec::from_iter((0..1_000_003u32).map(|at| (at % 251) as u8));
         std::fs::write(&file, &contents).unwrap();
         let open = || Object::of_file(File::open(&file).unwrap()).unwrap();
         let held = open();
-        let hash = |object: &Object| hash_whole(object, Some(held.stamp), &stop);
+        let hash = |object: &Object| hash_whole(object, Some(held.stamp), || false);
         assert_eq!(hash(&held).unwrap(), XxHash3_64::oneshot(&contents));
         file.as_file().set_modified(SystemTime::UNIX_EPOCH).unwrap();
         assert!(hash(&held).is_err() && hash(&open()).is_err());

@@ -1,14 +1,15 @@
 //! A file or an S3 object, read by ranges. Everything here blocks.
 
 use std::fs::{self, File};
+use std::future::ready;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 use stepwise_checkpoint::Bucket;
@@ -94,11 +95,18 @@ async fn gather<T>(
     Ok(())
 }
 
-async fn fetch(bucket: &Bucket, name: &Path, range: Range<u64>, tag: Option<String>) -> io::Result<Bytes> {
+async fn fetch(
+    bucket: &Bucket,
+    name: &Path,
+    range: Range<u64>,
+    tag: Option<String>,
+    is_stopped: impl Fn() -> bool + Sync,
+) -> io::Result<Bytes> {
     let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
     let options = GetOptions { range: Some(range.into()), if_match: tag, ..Default::default() };
     let request = || async { bucket.client()?.get_opts(name, options.clone()).await.map_err(classify) };
-    gather(bucket.ask(request).await?.into_stream(), |piece| bytes.extend_from_slice(&piece)).await?;
+    let answer = bucket.ask(request).await?.into_stream().take_while(|_| ready(!is_stopped()));
+    gather(answer.boxed(), |piece| bytes.extend_from_slice(&piece)).await?;
     Ok(bytes.into())
 }
 
@@ -120,11 +128,17 @@ impl Object {
     }
 
     pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        self.read_in_calls(range, CALL_BYTES)
+        self.read_in_calls(range, CALL_BYTES, || false)
     }
 
     /// A bucket is asked once, whatever `call_bytes` is, since each piece of its answer counts as headway.
-    pub fn read_in_calls(&self, range: Range<u64>, call_bytes: usize) -> io::Result<Bytes> {
+    /// Once `is_stopped` holds it returns early, with bytes that mean nothing.
+    pub fn read_in_calls(
+        &self,
+        range: Range<u64>,
+        call_bytes: usize,
+        is_stopped: impl Fn() -> bool + Sync,
+    ) -> io::Result<Bytes> {
         if range.start > range.end || range.end > self.bytes || range.end - range.start > MOST_READ_BYTES {
             return Err(io::Error::other(format!("it refers to bytes {range:?} of its {}", self.bytes)));
         }
@@ -132,18 +146,20 @@ impl Object {
             _ if range.is_empty() => Ok(Bytes::new()),
             Backend::File(file) => {
                 let mut bytes = vec![0; (range.end - range.start) as usize];
-                for (chunk, offset) in bytes.chunks_mut(call_bytes).zip(range.step_by(call_bytes)) {
+                let offsets = range.step_by(call_bytes).take_while(|_| !is_stopped());
+                for (chunk, offset) in bytes.chunks_mut(call_bytes).zip(offsets) {
                     blocking(|| file.read_exact_at(chunk, offset))?;
                 }
                 Ok(bytes.into())
             }
             Backend::Closed => unreachable!("nothing reads an object that is being dropped"),
-            Backend::Bucket { bucket, name, tag } => wait(fetch(bucket, name, range, tag.clone()))
-                .inspect_err(|error| {
+            Backend::Bucket { bucket, name, tag } => {
+                wait(fetch(bucket, name, range, tag.clone(), is_stopped)).inspect_err(|error| {
                     if error.kind() == io::ErrorKind::TimedOut {
                         self.outage.get_or_init(|| error.to_string());
                     }
-                }),
+                })
+            }
         }
     }
 
