@@ -6,7 +6,9 @@
 
 **Fix.** The squares are also summed in float64, in a larger unit if the gradients have that type. That sum is used only if the first is infinite, so other steps give the same bits as before.
 
-**Test.** `test_gradients_whose_squares_overflow_are_clipped_like_any`, in `tests/graph/test_training_aids.py`.
+Two siblings: an infinite `max_norm` made the scale infinity over infinity, which is NaN, and gradients that were given as integers had it rounded to 0. Now the scale is 1 below `max_norm`, and is always a float.
+
+**Test.** `test_gradients_whose_squares_overflow_are_clipped_like_any` and the two after it, in `tests/graph/test_training_aids.py`.
 
 **Cost.** A second pass over the gradients: a clipped step with a million weights and 8,192 rows of a table took about a tenth longer. Steps without clipping are unchanged.
 Even a mere check of the norm would be another graph. So a step that clips, or uses `global_norm`, is other work than in 0.2, and its loop cannot be resumed across the upgrade.

@@ -125,6 +125,11 @@ def global_norm(gradients: Iterable[Any] | Mapping[Any, Any]) -> sw.Tensor:
     return sw.where(sw.isinf(norm), (large * unit).astype(norm.dtype), norm)
 
 
+def _scale(norm: sw.Tensor, limit: float | sw.Tensor) -> sw.Tensor:
+    """What brings `norm` down to `limit`, which may be infinite."""
+    return sw.where(norm < limit, 1, limit / sw.maximum(norm, limit))
+
+
 def clip_by_global_norm(gradients: Iterable[Any] | Mapping[Any, Any], max_norm: float) -> Any:
     """The gradients, all scaled down alike if their `global_norm` is over `max_norm`. Sparse ones stay so."""
     if isinstance(gradients, Mapping):
@@ -133,12 +138,13 @@ def clip_by_global_norm(gradients: Iterable[Any] | Mapping[Any, Any], max_norm: 
     norm, large, unit = _norms(gradients)
     limit = sw.asarray(max_norm, "float64") / unit
     # The scale for so large a norm may be too small for float32, so its root is applied twice.
-    root, overflows = sw.sqrt(limit / sw.maximum(large, limit)), sw.isinf(norm)
-    first = sw.where(overflows, root, max_norm / sw.maximum(norm, max_norm))
+    root, overflows = sw.sqrt(_scale(large, limit)), sw.isinf(norm)
+    first = sw.where(overflows, root, _scale(norm, max_norm))
     second = sw.where(overflows, root, 1)
 
     def scaled(gradient: Any) -> Any:
         dtype = getattr(gradient, "values", gradient).dtype
+        dtype = dtype if np.dtype(dtype).kind == "f" else "float64"
         return gradient * first.astype(dtype) * second.astype(dtype)
 
     return [None if g is None else scaled(g) for g in gradients]

@@ -94,6 +94,17 @@ def test_gradients_whose_squares_overflow_are_clipped_like_any(sparse, dense, si
     np.testing.assert_allclose(found, np.array([-3, -4, -12]) * min(size, max_norm / 13), 1e-6)
 
 
+@pytest.mark.parametrize("size", [0, 1, 1e20])
+def test_an_infinite_max_norm_clips_nothing(size):
+    gradient = np.array([3 * size, 4 * size], "float32")
+    (clipped,) = evaluate(sw.optim.clip_by_global_norm([sw.asarray(gradient)], np.inf))
+    np.testing.assert_array_equal(clipped, gradient, strict=True)
+
+
+def test_gradients_that_are_given_as_integers_are_not_clipped_to_zero():
+    np.testing.assert_allclose(evaluate(sw.optim.clip_by_global_norm([sw.asarray([3, 4])], 1)), [[0.6, 0.8]])
+
+
 @pytest.mark.parametrize("dtype", ["float32", "float64"])
 def test_the_norm_and_the_clipped_gradients_have_gradients(dtype):
     x = sw.Graph().input("x", (2,), dtype)
