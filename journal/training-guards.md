@@ -34,6 +34,12 @@ the difference was not timed.
 `with sw.when(sw.isfinite(loss))` around an optimizer was the documented way to skip a bad batch, and operands under
 `when` are still computed. So the check takes the condition as a second input, and passes when it is false.
 
+The guard is on the loss, the gradient, the change and the optimizer's state, and not on the weight. Finite changes can add up to an
+infinite weight, under SGD and the other optimizers alike, as they do in NumPy and PyTorch. That takes a change of over 1e31 to a float32
+weight that is near 3e38. It breaks no promise: a finite change never makes such a weight NaN, and the first loss or gradient that it
+makes infinite fails its step. To check the sum, a step would have to read what it now only adds to. That would refuse weights that are
+infinite on purpose, and no loop of SGD that 0.2 began could be resumed.
+
 ## Skipping a batch
 
 A failed step leaves a gap in the loop's keys, and leaves a dataset's position on the bad batch. So a skip is a step of

@@ -164,3 +164,18 @@ def test_the_ids_that_grad_gives_may_not_be_fed_with_a_row_twice():
     step.run({"ids": [0, 1], found.ids: [1, 0], found.values: values})
     with pytest.raises(sw.StepFailed, match="must be distinct"):
         step.run({"ids": [0, 1], found.ids: [1, 1], found.values: values})
+
+
+@pytest.mark.parametrize(
+    "optimizer", [sw.optim.SGD(1e38), sw.optim.SGD(1e38, 0.1), sw.optim.Adagrad(2e38)], ids=repr
+)
+def test_a_weight_that_finite_steps_take_to_infinity_never_becomes_nan(optimizer):
+    w = sw.Graph().variable("w", (), init=3e38)
+    slope = w.graph.input("slope", ())
+    with sw.serial() as session:
+        by_hand = session.compile(updates=optimizer.apply_gradients([(slope, w)]))
+        for value in (-1, 1):
+            by_hand.run({slope: value})
+            assert session.read(w) == np.inf
+        with pytest.raises(sw.StepFailed, match="'w' is not finite"):
+            session.compile(updates=optimizer.minimize(w * slope)).run({slope: 1})
