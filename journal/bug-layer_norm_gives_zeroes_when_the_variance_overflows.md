@@ -5,7 +5,7 @@
 **Cause.** The variance was infinite, and the row was divided by its root.
 
 **Fix.** Such a row is NaN, so an optimizer fails the step. Other rows give the same bits as before.
-The norms of imported models are unchanged. They follow their own frameworks' formulas, and PyTorch too gives zeroes for some such rows, though NaN for others.
+The norms of imported models, and the gradient for rows that are only large, [had a fix of their own](bug-norms_of_large_values_differ_from_pytorchs.md).
 
 **Test.** `test_a_layer_norm_whose_variance_overflows_is_nan_and_not_zero`, in `tests/graph/test_numpy_corners.py`.
 

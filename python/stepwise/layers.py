@@ -47,6 +47,19 @@ def embedding_bag(
     return sums if mode == "sum" else sums / sw.asarray(lengths, rows.dtype).clip(1)[(..., *within_row)]
 
 
+def _inverse_deviation(variance: sw.Tensor, epsilon: float) -> sw.Tensor:
+    """`rsqrt(variance + epsilon)`, with a gradient that is right for a large variance too."""
+    # The slope of `rsqrt` is a cube, which would underflow. A power of two for a unit changes no other bit.
+    edge = 2.0 ** (np.finfo(variance.dtype).maxexp // 2)
+    unit = sw.where(variance > edge, sw.asarray(edge**-0.5, variance.dtype), 1)
+    return sw.rsqrt((variance + epsilon) * sw.square(unit)) * unit
+
+
+def _nan_if_infinite(variance: sw.Tensor) -> sw.Tensor:
+    """Dividing by infinity would give zeroes, which no check of the loss or of a gradient would notice."""
+    return sw.where(sw.isinf(variance), math.nan, variance)
+
+
 def layer_norm(x: sw.Tensor, scale: Any = None, bias: Any = None, epsilon: float = 1e-5) -> sw.Tensor:
     """Gives the last axis a mean of 0 and a variance of 1, and then scales and shifts it.
 
@@ -54,8 +67,7 @@ def layer_norm(x: sw.Tensor, scale: Any = None, bias: Any = None, epsilon: float
     """
     centred = x - x.mean(-1, keepdims=True)
     variance = sw.square(centred).mean(-1, keepdims=True)
-    # Dividing by infinity would give zeroes, which no check of the loss or of a gradient would notice.
-    y = centred * sw.rsqrt(sw.where(sw.isinf(variance), math.nan, variance) + epsilon)
+    y = centred * _inverse_deviation(_nan_if_infinite(variance), epsilon)
     y = y if scale is None else y * scale
     return y if bias is None else y + bias
 

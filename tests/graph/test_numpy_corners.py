@@ -117,3 +117,10 @@ def test_an_auc_does_not_count_a_nan_label_as_negative():
 def test_a_layer_norm_whose_variance_overflows_is_nan_and_not_zero(dtype, large):
     (x,), feeds = inputs([np.array([[-large, large], [-1e15, 1e15]], dtype)], False)
     np.testing.assert_allclose(evaluate(sw.nn.layer_norm(x), feeds), [[np.nan, np.nan], [-1, 1]], 1e-6)
+
+
+@pytest.mark.parametrize(("dtype", "large"), [("float32", 1e17), ("float64", 1e130)])
+def test_the_gradient_of_a_layer_norm_is_right_for_large_rows(dtype, large):
+    (x,), feeds = inputs([np.array([1, 2, 4], dtype) * np.array([[1e3], [large]], dtype)], False)
+    ordinary, found = evaluate(sw.grad(sw.nn.layer_norm(x)[:, 0].sum(), x), feeds)
+    np.testing.assert_allclose(found * large, ordinary * 1e3, 1e-5)

@@ -93,3 +93,32 @@ def test_a_file_from_which_calls_were_removed_is_trained_only_on_the_users_word(
     with pytest.raises(sw.GraphError, match=r"parameters \['gain'\] are not in the file"):
         minimize(optimized(with_a_gap, ["w", "gain"]), trainable=True, without_detach=True)
     minimize(optimized(with_a_gap, ["w", "gain"]), trainable=["w"], without_detach=True)
+
+
+def normalized(operation, x):
+    """What one norm gives for `x`, of shape (2, 3, 3), and the gradient of its first element."""
+    is_batch = operation == "BatchNormalization"
+    weights = [
+        onnx.numpy_helper.from_array(np.ones(3, "float32"), name) for name in "sbmv"[: 2 + 2 * is_batch]
+    ]
+    node = onnx.helper.make_node(
+        operation,
+        ["x", *(weight.name for weight in weights)],
+        ["y", "mean", "variance"] if is_batch else ["y"],
+        **({"training_mode": 1} if is_batch else {}),
+    )
+    ends = ([onnx.helper.make_tensor_value_info(name, onnx.TensorProto.FLOAT, x.shape)] for name in "xy")
+    proto = onnx.helper.make_model(onnx.helper.make_graph([node], "norm", *ends, weights))
+    fed = sw.Graph().input("x", x.shape)
+    y = sw.onnx.load(proto)(fed)
+    with sw.serial() as session:
+        return session.compile([y, sw.grad(y[0, 0, 0], fed)]).run({fed: x}).value
+
+
+@pytest.mark.parametrize("operation", ["LayerNormalization", "InstanceNormalization", "BatchNormalization"])
+def test_a_norm_of_large_values_has_the_right_gradient_and_overflows_as_in_onnx_runtime(operation):
+    x = np.random.default_rng(0).normal(size=(2, 3, 3)).astype("float32")
+    ordinary, large = (normalized(operation, x * size)[1] * size for size in (1e3, 1e17))
+    np.testing.assert_allclose(large, ordinary, atol=1e-5)
+    bias_or_nan = np.nan if operation == "BatchNormalization" else 1
+    np.testing.assert_array_equal(normalized(operation, x * 1e25)[0], bias_or_nan)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 import stepwise as sw
+from stepwise.layers import _inverse_deviation, _nan_if_infinite
 from stepwise.onnx._rules.layout import flatten
 from stepwise.onnx._rules.table import Number, Scalar, Tensor, rule
 from stepwise.onnx._values import Lacking, dtype_of
@@ -56,7 +57,7 @@ def layer_norm(
     axes, stashed = range(axis % x.ndim, x.ndim), _stashed(x, stash_type)
     mean = stashed.mean(axes, keepdims=True)
     centred = stashed - mean
-    inverse = sw.rsqrt(sw.square(centred).mean(axes, keepdims=True) + epsilon)
+    inverse = _inverse_deviation(sw.square(centred).mean(axes, keepdims=True), epsilon)
     y = (centred * inverse).astype(x.dtype) * scale
     return [y if bias is None else y + bias, mean, inverse]
 
@@ -87,14 +88,17 @@ def batch_norm(
         running = [
             momentum * old + (1 - momentum) * new for old, new in zip(before, (mean, variance), strict=True)
         ]
-    gain = _by_channel(scale * sw.rsqrt(variance + epsilon), x)
+        inverse = _inverse_deviation(_nan_if_infinite(variance), epsilon)
+    else:
+        inverse = sw.rsqrt(variance + epsilon)
+    gain = _by_channel(scale * inverse, x)
     return [(x - _by_channel(mean, x)) * gain + _by_channel(bias, x), *running]
 
 
 @rule("InstanceNormalization")
 def instance_norm(x: Tensor, scale: Tensor, bias: Tensor, *, epsilon: float = 1e-5) -> Tensor:
     axes = range(2, x.ndim)
-    standard = (x - x.mean(axes, keepdims=True)) * sw.rsqrt(x.var(axes, keepdims=True) + epsilon)
+    standard = (x - x.mean(axes, keepdims=True)) * _inverse_deviation(x.var(axes, keepdims=True), epsilon)
     return standard * _by_channel(scale, x) + _by_channel(bias, x)
 
 

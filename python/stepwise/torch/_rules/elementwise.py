@@ -18,6 +18,15 @@ def _in_result_type(names: str, function: Callable[..., Tensor], arity: int = 1)
         return function(*call.cast(*args[:arity]))
 
 
+def _hypot(a: Tensor, b: Tensor) -> Tensor:
+    """Where the squares would overflow or underflow, the longer side is the unit."""
+    longer = sw.stop_gradient(sw.maximum(abs(a), abs(b)))
+    edge = 2.0 ** (np.finfo(longer.dtype).maxexp // 2 - 2)
+    is_extreme = ((longer > edge) & sw.isfinite(longer)) | ((longer < 1 / edge) & (longer > 0))
+    unit = sw.where(is_extreme, longer, 1)
+    return sw.sqrt(sw.square(a / unit) + sw.square(b / unit)) * unit
+
+
 def _trunc(x: Tensor) -> Tensor:
     return sw.where(x < 0, sw.ceil(x), sw.floor(x)) if x.dtype.kind == "f" else x
 
@@ -106,7 +115,7 @@ for _name, _short in (("left_shift", "lshift"), ("right_shift", "rshift")):
     _in_result_type(_overloads, getattr(sw, _name), 2)
 _in_result_type("fmax", _extreme(lambda a, b: sw.where((a >= b) | sw.isnan(b), a, b)), 2)
 _in_result_type("fmin", _extreme(lambda a, b: sw.where((a <= b) | sw.isnan(b), a, b)), 2)
-_in_result_type("hypot", lambda a, b: sw.sqrt(sw.square(a) + sw.square(b)), 2)
+_in_result_type("hypot", _hypot, 2)
 _in_result_type("copysign.Tensor copysign.Scalar", lambda a, b: sw.where(_is_negative(b), -abs(a), abs(a)), 2)
 rule("signbit")(_is_negative)
 rule("isnan")(sw.isnan)

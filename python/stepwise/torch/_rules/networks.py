@@ -7,6 +7,7 @@ from typing import Any
 
 import stepwise as sw
 from stepwise._ops.base import pure
+from stepwise.layers import _inverse_deviation, _nan_if_infinite
 from stepwise.torch._rules.elementwise import scaled
 from stepwise.torch._rules.random import dropped
 from stepwise.torch._rules.table import Call, Length, Tensor, as_tensor, is_number, product, rule
@@ -95,12 +96,15 @@ def attention(
     return attended if is_blind is None or is_causal else sw.where(is_blind, 0, attended)
 
 
-def _standardized(x: Tensor, axes: list[int], epsilon: float) -> tuple[Tensor, Tensor, Tensor]:
+def _standardized(
+    x: Tensor, axes: list[int], epsilon: float, *, overflows_to_nan: bool = False
+) -> tuple[Tensor, Tensor, Tensor]:
     """`x` with a mean of 0 and a variance of 1 along some axes, and the mean and variance that it had."""
     mean = x.mean(axes, keepdims=True)
     centred = x - mean
     variance = sw.square(centred).mean(axes, keepdims=True)
-    return centred * sw.rsqrt(variance + epsilon), mean, variance
+    variance = _nan_if_infinite(variance) if overflows_to_nan else variance
+    return centred * _inverse_deviation(variance, epsilon), mean, variance
 
 
 def _affine(x: Tensor, weight: Tensor | None, bias: Tensor | None) -> Tensor:
@@ -116,7 +120,8 @@ def _by_channel(x: Tensor, *vectors: Tensor | None) -> list[Any]:
 def layer_norm(
     x: Tensor, shape: list[Length], weight: Tensor | None, bias: Tensor | None, epsilon: float
 ) -> list[Tensor]:
-    y, mean, variance = _standardized(x, list(range(x.ndim - len(shape), x.ndim)), epsilon)
+    axes = list(range(x.ndim - len(shape), x.ndim))
+    y, mean, variance = _standardized(x, axes, epsilon, overflows_to_nan=True)
     return [_affine(y, weight, bias), sw.stop_gradient(mean), sw.stop_gradient(sw.rsqrt(variance + epsilon))]
 
 
@@ -125,7 +130,8 @@ def group_norm(
     x: Tensor, weight: Tensor | None, bias: Tensor | None, batch: Length, channels: Length, area: Length,
     groups: int, epsilon: float,
 ) -> list[Tensor]:  # fmt: skip
-    y, mean, variance = _standardized(x.reshape(batch, groups, channels // groups * area), [2], epsilon)
+    grouped = x.reshape(batch, groups, channels // groups * area)
+    y, mean, variance = _standardized(grouped, [2], epsilon, overflows_to_nan=True)
     moments = [it.squeeze(2) for it in (mean, sw.rsqrt(variance + epsilon))]
     return [_affine(y.reshape(sw.shape(x)), *_by_channel(x, weight, bias)), *moments]
 

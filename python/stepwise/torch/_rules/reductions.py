@@ -53,7 +53,7 @@ def any_of(x: Tensor, dims: Dims, keep: bool) -> Tensor:
     return x if dims == [] else sw.any(x, axes_of(x, dims), keep)
 
 
-def _variance(x: Tensor, dims: Dims, correction: Any, keep: bool) -> Tensor:
+def _plain_variance(x: Tensor, dims: Dims, correction: Any, keep: bool) -> Tensor:
     axes = axes_of(x, dims)
     freedom = product([sw.size(x, axis) for axis in axes]) - (1 if correction is None else correction)
     return sw.square(x - x.mean(axes, keepdims=True)).sum(axes, keepdims=keep) / as_tensor(
@@ -68,7 +68,17 @@ def _root(x: Tensor, degree: float = 2) -> Tensor:
     return sw.where(is_zero, 0, sw.sqrt(safe) if degree == 2 else safe ** (1 / degree))
 
 
-rule("var.correction")(_variance)
+def _widened_on_overflow(function: Callable[[Tensor], Tensor], x: Tensor) -> Tensor:
+    """PyTorch sums these squares in float64. Doing so only where it matters keeps the other results' bits."""
+    plain = function(x)
+    if x.dtype == "float64":
+        return plain
+    return sw.where(sw.isinf(plain), function(x.astype("float64")).astype(plain.dtype), plain)
+
+
+@rule("var.correction")
+def _variance(x: Tensor, dims: Dims, correction: Any, keep: bool) -> Tensor:
+    return _widened_on_overflow(lambda x: _plain_variance(x, dims, correction, keep), x)
 
 
 @rule("var.dim")
@@ -78,7 +88,7 @@ def variance_if_unbiased(x: Tensor, dims: Dims, unbiased: bool, keep: bool) -> T
 
 @rule("std.correction")
 def deviation(x: Tensor, dims: Dims, correction: Any, keep: bool) -> Tensor:
-    return _root(_variance(x, dims, correction, keep))
+    return _widened_on_overflow(lambda x: _root(_plain_variance(x, dims, correction, keep)), x)
 
 
 @rule("var_mean.correction")

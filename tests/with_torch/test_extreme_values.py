@@ -1,0 +1,60 @@
+"""Norms of values whose squares come near the ends of float32, or pass them."""
+
+import numpy as np
+import pytest
+import torch
+from torch.nn import functional as F
+
+import stepwise as sw
+
+NORMS = {
+    "layer": lambda x: F.layer_norm(x, [3]),
+    "group": lambda x: F.group_norm(x, 2),
+    "instance": F.instance_norm,
+    "batch": lambda x: F.batch_norm(x, None, None, training=True),
+    "rms": lambda x: F.rms_norm(x, [3]),
+    "normalize": lambda x: F.normalize(x, dim=-1),
+    "std": lambda x: x / x.std(-1, keepdim=True),
+    "var": lambda x: x / x.var().sqrt(),
+    "hypot": lambda x: x / torch.hypot(x, x.flip(-1)),
+}
+
+
+def results(name, size):
+    """A norm's result and the gradient of its first element, on Stepwise and in PyTorch."""
+
+    class Module(torch.nn.Module):
+        def forward(self, x):
+            return NORMS[name](x)
+
+    example = torch.randn(2, 4, 3, generator=torch.Generator().manual_seed(0))
+    x, given = sw.Graph().input("x", example.shape), (example * size).requires_grad_()
+    ours, theirs = sw.torch.load(Module(), example, x.graph)(x), Module()(given)
+    theirs[0, 0, 0].backward()
+    found = sw.serial().compile([ours, sw.grad(ours[0, 0, 0], x)]).run({x: given.detach()}).value
+    return found, (theirs.detach().numpy(), given.grad.numpy())
+
+
+@pytest.mark.parametrize(
+    ("name", "size"),
+    [
+        *((name, 1e16) for name in ("layer", "group", "instance", "batch")),
+        *[("std", 1e20), ("var", 8e18), ("hypot", 1e30), ("hypot", 1e-30)],
+    ],
+)
+def test_results_and_gradients_are_right_where_pytorchs_are(name, size):
+    (result, gradient), (expected, expected_gradient) = results(name, size)
+    np.testing.assert_allclose(result, expected, atol=1e-5)
+    np.testing.assert_allclose(gradient * size, expected_gradient * size, atol=1e-3)
+
+
+@pytest.mark.parametrize("name", ["layer", "group"])
+def test_an_overflow_that_is_nan_in_pytorch_does_not_pass_for_zeroes(name):
+    (result, _), _ = results(name, 1e25)
+    assert np.isnan(result).all()
+
+
+@pytest.mark.parametrize("name", ["instance", "batch", "rms", "normalize"])
+def test_the_other_norms_overflow_as_in_pytorch(name):
+    (result, _), (expected, _) = results(name, 1e25)
+    np.testing.assert_array_equal(result, expected)
