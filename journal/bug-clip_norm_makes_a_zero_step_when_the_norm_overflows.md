@@ -7,6 +7,7 @@
 **Fix.** The squares are also summed in float64, in a larger unit if the gradients have that type. That sum is used only if the first is infinite, so other steps give the same bits as before.
 
 Two siblings: an infinite `max_norm` made the scale infinity over infinity, which is NaN, and gradients that were given as integers had it rounded to 0. Now the scale is 1 below `max_norm`, and is always a float.
+Underflow is left as NumPy has it: the squares of float32 gradients under 1e-19 lose digits, and so can the scale for a `max_norm` that small.
 
 **Test.** `test_gradients_whose_squares_overflow_are_clipped_like_any` and the two after it, in `tests/graph/test_training_aids.py`.
 
