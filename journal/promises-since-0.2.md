@@ -24,7 +24,7 @@ These stay, and the changelog says each. It had lacked or understated those that
 - **The store is needed** to make or drop a variable, to restore, to compile a step with a variable that it does not list yet*, and to make a workspace*.
 - **More errors.** `compile` and `connect` can raise `OutcomeUnknown`. `sw.fit` raises `StepsLost` for steps from before its loop, and refuses to resume on variables that were written again. Of two programs of one run either may raise.
   A long step fails on a machine that is silent for half of the time. A save is refused for a manifest of over 512 MiB, or while a first value is lost*, and a full save while a variable has no room*.
-  A stuck read fails the slow reads of its folder*. More graphs and models are refused.
+  A stuck read fails the slow reads of its folder*. More graphs and models are refused, among them large meta weights whose initializer shards cannot draw.
 - **Longer waits.** A drop can wait for more than 10 s*, and a stuck leader is replaced after 10 s. A machine with the only sound copy is waited for without end*. A user whose work has stopped two leaders is kept out.
 - **Faults on thin links are found later.** A machine that freezes while it is taking a backlog is suspected up to 8 s later, and given up after up to 30 s where `failures.md` had 3.
   A link between machines that fails in one direction is cut after 8 s* and not 3. The bound of 30 s on a step's error is unchanged.
