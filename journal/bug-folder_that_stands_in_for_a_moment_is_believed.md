@@ -15,4 +15,4 @@ A process that has no `/proc` goes by path, as before. [A bucket has no such han
 
 **Test.** The three tests of folders in `crates/checkpoint/tests/swaps.rs`, which take the store away for chosen operations of each call.
 
-**Cost.** Each operation opens the folder and reads the identity once more, and a write reads it twice where it only looked for it. An operation that is under way when the store is moved aside ends there.
+**Cost.** Each operation opens the folder and reads the identity once more, and a write reads it twice where it only looked for it. An operation that is under way when the store is moved aside ends there, [and may then fail](bug-folder_that_was_moved_aside_is_believed.md).

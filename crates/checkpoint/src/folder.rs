@@ -6,8 +6,8 @@
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
@@ -42,7 +42,7 @@ pub(crate) struct Held<'a> {
     folder: &'a Folder,
     /// This leads to it through the handle, wherever it has been moved to.
     root: PathBuf,
-    _handle: OwnedFd,
+    handle: File,
     /// The identity that it must show.
     identity: Option<StoreId>,
 }
@@ -64,18 +64,24 @@ impl Folder {
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let handle = match rustix::fs::open(&self.root, flags, rustix::fs::Mode::empty()) {
             Err(Errno::NOENT | Errno::NOTDIR) => return Err(io::Error::other(NO_FOLDER)),
-            handle => handle?,
+            handle => File::from(handle?),
         };
         let link = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
         // A process that has no `/proc` can only go by the path.
         let root = if link.is_symlink() { link } else { self.root.clone() };
-        Ok(Held { folder: self, root, _handle: handle, identity })
+        Ok(Held { folder: self, root, handle, identity })
     }
 }
 
 impl Held<'_> {
+    /// A folder that has been moved aside still shows the identity. But it may be half removed, and nobody will look for a file there.
     fn require_root(&self) -> io::Result<()> {
-        if self.folder.root.is_dir() { Ok(()) } else { Err(io::Error::other(NO_FOLDER)) }
+        match (self.handle.metadata(), fs::metadata(&self.folder.root)) {
+            (Ok(held), Ok(in_place)) if (held.dev(), held.ino()) == (in_place.dev(), in_place.ino()) => {
+                Ok(())
+            }
+            _ => Err(io::Error::other(NO_FOLDER)),
+        }
     }
 
     pub fn require_identity(&self) -> io::Result<()> {
@@ -106,7 +112,7 @@ impl Held<'_> {
 
     /// Syncs every level, since whoever made a folder or won a race may die before syncing it. But each sync flushes
     /// the disk, and a save puts many parts in one folder. Only empty folders are removed, so while an earlier part is
-    /// still there, the levels above are those that were synced for it.
+    /// still there, the levels above are those that were synced for it. It fails if the store has left its place meanwhile.
     fn sync_folders(&self, name: &Path, mode: Mode) -> io::Result<()> {
         let anchor = || self.folder.anchor.lock().unwrap_or_else(PoisonError::into_inner);
         let sibling = anchor().clone().filter(|part| part != name && part.parent() == name.parent());
@@ -118,7 +124,7 @@ impl Held<'_> {
         if matches!(mode, Mode::Replace) {
             *anchor() = Some(name.into());
         }
-        Ok(())
+        self.require_root()
     }
 
     /// It takes the draft back if the store fails a `look` once that is made, as one does that is being emptied.
@@ -297,5 +303,38 @@ mod tests {
         let root = parent.path().join("store");
         start_draft_as(&root, || fs::remove_file(root.join(identity::NAME)).unwrap()).unwrap_err();
         assert_eq!(fs::read_dir(&root).unwrap().count(), 0);
+    }
+
+    /// Holds a store, which is then moved aside for a copy of itself. Its removal has got as far as the manifest.
+    fn hold_and_replace(folder: &Folder) -> Held<'_> {
+        let fill = || {
+            fs::create_dir_all(folder.root.join("manifests/night")).unwrap();
+            [identity::NAME, MARK].iter().for_each(|name| fs::write(folder.root.join(name), "1").unwrap());
+        };
+        fill();
+        let (held, old) = (folder.hold(Some(StoreId(1))).unwrap(), folder.root.with_extension("old"));
+        fs::rename(&folder.root, &old).unwrap();
+        fill();
+        fs::remove_dir_all(old.join("manifests")).unwrap();
+        held
+    }
+
+    #[test]
+    fn one_that_has_been_replaced_is_not_believed_to_lack_a_file() {
+        let parent = tempfile::tempdir().unwrap();
+        let folder = Folder::new(parent.path().join("store"));
+        let held = hold_and_replace(&folder);
+        assert!(held.fetch(MARK, 0..=1).is_err());
+        assert!(held.list("manifests/").is_err() && held.list_folders("manifests/").is_err());
+    }
+
+    #[test]
+    fn nor_does_a_write_succeed_that_has_ended_there() {
+        let parent = tempfile::tempdir().unwrap();
+        let folder = Folder::new(parent.path().join("store"));
+        let held = hold_and_replace(&folder);
+        assert!(held.put("part", &[], &[], Mode::Replace).is_err());
+        fs::write(held.root.join("part"), "").unwrap();
+        assert!(held.sync_folders(Path::new("part"), Mode::Replace).is_err());
     }
 }
