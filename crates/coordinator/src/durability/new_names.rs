@@ -206,7 +206,9 @@ fn record_finding(cx: &mut Context, stem: &str, finding: &Finding) {
 fn saved_folder(paths: &[String]) -> Option<String> {
     let mut folders: Vec<_> = paths.iter().filter_map(|path| path.split('/').nth(1)).collect();
     folders.dedup();
-    let has = |prefix: String| paths.iter().any(|path| path.starts_with(&prefix));
-    let is_saved = |folder: &&str| has(manifest::history_of(folder)) && has(manifest::parts_of(folder));
+    let files = |prefix: String| paths.iter().filter_map(move |path| path.strip_prefix(&prefix));
+    // A draft has further endings. One that an earlier release left may have outlasted its workspace.
+    let has_history = |folder| files(manifest::history_of(folder)).any(|file| file.matches('.').count() == 1);
+    let is_saved = |&folder: &_| has_history(folder) && files(manifest::parts_of(folder)).next().is_some();
     folders.into_iter().find(is_saved).map(Into::into)
 }

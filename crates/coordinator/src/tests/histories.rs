@@ -140,6 +140,19 @@ fn a_workspace_without_its_manifest_is_shown_until_that_is_back_or_its_files_are
 }
 
 #[test]
+fn parts_beside_a_mere_draft_of_history_do_not_pass_for_such_a_workspace() {
+    let mut world = recovering();
+    release_history(&mut world);
+    world.store.retain(|path, _| !path.starts_with("manifests/w-"));
+    let is_history = |path: &String| path.starts_with("workspaces/w-") && path.contains("/history/");
+    let history = Vec::from_iter(world.store.extract_if(.., |path, _| is_history(path)));
+    world.store.extend(history.into_iter().map(|(path, bytes)| (path + ".0123.unpublished", bytes)));
+    lose_log_and_agents(&mut world);
+    world.pass(seconds(10));
+    assert_eq!(unrecoverable(&mut world), [""; 0]);
+}
+
+#[test]
 fn a_workspace_that_is_being_read_stays_in_the_status_of_a_leader_that_has_not_reached_the_store() {
     let mut world = recovering();
     history_of(&mut world, "other");
