@@ -457,6 +457,25 @@ mod tests {
         assert!(outcomes[3].0, "known issue: parts_silent_in_their_middles_fail_another_workspace");
     }
 
+    #[test]
+    #[should_panic(expected = "known issue: silent_part_fails_a_workspace_behind_slow_ones")]
+    fn a_silent_part_does_not_fail_a_workspace_that_waits_behind_slow_ones() {
+        let (mut intake, start) = (Intake { room: 2, ..Intake::with_tries(1000) }, Instant::now());
+        let at = |tenth: u32| start + Duration::from_millis(100) * tenth;
+        let paths = ["w/silent/1", "w/0/1", "w/1/1", "w/2/1", "w/3/1", "w/sound/1"];
+        paths.into_iter().for_each(|it| intake.push(it, start));
+        assert_eq!(intake.admit(start, |_| true), Some(paths[0]));
+        let mut slow = (intake.admit(start, |_| true).unwrap(), start);
+        for now in [38, 76, 114].map(at) {
+            assert_eq!(intake.next_try(now, |_| true), None);
+            intake.ended(slow.0.folder(), 10, slow.1, now);
+            slow = (intake.admit(now, |_| true).unwrap(), now);
+        }
+        intake.ended("silent", 10, start, at(150));
+        let failed = intake.give_up("silent", start, at(150));
+        assert!(failed.is_empty(), "known issue: silent_part_fails_a_workspace_behind_slow_ones");
+    }
+
     /// How many seconds so many workspaces take to read a part each, from a store that takes `seconds` over every request.
     fn seconds_to_read(workspaces: usize, seconds: u32) -> u32 {
         let (mut intake, start) = (Intake::with_tries(1000), Instant::now());

@@ -1246,6 +1246,21 @@ fn an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: call_behind_a_step_is_not_judged_by_its_own_shards")]
+fn a_read_behind_a_long_step_is_not_failed_by_another_variables_shard() {
+    let (mut world, mut near, _) = apart();
+    world.agents[1].stalled = Some(Vec::new());
+    let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut near, Request::Pin) else { panic!() };
+    world.call(&mut near, Request::Read(snapshot, "v".into(), Rows::Range(0..4))).unwrap();
+    let step = world.submit(&mut near, "long");
+    let pin = world.send(&mut near, Request::Pin);
+    world.pass(seconds(26));
+    assert_eq!(world.reply(&near, step), None);
+    let is_waiting = world.reply(&near, pin).is_none();
+    assert!(is_waiting, "known issue: call_behind_a_step_is_not_judged_by_its_own_shards");
+}
+
+#[test]
 fn a_long_step_goes_on_while_pings_are_queued_on_a_busy_link() {
     let (mut world, mut near, _) = apart();
     let call = world.submit(&mut near, "long");
