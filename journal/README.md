@@ -118,12 +118,13 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 ## Bugs that are still open
 
-- [A step that is still arriving can fail for rows that it leaves alone](bug-arriving_step_fails_for_rows_that_it_leaves_alone.md)
 - [An answer that is on its way puts off the error](bug-buffered_answer_puts_off_the_error.md)
 - [Calls behind a long answer run out on a client's thin link](bug-calls_behind_a_long_answer_run_out.md)
 - [One session's cancelled or failed steps make another's slow step take several times as long](bug-cancels_restart_another_sessions_slow_step.md)
+- [The client reads the whole dataset](bug-client_reads_the_whole_dataset.md)
 - [A deletion that is on its way lands in a backup](bug-deletion_lands_in_a_backup.md)
 - [`fit` trains on without a step that its callback handed to another thread or session](bug-fit_misses_a_step_that_its_callback_handed_on.md)
+- [`fit` resumes, and repeats the change that made a batch](bug-fit_resumes_and_repeats_a_batchs_change.md)
 - [`fit` resumes after a crash without a step that its callback was to run](bug-fit_resumes_without_its_callbacks_step.md)
 - [`fit` trusts masters' disks that were put back to just after an evaluation](bug-fit_trusts_disks_that_were_put_back_to_an_evaluation.md)
 - [A large call unseats a leader whose own link is thin](bug-large_call_unseats_a_leader_on_a_thin_link.md)
@@ -138,8 +139,10 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Loading a module wrote made-up values to its open log](bug-torch_load_logs_made_up_values.md)
 - [Loading a module from the meta device advances PyTorch's generator](bug-torch_load_of_a_meta_module_advances_the_generator.md)
 - [A module on the meta device that can tell that it is traced](bug-torch_meta_module_that_can_tell_it_is_traced.md)
+- [A slice with one element fails a step](bug-torch_slice_of_length_one_fails_a_step.md)
 - [Training stops if the store goes just after a save](bug-training_stops_if_the_store_goes_just_after_a_save.md)
 - [Tries slow a recovery on a store that is slow at every request](bug-tries_slow_a_recovery_on_a_slow_store.md)
+- [A write lands in a bucket that has just replaced the store](bug-write_lands_in_a_bucket_that_has_just_been_replaced.md)
 
 ## Bugs that are fixed
 
@@ -157,6 +160,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The alerts stayed quiet while work was lost](bug-alerts_stay_quiet_while_work_is_lost.md)
 - [One session's reconnections failed another's step](bug-another_sessions_reconnections_fail_a_step.md)
 - [A step that was still arriving failed for another step's shard](bug-arriving_step_fails_for_another_steps_shard.md)
+- [A step that was still arriving failed for rows that it leaves alone](bug-arriving_step_fails_for_rows_that_it_leaves_alone.md)
 - [A step that was still arriving outlasted its shard](bug-arriving_step_outlasts_its_shard.md)
 - [A cluster that started on a backup deleted it](bug-backup_is_destroyed_when_put_back.md)
 - [A backup lost its manifest if it came back while a mark was written](bug-backup_loses_its_manifest_while_a_mark_is_written.md)
@@ -184,6 +188,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Damaged allowances let a revoked user in](bug-damaged_allowances_let_a_revoked_user_in.md)
 - [The dashboard served an expired certificate](bug-dashboard_serves_an_expired_certificate.md)
 - [A dataset kept the `g.after` or `sw.when` block that it was first used in](bug-dataset_keeps_the_block_that_it_was_made_in.md)
+- [The drafts of records were never swept](bug-drafts_of_records_are_never_swept.md)
 - [A machine was called drained while it was loading a shard](bug-drained_machine_is_given_shards.md)
 - [Drains fail a long step after one brief silence](bug-drains_fail_a_long_step_after_one_brief_silence.md)
 - [Drains fail a long step beside silences that it would outlast](bug-drains_fail_a_long_step_beside_silences_that_it_would_outlast.md)
@@ -211,13 +216,16 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [`fit` accepts an inexact loss that undid an earlier program's write](bug-fit_accepts_an_inexact_loss_of_an_earlier_programs_write.md)
 - [`fit` begins without another run's write that was lost just before it](bug-fit_begins_without_another_runs_write.md)
 - [A paused program took a batch under an index that its successor had skipped](bug-fit_counts_a_skipped_index_twice_after_a_paused_twin_wakes.md)
+- [`fit` reported a skipped batch as trained on, after the log was lost](bug-fit_forgets_a_skip_after_a_lost_log.md)
 - [`fit` keeps its callback's constants beyond its limit](bug-fit_keeps_its_callbacks_constants.md)
 - [`fit` leaves out its callback for batches whose results went with the log](bug-fit_leaves_out_its_callback_after_a_lost_log.md)
 - [`fit` trained on after losing a write between two calls of one loop](bug-fit_loses_a_write_between_two_calls_of_one_loop.md)
+- [`fit` put its callback's steps in the wrong place, or had them made twice](bug-fit_misplaces_its_callbacks_steps.md)
 - [`fit` missed a rollback that its callback had acknowledged](bug-fit_misses_a_rollback_that_its_callback_acknowledged.md)
 - [`fit` raised every night after a stop that had lost only an evaluation](bug-fit_raises_after_a_stop_that_lost_only_an_evaluation.md)
 - [`fit` raises after a rollback if its callback sets the learning rate](bug-fit_raises_for_a_callback_that_sets_the_learning_rate.md)
 - [`fit` runs its callback's steps again out of order, or against its wish](bug-fit_repeats_its_callbacks_steps_wrongly.md)
+- [`fit` repeated or lost a change that a function of the index made](bug-fit_repeats_or_loses_a_batch_functions_change.md)
 - [A program of several passes made extra ones when it was run again](bug-fit_resumed_repeats_whole_passes.md)
 - [`fit` resumes another run's loop if their names join to the same text](bug-fit_resumes_another_runs_loop.md)
 - [`fit` carried on from weights that the program had dropped or assigned](bug-fit_resumes_on_weights_that_were_dropped_or_assigned.md)
@@ -230,6 +238,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [`fit` trains on without a step that its callback ran](bug-fit_trains_on_without_its_callbacks_step.md)
 - [A flapping machine failed a step that was only waiting for its turn](bug-flapping_machine_fails_a_step_that_waits_its_turn.md)
 - [A flapping machine restarts steps that do not use it](bug-flapping_machine_restarts_steps_that_do_not_use_it.md)
+- [A folder that stood in for the store for a moment was believed](bug-folder_that_stands_in_for_a_moment_is_believed.md)
 - [A forked child hung on its parent's serial session](bug-fork_hangs_on_a_serial_session.md)
 - [A forked child kept a closed session running](bug-fork_keeps_a_closed_session_running.md)
 - [A program and its forks hung when they read S3](bug-forks_that_read_s3_hang_their_parent.md)
@@ -274,6 +283,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A lookup by no ids with a long axis failed on a cluster](bug-lookup_by_no_ids_with_a_long_axis_fails_on_a_cluster.md)
 - [Lookups and scatters took memory that nothing counted](bug-lookups_and_scatters_escape_task_memory.md)
 - [`StepsLost` listed steps that stood](bug-loss_lists_steps_that_stand.md)
+- [A lost connection undid a short attempt, and no stall was counted](bug-lost_link_undoes_a_short_attempt_for_free.md)
 - [Recovery from a lost log waits for every history](bug-lost_log_waits_for_every_history.md)
 - [Compiling a scalar whose first value was lost stopped the leader](bug-lost_scalar_stops_the_leader.md)
 - [A machine that heard the leader only now and then passed for well](bug-machine_that_hears_late_passes_for_well.md)
@@ -298,6 +308,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A new variable took a recovered workspace's room](bug-new_variable_takes_a_recovered_workspaces_room.md)
 - [A new variable vanished with the log](bug-new_variable_vanishes_with_the_log.md)
 - [An inspection mistook which manifest was the newest that 0.2 wrote](bug-newest_manifest_of_an_earlier_release_is_mistaken.md)
+- [Norms of very large values differed from PyTorch's](bug-norms_of_large_values_differ_from_pytorchs.md)
 - [One drain after another failed a long step](bug-one_drain_after_another_fails_a_long_step.md)
 - [One failed read skipped a renewal for good](bug-one_failed_read_skips_a_renewal_for_good.md)
 - [One graph froze the masters](bug-one_graph_freezes_the_masters.md)
@@ -329,6 +340,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A read started again for ever](bug-read_starts_again_for_ever.md)
 - [The answers to clients' reads are not counted on a task](bug-reads_escape_task_memory.md)
 - [Reconnections restarted a long step for ever](bug-reconnections_restart_a_long_step_for_ever.md)
+- [Refused marks brought endless manifests, and kept all garbage](bug-refused_marks_bring_endless_manifests_and_keep_garbage.md)
 - [A removed user's reshard went on](bug-removed_users_reshard_goes_on.md)
 - [A removed user's saves, moves and warm starts were finished](bug-removed_users_work_is_finished.md)
 - [A renamed variable made its workspace unrecoverable](bug-renamed_variable_spoils_the_manifest.md)
@@ -394,6 +406,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A step waited for ever on a machine that kept freezing](bug-step_waits_for_ever_on_a_machine_that_keeps_freezing.md)
 - [A step with a dead shard waited behind a long step](bug-step_with_a_dead_shard_waits_behind_a_long_step.md)
 - [Every second step of a dense model failed for memory](bug-steps_that_fit_fail_for_memory_when_submitted_together.md)
+- [A stopped leader's kernel put off the error](bug-stopped_leaders_kernel_puts_off_the_error.md)
 - [What a build between 0.2 and this release wrote was unreadable](bug-store_of_an_unreleased_build_is_unreadable.md)
 - [A store stayed refused after it was mounted again](bug-store_stays_refused_after_a_remount.md)
 - [`StreamingAUC` counted NaN as a probability of 0](bug-streaming_auc_counts_nan_as_zero.md)
@@ -413,6 +426,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A module's buffer became NaN, and was saved](bug-torch_buffer_becomes_nan_and_is_saved.md)
 - [A caught error or a late freeze changed a module's training in silence](bug-torch_caught_error_or_late_freeze_is_unseen.md)
 - [A copy of all of one model's variables to another's was refused](bug-torch_copy_of_all_variables_is_refused.md)
+- [`torch.distributions` is refused](bug-torch_distributions_are_refused.md)
 - [Some errors of tracing were overlooked, and with them the rest of a forward pass](bug-torch_errors_of_tracing_were_overlooked.md)
 - [Evaluation ran a module's own `train`, and kept what it did](bug-torch_eval_runs_the_modules_own_train_method.md)
 - [A fallback after a module's own failed check was dropped](bug-torch_fallback_after_a_caught_check_is_dropped.md)
@@ -422,11 +436,13 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A module with a large vocabulary took minutes to load](bug-torch_large_containers_load_slowly.md)
 - [Some later calls of a module still differed from its first](bug-torch_later_calls_that_were_not_tried.md)
 - [On Python 3.10, no module could be loaded with a real example](bug-torch_load_fails_on_python_3_10.md)
+- [Loading initializes real layers again](bug-torch_load_initializes_real_layers_again.md)
 - [Loading a module left its parameters frozen](bug-torch_load_leaves_parameters_frozen.md)
 - [Loading a module lost what the program really wrote or logged](bug-torch_load_loses_real_logs.md)
 - [Loading a module destroyed the checkpoint that it writes now and then](bug-torch_load_overwrites_the_modules_checkpoint.md)
 - [A module that only logged a tensor's values was refused, and some that used them were not](bug-torch_logging_of_values_is_refused.md)
 - [A `max` of a length failed a correct step, and `squeeze(0)` failed none](bug-torch_max_of_a_length_fails_a_correct_step.md)
+- [A weight on the meta device starts from an earlier draw](bug-torch_meta_weight_starts_from_an_earlier_draw.md)
 - [A label of -1 trained as the last class](bug-torch_negative_label_trains_as_the_last_class.md)
 - [The random padding row of a table from 0.2 was still read, or exported](bug-torch_old_padding_row_is_read_or_exported.md)
 - [An optimized ONNX file trained wrongly](bug-torch_optimized_onnx_trains_wrongly.md)
@@ -438,6 +454,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A module's state in a Python list is frozen](bug-torch_state_in_a_list_is_frozen.md)
 - [Plain state that training changes and only evaluation reads was frozen](bug-torch_state_that_only_evaluation_reads_is_frozen.md)
 - [`SyncBatchNorm` was not synchronized](bug-torch_sync_batch_norm_is_not_synchronized.md)
+- [`take_along_dim` fixes the size of the batch](bug-torch_take_along_dim_fixes_the_batch.md)
 - [Ties in a sort refused a correct module](bug-torch_ties_in_a_sort_refuse_a_correct_module.md)
 - [Tracing a module disturbed other threads](bug-torch_tracing_disturbs_other_threads.md)
 - [`model.train()` left parts in evaluation mode](bug-torch_train_leaves_parts_in_evaluation_mode.md)
