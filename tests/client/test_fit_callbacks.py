@@ -441,6 +441,115 @@ def test_it_runs_again_the_step_that_a_function_ran_as_its_batches_ended(session
     assert session.read("total") == mixed([*range(10), 100])
 
 
+def refusing(session, monkeypatch, key):
+    """The step with this key fails once for the cluster's reasons, and so do those behind it."""
+    submit, errors = session._submit, [sw.Unavailable("no leader")]
+
+    def submit_or_refuse(handle, given, *rest):
+        if given == key and errors:
+            return session._refuse(key, errors.pop())
+        return submit(handle, given, *rest)
+
+    monkeypatch.setattr(session, "_submit", submit_or_refuse)
+
+
+class Schedule:
+    """A function of the index that sets the rate first, which is all that its ten batches train by."""
+
+    def __init__(self, session, first=lambda _: None):
+        g, self.session, self.first = sw.Graph(), session, first
+        total, self.rate = g.variable("total", (), "int64"), g.variable("rate", (), "int64")
+        self.step = session.compile(updates=total.assign((total * 31 + self.rate) % 1_000_003))
+        self.look = session.compile(total)
+
+    def __call__(self, index):
+        self.first(index)
+        self.session.write(self.rate, index)
+        return {} if index < 10 else None
+
+    def log(self, *_):
+        with contextlib.suppress(sw.Unavailable):
+            self.look.run()
+
+
+@pytest.mark.parametrize("who", ["on_result", "the function"])
+def test_a_batch_keeps_its_rate_though_the_program_has_caught_its_failure(session, monkeypatch, who):
+    schedule = Schedule(session, lambda _: who == "the function" and schedule.log())
+    refusing(session, monkeypatch, "night/fit0/5")
+    on_result = schedule.log if who == "on_result" else None
+    assert sw.fit(schedule.step, schedule, 4, None, on_result=on_result).retries
+    assert session.read("total") == mixed(range(10))
+
+
+def test_a_change_does_not_pass_a_batch_whose_failure_the_callback_has_caught(session, monkeypatch):
+    step = mixing(session)
+    refusing(session, monkeypatch, "night/fit0/5")
+    assert sw.fit(step, map(changing(step, 6), range(10)), 4, None, on_result=Schedule(session).log).retries
+    assert session.read("total") == mixed([*range(6), 100, *range(6, 10)])
+
+
+def test_a_batch_keeps_the_rate_that_its_function_set_after_it_had_restored(session):
+    schedule = Schedule(session, lambda index: index == 6 and saved and session.restore(saved.pop()))
+    saved = [session.save()]
+    assert sw.fit(schedule.step, schedule, 1, None).losses
+    assert session.read("total") == mixed(range(10))
+
+
+def test_it_asks_again_for_the_end_if_the_callback_has_restored_and_then_made_a_change(session):
+    schedule, bonus = Schedule(session), session.compile(updates=sw.Graph().variable("tries", ()).add(1))
+    checkpoints = [session.save()]
+
+    def on_result(index, _):
+        if index == 8 and checkpoints:
+            session.restore(checkpoints.pop())
+            bonus.run()
+
+    assert sw.fit(schedule.step, schedule, 4, None, on_result=on_result).losses
+    assert (session.read("total"), session.read("rate")) == (mixed(range(10)), 10)
+
+
+def test_a_replay_does_not_go_through_all_of_the_programs_steps_for_each_batch(session, operator):
+    class Counted(list):
+        passes = 0
+
+        def __iter__(self):
+            self.passes += 1
+            return super().__iter__()
+
+    schedule, steps = Schedule(session), Counted()
+    checkpoints = [session.save()]
+
+    def on_result(index, _):
+        if index == 9 and checkpoints:
+            side_steps = session._notes.side_steps["night/fit0/"]
+            steps.extend(side_steps.steps)
+            side_steps.steps = steps
+            operator.restore(checkpoints.pop())
+
+    assert sw.fit(schedule.step, schedule, 1, None, on_result=on_result).losses
+    assert steps.passes < 10
+
+
+@known_issue("fit_misplaces_a_change_after_a_failure")
+@pytest.mark.parametrize("how", ["caught", "never looked at"])
+def test_an_iterators_change_keeps_its_place_after_a_failure(session, monkeypatch, how):
+    step, log = mixing(session), Schedule(session).log
+
+    def make(index):
+        if index == 6 and how == "caught":
+            log()
+            step.run({"x": 100})
+        elif index == 6:
+            step.submit({"x": 100})
+        return {"x": index}
+
+    refusing(session, monkeypatch, "night/fit0/5")
+    with contextlib.suppress(sw.Error):
+        sw.fit(step, map(make, range(10)), 4, None)
+        total = session.read("total")
+        expect_fixed(total == mixed([*range(6), 100, *range(6, 10)]), f"fit went on, and ended with {total}")
+
+
 @pytest.mark.parametrize("is_iterator", [True, False])
 @pytest.mark.parametrize(
     "key", ["change", pytest.param(None, marks=known_issue("fit_resumes_and_repeats_a_batchs_change"))]

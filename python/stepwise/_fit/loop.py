@@ -193,7 +193,7 @@ class Loop:
             self.end = min(self.end, self.reached)
         if self.window and self.alone == index - 1:
             return False
-        if not self._repeat_side_steps(index if index < self.end else math.inf):
+        if not self._follows_window() or not self._repeat_side_steps(index if index < self.end else math.inf):
             return False
         work = self._work(index) if index < self.end else None
         if work is None:
@@ -279,9 +279,18 @@ class Loop:
         called_for = NEVER_AGAIN if self.batches.is_drawn else index
         with self.step.session._notes.watching(self.side_steps, called_for, index, self.window):
             work = self.batches.get(index)
-        if work is not None and self.side_steps.begun and not self.batches.is_drawn:
-            self.made.keep(index, work, self.side_steps.begun)
+        if self.side_steps.begun and not self.batches.is_drawn:
+            if self._has_overtaken():
+                # The batches that run again would meet these changes, and not their own.
+                self.made = Made()
+            elif work is not None:
+                self.made.keep(index, work, self.side_steps.begun)
         return work
+
+    def _has_overtaken(self) -> bool:
+        """Whether the program has dealt with a fault itself, so that its steps may have passed a batch."""
+        has_seen_failure = self.step.session._streak() != self.streak
+        return bool(self.heard) or (has_seen_failure and any(future.exception() for future in self.window))
 
     def _take_oldest(self) -> None:
         try:
@@ -463,8 +472,7 @@ class Loop:
             # A step that ran after a drop would now meet an older variable of that name.
             has_drops = any(loss.undone_drops for loss in self.unacknowledged.losses)
             open_from = math.inf if has_drops else self._standing(history)
-            end = self.end if self.is_exhausted else None
-            if undone := self.side_steps.review(history, self._goes_on_from(history), open_from, end):
+            if undone := self._review(history, open_from):
                 self.fatal = (
                     f"a rollback to step {loss.restored_step} undid {_describe(undone)}, which the loop "
                     f"cannot run again: {loss.reason}. Call session.acknowledge(error), and repeat such steps"
@@ -508,6 +516,16 @@ class Loop:
         self.saver.rewind(self.done)
         self.display.restart(self.done, self._limit())
         self.unsure = False
+
+    def _review(self, history: list[Commit], open_from: float) -> SideStep | None:
+        """Finds which of the program's steps are due. Returns one that cannot be made in its place."""
+        again_from, end = self._goes_on_from(history), self.end if self.is_exhausted else None
+        undone = self.side_steps.review(history, again_from, open_from, end)
+        if undone is None or undone.index != end:
+            return undone
+        # The function can be asked again where its batches end, but only after any steps that are due.
+        self.end += 1
+        return self.side_steps.review(history, again_from, open_from) or next(iter(self.side_steps.due), None)
 
     def _goes_on_from(self, history: list[Commit]) -> int:
         """The next batch for which the program will be called, if this history stands."""

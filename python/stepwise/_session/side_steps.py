@@ -65,6 +65,8 @@ class SideStep:
     """About what its recipe adds to the memory that is in use."""
     turn: float = field(default_factory=lambda: next(_TURNS))
     """Orders them as they were last submitted, which their answers do not. It is infinite while it is due."""
+    stands: bool = False
+    """Whether it has committed, and no review has left it to another call of the program."""
 
 
 @dataclass
@@ -141,7 +143,7 @@ class SideSteps:
     def all_stand(self, steps: list[SideStep]) -> bool:
         """Whether each has committed, and no review has found it undone."""
         self.wait()
-        return set(map(id, steps)) <= set(map(id, self.steps))
+        return all(step.stands for step in steps)
 
     def find_revived(self, history: list[Commit], recalled: range) -> SideStep | None:
         """One that a restore has brought back, though the program has been or will be called for it again.
@@ -170,6 +172,7 @@ class SideSteps:
             if step.key in standing or step.index < again_from or step.index == end:
                 wanted.append(step)
             else:
+                step.stands = False
                 self._forgotten[step.key] = SideStep(step.key, step.index, step.place)
         self.steps[:] = sorted(wanted, key=lambda step: step.turn)
         first = next((n for n, step in enumerate(self.steps) if step.key not in standing), len(self.steps))

@@ -370,6 +370,7 @@ class CompiledStep:
 
         def finish(committed: Committed) -> Result:
             for side_steps, step in watchers:
+                step.stands = True
                 side_steps.steps.append(step)
             for name in variant.overwritten:
                 notes.assignments[name] = max(notes.assignments.get(name, 0), committed[0])
