@@ -166,3 +166,48 @@ async fn nothing_is_written_to_a_bucket_that_has_just_replaced_the_store() {
     }
     assert!(!has_write.get(), "known issue: write_lands_in_a_bucket_that_has_just_been_replaced");
 }
+
+/// Writes a part to a bucket that has one of that name, and that shows this identity from the first write on.
+/// Also gives whether its part was overwritten.
+async fn write_over_part(later_identity: u8) -> (Result<Part, StoreError>, bool) {
+    let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let query =
+        format!("endpoint=http://{}&access_key_id=a&secret_access_key=b", server.local_addr().unwrap());
+    let store = Store::open(&format!("s3://bucket/run?{query}")).unwrap().expecting(Some(StoreId(7)));
+    let (piece, is_overwritten) = (piece(), Cell::new(false));
+    let serve = async {
+        let (mut sockets, mut identity) = (Vec::new(), 7);
+        loop {
+            let (mut socket, mut head) = (server.accept().await.unwrap().0, String::new());
+            while !head.ends_with("\r\n\r\n")
+                && let Ok(byte) = socket.read_u8().await
+            {
+                head.push(byte.into());
+            }
+            let is_refused = head.contains("if-none-match: *");
+            if head.starts_with("PUT") {
+                identity = later_identity;
+                is_overwritten.set(is_overwritten.get() || !is_refused);
+            }
+            let status = if is_refused { "412 Precondition Failed" } else { "200 OK" };
+            let answer = format!(
+                "HTTP/1.1 {status}\r\ncontent-length: 1\r\netag: a\r\nconnection: close\r\n\
+                 last-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n\r\n{identity}"
+            );
+            let _ = socket.write_all(answer.as_bytes()).await;
+            sockets.push(socket);
+        }
+    };
+    tokio::select! {
+        outcome = store.write_part("part", &piece) => (outcome, is_overwritten.get()),
+        () = serve => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn a_part_is_overwritten_in_the_store_but_not_in_such_a_bucket() {
+    assert!(matches!(write_over_part(7).await, (Ok(_), true)));
+    let (outcome, is_overwritten) = write_over_part(8).await;
+    assert!(!is_overwritten);
+    assert!(outcome.unwrap_err().to_string().contains("says 0000000000000008"));
+}
