@@ -17,7 +17,7 @@ A sibling: a step that is run without `fit` compared the files only until they f
 It now compares them again after each rollback that its session accepts, and after each restart by its session, which could take the position to other files too.
 
 A second look found two faults in the hashing. At 70 KB/s its reads of 1 MiB passed for a hang, where 0.2 read the footers in a second. Each call to the file system now reads 64 KiB. Letting them grow while they were quick was not enough, since a file's start may be cached.
-The hashing then looked only after every 8 MiB whether it should stop, which on that link put off one file's error by two minutes. It now looks before each call, as `a_hash_that_is_stopped_reads_no_further` shows.
+The hashing then looked only after every 8 MiB whether it should stop, which on that link put off one file's error by two minutes. It now looks before each call, as `a_hash_that_is_stopped_reads_no_further` shows, and at each piece from S3, as `a_read_from_a_bucket_that_is_stopped_takes_no_further_piece` does.
 And a file that was being copied over itself got the hash of neither copy, which would have restarted the dataset. That is now a `GraphError`.
 
 **Test.** In `tests/client/test_fit_recovery.py`, `test_new_files_begin_at_their_first_batch_wherever_they_differ` and the three after it. In `crates/data`, `a_file_that_is_written_before_its_hash_is_whole_is_refused` and `no_call_that_hashes_a_file_would_pass_for_a_hang_on_a_thin_link`.

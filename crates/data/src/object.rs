@@ -218,3 +218,41 @@ pub(crate) fn list_folder(root: &str) -> io::Result<Vec<String>> {
     }
     Ok(names)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+
+    /// Far more than one piece of an answer can hold.
+    const BYTES: usize = 8 << 20;
+
+    fn send_whole_object(mut stream: TcpStream) -> io::Result<()> {
+        BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+        let range = format!("content-range: bytes 0-{}/{BYTES}", BYTES - 1);
+        write!(stream, "HTTP/1.1 206 \r\nconnection: close\r\ncontent-length: {BYTES}\r\n{range}\r\n\r\n")?;
+        stream.write_all(&vec![7; BYTES])
+    }
+
+    #[test]
+    fn a_read_from_a_bucket_that_is_stopped_takes_no_further_piece() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("s3://data?skip_signature=true&endpoint=http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for stream in listener.incoming().flatten() {
+                std::thread::spawn(|| send_whole_object(stream));
+            }
+        });
+        let bucket = Arc::new(Bucket::new(&url.parse().unwrap()).unwrap());
+        let backend = Backend::Bucket { bucket, name: "file".into(), tag: None };
+        let object = Object { backend, bytes: BYTES as u64, stamp: 0, outage: OnceLock::new() };
+        let pieces = AtomicUsize::new(0);
+        let start = object.read_in_calls(0..object.bytes, CALL_BYTES, || pieces.fetch_add(1, Relaxed) > 0);
+        assert!((1..BYTES).contains(&start.unwrap().len()));
+        assert_eq!(pieces.into_inner(), 2);
+        assert!(object.read(0..object.bytes).unwrap() == vec![7; BYTES]);
+    }
+}
