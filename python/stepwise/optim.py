@@ -30,6 +30,8 @@ __all__ = [
 
 _MOST_NAMED = 8
 _LARGE_UNIT = 2.0**544
+_FAINT = 2.0**-50
+"""Below this a float32 norm may have lost squares, as may a float64 one below its tenth power."""
 """In this unit, float64 holds the square of any number whose own square overflows either type of float."""
 
 
@@ -109,25 +111,31 @@ def _sum_of_squares(values: Iterable[sw.Tensor]) -> Any:
     return sum(sw.square(x).sum(range(1, x.ndim)).sum() for x in values)
 
 
-def _norms(gradients: Iterable[Any]) -> tuple[sw.Tensor, sw.Tensor, float]:
-    """The norm in the gradients' own type, a float64 one for when that is infinite, and the latter's unit."""
+def _norms(gradients: Iterable[Any], is_wide: Any = False) -> tuple[sw.Tensor, sw.Tensor, sw.Tensor, Any]:
+    """The norm in the gradients' own type, whether a float64 one must replace it, that one, and its unit."""
     values = [g._merged().values if isinstance(g, sw.SparseRows) else g for g in gradients if g is not None]
+    values = [x if x.dtype.kind == "f" else x.astype("float64") for x in map(sw.asarray, values)]
     norm, wide = sw.sqrt(_sum_of_squares(values)), [sw.astype(x, "float64") for x in values]
-    unit = 1.0 if norm.dtype == "float32" else _LARGE_UNIT
-    squares = _sum_of_squares(wide if unit == 1 else [x * (1 / unit) for x in wide])
-    # Small squares vanish in that unit, and the slope of a root at 0 would make a gradient NaN.
-    return norm, sw.sqrt(sw.where(sw.isinf(norm), sw.astype(squares, "float64"), 1)), unit
+    unit: Any = 1.0
+    if norm.dtype != "float32":
+        large = sw.asarray(_LARGE_UNIT, "float64")
+        unit = sw.where(sw.isinf(norm), large, sw.where(norm < _FAINT**10, 1 / large, 1))
+        wide = [x * (1 / unit) for x in wide]
+    is_wide = sw.isinf(norm) | (norm < _FAINT) | is_wide
+    # The root that is not used must not make a gradient NaN.
+    return norm, is_wide, sw.sqrt(sw.where(is_wide, sw.astype(_sum_of_squares(wide), "float64"), 1)), unit
 
 
 def global_norm(gradients: Iterable[Any] | Mapping[Any, Any]) -> sw.Tensor:
     """The length of a list or a dict of gradients, dense or sparse, as if they were one vector."""
-    norm, large, unit = _norms(gradients.values() if isinstance(gradients, Mapping) else gradients)
-    return sw.where(sw.isinf(norm), (large * unit).astype(norm.dtype), norm)
+    norm, is_wide, wide, unit = _norms(gradients.values() if isinstance(gradients, Mapping) else gradients)
+    return sw.where(is_wide, (wide * unit).astype(norm.dtype), norm)
 
 
 def _scale(norm: sw.Tensor, limit: float | sw.Tensor) -> sw.Tensor:
-    """What brings `norm` down to `limit`, which may be infinite."""
-    return sw.where(norm < limit, 1, limit / sw.maximum(norm, limit))
+    """What brings `norm` down to `limit`, which may be 0 or infinite."""
+    is_within = norm <= limit
+    return sw.where(is_within, 1, limit / sw.where(is_within, 1, norm))
 
 
 def clip_by_global_norm(gradients: Iterable[Any] | Mapping[Any, Any], max_norm: float) -> Any:
@@ -135,12 +143,11 @@ def clip_by_global_norm(gradients: Iterable[Any] | Mapping[Any, Any], max_norm: 
     if isinstance(gradients, Mapping):
         return dict(zip(gradients, clip_by_global_norm(gradients.values(), max_norm), strict=True))
     gradients = list(gradients)
-    norm, large, unit = _norms(gradients)
-    limit = sw.asarray(max_norm, "float64") / unit
-    # The scale for so large a norm may be too small for float32, so its root is applied twice.
-    root, overflows = sw.sqrt(_scale(large, limit)), sw.isinf(norm)
-    first = sw.where(overflows, root, _scale(norm, max_norm))
-    second = sw.where(overflows, root, 1)
+    norm, is_wide, wide, unit = _norms(gradients, (max_norm > 0) & (max_norm < _FAINT))
+    # The scale may then be too small for its type, so its root is applied twice.
+    root = _scale(sw.sqrt(wide), sw.sqrt(sw.asarray(max_norm, "float64")) / unit**0.5)
+    first = sw.where(is_wide, root, _scale(norm, max_norm))
+    second = sw.where(is_wide, root, 1)
 
     def scaled(gradient: Any) -> Any:
         dtype = getattr(gradient, "values", gradient).dtype

@@ -101,6 +101,27 @@ def test_an_infinite_max_norm_clips_nothing(size):
     np.testing.assert_array_equal(clipped, gradient, strict=True)
 
 
+@pytest.mark.parametrize(
+    ("dtype", "size", "max_norm"),
+    [
+        ("float32", 1e-25, 1),
+        ("float32", 1e-25, 1e-30),
+        ("float32", 1e18, 1e-30),
+        ("float32", 0, 0),
+        ("float64", 1e-200, 1e-210),
+        ("float64", 1e300, 1e-200),
+        ("int32", 50_000, 1),
+    ],
+)
+def test_neither_the_squares_nor_the_scale_underflow_or_wrap_around(dtype, size, max_norm):
+    gradients = [sw.asarray(np.array([3 * size, 4 * size], dtype))]
+    norm, clipped = evaluate(
+        [sw.optim.global_norm(gradients), *sw.optim.clip_by_global_norm(gradients, max_norm)]
+    )
+    np.testing.assert_allclose(norm, 5 * size, 1e-6)
+    np.testing.assert_allclose(clipped, np.array([3, 4]) * min(size, max_norm / 5), 1e-6)
+
+
 def test_gradients_that_are_given_as_integers_are_not_clipped_to_zero():
     np.testing.assert_allclose(evaluate(sw.optim.clip_by_global_norm([sw.asarray([3, 4])], 1)), [[0.6, 0.8]])
 
