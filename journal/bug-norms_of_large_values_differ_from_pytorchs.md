@@ -11,8 +11,10 @@
 
 **Cause.** An infinite variance has an inverse root of 0. The slope of that root is a cube, which underflows long before. And PyTorch sums the squares of `std` and `var` in float64, and scales those of `hypot`.
 
-**Fix.** In the first two cases a variance that overflows gives NaN. That includes a band below 1e20 in which PyTorch gives zeroes.
-A large variance has its root taken in a larger unit, as have the extreme sides of `hypot`. A `std` or `var` that is infinite is replaced by one from float64. Ordinary values give the same bits as before, in first and second derivatives too.
+**Fix.** In the first two cases a variance that overflows gives NaN. That includes a band below 1e20 in which PyTorch gives zeroes, which are wrong.
+At first `load` refused an example in that band, so its comparison now keeps the zeroes, which no step gives.
+A large variance has its root taken in a larger unit, as have the extreme sides of `hypot`. A `std` or `var` that is infinite is replaced by one from float64, as is one under 1e-15, whose squares may have underflowed to 0. `hypot` of infinity and NaN is infinite, as in PyTorch.
+Ordinary values give the same bits as before, in gradients too. A norm's second derivatives can differ by rounding.
 
 The other zeroes are no bug of the translation, and stay. PyTorch gives them too for `InstanceNorm`, `BatchNorm`, `RMSNorm` and `normalize`, and its gradient of `RMSNorm` underflows alike.
 ONNX Runtime gives them for `LayerNormalization`, `RMSNormalization`, `InstanceNormalization`, `GroupNormalization` and `LpNormalization`.

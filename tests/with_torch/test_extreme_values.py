@@ -17,6 +17,7 @@ NORMS = {
     "std": lambda x: x / x.std(-1, keepdim=True),
     "var": lambda x: x / x.var().sqrt(),
     "hypot": lambda x: x / torch.hypot(x, x.flip(-1)),
+    "hypot with NaN": lambda x: torch.hypot(x, x - x),
 }
 
 
@@ -58,3 +59,23 @@ def test_an_overflow_that_is_nan_in_pytorch_does_not_pass_for_zeroes(name):
 def test_the_other_norms_overflow_as_in_pytorch(name):
     (result, _), (expected, _) = results(name, 1e25)
     np.testing.assert_array_equal(result, expected)
+
+
+@pytest.mark.parametrize("norm", [torch.nn.LayerNorm(4), torch.nn.GroupNorm(1, 4)], ids=["layer", "group"])
+def test_an_example_that_pytorch_overflows_to_zeroes_is_not_refused(norm):
+    example = torch.tensor([[-1e19, 1e19, -1e19, 1e19]])
+    x = sw.Graph().input("x", example.shape)
+    y = sw.torch.load(norm, example, x.graph)(x)
+    assert np.isnan(sw.serial().compile(y).run({x: example}).value).all()
+
+
+def test_an_infinite_side_makes_hypot_infinite_even_beside_nan():
+    (result, _), (expected, _) = results("hypot with NaN", np.inf)
+    np.testing.assert_array_equal(result, expected)
+
+
+def test_tiny_values_are_divided_by_their_deviation_like_any():
+    # PyTorch's own gradient of this quotient is infinite for the tiny ones.
+    ((result, gradient), _), (_, (expected, expected_gradient)) = results("std", 1e-25), results("std", 1)
+    np.testing.assert_allclose(result, expected, atol=1e-5)
+    np.testing.assert_allclose(gradient * 1e-25, expected_gradient, atol=1e-5)

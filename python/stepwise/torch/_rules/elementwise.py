@@ -24,7 +24,8 @@ def _hypot(a: Tensor, b: Tensor) -> Tensor:
     edge = 2.0 ** (np.finfo(longer.dtype).maxexp // 2 - 2)
     is_extreme = ((longer > edge) & sw.isfinite(longer)) | ((longer < 1 / edge) & (longer > 0))
     unit = sw.where(is_extreme, longer, 1)
-    return sw.sqrt(sw.square(a / unit) + sw.square(b / unit)) * unit
+    length = sw.sqrt(sw.square(a / unit) + sw.square(b / unit)) * unit
+    return sw.where(sw.isnan(length) & (sw.isinf(a) | sw.isinf(b)), math.inf, length)
 
 
 def _trunc(x: Tensor) -> Tensor:

@@ -118,20 +118,21 @@ def _by_channel(x: Tensor, *vectors: Tensor | None) -> list[Any]:
 
 @rule("native_layer_norm")
 def layer_norm(
-    x: Tensor, shape: list[Length], weight: Tensor | None, bias: Tensor | None, epsilon: float
+    x: Tensor, shape: list[Length], weight: Tensor | None, bias: Tensor | None, epsilon: float, *, call: Call
 ) -> list[Tensor]:
     axes = list(range(x.ndim - len(shape), x.ndim))
-    y, mean, variance = _standardized(x, axes, epsilon, overflows_to_nan=True)
+    # PyTorch gives zeroes for some rows that overflow, and an example that has one is no reason to refuse.
+    y, mean, variance = _standardized(x, axes, epsilon, overflows_to_nan=not call.context.is_steady)
     return [_affine(y, weight, bias), sw.stop_gradient(mean), sw.stop_gradient(sw.rsqrt(variance + epsilon))]
 
 
 @rule("native_group_norm")
 def group_norm(
     x: Tensor, weight: Tensor | None, bias: Tensor | None, batch: Length, channels: Length, area: Length,
-    groups: int, epsilon: float,
+    groups: int, epsilon: float, *, call: Call,
 ) -> list[Tensor]:  # fmt: skip
     grouped = x.reshape(batch, groups, channels // groups * area)
-    y, mean, variance = _standardized(grouped, [2], epsilon, overflows_to_nan=True)
+    y, mean, variance = _standardized(grouped, [2], epsilon, overflows_to_nan=not call.context.is_steady)
     moments = [it.squeeze(2) for it in (mean, sw.rsqrt(variance + epsilon))]
     return [_affine(y.reshape(sw.shape(x)), *_by_channel(x, weight, bias)), *moments]
 

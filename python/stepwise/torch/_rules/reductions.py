@@ -68,17 +68,22 @@ def _root(x: Tensor, degree: float = 2) -> Tensor:
     return sw.where(is_zero, 0, sw.sqrt(safe) if degree == 2 else safe ** (1 / degree))
 
 
-def _widened_on_overflow(function: Callable[[Tensor], Tensor], x: Tensor) -> Tensor:
+_FAINT = 2.0**-50
+"""A float32 variance or deviation below this may have lost squares to underflow."""
+
+
+def _widened_if_extreme(function: Callable[[Tensor], Tensor], x: Tensor) -> Tensor:
     """PyTorch sums these squares in float64. Doing so only where it matters keeps the other results' bits."""
     plain = function(x)
     if x.dtype == "float64":
         return plain
-    return sw.where(sw.isinf(plain), function(x.astype("float64")).astype(plain.dtype), plain)
+    is_extreme = sw.isinf(plain) | (plain < _FAINT)
+    return sw.where(is_extreme, function(x.astype("float64")).astype(plain.dtype), plain)
 
 
 @rule("var.correction")
 def _variance(x: Tensor, dims: Dims, correction: Any, keep: bool) -> Tensor:
-    return _widened_on_overflow(lambda x: _plain_variance(x, dims, correction, keep), x)
+    return _widened_if_extreme(lambda x: _plain_variance(x, dims, correction, keep), x)
 
 
 @rule("var.dim")
@@ -88,7 +93,7 @@ def variance_if_unbiased(x: Tensor, dims: Dims, unbiased: bool, keep: bool) -> T
 
 @rule("std.correction")
 def deviation(x: Tensor, dims: Dims, correction: Any, keep: bool) -> Tensor:
-    return _widened_on_overflow(lambda x: _root(_plain_variance(x, dims, correction, keep)), x)
+    return _widened_if_extreme(lambda x: _root(_plain_variance(x, dims, correction, keep)), x)
 
 
 @rule("var_mean.correction")
