@@ -842,6 +842,23 @@ fn a_short_attempt_that_a_lost_link_undoes_is_a_stall_however_old_the_link() {
 }
 
 #[test]
+fn a_lost_link_does_not_charge_a_step_with_the_work_of_one_that_committed() {
+    let mut world = World::new();
+    let steps = [world.submit("first"), world.submit("second")];
+    world.pass(30);
+    world.stall(steps[1], 3);
+    world.pass(10);
+    world.answer(steps[0], committed());
+    world.stalls.note_commit(steps[0], world.now);
+    world.pass(1);
+    world.reset_link();
+    world.stall(steps[1], 8);
+    world.pass(30);
+    world.answer(steps[1], committed());
+    assert_eq!(world.outcomes[&steps[1]], committed());
+}
+
+#[test]
 fn a_read_that_keeps_starting_again_has_one_patience_for_all_its_attempts() {
     let mut world = World::new();
     let began = world.now;

@@ -44,8 +44,10 @@ impl Account {
         let Some(opened_at) = self.opened_at.take() else { return };
         self.has_lost_link = true;
         // A step's attempt is no older than its last restart, however old the link is.
+        // A wait from before the last commit does not date it, since the time in between was the work of the step ahead.
         if let Some(step) = first_step
             && let Some(since) = self.reported.last_kept_from_running(step)
+            && self.committed_at <= Some(since)
             && heard_at < since + LONG_ATTEMPT
         {
             self.own.note_stall(step, since..heard_at);
