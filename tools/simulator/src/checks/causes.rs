@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_graph::TaskKind;
-use stepwise_protocol::client::{Error, Loss, Reply};
+use stepwise_protocol::client::{Checkpoint, Error, Loss, Reply};
 
 use crate::faults::{DAMAGED, Fault, Harm, Injury, JOIN, Strike};
 use crate::history::{Ask, Call};
@@ -89,12 +89,21 @@ impl<'a> Causes<'a> {
     }
 
     /// Whether the log had really retired a checkpoint when a restore of it was refused, and a fault then took the log or its end
-    /// before `listed_at`. The save that retired it may have gone with that.
-    pub fn explain_revival(&self, restore: &Call, checkpoint: &str, listed_at: Duration) -> bool {
-        let is_retired = |at| self.world.env.reliance.is_retired(&restore.workspace, checkpoint, at);
+    /// before `listed_at`, with the last save that it had.
+    pub fn explain_revival(
+        &self,
+        restore: &Call,
+        checkpoint: &str,
+        listed: &[Checkpoint],
+        listed_at: Duration,
+    ) -> bool {
+        let Some(refused_at) = restore.ended else { return false };
+        let kept = self.world.env.reliance.checkpoints(&restore.workspace, refused_at);
+        let is_retired = kept.iter().all(|id| id != checkpoint);
+        let is_save_gone = kept.last().is_some_and(|last| listed.iter().all(|it| it.id != *last));
         let takes_log =
             |it: &Strike| it.fault.harm == Harm::Log && (restore.began..listed_at).contains(&it.time.start);
-        restore.ended.is_some_and(is_retired) && self.strikes.iter().any(takes_log)
+        is_retired && is_save_gone && self.strikes.iter().any(takes_log)
     }
 
     /// Whether a call's variables had no holders yet, and faults left too few parameter machines to take them.
@@ -549,17 +558,23 @@ mod tests {
         world.run_for(at(10)).unwrap();
         let ledger = world.env.log.ledger();
         let state = ledger.workspaces.values().find(|it| it.metadata.name == workspace.name).unwrap();
-        let kept = state.metadata.checkpoints.last().unwrap().summary().id;
+        let kept = state.metadata.checkpoints.last().unwrap().summary();
         let restore = Call { began: at(29), ..refused(workspace, &Ask::Save, "", 30) };
-        let is_explained = |checkpoint: &str, fault, struck| {
+        let is_explained = |checkpoint: &str, listed: &[Checkpoint], fault, struck| {
             let strikes = [Strike { fault, injuries: Vec::new(), time: at(struck)..at(struck + 1) }];
-            Causes::new(&world, &strikes, Duration::ZERO).explain_revival(&restore, checkpoint, at(40))
+            Causes::new(&world, &strikes, Duration::ZERO).explain_revival(
+                &restore,
+                checkpoint,
+                listed,
+                at(40),
+            )
         };
-        assert!(is_explained("retired", LOSE_LOG, 35));
-        assert!(!is_explained(&kept, LOSE_LOG, 35), "the refusal was false");
-        assert!(!is_explained("retired", STRAND, 35), "the log was whole");
-        assert!(!is_explained("retired", LOSE_LOG, 25), "the log was lost before the restore");
-        assert!(!is_explained("retired", LOSE_LOG, 45), "the log was lost after the list");
+        assert!(is_explained("retired", &[], LOSE_LOG, 35));
+        assert!(!is_explained(&kept.id, &[], LOSE_LOG, 35), "the refusal was false");
+        assert!(!is_explained("retired", &[kept], LOSE_LOG, 35), "the save that retired it was not lost");
+        assert!(!is_explained("retired", &[], STRAND, 35), "the log was whole");
+        assert!(!is_explained("retired", &[], LOSE_LOG, 25), "the log was lost before the restore");
+        assert!(!is_explained("retired", &[], LOSE_LOG, 45), "the log was lost after the list");
     }
 
     #[test]

@@ -109,9 +109,12 @@ fn follows_a_failure(calls: &[&Call], call: &Call) -> bool {
 
 /// Whether no list has had the checkpoint since a restore of it was refused, unless the loss of the log had brought it back.
 fn may_be_retired(evidence: &Evidence, restore: &Call, checkpoint: &Checkpoint) -> bool {
-    let later = evidence.calls.iter().filter(|call| restore.precedes(call));
-    let lists = later.filter(|call| matches!(call.reply(), Some(Reply::Checkpoints(kept)) if kept.iter().any(|it| it.id == checkpoint.id)));
-    lists.filter_map(|list| list.ended).all(|at| evidence.causes.explain_revival(restore, &checkpoint.id, at))
+    evidence.calls.iter().filter(|call| restore.precedes(call)).all(|call| match (call.reply(), call.ended) {
+        (Some(Reply::Checkpoints(listed)), Some(at)) if listed.iter().any(|it| it.id == checkpoint.id) => {
+            evidence.causes.explain_revival(restore, &checkpoint.id, listed, at)
+        }
+        _ => true,
+    })
 }
 
 /// Each of these errors needs its cause to have come at the right time, and not just somewhere in the history.

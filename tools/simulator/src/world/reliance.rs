@@ -135,10 +135,9 @@ impl Reliance {
         state_at(&self.members, at).iter().any(|(name, is_drained)| name == machine && *is_drained)
     }
 
-    /// Whether the log kept some checkpoints of a workspace at this moment, and this was not among them.
-    pub fn is_retired(&self, workspace: &str, checkpoint: &str, at: Duration) -> bool {
-        let kept = self.checkpoints.get(workspace).map_or(&[][..], |states| state_at(states, at));
-        !kept.is_empty() && kept.iter().all(|id| id != checkpoint)
+    /// The checkpoints of a workspace that the log kept at this moment, oldest first.
+    pub fn checkpoints(&self, workspace: &str, at: Duration) -> &[String] {
+        self.checkpoints.get(workspace).map_or(&[], |states| state_at(states, at))
     }
 
     /// The witnesses that a workspace was waiting for at any moment of this time.
