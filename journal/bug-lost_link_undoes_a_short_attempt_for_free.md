@@ -7,7 +7,11 @@ and the error came 27.6 s after the commit ahead of the step. The promises count
 
 **Fix.** The client also looks at when the leader last reported its first step as restarted, or as kept from its launch. If that was under 12 s ago, the time since is a stall. No message changes.
 
-**Test.** `a_short_attempt_that_a_lost_link_undoes_is_a_stall_however_old_the_link`, in the client's `tests/session.rs`.
+At first that held even for a wait from before the last commit. A step that had waited behind a running one was then charged with that one's work, though it had committed: in a scripted case, 12 s of real stalls failed it.
+Such a wait is now left out.
+
+**Test.** `a_short_attempt_that_a_lost_link_undoes_is_a_stall_however_old_the_link`, and `a_lost_link_does_not_charge_a_step_with_the_work_of_one_that_committed`, in the client's `tests/session.rs`.
 
 **Cost.** A step that loses its connection soon after another fault is charged up to 12 s more, as it would be for any other second fault. So it may fail where it used to get through.
+That time may also have gone on a load or on a wait for its turn, which the client cannot tell from an attempt. [Few seeds are touched](last-sweep-of-seeds.md#a-review-of-the-three-rules-and-the-clients-fix).
 The client still cannot see an attempt that began with no stall, as after a wait for its turn, and counts that one as long.

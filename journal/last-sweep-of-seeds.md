@@ -99,7 +99,27 @@ Each of these seeds was traced again, and passes now on the very trace that had 
 |---|---|---|
 | `reshards` 620001856, `uploads` 620013567 | A machine was frozen, and the only one that could have stood in for it had been drained. New shards were refused | A machine that the log has as drained and empty does not count as one that was left. A fault must still have made the shortage |
 | `reshards` 620182631 | The masters had lost their log, and the only machine had no power. A reshard was told that no parameter task had joined | That needs the log to know of none, and faults to be keeping them all away |
-| `amnesia` 620045709 | A later save retired a checkpoint, so its restore was refused. Old disks then forgot that save, which no client had seen confirmed, and the checkpoint was listed again | It may be listed again only if the log had retired it at the refusal, and a fault took the log or its end before the list |
+| `amnesia` 620045709 | A later save retired a checkpoint, so its restore was refused. Old disks then forgot that save, which no client had seen confirmed, and the checkpoint was listed again | It may be listed again only if the log had retired it at the refusal, a fault took the log or its end before the list, and the list lacks the last save that the log had |
+
+### A review of the three rules, and the client's fix
+
+Someone who had written none of them checked each reason against the code and the four traces. Every reason holds. Then the same seeds ran with the old rules and the new, and with bugs put into the engine.
+
+| Change | The bug that was put in | Seeds that fail before | And after |
+|---|---|---|---|
+| `d7f833e7`: drained machines | New shards are refused for want of a parameter task if any machine is draining; or if a task is out as well; or for want of a second machine if any is draining | 71, 4 and 48 of 1,000 | The same |
+| | They are refused if any parameter task is out | 33 of 1,000 | The same |
+| `5a57216c`: none has joined | The leader says so if any parameter task is out; or if any task is | 33 and 43 of 1,000 | The same |
+| `d0457987`: revived checkpoints | A restore is refused the oldest checkpoint; or one in three | 19 and 61 of 1,000 | The same |
+| | A retired checkpoint is still listed | 29 of 2,000 | The same |
+
+The first three rows ran on `reshards` and `uploads`, where 48 of those failures were for an error with no cause, and the others ran on `amnesia`. Most other failures in those rows are the judge of progress's.
+
+`d0457987` was wider than its reason. Any fault of the log would do, even one that left the retiring save in place. The list must now lack the last save too. Its seed still passes, and the table holds for both forms.
+
+[The client's fix](bug-lost_link_undoes_a_short_attempt_for_free.md) could charge a step with the work of the one that had committed ahead of it, which is put right. Even before that, 500 seeds each of `slow-steps` and `failovers` had the same
+traces with the fix as without it, and so did 598 of 600 of `relapses`. None failed a judge. In 741000390 an error first came 0.35 s sooner. In 741000053 a step failed after 25 s in which a connection broke about once a second,
+where it used to commit after 32 s. As it now is, the fix changes one trace in 700 further seeds of `relapses`, and none of those or of 4,000 seeds over all families fails.
 
 ### Three seeds whose judges stay as they are
 
