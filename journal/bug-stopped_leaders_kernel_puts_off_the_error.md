@@ -12,6 +12,8 @@ The socket then has no room while lost packets are sent again, which could pass 
 **Test.** `little_of_an_answer_arrives_after_its_leader_has_stopped` and `a_client_is_kept_while_it_takes_what_is_in_flight`, in `master::link`. The real case now ends after 22 to 26 s, whether the master is frozen or killed, and a read after 23 to 28 s unless the network's own queue is long.
 With no fault, fetches and reads of up to two minutes succeed as before at 150 to 1,200 kbit/s, and with 5% loss. Behind a queue of over 30 s, some reads started again, with this change and without it. None did once
 the hosts' ARP entries were kept from expiring, whose answers wait in that queue.
+Those trials need packets of a real size. A shaped virtual link passes 64 KB at once unless `gso_max_segs` is set, so below about 360 kbit/s it brings nothing for over 1.5 s at a time, and that is a stall with this change or without it.
+A fetch failed at 330 kbit/s, and succeeded at 400, or at 300 with smaller packets. A client that was paused for 15, 42 or 70 s with answers on their way had the same outcomes as before.
 
-**Cost.** None showed in reads and fetches of 32 MB on a fast link under TLS, on a host whose noise was about 10%. A leader that steps down delivers less of a long answer than it did, so a retry has to fetch it.
+**Cost.** None showed in reads and fetches of 32 MB on a fast link under TLS, on a host whose noise was about 10%. A leader that steps down delivers less of a long answer than it did, so a retry has to fetch it, and may get `ResultExpired`.
 [What the network itself holds still puts the error off.](bug-buffered_answer_puts_off_the_error.md)

@@ -331,48 +331,70 @@ fn an_arriving_step_fails_in_time_for_a_shard_of_its_own_and_for_no_other() {
     assert_eq!(outcome(60, own, 1), None, "the leader judges a step that has arrived");
 }
 
-/// A step that sets the rows of a table that it is fed.
-fn setting_rows() -> Step {
-    let (mut graph, (cuts, constraint, origin)) = (Graph::default(), Default::default());
-    let (name, dtype, init) = ("table".into(), DType::I64, Initializer::Value(Tensor::scalar(0_i64)));
-    let table =
-        Variable { name, dtype, shape: vec![8], shards: 4, cuts, copies: 1, init, constraint, origin };
-    let table = graph.declare(table).unwrap();
-    let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();
-    let ids = add(Op::Input { name: "ids".into(), ty: TensorType::of(&ids(&[0, 0])) }, &[]).into();
-    let update = add(Op::Update(table, UpdateKind::ScatterAssign), &[ids, ids]);
-    Step::prune(&graph, &[], &[ids], &[update]).unwrap()
+/// A step that sets the rows that it is fed, of each of these tables with so many rows.
+fn setting_rows(tables: &[(&str, usize)]) -> Step {
+    let (mut graph, mut feeds, mut updates) = (Graph::default(), Vec::new(), Vec::new());
+    for &(name, rows) in tables {
+        let input = Op::Input { name: format!("{name} ids"), ty: TensorType::of(&ids(&[0, 0])) };
+        let (cuts, constraint, origin) = Default::default();
+        let (name, dtype, init) = (name.into(), DType::I64, Initializer::Value(Tensor::scalar(0_i64)));
+        let table =
+            Variable { name, dtype, shape: vec![rows], shards: 4, cuts, copies: 1, init, constraint, origin };
+        let table = graph.declare(table).unwrap();
+        let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();
+        let ids = add(input, &[]).into();
+        feeds.push(ids);
+        updates.push(add(Op::Update(table, UpdateKind::ScatterAssign), &[ids, ids]));
+    }
+    Step::prune(&graph, &[], &feeds, &updates).unwrap()
 }
 
 fn ids(rows: &[i64]) -> Tensor {
     Tensor::from_slice(&[rows.len()], rows).unwrap()
 }
 
+/// Whether the last of some steps that are still arriving has ended after this long, with these rows of "table" out of reach.
+fn ends_for_rows(seconds: u64, step: Step, feeds: Vec<Vec<Tensor>>, absent: &[Range<usize>]) -> bool {
+    let mut world = World::new();
+    let (_, compiled) = world.session.compile(world.now, step, Placer::Cost);
+    world.settle();
+    let submit = |feeds| world.session.submit(world.now, compiled, "k".into(), feeds);
+    let last = Vec::from_iter(feeds.into_iter().map(submit)).pop().unwrap();
+    world.settle();
+    let link = world.seen[0].0;
+    world.frozen.push("a");
+    for second in 1..=seconds {
+        world.pass(1);
+        let now = Duration::from_secs(second);
+        let since = now.saturating_sub(Duration::from_secs(10));
+        let arriving = Some(ArrivingSteps {
+            first: CallId(0),
+            stalled_since: [].into(),
+            snapshots_stalled_since: since,
+            absent_rows: [("table".into(), absent.iter().map(|rows| (rows.clone(), since)).collect())].into(),
+        });
+        let answer = Ok(Reply::Headway(Headway { now, arriving, ..Headway::default() }));
+        world.session.received(world.now, link, CallId(FIRST_UNASKED_PING.0 + second), answer);
+    }
+    world.outcomes.contains_key(&last)
+}
+
+#[test]
+fn an_arriving_step_fails_in_time_for_a_shard_that_its_plan_takes_without_a_row() {
+    let ends = |seconds, other_rows, own: &[i64], other: &[i64]| {
+        let step = setting_rows(&[("table", 8), ("other", other_rows)]);
+        ends_for_rows(seconds, step, vec![vec![ids(own), ids(other)]], &[0..2, 6..8])
+    };
+    assert!(ends(26, 8, &[2, 3], &[2, 7]), "tables that are divided alike get the same shards");
+    assert!(ends(26, 9, &[-1, 8], &[2, 3]), "a table with no ids gets its first shard");
+    assert!(!ends(60, 8, &[2, 3], &[4, 5]) && !ends(60, 9, &[2, 3], &[2, 7]));
+}
+
 #[test]
 fn an_arriving_step_fails_in_time_for_rows_of_its_own_and_for_no_others() {
     let ends = |seconds, steps: &[&[i64]]| {
-        let mut world = World::new();
-        let (_, compiled) = world.session.compile(world.now, setting_rows(), Placer::Cost);
-        world.settle();
-        let submit = |rows: &&[i64]| world.session.submit(world.now, compiled, "k".into(), vec![ids(rows)]);
-        let last = Vec::from_iter(steps.iter().map(submit)).pop().unwrap();
-        world.settle();
-        let link = world.seen[0].0;
-        world.frozen.push("a");
-        for second in 1..=seconds {
-            world.pass(1);
-            let now = Duration::from_secs(second);
-            let since = now.saturating_sub(Duration::from_secs(10));
-            let arriving = Some(ArrivingSteps {
-                first: CallId(0),
-                stalled_since: [].into(),
-                snapshots_stalled_since: since,
-                absent_rows: [("table".into(), vec![(2..4, since), (6..8, since)])].into(),
-            });
-            let answer = Ok(Reply::Headway(Headway { now, arriving, ..Headway::default() }));
-            world.session.received(world.now, link, CallId(FIRST_UNASKED_PING.0 + second), answer);
-        }
-        world.outcomes.contains_key(&last)
+        let feeds = steps.iter().map(|rows| vec![ids(rows)]).collect();
+        ends_for_rows(seconds, setting_rows(&[("table", 8)]), feeds, &[2..4, 6..8])
     };
     assert!(!ends(60, &[&[0, 1], &[4, 5]]));
     for row in [2, 3, 6, 7] {

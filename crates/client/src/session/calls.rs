@@ -1,9 +1,10 @@
 //! The calls that have no outcome yet, and the order among them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
-use stepwise_graph::{FedIds, Step};
+use stepwise_graph::{FedIds, Step, Variable};
 use stepwise_protocol::client::{CallId, CompiledId, Consequence, Error, Reply, Request, SnapshotId, Submit};
 use stepwise_protocol::limits::Limit;
 use stepwise_protocol::stalls::{ArrivingSteps, Waiter};
@@ -111,25 +112,41 @@ fn feed_bytes(step: &Submit) -> usize {
     step.feeds.iter().map(|feed| feed.bytes().len()).sum()
 }
 
-/// Since when some row that a step may touch has been out of reach. The leader judges the steps in its queues in the same way.
+/// Since when some shard that a step's plan may take has been out of reach.
+///
+/// The leader gives variables that are divided alike the same shards, and one with no ids its first. Only it knows how they are
+/// divided now, so here all that have as many rows count as alike.
 fn rows_absent_since(
     step: &Step,
     fed_ids: &FedIds,
     feeds: &[Tensor],
     arriving: &ArrivingSteps,
 ) -> Option<Duration> {
-    let ids = if step.check_feeds(feeds).is_ok() { fed_ids.evaluate(feeds) } else { Vec::new() };
-    let since = step.graph.variables().iter().enumerate().filter_map(|(position, variable)| {
+    let variables = step.graph.variables();
+    let is_valid = step.check_feeds(feeds).is_ok();
+    let ids = if is_valid { fed_ids.evaluate(feeds) } else { vec![None; variables.len()] };
+    let mut touched = BTreeMap::<usize, BTreeSet<usize>>::new();
+    for (variable, ids) in variables.iter().zip(&ids) {
+        touched.entry(variable.sharding().rows).or_default().extend(rows_among(variable, ids.as_deref()));
+    }
+    let since = variables.iter().zip(&ids).filter_map(|(variable, ids)| {
         let absent = arriving.absent_rows.get(&variable.name)?;
-        let Some(Some(ids)) = ids.get(position) else { return absent.iter().map(|&(_, since)| since).min() };
-        let since_of = |&id: &i64| {
-            let row = usize::try_from(id).ok()?;
-            let (rows, since) = absent.get(absent.partition_point(|(rows, _)| rows.end <= row))?;
-            rows.contains(&row).then_some(*since)
+        let touched = &touched[&variable.sharding().rows];
+        let has_no_rows = rows_among(variable, ids.as_deref()).next().is_none();
+        let is_taken = |rows: &Range<usize>| {
+            ids.is_none()
+                || has_no_rows && rows.start == 0
+                || touched.range(rows.start..).next().is_some_and(|row| rows.contains(row))
         };
-        ids.iter().filter_map(since_of).min()
+        absent.iter().filter(|(rows, _)| is_taken(rows)).map(|&(_, since)| since).min()
     });
     since.min()
+}
+
+/// The ids that are known, and in range.
+fn rows_among(variable: &Variable, ids: Option<&[i64]>) -> impl Iterator<Item = usize> {
+    let rows = variable.sharding().rows;
+    ids.into_iter().flatten().filter_map(|&id| usize::try_from(id).ok()).filter(move |&row| row < rows)
 }
 
 impl Calls {

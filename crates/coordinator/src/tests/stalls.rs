@@ -15,7 +15,7 @@ use stepwise_protocol::step::{Failure, Launch};
 use stepwise_tensor::{DType, Tensor};
 
 use super::health::holders;
-use super::kept_epochs::{scatterer, set_first_row};
+use super::kept_epochs::{scatterer, scatterer_with_shards, set_first_row};
 use super::sharing::{adding_to, client_of, reading, reading_v};
 use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, adding, adding_with_copies, number, seconds};
 use crate::Input;
@@ -1243,6 +1243,28 @@ fn an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows() {
     let ArrivingSteps { stalled_since, absent_rows, .. } = arriving.unwrap();
     assert!(stalled_since.is_empty());
     assert_eq!(absent_rows, [("table".into(), vec![(2..4, now - seconds(10))])].into());
+}
+
+/// What a client is told of its arriving steps, while this many shards of its table are out of reach.
+fn arriving_with_absent_shards(absent: u32) -> ArrivingSteps {
+    let mut world = World::new();
+    let client = scatterer_with_shards(&mut world, 2 * absent);
+    world.agents[1].stalled = Some(Vec::new());
+    unasked_headway(&mut world, &client).arriving.unwrap()
+}
+
+#[test]
+fn the_list_of_absent_rows_is_too_short_to_fill_a_thin_link() {
+    assert_eq!(arriving_with_absent_shards(200).absent_rows["table"].len(), 200);
+    let ArrivingSteps { stalled_since, absent_rows, .. } = arriving_with_absent_shards(300);
+    assert!(absent_rows.is_empty() && stalled_since.contains_key(&CompiledId(0)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: arriving_step_fails_beside_many_absent_shards")]
+fn an_arriving_step_is_not_stalled_by_many_shards_that_have_none_of_its_rows() {
+    let is_spared = arriving_with_absent_shards(300).stalled_since.is_empty();
+    assert!(is_spared, "known issue: arriving_step_fails_beside_many_absent_shards");
 }
 
 #[test]

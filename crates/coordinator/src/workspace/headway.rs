@@ -33,6 +33,11 @@ const LONGEST_RECOVERY: Duration = Duration::from_secs(15);
 /// The queued steps are checked for shards that are out of reach at every tick, unless their feeds are so large that the leader
 /// would go through more than this in a second.
 const CHECKED_BYTES_A_SECOND: f64 = 64e6;
+/// About the most room that absent rows take in an unasked answer. A client earns one with 16 KiB, and longer ones would queue on its
+/// thin link and put its error off.
+const MOST_LISTED_BYTES: usize = 4 << 10;
+/// About what one shard takes of that.
+const LISTED_SHARD_BYTES: usize = 16;
 
 const INTERRUPTED: &str = "it was interrupted by one failure after another";
 
@@ -353,12 +358,19 @@ impl Workspace {
         let since = |shard: &AbsentShard| shard.since.max(cx.now.saturating_sub(STEADY));
         let snapshots_stalled_since = absent.values().flatten().map(since).min()?;
         let (mut stalled_since, mut absent_rows) = (BTreeMap::new(), BTreeMap::new());
+        let mut room = MOST_LISTED_BYTES;
         for (&id, compiled) in self.plans.compiled_by(session) {
             for variable in compiled.step.graph.variables() {
                 let Some(shards) = absent.get(variable.name.as_str()) else { continue };
-                if shards.iter().map(|shard| shard.rows.len()).sum::<usize>() < variable.sharding().rows {
-                    let rows = || shards.iter().map(|shard| (shard.rows.clone(), since(shard))).collect();
-                    absent_rows.entry(variable.name.clone()).or_insert_with(rows);
+                if absent_rows.contains_key(&variable.name) {
+                    continue;
+                }
+                let bytes = variable.name.len() + shards.len() * LISTED_SHARD_BYTES;
+                let rows: usize = shards.iter().map(|shard| shard.rows.len()).sum();
+                if rows < variable.sharding().rows && bytes <= room {
+                    room -= bytes;
+                    let rows = shards.iter().map(|shard| (shard.rows.clone(), since(shard))).collect();
+                    absent_rows.insert(variable.name.clone(), rows);
                 } else {
                     let earliest = stalled_since.entry(id).or_insert(cx.now);
                     *earliest = shards.iter().map(since).fold(*earliest, Duration::min);
