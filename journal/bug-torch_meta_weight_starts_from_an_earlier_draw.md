@@ -8,6 +8,10 @@
 **Fix.** Asking whether the tensor is on the meta device counts as an unknown write, and so does assigning to it. A weight that ends with one is refused by name. A partial write must be of
 zeroes, and to exactly the padding row.
 
-**Test.** `test_a_large_table_is_refused_if_its_shards_cannot_draw_what_its_initialization_ends_with`, and the next, in `tests/with_torch/test_modules.py`.
+At first that also refused `weight.data = init.normal_(weight.data)`, which assigns nothing new, and a negative `padding_idx`. It also let a refused table that 0.2 had made, once given `init=`, bring back
+its [random padding row](bug-torch_old_padding_row_is_read_or_exported.md) in silence. That row is now looked for by what 0.2 took the initializer to be, unless `init=` names that very distribution.
+
+**Test.** `test_a_large_table_is_refused_if_its_shards_cannot_draw_what_its_initialization_ends_with`, and the next two, in `tests/with_torch/test_modules.py`.
+`test_such_a_row_is_also_found_in_a_table_that_now_needs_init`, in `tests/with_torch/test_old_padding_rows.py`.
 
 **Cost.** Such a module needs `init=`, even to resume a workspace that has its weights.

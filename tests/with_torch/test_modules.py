@@ -132,6 +132,24 @@ def test_a_slice_of_a_varying_axis_may_have_one_element():
     assert result == [[3, 8]]
 
 
+@known_issue("torch_linspace_fixes_a_length")
+def test_linspace_may_have_a_length_that_varies():
+    class Ramp(nn.Module):
+        def forward(self, x):
+            return x * torch.linspace(1, 2, len(x))
+
+    g = sw.Graph()
+    y = sw.torch.load(Ramp(), torch.ones(5), g)(g.input("x", (None,)))
+    assert run(y, {"x": np.ones(5)}).tolist() == [1, 1.25, 1.5, 1.75, 2]
+    try:
+        results = [run(y, {"x": np.ones(length)}).tolist() for length in (3, 1)]
+    except sw.StepFailed as error:
+        assert "needs a fixed length" in str(error)
+        results = None
+    expect_fixed(results is not None, "the step failed")
+    assert results == [[1, 1.5, 2], [1]]
+
+
 def test_a_modules_validation_of_its_input_fails_the_step():
     class Validating(nn.Module):
         def forward(self, x):
@@ -346,6 +364,19 @@ def test_a_large_table_is_refused_if_its_shards_cannot_draw_what_its_initializat
     with pytest.raises(sw.torch.UnsupportedModel, match="'weight' is on the meta device"):
         sw.torch.load(module, ids, sw.Graph())
     assert (run(sw.torch.load(module, ids, sw.Graph(), init={"weight": 3})(ids)) == 3).all()
+
+
+@pytest.mark.parametrize("padding", [0, -1])
+def test_a_large_table_may_be_assigned_its_own_draw_and_count_its_padding_from_the_end(padding):
+    def adjust(self):
+        self.padding_idx = padding
+        self.weight.data = nn.init.uniform_(self.weight.data, 2, 3)
+        self._fill_padding_idx_with_zero()
+        self.float()
+
+    ids = torch.tensor([1, padding % 600_000])
+    drawn, zeroed = run(sw.torch.load(Adjusted(600_000, adjust), ids, sw.Graph())(ids))
+    assert (drawn >= 2).all() and not zeroed.any()
 
 
 def test_a_small_table_starts_as_its_initialization_ends_unless_that_replaces_it():

@@ -122,3 +122,25 @@ def test_a_padding_row_that_the_user_asked_for_is_kept(old):
 def test_a_bag_never_reads_its_padding_row_and_so_goes_on(old):
     make_table(old)
     np.testing.assert_array_equal(old.compile(load(kind=nn.EmbeddingBag)[1]).run().value > 0, [True, False])
+
+
+class Truncated(nn.Embedding):
+    """Release 0.2 overlooked its last draw, which shards cannot make, so now it needs `init`."""
+
+    def reset_parameters(self):
+        super().reset_parameters()
+        nn.init.trunc_normal_(self.weight, std=0.02)
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+def test_such_a_row_is_also_found_in_a_table_that_now_needs_init(old, is_warm, tmp_path):
+    make_table(old, decay=0.9)
+    model, rows = load(sw.init.from_checkpoint("old") if is_warm else sw.init.normal(std=0.02), Truncated)
+    with sw.serial("new") as new:
+        assert_refused_until_zeroed(new if is_warm else old, model, rows, sw.GraphError, tmp_path)
+
+
+@pytest.mark.parametrize("std", [1.0, 0.02])
+def test_but_not_in_a_new_one(old, std):
+    model, rows = load(sw.init.normal(std=std), Truncated)
+    assert old.compile(rows).run().value.all() and model.state_dict(old)["weight"][3].all()

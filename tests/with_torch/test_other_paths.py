@@ -244,6 +244,14 @@ def test_even_if_the_scores_are_on_another_scale():
     assert run(model(torch.tensor([[1, 1 + 2.0**-23, 0, 0]] * 2))).tolist() == [1, 1]
 
 
+@known_issue("torch_tiny_change_before_a_choice_is_unseen")
+def test_a_small_change_that_is_meant_is_no_rounding():
+    module, x = Choosing(lambda x: x > 0, lambda x: x.clamp(min=1e-6)), torch.tensor([[0.0, 1.0]] * 2)
+    assert not module(x).equal(x > 0)
+    model = sw.torch.load(module, torch.ones(2, 2), sw.Graph())
+    expect_fixed(is_stopped(model(x)), "the clamp was taken for rounding")
+
+
 class Reporting(nn.Module):
     def __init__(self, report):
         super().__init__()

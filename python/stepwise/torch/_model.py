@@ -15,7 +15,7 @@ import stepwise as sw
 from stepwise._graph import dtypes
 from stepwise._graph.origin import graph_error
 from stepwise.torch._calls import Calls
-from stepwise.torch._padding import OldPadding
+from stepwise.torch._padding import OldPadding, draws_as_before
 from stepwise.torch._program import UnsupportedModel
 from stepwise.torch._rules import RULES
 
@@ -239,6 +239,10 @@ class Model:
         if is_warm and isinstance(default, np.ndarray) and type(owner) is Embedding:
             # The source may have been on the meta device, although this table is not.
             default = first_distribution(self._module, name, self._tracer.weights[name].tensor)
+        elif default is None and getattr(owner, "padding_idx", None) is not None:
+            # It needs `init` now, but 0.2 may have made it without.
+            default = first_distribution(self._module, name, self._tracer.weights[name].tensor)
+            first = first if is_warm or draws_as_before(table, first, default) else default
         if (is_warm or first is default) and getattr(default, "zero_row", None) is not None:
             padding = OldPadding(table, default, first, not isinstance(owner, EmbeddingBag))
             self._old_padding[table.name] = padding

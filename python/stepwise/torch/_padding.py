@@ -8,7 +8,7 @@ from __future__ import annotations
 import contextvars
 import dataclasses
 import json
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -84,6 +84,14 @@ class OldPadding:
         variable = sw.Graph().variable(name, shape, self._table.dtype, self._old_init)
         with sw.serial("an old padding row") as session:
             return float(session.read(variable, [self._row]).flat[0])
+
+
+def draws_as_before(table: sw.Variable, given: Any, own: Any) -> bool:
+    """Whether the `given` first value is what 0.2 made of the module's `own`, so a random row is meant."""
+    if not isinstance(given, sw.init.Initializer) or not isinstance(own, sw.init.Initializer):
+        return False
+    old, shape = dataclasses.replace(own, zero_row=None), tuple(length or 0 for length in table.shape)
+    return given.encode(table.name, shape) == old.encode(table.name, shape)
 
 
 def _explain(session: sw.Session, table: sw.Variable) -> Explanation:

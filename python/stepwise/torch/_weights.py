@@ -114,8 +114,11 @@ def _stand_in(tensor: torch.Tensor) -> torch.Tensor:
     )
 
 
-def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Any:
-    """The tensor's values; or on the meta device, what its module would initialize it to, if known."""
+def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor, *, strict: bool = True) -> Any:
+    """The tensor's values; or on the meta device, what its module would initialize it to, if known.
+
+    Unless it is `strict`, what changes the tensor without a write is overlooked, as by release 0.2.
+    """
     if not tensor.is_meta:
         return to_array(tensor)
     path, _, attribute = name.rpartition(".")
@@ -132,20 +135,24 @@ def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Any
         ):
             twin = _with_scratch_weights(owner, attribute, recorder.tensor)
             reset(twin)
-            if not recorder.watches((twin._parameters | twin._buffers).get(attribute)):
+            if strict and not recorder.watches((twin._parameters | twin._buffers).get(attribute)):
                 return None
-    if not recorder.writes:
+    if not (writes := [it for it in recorder.writes if strict or it.op is not None]):
         return None
     if not recorder.tensor.is_meta:
         return to_array(recorder.tensor)
-    return _distribution(recorder.writes, getattr(owner, "padding_idx", None))
+    padding = getattr(owner, "padding_idx", None)
+    return _distribution(
+        writes, padding + len(tensor) if isinstance(padding, int) and padding < 0 else padding
+    )
 
 
 def first_distribution(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> Any:
-    """What shards would draw the tensor from if it were on the meta device, or None if they would not."""
+    """What release 0.2 took a large tensor on the meta device to start as, or None if it could not tell."""
     if tensor.numel() <= _MOST_MATERIALIZED:
         return None
-    return first_value(module, name, tensor.detach().to("meta"))
+    with torch.random.fork_rng(devices=[]):
+        return first_value(module, name, tensor.detach().to("meta"), strict=False)
 
 
 def _scratch(tensor: torch.Tensor) -> torch.Tensor:
@@ -223,8 +230,10 @@ class _Bypasses(TorchFunctionMode):
         recorder, is_assigned = self._recorder, function == torch.Tensor.data.__set__
         if is_assigned and storage_of(args[0]) in recorder.spared:
             return None
+        # `weight.data = init.normal_(weight.data)` assigns what is already there.
+        is_replaced = is_assigned and _memory(args[0]) != _memory(args[1])
         # Some initializers, such as `trunc_normal_`, ask so that they can skip a meta tensor.
-        may_bypass = is_assigned or function == torch.Tensor.is_meta.__get__
+        may_bypass = is_replaced or function == torch.Tensor.is_meta.__get__
         if may_bypass and recorder.tensor.is_meta and recorder.watches(args[0]):
             recorder.writes.append(_Write(None, [], None))
         return function(*args, **(kwargs or {}))
