@@ -411,6 +411,31 @@ def test_finding_a_tables_first_values_leaves_the_real_layers_beside_it_alone():
     np.testing.assert_allclose(run(model(ids)), head(torch.ones(2, 4)).detach(), atol=1e-6)
 
 
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_and_those_elsewhere_in_the_module(is_replaced):
+    def adjust(_):
+        if is_replaced:
+            head.bias = nn.Parameter(torch.rand(2))
+        else:
+            head.reset_parameters()
+
+    head, ids = nn.Linear(4, 2), torch.tensor([1, 2])
+    module = nn.Sequential(Adjusted(9, adjust), head)
+    before = copy.deepcopy(head.state_dict())
+    model = sw.torch.load(module, ids, sw.Graph())
+    assert_same_state(head.state_dict(), before)
+    np.testing.assert_array_equal(run(model.variables["1.weight"]), before["weight"])
+
+
+@pytest.mark.parametrize("rows", [9, 600_000])
+def test_a_table_is_refused_if_its_initialization_ends_by_way_of_a_plain_list(rows):
+    listed = []
+    module = Adjusted(rows, lambda _: [nn.init.ones_(it) for it in listed])
+    listed.append(module.weight)
+    with pytest.raises(sw.torch.UnsupportedModel, match="'weight' is on the meta device"):
+        sw.torch.load(module, torch.tensor([1, 2]), sw.Graph())
+
+
 @pytest.mark.parametrize("width", [3, 1100])
 @pytest.mark.parametrize("name", ["spectral_norm", "weight_norm"])
 def test_a_parametrized_layer_on_the_meta_device_must_be_given_its_first_values(name, width):

@@ -189,7 +189,7 @@ class Model:
         init: Mapping[str, Any] | Callable[[str, Any], Any],
         prefix: str,
     ) -> None:
-        from stepwise.torch._weights import dtype_name, first_value
+        from stepwise.torch._weights import dtype_name, first_value, sparing
 
         weights, problems, declarations = self._tracer.weights, [], []
         counts = shards if isinstance(shards, Mapping) else dict.fromkeys(self._tracer.tables, shards)
@@ -198,28 +198,30 @@ class Model:
             raise graph_error(
                 "torch.load", f"the module has no weights {sorted(unknown)}, only {list(weights)}"
             )
-        for name, (names, tensor, _) in weights.items():
-            default = (
-                first_value(self._module, name, tensor)
-                if dtype_name(tensor.dtype) in dtypes.BY_NAME
-                else None
-            )
-            first = (
-                init(name, default)
-                if callable(init)
-                else next((given[it] for it in names if it in given), default)
-            )
-            if dtype_name(tensor.dtype) not in dtypes.BY_NAME:
-                problems.append(
-                    f"{name!r} is {tensor.dtype}, which Stepwise lacks: convert it, as module.float() does"
+        with sparing(self._module) as spared:
+            for name, (names, tensor, _) in weights.items():
+                default = (
+                    first_value(self._module, name, tensor, spared)
+                    if dtype_name(tensor.dtype) in dtypes.BY_NAME
+                    else None
                 )
-            elif first is None:
-                problems.append(
-                    f"{name!r} is on the meta device, and nothing says what it starts as: pass init="
+                first = (
+                    init(name, default)
+                    if callable(init)
+                    else next((given[it] for it in names if it in given), default)
                 )
-            count = next((counts[it] for it in names if it in counts), 1)
-            count = min(count, max(1, len(tensor) if tensor.ndim else 1))
-            declarations.append((names, tensor, default, first, count))
+                if dtype_name(tensor.dtype) not in dtypes.BY_NAME:
+                    problems.append(
+                        f"{name!r} is {tensor.dtype}, which Stepwise lacks: convert it, as "
+                        "module.float() does"
+                    )
+                elif first is None:
+                    problems.append(
+                        f"{name!r} is on the meta device, and nothing says what it starts as: pass init="
+                    )
+                count = next((counts[it] for it in names if it in counts), 1)
+                count = min(count, max(1, len(tensor) if tensor.ndim else 1))
+                declarations.append((names, tensor, default, first, count))
         if problems:
             raise UnsupportedModel(problems)
         for names, tensor, default, first, count in declarations:

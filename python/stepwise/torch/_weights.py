@@ -114,16 +114,32 @@ def _stand_in(tensor: torch.Tensor) -> torch.Tensor:
     )
 
 
-def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor, *, strict: bool = True) -> Any:
+@contextlib.contextmanager
+def sparing(module: torch.nn.Module) -> Iterator[set[int]]:
+    """Gives the storages of a module's weights, and puts back any weight that is replaced."""
+    held = [(it, dict(it.items())) for part in module.modules() for it in (part._parameters, part._buffers)]
+    try:
+        yield {storage_of(x) for _, weights in held for x in weights.values() if x is not None}
+    finally:
+        for holder, weights in held:
+            for name, x in weights.items():
+                if name not in holder or holder[name] is not x:
+                    holder[name] = x
+
+
+def first_value(
+    module: torch.nn.Module, name: str, tensor: torch.Tensor, spared: set[int], strict: bool = True
+) -> Any:
     """The tensor's values; or on the meta device, what its module would initialize it to, if known.
 
-    Unless it is `strict`, what changes the tensor without a write is overlooked, as by release 0.2.
+    Call it while `sparing` the module. Unless it is `strict`, what changes the tensor without a write is
+    overlooked, as by release 0.2.
     """
     if not tensor.is_meta:
         return to_array(tensor)
     path, _, attribute = name.rpartition(".")
     owner = module.get_submodule(path)
-    recorder = _Recorder(_scratch(tensor), {storage_of(x) for x in (*owner.parameters(), *owner.buffers())})
+    recorder = _Recorder(tensor, spared)
     with torch.no_grad(), recorder, _Bypasses(recorder):
         if (initialize := _torchrec_initializer(module, path)) is not None:
             initialize(recorder.tensor)
@@ -137,7 +153,8 @@ def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor, *, str
             reset(twin)
             if strict and not recorder.watches((twin._parameters | twin._buffers).get(attribute)):
                 return None
-    if not (writes := [it for it in recorder.writes if strict or it.op is not None]):
+    writes = [it for it in recorder.writes if strict or it.op is not None]
+    if not writes or writes[-1].op is None:
         return None
     if not recorder.tensor.is_meta:
         return to_array(recorder.tensor)
@@ -151,8 +168,8 @@ def first_distribution(module: torch.nn.Module, name: str, tensor: torch.Tensor)
     """What release 0.2 took a large tensor on the meta device to start as, or None if it could not tell."""
     if tensor.numel() <= _MOST_MATERIALIZED:
         return None
-    with torch.random.fork_rng(devices=[]):
-        return first_value(module, name, tensor.detach().to("meta"), strict=False)
+    with torch.random.fork_rng(devices=[]), sparing(module) as spared:
+        return first_value(module, name, tensor.detach().to("meta"), spared, strict=False)
 
 
 def _scratch(tensor: torch.Tensor) -> torch.Tensor:
@@ -188,11 +205,11 @@ class _Write(NamedTuple):
 
 
 class _Recorder(TorchDispatchMode):
-    """Notes the operations that write to one tensor, and keeps them from the storages that are `spared`."""
+    """Notes the operations that write to a weight's scratch copy, and keeps them from `spared` storages."""
 
-    def __init__(self, tensor: torch.Tensor, spared: set[int]) -> None:
+    def __init__(self, weight: torch.Tensor, spared: set[int]) -> None:
         super().__init__()
-        self.tensor, self.spared = tensor, spared
+        self.tensor, self.spared, self._original = _scratch(weight), spared, storage_of(weight)
         self.writes: list[_Write] = []
 
     def watches(self, x: torch.Tensor | None) -> bool:
@@ -206,6 +223,8 @@ class _Recorder(TorchDispatchMode):
             arguments = [*args[1:], *(kwargs.get(it.name, it.default_value) for it in rest)]
             self.writes.append(_Write(op.overloadpacket, arguments, self._rows_of(target)))
         # A plain list or attribute gives the module's real weights, and not the scratch ones.
+        if self._original in map(storage_of, written):
+            self.writes.append(_Write(None, [], None))
         if copies := {id(x): x.clone() for x in written if storage_of(x) in self.spared}:
             args, kwargs = tree_map_only(torch.Tensor, lambda x: copies.get(id(x), x), (args, kwargs))
         return op(*args, **kwargs)
