@@ -530,6 +530,25 @@ def test_a_replay_does_not_go_through_all_of_the_programs_steps_for_each_batch(s
     assert steps.passes < 10
 
 
+@known_issue("fit_ends_if_its_iterator_meets_a_fault")
+def test_a_loop_outlives_a_fault_that_its_iterators_step_meets(session, monkeypatch):
+    step = mixing(session)
+
+    def batches():
+        for index in range(10):
+            if index == 6:
+                step.submit({"x": 100}, key="change").result()
+            yield {"x": index}
+
+    refusing(session, monkeypatch, "change")
+    try:
+        sw.fit(step, batches(), 4, None)
+    except RuntimeError as error:
+        expect_fixed(not isinstance(error.__cause__, sw.Unavailable), f"fit raised: {error}")
+        raise
+    assert session.read("total") == mixed([*range(6), 100, *range(6, 10)])
+
+
 @known_issue("fit_misplaces_a_change_after_a_failure")
 @pytest.mark.parametrize("how", ["caught", "never looked at"])
 def test_an_iterators_change_keeps_its_place_after_a_failure(session, monkeypatch, how):

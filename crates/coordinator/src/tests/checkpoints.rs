@@ -12,6 +12,7 @@ use stepwise_tensor::Tensor;
 use super::old_disks::still_on_their_way;
 use super::repairs::{assert_one_marked_manifest, is_manifest};
 use super::world::{Client, PARAMETER, World, adding, seconds};
+use crate::StoreCall;
 
 fn save(world: &mut World, client: &mut Client) -> Checkpoint {
     match world.call(client, Request::Save) {
@@ -183,6 +184,23 @@ fn a_save_that_finds_its_version_spent_moves_to_the_present_and_spends_no_more()
     world.release_saves();
     for call in calls {
         assert!(matches!(world.wait(&client, call), Ok(Reply::Saved(saved)) if saved.step == StepNumber(3)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: one_failed_record_ends_a_saves_wait")]
+fn a_save_waits_for_a_store_that_is_away_for_a_moment() {
+    let (mut world, mut client) = half_saved();
+    world.holds_call = |call| matches!(call, StoreCall::Create(path, _) if path.starts_with("manifests/"));
+    let call = world.send(&mut client, Request::Save);
+    assert!(!world.held_calls.is_empty());
+    world.store_is_down = true;
+    world.holds_call = |_| false;
+    world.release_calls();
+    world.store_is_down = false;
+    match world.wait(&client, call) {
+        Err(Error::SaveUnfinished(_)) => panic!("known issue: one_failed_record_ends_a_saves_wait"),
+        outcome => assert!(matches!(outcome, Ok(Reply::Saved(_))), "{outcome:?}"),
     }
 }
 
