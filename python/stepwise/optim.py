@@ -30,9 +30,9 @@ __all__ = [
 
 _MOST_NAMED = 8
 _LARGE_UNIT = 2.0**544
+"""In this unit, float64 holds the square of any number whose own square overflows either type of float."""
 _FAINT = 2.0**-50
 """Below this a float32 norm may have lost squares, as may a float64 one below its tenth power."""
-"""In this unit, float64 holds the square of any number whose own square overflows either type of float."""
 
 
 @dataclass
