@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 import torch
+from known_issues import expect_fixed, known_issue
 from torch.nn import functional as F
 
 import stepwise as sw
@@ -79,3 +80,28 @@ def test_tiny_values_are_divided_by_their_deviation_like_any():
     ((result, gradient), _), (_, (expected, expected_gradient)) = results("std", 1e-25), results("std", 1)
     np.testing.assert_allclose(result, expected, atol=1e-5)
     np.testing.assert_allclose(gradient * 1e-25, expected_gradient, atol=1e-5)
+
+
+@known_issue("torch_gradient_is_nan_beside_an_infinity")
+@pytest.mark.parametrize(
+    ("function", "row"),
+    [
+        pytest.param(lambda x: x.var(1), [-3e38, 1, 2], id="var"),
+        pytest.param(lambda x: x.std(1), [-3e38, 1, 2], id="std"),
+        pytest.param(lambda x: x.norm(dim=1), [-3e38, 1, 2], id="norm"),
+        pytest.param(lambda x: x.var(1), [np.inf, 1, 2], id="infinite input"),
+        pytest.param(lambda x: x.std(1, correction=4), [1, 2, 4], id="correction"),
+    ],
+)
+@pytest.mark.filterwarnings("ignore:.*degrees of freedom")
+def test_a_gradient_is_nan_only_where_pytorchs_is(function, row):
+    class Module(torch.nn.Module):
+        def forward(self, x):
+            return function(x)
+
+    x, given = sw.Graph().input("x", (2, 3)), torch.tensor([row, [1.0, 2, 4]], requires_grad=True)
+    y = sw.torch.load(Module(), torch.tensor([[1.0, 2, 4], [3, 5, 9]]), x.graph)(x)
+    function(given).sum().backward()
+    gradient = sw.serial().compile(sw.grad(y.sum(), x)).run({x: given.detach()}).value
+    needless = np.isnan(gradient) & ~given.grad.isnan().numpy()
+    expect_fixed(not needless.any(), f"{gradient} where PyTorch has {given.grad}")
