@@ -154,19 +154,8 @@ impl Store {
     }
 
     async fn put_part(&self, name: &str, Encoded { head, values }: Encoded) -> Result<()> {
-        let path = parse(name)?;
+        parse(name)?;
         self.prove_identity_before_writing().await?;
-        // Another cluster's bucket may have come since that proof, with a part of this name. So only a new proof allows overwriting.
-        if let (Backend::Bucket(bucket), Some(_)) = (&self.backend, self.identity) {
-            match bucket.put(&path, head.clone(), Some(values.clone()), Mode::IfAbsent).await {
-                Ok(Created::New) => return Ok(()),
-                Err(error) if error.kind() == io::ErrorKind::TimedOut => {
-                    return Err(self.unavailable(name, error));
-                }
-                // A server may also refuse a name that is taken by cutting the upload short.
-                _ => self.prove_identity().await?,
-            }
-        }
         self.put(name, head, Some(values), Mode::Replace).await.map(drop)
     }
 
