@@ -549,9 +549,11 @@ def test_a_loop_outlives_a_fault_that_its_iterators_step_meets(session, monkeypa
     assert session.read("total") == mixed([*range(6), 100, *range(6, 10)])
 
 
-@known_issue("fit_misplaces_a_change_after_a_failure")
-@pytest.mark.parametrize("how", ["caught", "never looked at"])
-def test_an_iterators_change_keeps_its_place_after_a_failure(session, monkeypatch, how):
+@pytest.mark.parametrize(
+    ("who", "how"),
+    [*itertools.product(["iterator", "on_result"], ["caught", "nobody looked"]), ("function", "caught")],
+)
+def test_it_raises_if_a_failure_has_misplaced_or_lost_a_change(session, monkeypatch, who, how):
     step, log = mixing(session), Schedule(session).log
 
     def make(index):
@@ -563,10 +565,62 @@ def test_an_iterators_change_keeps_its_place_after_a_failure(session, monkeypatc
         return {"x": index}
 
     refusing(session, monkeypatch, "night/fit0/5")
-    with contextlib.suppress(sw.Error):
-        sw.fit(step, map(make, range(10)), 4, None)
+    batches = {"iterator": map(make, range(10)), "function": make, "on_result": [{"x": 1}] * 10}[who]
+    on_result = (lambda index, _: make(index + 4)) if who == "on_result" else None
+    with pytest.raises(RuntimeError, match=f"{who}.*{how}"):
+        sw.fit(step, batches, 4, None, on_result=on_result, steps=10)
+
+
+def test_a_function_that_has_caught_a_lost_answer_does_not_make_its_change_twice(session, monkeypatch):
+    step, log, submit, errors = mixing(session), Schedule(session).log, session._submit, [sw.OutcomeUnknown]
+
+    def lose_an_answer(handle, key, *rest):
+        future = submit(handle, key, *rest)
+        if key == "night/fit0/5" and errors:
+            future.result()
+            return session._refuse(key, errors.pop()("no answer", key))
+        return future
+
+    def make(index):
+        log()
+        return changing(step, 6)(index)
+
+    monkeypatch.setattr(session, "_submit", lose_an_answer)
+    assert sw.fit(step, make, 4, None, steps=10).retries
+    assert session.read("total") == mixed([*range(6), 100, *range(6, 10)])
+
+
+@pytest.mark.parametrize("in_flight", [1, 4])
+def test_a_callback_may_submit_its_own_failed_changes_again(session, monkeypatch, in_flight):
+    step = mixing(session)
+
+    def on_result(index, _):
+        if index == 6 - in_flight:
+            step.submit({"x": 100}, key="first")
+            if step.submit({"x": 101}).exception():
+                step.submit({"x": 100})
+                step.submit({"x": 101})
+
+    refusing(session, monkeypatch, "first")
+    sw.fit(step, [{"x": x} for x in range(10)], in_flight, None, on_result=on_result)
+    assert session.read("total") == mixed([*range(6), 100, 101, *range(6, 10)])
+
+
+@known_issue("fit_misplaces_a_change_after_a_failure")
+def test_a_rate_that_is_set_once_keeps_its_place_after_a_failure(session, monkeypatch):
+    schedule = Schedule(session)
+
+    def make(index):
+        if index == 6:
+            schedule.log()
+            session.write(schedule.rate, 1)
+        return {}
+
+    refusing(session, monkeypatch, "night/fit0/5")
+    with contextlib.suppress(RuntimeError):
+        sw.fit(schedule.step, make, 4, None, steps=10)
         total = session.read("total")
-        expect_fixed(total == mixed([*range(6), 100, *range(6, 10)]), f"fit went on, and ended with {total}")
+        expect_fixed(total == mixed([0] * 6 + [1] * 4), f"fit went on, and ended with {total}")
 
 
 @pytest.mark.parametrize("is_iterator", [True, False])

@@ -26,7 +26,7 @@ from stepwise._ops.elementwise import check
 from stepwise._session.cancellable import abandon, ends_within
 from stepwise._session.claims import is_claim
 from stepwise._session.records import Commit, Result
-from stepwise._session.side_steps import NEVER_AGAIN, SideStep, SideSteps, await_batches
+from stepwise._session.side_steps import NEVER_AGAIN, SideStep, SideSteps, await_batches, has_failed_unseen
 from stepwise._session.step import CompiledStep, Variant, Work
 from stepwise.errors import (
     Error,
@@ -105,6 +105,10 @@ class Loop:
     unreported: dict[int, Result] = field(default_factory=dict)
     """The results that have come for batches from `done` on. The cluster may not give them a second time."""
     made: Made = field(default_factory=Made)
+    last_added: int = -1
+    """The last batch for which the function of the index made a change that must not be made twice."""
+    doubts: list[tuple[SideStep, Future | None]] = field(default_factory=list)
+    """The program's changes that may have passed a batch, and those with a future that may fail unseen."""
     was_interrupted: bool = False
     """Whether the session's last call of this loop raised."""
 
@@ -174,6 +178,7 @@ class Loop:
             while len(self.window) < self.in_flight and self._submit_next():
                 hurry = self.batches.kept_bytes > HURRY_BYTES
                 self.saver.start_if_due(self.done + len(self.window), self.done, hurry)
+            self._check_doubts()
             if not self.window:
                 return
             self._take_oldest()
@@ -279,18 +284,51 @@ class Loop:
         called_for = NEVER_AGAIN if self.batches.is_drawn else index
         with self.step.session._notes.watching(self.side_steps, called_for, index, self.window):
             work = self.batches.get(index)
-        if self.side_steps.begun and not self.batches.is_drawn:
-            if self._has_overtaken():
+        begun = self.side_steps.begun
+        if self.batches.is_drawn:
+            self._note_doubts(self.side_steps.unawaited)
+        elif begun:
+            if not all(step.only_overwrites for step in begun):
+                self.last_added = max(self.last_added, index)
+            if self.heard or (self.last_added < self.done and self._has_passed_failure()):
                 # The batches that run again would meet these changes, and not their own.
                 self.made = Made()
-            elif work is not None:
-                self.made.keep(index, work, self.side_steps.begun)
+                return work
+            self._note_doubts()
+            if work is not None:
+                self.made.keep(index, work, begun)
         return work
 
-    def _has_overtaken(self) -> bool:
+    def _has_passed_failure(self) -> bool:
         """Whether the program has dealt with a fault itself, so that its steps may have passed a batch."""
-        has_seen_failure = self.step.session._streak() != self.streak
-        return bool(self.heard) or (has_seen_failure and any(future.exception() for future in self.window))
+        return self.step.session._streak() != self.streak and any(it.exception() for it in self.window)
+
+    def _note_doubts(self, unawaited: Iterable[tuple[SideStep, Future]] = ()) -> None:
+        """After a call of the program which a retry does not make again."""
+        changes = [(step, None) for step in self.side_steps.begun if step.changes_loop]
+        if changes and self._has_passed_failure():
+            self.doubts += changes
+        # A program that has seen one failure knows of those behind it, and may have submitted them again.
+        if self.step.session._streak() == self.streak:
+            self.doubts += unawaited
+
+    def _check_doubts(self) -> None:
+        """Raises if a change whose place the loop has reached is missing, or has come before its place."""
+        for step, future in self.doubts:
+            if step.place > self.done or (future and not has_failed_unseen(future)):
+                continue
+            keys = [key for _, key in self.step.session.history()]
+            if future and step.key not in keys:
+                raise RuntimeError(
+                    f"{_describe(step)} failed, and nobody looked at its future. Wait for such steps"
+                ) from Future.exception(future)
+            later = self._indices(keys[keys.index(step.key) :]) if step.key in keys else []
+            if later and min(later) < step.place:
+                raise RuntimeError(
+                    f"{_describe(step)} committed before batch {min(later)}, whose failure the program had "
+                    "caught. Let the cluster's errors reach fit"
+                )
+        self.doubts = [doubt for doubt in self.doubts if doubt[0].place > self.done]
 
     def _take_oldest(self) -> None:
         try:
@@ -311,6 +349,7 @@ class Loop:
                 place = self.done + 1 + len(self.window)
                 with self.step.session._notes.watching(self.side_steps, self.done, place, self.window):
                     self.on_result(self.done, result)
+                self._note_doubts(self.side_steps.unawaited)
         self.unreported.pop(self.done, None)
         self.display.advance(self.done, result)
         self.done, self.failing_since = self.done + 1, None
@@ -513,6 +552,8 @@ class Loop:
             self.done = standing
         # Nor does it list a skip's mark. Submitting that batch again finds the skip, and marks it.
         self.done -= self.skips.take_lost_mark(self.done - 1)
+        # A call that is made again submits its steps again.
+        self.doubts = [(step, future) for step, future in self.doubts if not future or step.index < self.done]
         self.saver.rewind(self.done)
         self.display.restart(self.done, self._limit())
         self.unsure = False

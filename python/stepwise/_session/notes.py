@@ -60,7 +60,7 @@ class Notes:
         """The steps that this thread submits in the block are the program's own, for this batch of a loop."""
         loops = self._watching.setdefault(threading.get_ident(), [])
         side_steps.index, side_steps.place = index, place
-        side_steps.ahead, side_steps.begun = ahead, []
+        side_steps.ahead, side_steps.begun, side_steps.unawaited = ahead, [], []
         loops.append(side_steps)
         try:
             yield

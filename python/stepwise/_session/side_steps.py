@@ -42,6 +42,14 @@ def await_batches(batches: Iterable[Future]) -> bool:
     return True
 
 
+def has_failed_unseen(future: Future) -> bool:
+    """Waits for a step. Whether it failed for the cluster's reasons, and the program has not looked."""
+    ends_within(future, None)
+    if future.cancelled() or getattr(future, "is_noticed", True):
+        return False
+    return isinstance(Future.exception(future), Unavailable | Overloaded | OutcomeUnknown)
+
+
 class Recipe(NamedTuple):
     """What it takes to run a step again. It holds nothing on the cluster, since each write compiles anew."""
 
@@ -67,6 +75,10 @@ class SideStep:
     """Orders them as they were last submitted, which their answers do not. It is infinite while it is due."""
     stands: bool = False
     """Whether it has committed, and no review has left it to another call of the program."""
+    changes_loop: bool = False
+    """Whether it updates one of the loop's variables."""
+    only_overwrites: bool = False
+    """Whether it leaves those the same if it is run twice."""
 
 
 @dataclass
@@ -82,6 +94,8 @@ class SideSteps:
     """The batches that were in flight when this call began."""
     begun: list[SideStep] = field(default_factory=list)
     """Those that this call has submitted."""
+    unawaited: list[tuple[SideStep, Future]] = field(default_factory=list)
+    """Those for which this call has been given a future, and that update one of the loop's variables."""
     steps: list[SideStep] = field(default_factory=list)
     """Those that have committed, or that a rollback has refused."""
     due: deque[SideStep] = field(default_factory=deque)
@@ -99,9 +113,11 @@ class SideSteps:
         """An evaluation does not. It updates at most such things as metrics, and none of the loop's."""
         return not set(built.native.updated_variables()) <= self._incidental(built)
 
-    def begin(self, key: str, recipe: Recipe | None) -> SideStep:
+    def begin(self, key: str, recipe: Recipe | None, variant: Variant) -> SideStep:
         """Takes a step that is being submitted. Its caller adds it to `steps` once it has committed."""
         step = SideStep(key, self.index, self.place)
+        changed = self._changed_by(variant.built)
+        step.changes_loop, step.only_overwrites = bool(changed), changed <= variant.overwritten
         self.begun.append(step)
         # Evaluations are not run again, so neither can a step be that goes by what they have counted.
         if recipe and self._incidental(recipe.built).isdisjoint(recipe.built.native.read_variables()):
@@ -130,10 +146,12 @@ class SideSteps:
         """The first of those that were due has been run again."""
         self.due.popleft().turn = next(_TURNS)
 
-    def follow(self, key: str, future: Future) -> None:
+    def follow(self, key: str, future: Future, built: BuiltStep) -> None:
         """Takes a step for which the program may never wait. If its future fails, it is not run again."""
         self._collect()
         self._submitted.append((SideStep(key, self.index, self.place), future))
+        if self._changed_by(built):
+            self.unawaited.append(self._submitted[-1])
 
     def await_ahead(self) -> None:
         """For a loop in this call, whose retries must not overtake them. It raises their failure once."""
@@ -209,6 +227,9 @@ class SideSteps:
             return 0
         before, self._counted[graph] = self._counted.get(graph, 0), graph._nodes.constant_bytes
         return self._counted[graph] - before
+
+    def _changed_by(self, built: BuiltStep) -> set[str]:
+        return self.variables.intersection(built.native.updated_variables())
 
     def _incidental(self, built: BuiltStep) -> set[str]:
         graph = built.graph

@@ -189,7 +189,7 @@ class CompiledStep:
         except Error as error:
             future = self.session._refuse(key, error)
         for side_steps in self.session._notes.watchers_of(self._plain.built):
-            side_steps.follow(key, future)
+            side_steps.follow(key, future, self._plain.built)
         return future
 
     __call__ = run
@@ -366,7 +366,9 @@ class CompiledStep:
         acknowledged = notes.acknowledged
         for name in variant.built.resets:
             notes.resets[name] = key
-        watchers = [(it, it.begin(key, self._recipe(work))) for it in notes.watchers_of(variant.built)]
+        watchers = [
+            (it, it.begin(key, self._recipe(work), variant)) for it in notes.watchers_of(variant.built)
+        ]
 
         def finish(committed: Committed) -> Result:
             for side_steps, step in watchers:
