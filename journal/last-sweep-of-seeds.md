@@ -116,6 +116,7 @@ Someone who had written none of them checked each reason against the code and th
 The first three rows ran on `reshards` and `uploads`, where 48 of those failures were for an error with no cause, and the others ran on `amnesia`. Most other failures in those rows are the judge of progress's.
 
 `d0457987` was wider than its reason. Any fault of the log would do, even one that left the retiring save in place. The list must now lack the last save too. Its seed still passes, and the table holds for both forms.
+Someone else then checked that narrowing, `630cc1af`, against the judge of `b9e0fccc`. A log loses only its end, so it cannot lose the retiring save and keep the last. Any list that lacks one of the three conditions fails as it did before.
 
 [The client's fix](bug-lost_link_undoes_a_short_attempt_for_free.md) could charge a step with the work of the one that had committed ahead of it, which is put right. Even before that, 500 seeds each of `slow-steps` and `failovers` had the same
 traces with the fix as without it, and so did 598 of 600 of `relapses`. None failed a judge. In 741000390 an error first came 0.35 s sooner. In 741000053 a step failed after 25 s in which a connection broke about once a second,

@@ -881,6 +881,38 @@ fn a_lost_link_does_not_charge_a_step_with_the_work_of_one_that_committed() {
 }
 
 #[test]
+fn nor_with_the_work_of_one_that_failed() {
+    let mut world = World::new();
+    let steps = [world.submit("first"), world.submit("second")];
+    world.pass(30);
+    world.stall(steps[1], 3);
+    world.pass(10);
+    world.answer(steps[0], Err(Error::Invalid("it is wrong".into())));
+    world.pass(1);
+    world.reset_link();
+    world.stall(steps[1], 8);
+    world.pass(30);
+    world.answer(steps[1], committed());
+    assert_eq!(world.outcomes[&steps[1]], committed());
+}
+
+#[test]
+fn a_long_step_outlasts_an_election_and_a_reset_however_far_apart() {
+    for attempt in 0..15 {
+        let mut world = World::new();
+        let step = world.submit("long");
+        world.pass(40);
+        world.fail_over();
+        world.stall(step, 1);
+        world.pass(attempt);
+        world.reset_link();
+        world.stall(step, 2);
+        world.pass(60);
+        assert!(world.outcomes.is_empty(), "{attempt} s apart");
+    }
+}
+
+#[test]
 fn a_read_that_keeps_starting_again_has_one_patience_for_all_its_attempts() {
     let mut world = World::new();
     let began = world.now;

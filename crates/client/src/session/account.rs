@@ -25,6 +25,8 @@ pub(super) struct Account {
     has_lost_link: bool,
     /// When a step last committed.
     committed_at: Option<Duration>,
+    /// When the earliest step last failed.
+    failed_at: Option<Duration>,
 }
 
 impl Account {
@@ -44,10 +46,10 @@ impl Account {
         let Some(opened_at) = self.opened_at.take() else { return };
         self.has_lost_link = true;
         // A step's attempt is no older than its last restart, however old the link is.
-        // A wait from before the last commit does not date it, since the time in between was the work of the step ahead.
+        // A wait from before the step ahead ended does not date it, since the time in between was that one's work.
         if let Some(step) = first_step
             && let Some(since) = self.reported.last_kept_from_running(step)
-            && self.committed_at <= Some(since)
+            && self.committed_at.max(self.failed_at) <= Some(since)
             && heard_at < since + LONG_ATTEMPT
         {
             self.own.note_stall(step, since..heard_at);
@@ -86,6 +88,10 @@ impl Account {
     /// The only call or read that is waiting has been answered, and more of its answer has come.
     pub fn note_answer_arriving(&mut self, now: Duration) {
         self.vouched_at = now;
+    }
+
+    pub fn note_first_step_failed(&mut self, now: Duration) {
+        self.failed_at = Some(now);
     }
 
     pub fn note_commit(&mut self, step: CallId, now: Duration) {

@@ -331,6 +331,9 @@ impl Session {
                     self.seen = self.seen.max(step);
                     self.account.note_commit(call, now);
                 }
+                if outcome.is_err() && self.calls.first_step() == Some(call) {
+                    self.account.note_first_step_failed(now);
+                }
                 self.calls.answer(call, outcome);
             }
         }
