@@ -54,7 +54,7 @@ pub struct Headway {
 pub struct ArrivingSteps {
     /// No earlier step has yet to arrive.
     pub first: CallId,
-    /// The compiled steps that have a variable which is wholly out of reach, or has too many absent shards to list, and since when that counts.
+    /// The compiled steps that need an absent shard whatever their rows are, or have too many to list, and since when that counts.
     pub stalled_since: BTreeMap<CompiledId, Duration>,
     /// The same for a save or a read that follows such a step, since it takes all of the workspace's shards.
     pub snapshots_stalled_since: Duration,

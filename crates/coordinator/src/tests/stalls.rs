@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stepwise_graph::ops::BinaryOp;
-use stepwise_graph::{Constraint, Graph, NodeId, Op, Step, TensorType};
+use stepwise_graph::{Constraint, Graph, NodeId, Op, Step, TensorType, UpdateKind};
 use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::Rows;
 use stepwise_protocol::client::{
@@ -1245,10 +1245,43 @@ fn an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows() {
     assert_eq!(absent_rows, [("table".into(), vec![(2..4, now - seconds(10))])].into());
 }
 
+#[test]
+fn an_arriving_first_write_is_stalled_by_any_shard_of_its_variable() {
+    let mut world = World::new();
+    let mut client = scatterer(&mut world);
+    world.agents[1].stalled = Some(Vec::new());
+    let Headway { now, arriving, .. } = unasked_headway(&mut world, &client);
+    let step = set_first_row(&mut world, &mut client, "first");
+    world.pass(seconds(1));
+    assert_eq!(world.reply(&client, step), None, "it waits for a shard that has none of its rows");
+    assert_eq!(arriving.unwrap().stalled_since, [(CompiledId(0), now - seconds(10))].into());
+}
+
+#[test]
+fn an_arriving_step_that_has_a_variable_to_create_is_stalled_by_any_shard_of_its_others() {
+    let mut world = World::new();
+    let mut client = scatterer(&mut world);
+    let first = set_first_row(&mut world, &mut client, "first");
+    world.wait(&client, first).unwrap();
+    let (mut graph, creating) = (Graph::default(), CompiledId(7));
+    let tables =
+        ["table", "new"].map(|name| graph.declare(adding_to(name).graph.variables()[0].clone()).unwrap());
+    let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();
+    let ids = add(Op::Input { name: "ids".into(), ty: TensorType::fixed(DType::I64, &[1]) }, &[]).into();
+    let updates = tables.map(|table| add(Op::Update(table, UpdateKind::ScatterAssign), &[ids, ids]));
+    let step = Step::prune(&graph, &[], &[ids], &updates).unwrap();
+    world.call(&mut client, Request::Recompile(creating, Box::new(step), Placer::Cost)).unwrap();
+    world.agents[1].stalled = Some(Vec::new());
+    let Headway { now, arriving, .. } = unasked_headway(&mut world, &client);
+    assert_eq!(arriving.unwrap().stalled_since, [(creating, now - seconds(10))].into());
+}
+
 /// What a client is told of its arriving steps, while this many shards of its table are out of reach.
 fn arriving_with_absent_shards(absent: u32) -> ArrivingSteps {
     let mut world = World::new();
-    let client = scatterer_with_shards(&mut world, 2 * absent);
+    let mut client = scatterer_with_shards(&mut world, 2 * absent);
+    let first = set_first_row(&mut world, &mut client, "first");
+    world.wait(&client, first).unwrap();
     world.agents[1].stalled = Some(Vec::new());
     unasked_headway(&mut world, &client).arriving.unwrap()
 }

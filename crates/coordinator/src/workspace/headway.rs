@@ -358,16 +358,22 @@ impl Workspace {
         let since = |shard: &AbsentShard| shard.since.max(cx.now.saturating_sub(STEADY));
         let snapshots_stalled_since = absent.values().flatten().map(since).min()?;
         let (mut stalled_since, mut absent_rows) = (BTreeMap::new(), BTreeMap::new());
-        let mut room = MOST_LISTED_BYTES;
+        let (metadata, mut room) = (cx.metadata(self.id), MOST_LISTED_BYTES);
         for (&id, compiled) in self.plans.compiled_by(session) {
-            for variable in compiled.step.graph.variables() {
+            let variables = compiled.step.graph.variables();
+            // A step that has a variable to create is planned on all shards, and a variable's first write needs all of its own.
+            let creates = variables.iter().any(|variable| metadata.variable(&variable.name).is_none());
+            for (at, variable) in variables.iter().enumerate() {
                 let Some(shards) = absent.get(variable.name.as_str()) else { continue };
-                if absent_rows.contains_key(&variable.name) {
+                let is_pristine = metadata.variable(&variable.name).is_some_and(|(_, it)| it.is_pristine());
+                let is_written = compiled.writes.binary_search_by_key(&at, |it| it.index()).is_ok();
+                let needs_all = creates || is_pristine && is_written;
+                if !needs_all && absent_rows.contains_key(&variable.name) {
                     continue;
                 }
                 let bytes = variable.name.len() + shards.len() * LISTED_SHARD_BYTES;
                 let rows: usize = shards.iter().map(|shard| shard.rows.len()).sum();
-                if rows < variable.sharding().rows && bytes <= room {
+                if !needs_all && rows < variable.sharding().rows && bytes <= room {
                     room -= bytes;
                     let rows = shards.iter().map(|shard| (shard.rows.clone(), since(shard))).collect();
                     absent_rows.insert(variable.name.clone(), rows);
