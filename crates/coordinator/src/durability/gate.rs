@@ -178,9 +178,18 @@ pub(super) fn hold_for_store(
 /// for is in the log.
 pub(super) fn give_up_on_store(cx: &mut Context, awaited: &Awaited, patience: Duration) {
     let now = cx.now;
-    let is_overdue =
-        |held: &Unstored| now - held.since.max(held.history_moved_at.unwrap_or_default()) >= patience;
-    for Unstored { caller, reply, .. } in cx.gate.take(awaited, is_overdue) {
+    refuse(cx, awaited, |held| now - held.since.max(held.history_moved_at.unwrap_or_default()) >= patience);
+}
+
+/// Refuses those who waited for a workspace's write that has failed. A save first waits out its patience, as for a part.
+pub(super) fn give_up_on_write(cx: &mut Context, id: WorkspaceId) {
+    let (now, patience) = (cx.now, cx.settings.patience);
+    let is_patient = |held: &Unstored| matches!(held.reply, Reply::Saved(_)) && now - held.since < patience;
+    refuse(cx, &Awaited::Workspace(id), |held| !is_patient(held));
+}
+
+fn refuse(cx: &mut Context, awaited: &Awaited, is_chosen: impl Fn(&Unstored) -> bool) {
+    for Unstored { caller, reply, .. } in cx.gate.take(awaited, is_chosen) {
         let error = refusal(cx, awaited, &reply);
         cx.out.refuse(caller, error);
     }

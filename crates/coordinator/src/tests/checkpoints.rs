@@ -188,7 +188,6 @@ fn a_save_that_finds_its_version_spent_moves_to_the_present_and_spends_no_more()
 }
 
 #[test]
-#[should_panic(expected = "known issue: one_failed_record_ends_a_saves_wait")]
 fn a_save_waits_for_a_store_that_is_away_for_a_moment() {
     let (mut world, mut client) = half_saved();
     world.holds_call = |call| matches!(call, StoreCall::Create(path, _) if path.starts_with("manifests/"));
@@ -198,10 +197,22 @@ fn a_save_waits_for_a_store_that_is_away_for_a_moment() {
     world.holds_call = |_| false;
     world.release_calls();
     world.store_is_down = false;
-    match world.wait(&client, call) {
-        Err(Error::SaveUnfinished(_)) => panic!("known issue: one_failed_record_ends_a_saves_wait"),
-        outcome => assert!(matches!(outcome, Ok(Reply::Saved(_))), "{outcome:?}"),
-    }
+    let outcome = world.wait(&client, call);
+    assert!(matches!(outcome, Ok(Reply::Saved(_))), "{outcome:?}");
+}
+
+#[test]
+fn but_not_beyond_its_patience() {
+    let (mut world, mut client) = half_saved();
+    world.holds_call = |call| matches!(call, StoreCall::Create(path, _) if path.starts_with("manifests/"));
+    let call = world.send(&mut client, Request::Save);
+    world.store_is_down = true;
+    world.holds_call = |_| false;
+    world.release_calls();
+    world.pass(seconds(11));
+    assert_eq!(world.reply(&client, call), None);
+    world.pass(seconds(3));
+    assert!(matches!(world.reply(&client, call), Some(Err(Error::SaveUnfinished(_)))));
 }
 
 #[test]
