@@ -150,6 +150,22 @@ def test_linspace_may_have_a_length_that_varies():
     assert results == [[1, 1.5, 2], [1]]
 
 
+@known_issue("torch_traced_part_is_refused")
+@pytest.mark.filterwarnings("ignore:.*torch.jit.trace")
+def test_a_part_may_come_from_jit_trace():
+    x = torch.ones(2, 3)
+    module = nn.Sequential(torch.jit.trace(nn.Linear(3, 3), x), nn.Linear(3, 2))
+    try:
+        model = sw.torch.load(module, x, sw.Graph())
+    except sw.torch.UnsupportedModel as error:
+        assert "OrderedDictWrapper" in str(error)
+        model = None
+    assert module[0].training
+    expect_fixed(model is not None, "it was refused")
+    np.testing.assert_allclose(run(model(x, training=False)), module(x).detach(), atol=1e-6)
+    assert module[0].training
+
+
 def test_a_modules_validation_of_its_input_fails_the_step():
     class Validating(nn.Module):
         def forward(self, x):
@@ -377,6 +393,15 @@ def test_a_large_table_may_be_assigned_its_own_draw_and_count_its_padding_from_t
     ids = torch.tensor([1, padding % 600_000])
     drawn, zeroed = run(sw.torch.load(Adjusted(600_000, adjust), ids, sw.Graph())(ids))
     assert (drawn >= 2).all() and not zeroed.any()
+
+
+def test_an_initialization_may_assign_to_the_data_of_a_sparse_tensor():
+    def adjust(self):
+        self.links = torch.eye(2).to_sparse()
+        self.links.data = self.links.data * 2
+
+    ids = torch.tensor([1, 2])
+    assert run(sw.torch.load(Adjusted(9, adjust), ids, sw.Graph())(ids)).all()
 
 
 def test_a_small_table_starts_as_its_initialization_ends_unless_that_replaces_it():

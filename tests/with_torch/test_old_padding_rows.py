@@ -144,3 +144,14 @@ def test_such_a_row_is_also_found_in_a_table_that_now_needs_init(old, is_warm, t
 def test_but_not_in_a_new_one(old, std):
     model, rows = load(sw.init.normal(std=std), Truncated)
     assert old.compile(rows).run().value.all() and model.state_dict(old)["weight"][3].all()
+
+
+def test_nor_in_one_that_is_given_the_constant_which_its_module_starts_from(old):
+    class Jittered(nn.Embedding):
+        def reset_parameters(self):
+            nn.init.ones_(self.weight)
+            self._fill_padding_idx_with_zero()
+            self.weight.data = self.weight.data + torch.randn_like(self.weight) / 100
+
+    model, rows = load(sw.init.ones(), Jittered)
+    assert old.compile(rows).run().value.all() and model.state_dict(old)["weight"][3].all()

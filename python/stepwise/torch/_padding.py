@@ -88,6 +88,8 @@ class OldPadding:
 
 def draws_as_before(table: sw.Variable, given: Any, own: Any) -> bool:
     """Whether the `given` first value is what 0.2 made of the module's `own`, so a random row is meant."""
+    if isinstance(given, int | float) and np.isfinite(given):
+        given = sw.init.uniform(given, given)
     if not isinstance(given, sw.init.Initializer) or not isinstance(own, sw.init.Initializer):
         return False
     old, shape = dataclasses.replace(own, zero_row=None), tuple(length or 0 for length in table.shape)

@@ -250,7 +250,7 @@ class _Bypasses(TorchFunctionMode):
         if is_assigned and storage_of(args[0]) in recorder.spared:
             return None
         # `weight.data = init.normal_(weight.data)` assigns what is already there.
-        is_replaced = is_assigned and _memory(args[0]) != _memory(args[1])
+        is_replaced = is_assigned and recorder.watches(args[0]) and _memory(args[0]) != _memory(args[1])
         # Some initializers, such as `trunc_normal_`, ask so that they can skip a meta tensor.
         may_bypass = is_replaced or function == torch.Tensor.is_meta.__get__
         if may_bypass and recorder.tensor.is_meta and recorder.watches(args[0]):
