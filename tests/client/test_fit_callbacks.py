@@ -606,6 +606,26 @@ def test_a_callback_may_submit_its_own_failed_changes_again(session, monkeypatch
     assert session.read("total") == mixed([*range(6), 100, 101, *range(6, 10)])
 
 
+@pytest.mark.parametrize(("in_flight", "at"), [(1, 5), (4, 2), (4, 9)])
+def test_a_change_that_failed_unseen_just_before_a_rollback_is_made_again(
+    session, operator, monkeypatch, in_flight, at
+):
+    step = mixing(session)
+    checkpoints = [session.save()]
+
+    def on_result(index, _):
+        if index == at:
+            session.read("total")
+            step.submit({"x": 100}, key="change")
+            if checkpoints:
+                operator.restore(checkpoints.pop())
+
+    refusing(session, monkeypatch, "change")
+    assert sw.fit(step, [{"x": x} for x in range(10)], in_flight, None, on_result=on_result).losses
+    place = min(at + in_flight, 10)
+    assert session.read("total") == mixed([*range(place), 100, *range(place, 10)])
+
+
 @known_issue("fit_misplaces_a_change_after_a_failure")
 def test_a_rate_that_is_set_once_keeps_its_place_after_a_failure(session, monkeypatch):
     schedule = Schedule(session)

@@ -150,6 +150,7 @@ class Loop:
                 self._check_heard()
                 self.saver.finish()
                 self._check_heard()
+                self._check_doubts(before=self.done + 1)
             return True
         except StepsLost as error:
             self._drain()
@@ -178,7 +179,7 @@ class Loop:
             while len(self.window) < self.in_flight and self._submit_next():
                 hurry = self.batches.kept_bytes > HURRY_BYTES
                 self.saver.start_if_due(self.done + len(self.window), self.done, hurry)
-            self._check_doubts()
+            self._check_doubts(before=self.done)
             if not self.window:
                 return
             self._take_oldest()
@@ -312,10 +313,13 @@ class Loop:
         if self.step.session._streak() == self.streak:
             self.doubts += unawaited
 
-    def _check_doubts(self) -> None:
-        """Raises if a change whose place the loop has reached is missing, or has come before its place."""
+    def _check_doubts(self, before: int) -> None:
+        """Raises if a change with an earlier place than this is missing, or has come too soon.
+
+        Until the batch or the save behind a change has succeeded, the fault may yet end in a rollback.
+        """
         for step, future in self.doubts:
-            if step.place > self.done or (future and not has_failed_unseen(future)):
+            if step.place >= before or (future and not has_failed_unseen(future)):
                 continue
             keys = [key for _, key in self.step.session.history()]
             if future and step.key not in keys:
@@ -328,7 +332,7 @@ class Loop:
                     f"{_describe(step)} committed before batch {min(later)}, whose failure the program had "
                     "caught. Let the cluster's errors reach fit"
                 )
-        self.doubts = [doubt for doubt in self.doubts if doubt[0].place > self.done]
+        self.doubts = [doubt for doubt in self.doubts if doubt[0].place >= before]
 
     def _take_oldest(self) -> None:
         try:
