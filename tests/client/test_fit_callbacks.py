@@ -626,6 +626,34 @@ def test_a_change_that_failed_unseen_just_before_a_rollback_is_made_again(
     assert session.read("total") == mixed([*range(place), 100, *range(place, 10)])
 
 
+@pytest.mark.filterwarnings("ignore:fit skipped")
+def test_a_change_is_not_too_early_for_coming_before_a_skip(tmp_path, monkeypatch):
+    pq.write_table(pa.table({"x": [1.0, 2.0, np.nan, 3.0, 4.0, 5.0]}), tmp_path / "part.parquet")
+
+    def train(session):
+        g = sw.Graph()
+        data = sw.data.parquet(g, "rows", tmp_path, {"x": "float32"}, 1)
+        weight = g.variable("weight", (), "float32")
+        loss = ((weight - data.batch()["x"]) * weight).sum()
+        step = session.compile(loss, sw.optim.SGD(0.1).minimize(loss))
+        halve = session.compile(updates=weight.assign(weight * 0.5))
+
+        def on_result(index, _):
+            while index == 0 and halve.submit(key="change").exception():
+                pass
+
+        assert sw.fit(step, data, 4, None, on_result=on_result, skip_nonfinite=True).skipped_batches == [2]
+        return session.read("weight")
+
+    with (
+        sw.local(1, 1, read_roots=tmp_path) as cluster,
+        cluster.session("calm") as calm,
+        cluster.session("troubled") as troubled,
+    ):
+        refusing(troubled, monkeypatch, "change")
+        assert train(troubled) == train(calm)
+
+
 @known_issue("fit_misplaces_a_change_after_a_failure")
 def test_a_rate_that_is_set_once_keeps_its_place_after_a_failure(session, monkeypatch):
     schedule = Schedule(session)

@@ -327,7 +327,8 @@ class Loop:
                     f"{_describe(step)} failed, and nobody looked at its future. Wait for such steps"
                 ) from Future.exception(future)
             later = self._indices(keys[keys.index(step.key) :]) if step.key in keys else []
-            if later and min(later) < step.place:
+            # A skip, and the batches behind it, come after the change even if nothing else fails.
+            if later and min(later) < step.place and min(later) not in self.skips:
                 raise RuntimeError(
                     f"{_describe(step)} committed before batch {min(later)}, whose failure the program had "
                     "caught. Let the cluster's errors reach fit"
