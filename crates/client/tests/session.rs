@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Output, Session, TICK};
-use stepwise_graph::{Graph, Initializer, Op, Step, TensorType, UpdateKind, Variable};
+use stepwise_graph::{Graph, Initializer, Step, Variable};
 use stepwise_program::Placer;
 use stepwise_protocol::client::{
     Allowance, CallId, CompiledId, Error, FIRST_UNASKED_PING, Move, Reply, Request, SessionId, SnapshotId,
@@ -13,7 +13,7 @@ use stepwise_protocol::client::{
 };
 use stepwise_protocol::stalls::{ArrivingSteps, Headway, Stalls, Work};
 use stepwise_protocol::{Generation, Rows, StepNumber};
-use stepwise_tensor::{DType, Tensor};
+use stepwise_tensor::Tensor;
 
 /// Three masters. The leader answers what needs no work by itself, and leaves the rest to the test.
 struct World {
@@ -251,7 +251,7 @@ fn a_read_waits_for_as_long_as_its_chunks_are_arriving_but_vouches_for_no_other_
 
 #[test]
 #[should_panic(expected = "known issue: buffered_answer_puts_off_the_error")]
-fn a_call_fails_in_time_though_the_network_goes_on_delivering_its_frozen_leaders_answer() {
+fn a_call_fails_in_time_though_its_frozen_leaders_kernel_goes_on_sending() {
     let mut world = World::new();
     let step = world.submit("large");
     let link = world.seen[0].0;
@@ -321,7 +321,6 @@ fn an_arriving_step_fails_in_time_for_a_shard_of_its_own_and_for_no_other() {
                 first,
                 stalled_since: [(compiled, since)].into(),
                 snapshots_stalled_since: since,
-                absent_rows: [].into(),
             });
             Headway { now, arriving, ..Headway::default() }
         })
@@ -329,79 +328,6 @@ fn an_arriving_step_fails_in_time_for_a_shard_of_its_own_and_for_no_other() {
     assert_eq!(outcome(26, own, 0), Some(unknown("large")));
     assert_eq!(outcome(60, CompiledId(own.0 + 1), 0), None);
     assert_eq!(outcome(60, own, 1), None, "the leader judges a step that has arrived");
-}
-
-/// A step that sets the rows that it is fed, of each of these tables with so many rows.
-fn setting_rows(tables: &[(&str, usize)]) -> Step {
-    let (mut graph, mut feeds, mut updates) = (Graph::default(), Vec::new(), Vec::new());
-    for &(name, rows) in tables {
-        let input = Op::Input { name: format!("{name} ids"), ty: TensorType::of(&ids(&[0, 0])) };
-        let (cuts, constraint, origin) = Default::default();
-        let (name, dtype, init) = (name.into(), DType::I64, Initializer::Value(Tensor::scalar(0_i64)));
-        let table =
-            Variable { name, dtype, shape: vec![rows], shards: 4, cuts, copies: 1, init, constraint, origin };
-        let table = graph.declare(table).unwrap();
-        let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();
-        let ids = add(input, &[]).into();
-        feeds.push(ids);
-        updates.push(add(Op::Update(table, UpdateKind::ScatterAssign), &[ids, ids]));
-    }
-    Step::prune(&graph, &[], &feeds, &updates).unwrap()
-}
-
-fn ids(rows: &[i64]) -> Tensor {
-    Tensor::from_slice(&[rows.len()], rows).unwrap()
-}
-
-/// Whether the last of some steps that are still arriving has ended after this long, with these rows of "table" out of reach.
-fn ends_for_rows(seconds: u64, step: Step, feeds: Vec<Vec<Tensor>>, absent: &[Range<usize>]) -> bool {
-    let mut world = World::new();
-    let (_, compiled) = world.session.compile(world.now, step, Placer::Cost);
-    world.settle();
-    let submit = |feeds| world.session.submit(world.now, compiled, "k".into(), feeds);
-    let last = Vec::from_iter(feeds.into_iter().map(submit)).pop().unwrap();
-    world.settle();
-    let link = world.seen[0].0;
-    world.frozen.push("a");
-    for second in 1..=seconds {
-        world.pass(1);
-        let now = Duration::from_secs(second);
-        let since = now.saturating_sub(Duration::from_secs(10));
-        let arriving = Some(ArrivingSteps {
-            first: CallId(0),
-            stalled_since: [].into(),
-            snapshots_stalled_since: since,
-            absent_rows: [("table".into(), absent.iter().map(|rows| (rows.clone(), since)).collect())].into(),
-        });
-        let answer = Ok(Reply::Headway(Headway { now, arriving, ..Headway::default() }));
-        world.session.received(world.now, link, CallId(FIRST_UNASKED_PING.0 + second), answer);
-    }
-    world.outcomes.contains_key(&last)
-}
-
-#[test]
-fn an_arriving_step_fails_in_time_for_a_shard_that_its_plan_takes_without_a_row() {
-    let ends = |seconds, other_rows, own: &[i64], other: &[i64]| {
-        let step = setting_rows(&[("table", 8), ("other", other_rows)]);
-        ends_for_rows(seconds, step, vec![vec![ids(own), ids(other)]], &[0..2, 6..8])
-    };
-    assert!(ends(26, 8, &[2, 3], &[2, 7]), "tables that are divided alike get the same shards");
-    assert!(ends(26, 9, &[-1, 8], &[2, 3]), "a table with no ids gets its first shard");
-    assert!(!ends(60, 8, &[2, 3], &[4, 5]) && !ends(60, 9, &[2, 3], &[2, 7]));
-}
-
-#[test]
-fn an_arriving_step_fails_in_time_for_rows_of_its_own_and_for_no_others() {
-    let ends = |seconds, steps: &[&[i64]]| {
-        let feeds = steps.iter().map(|rows| vec![ids(rows)]).collect();
-        ends_for_rows(seconds, setting_rows(&[("table", 8)]), feeds, &[2..4, 6..8])
-    };
-    assert!(!ends(60, &[&[0, 1], &[4, 5]]));
-    for row in [2, 3, 6, 7] {
-        assert!(ends(26, &[&[0, row]]));
-    }
-    assert!(ends(26, &[&[0, 1], &[2, 0]]), "the first step of a kind does not speak for the others");
-    assert!(ends(26, &[&[0]]), "a step whose rows cannot be worked out may need any");
 }
 
 #[test]
@@ -417,12 +343,8 @@ fn a_save_or_a_read_behind_an_arriving_step_fails_in_time_for_any_shard() {
             world.pass(1);
             let now = Duration::from_secs(second);
             let snapshots_stalled_since = now.saturating_sub(Duration::from_secs(10));
-            let arriving = ArrivingSteps {
-                first: CallId(0),
-                stalled_since: [].into(),
-                snapshots_stalled_since,
-                absent_rows: [].into(),
-            };
+            let arriving =
+                ArrivingSteps { first: CallId(0), stalled_since: [].into(), snapshots_stalled_since };
             let answer = Ok(Reply::Headway(Headway { now, arriving: Some(arriving), ..Headway::default() }));
             world.session.received(world.now, link, CallId(FIRST_UNASKED_PING.0 + second), answer);
         }

@@ -54,12 +54,10 @@ pub struct Headway {
 pub struct ArrivingSteps {
     /// No earlier step has yet to arrive.
     pub first: CallId,
-    /// The compiled steps that need an absent shard whatever their rows are, or have too many to list, and since when that counts.
+    /// The compiled steps that have a variable with a shard out of reach, and since when that counts.
     pub stalled_since: BTreeMap<CompiledId, Duration>,
     /// The same for a save or a read that follows such a step, since it takes all of the workspace's shards.
     pub snapshots_stalled_since: Duration,
-    /// The same for the rows, ascending, of their other variables that are partly out of reach. A step's feeds say whether it needs them.
-    pub absent_rows: BTreeMap<String, Vec<(Range<usize>, Duration)>>,
 }
 
 /// The kind of work that a session is waiting for.

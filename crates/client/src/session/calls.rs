@@ -1,13 +1,11 @@
 //! The calls that have no outcome yet, and the order among them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
-use stepwise_graph::{FedIds, Step, Variable};
 use stepwise_protocol::client::{CallId, CompiledId, Consequence, Error, Reply, Request, SnapshotId, Submit};
 use stepwise_protocol::limits::Limit;
-use stepwise_protocol::stalls::{ArrivingSteps, Waiter};
+use stepwise_protocol::stalls::Waiter;
 use stepwise_tensor::Tensor;
 
 use super::{LinkId, OPEN, Outcome, Output};
@@ -112,43 +110,6 @@ fn feed_bytes(step: &Submit) -> usize {
     step.feeds.iter().map(|feed| feed.bytes().len()).sum()
 }
 
-/// Since when some shard that a step's plan may take has been out of reach.
-///
-/// The leader gives variables that are divided alike the same shards, and one with no ids its first. Only it knows how they are
-/// divided now, so here all that have as many rows count as alike.
-fn rows_absent_since(
-    step: &Step,
-    fed_ids: &FedIds,
-    feeds: &[Tensor],
-    arriving: &ArrivingSteps,
-) -> Option<Duration> {
-    let variables = step.graph.variables();
-    let is_valid = step.check_feeds(feeds).is_ok();
-    let ids = if is_valid { fed_ids.evaluate(feeds) } else { vec![None; variables.len()] };
-    let mut touched = BTreeMap::<usize, BTreeSet<usize>>::new();
-    for (variable, ids) in variables.iter().zip(&ids) {
-        touched.entry(variable.sharding().rows).or_default().extend(rows_among(variable, ids.as_deref()));
-    }
-    let since = variables.iter().zip(&ids).filter_map(|(variable, ids)| {
-        let absent = arriving.absent_rows.get(&variable.name)?;
-        let touched = &touched[&variable.sharding().rows];
-        let has_no_rows = rows_among(variable, ids.as_deref()).next().is_none();
-        let is_taken = |rows: &Range<usize>| {
-            ids.is_none()
-                || has_no_rows && rows.start == 0
-                || touched.range(rows.start..).next().is_some_and(|row| rows.contains(row))
-        };
-        absent.iter().filter(|(rows, _)| is_taken(rows)).map(|&(_, since)| since).min()
-    });
-    since.min()
-}
-
-/// The ids that are known, and in range.
-fn rows_among(variable: &Variable, ids: Option<&[i64]>) -> impl Iterator<Item = usize> {
-    let rows = variable.sharding().rows;
-    ids.into_iter().flatten().filter_map(|&id| usize::try_from(id).ok()).filter(move |&row| row < rows)
-}
-
 impl Calls {
     pub(super) fn new() -> Self {
         Self {
@@ -213,21 +174,13 @@ impl Calls {
         self.pending.iter().find(|(_, call)| call.step().is_some()).map(|(&id, _)| id)
     }
 
-    /// The steps that have yet to arrive and may need what is out of reach, and since when.
-    pub(super) fn stalled_steps(&self, arriving: &ArrivingSteps) -> Vec<(CallId, Duration)> {
-        let mut fed_ids = BTreeMap::new();
-        let stall = |(&id, call): (&CallId, &Call)| {
-            let Submit { compiled, feeds, .. } = call.step()?;
-            let for_rows = match self.compiled.get(compiled).map(|it| &it.request) {
-                Some(Request::Recompile(_, step, _)) if !arriving.absent_rows.is_empty() => {
-                    let fed_ids = fed_ids.entry(*compiled).or_insert_with(|| FedIds::new(step));
-                    rows_absent_since(step, fed_ids, feeds, arriving)
-                }
-                _ => None,
-            };
-            Some((id, for_rows.into_iter().chain(arriving.stalled_since.get(compiled).copied()).min()?))
-        };
-        self.pending.range(arriving.first..).filter_map(stall).collect()
+    /// The earliest step of each compiled step, among those from `first` on.
+    pub(super) fn first_steps(&self, first: CallId) -> BTreeMap<CompiledId, CallId> {
+        let mut steps = BTreeMap::new();
+        for (&id, call) in self.pending.range(first..).rev() {
+            steps.extend(call.step().map(|step| (step.compiled, id)));
+        }
+        steps
     }
 
     /// The saves and pins that were made after some step, among the calls from `first` on.

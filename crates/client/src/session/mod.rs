@@ -384,8 +384,10 @@ impl Session {
     fn charge_arriving_steps(&mut self, headway: &Headway, answered_at: Duration) {
         let Some(arriving) = &headway.arriving else { return };
         let time = |since| answered_at.saturating_sub(headway.now.saturating_sub(since))..answered_at;
-        for (step, since) in self.calls.stalled_steps(arriving) {
-            self.account.note_arriving_step_stalled(step, time(since));
+        for (compiled, step) in self.calls.first_steps(arriving.first) {
+            if let Some(&since) = arriving.stalled_since.get(&compiled) {
+                self.account.note_arriving_step_stalled(step, time(since));
+            }
         }
         for call in self.calls.snapshots_behind_steps(arriving.first) {
             self.account.note_arriving_snapshot_stalled(call, time(arriving.snapshots_stalled_since));

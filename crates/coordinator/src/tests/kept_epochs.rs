@@ -42,21 +42,14 @@ fn launch_of(world: &mut World) -> Launch {
 
 /// A session whose steps set one row of "table". No step has written that, and only its second shard is on the far machine.
 pub(super) fn scatterer(world: &mut World) -> Client {
-    scatterer_with_shards(world, 2)
-}
-
-/// The same with this many shards of two rows, of which every second one is on the far machine.
-pub(super) fn scatterer_with_shards(world: &mut World, shards: u32) -> Client {
-    let (mut graph, mut table) = (Graph::default(), adding_to("table").graph.variables()[0].clone());
-    (table.shape[0], table.shards) = (2 * shards as usize, shards);
-    let table = graph.declare(table).unwrap();
+    let mut graph = Graph::default();
+    let table = graph.declare(adding_to("table").graph.variables()[0].clone()).unwrap();
     let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();
     let ids = add(Op::Input { name: "ids".into(), ty: TensorType::fixed(DType::I64, &[1]) }, &[]).into();
     let update = add(Op::Update(table, UpdateKind::ScatterAssign), &[ids, ids]);
     let mut client = client_of(world, "w", None, Step::prune(&graph, &[], &[ids], &[update]).unwrap());
-    for (first, machine) in [(0, PARAMETER), (1, FAR)] {
-        let shards = (first..shards).step_by(2).map(|shard| ("table".into(), shard)).collect();
-        let request = Move { shards, to: Some(format!("task-{machine}")) };
+    for (shard, machine) in [(0, PARAMETER), (1, FAR)] {
+        let request = Move { shards: vec![("table".into(), shard)], to: Some(format!("task-{machine}")) };
         assert_eq!(world.call(&mut client, Request::Move(request)), Ok(Reply::Done));
     }
     world.pass(seconds(2));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stepwise_graph::ops::BinaryOp;
-use stepwise_graph::{Constraint, Graph, NodeId, Op, Step, TensorType, UpdateKind};
+use stepwise_graph::{Constraint, Graph, NodeId, Op, Step, TensorType};
 use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::Rows;
 use stepwise_protocol::client::{
@@ -15,7 +15,7 @@ use stepwise_protocol::step::{Failure, Launch};
 use stepwise_tensor::{DType, Tensor};
 
 use super::health::holders;
-use super::kept_epochs::{scatterer, scatterer_with_shards, set_first_row};
+use super::kept_epochs::{scatterer, set_first_row};
 use super::sharing::{adding_to, client_of, reading, reading_v};
 use super::world::{COMPUTE, Client, Outcome, PARAMETER, World, adding, adding_with_copies, number, seconds};
 use crate::Input;
@@ -1222,82 +1222,23 @@ fn a_step_that_is_still_arriving_is_stalled_while_a_shard_that_it_may_need_is_ou
     assert_eq!(stalls.stalled_for(other, now), Duration::ZERO, "its other steps need no such shard");
     let (first, since) = (earlier.next(), now - seconds(10));
     let stalled_since = [(far, since)].into();
-    let absent_rows = [].into();
-    assert_eq!(
-        arriving,
-        Some(ArrivingSteps { first, stalled_since, snapshots_stalled_since: since, absent_rows })
-    );
+    assert_eq!(arriving, Some(ArrivingSteps { first, stalled_since, snapshots_stalled_since: since }));
 }
 
 #[test]
+#[should_panic(expected = "known issue: arriving_step_fails_for_rows_that_it_leaves_alone")]
 fn an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows() {
     let mut world = World::new();
     let mut client = scatterer(&mut world);
     let first = set_first_row(&mut world, &mut client, "first");
     world.wait(&client, first).unwrap();
     world.agents[1].stalled = Some(Vec::new());
-    let Headway { now, arriving, .. } = unasked_headway(&mut world, &client);
+    let arriving = unasked_headway(&mut world, &client).arriving;
     let step = set_first_row(&mut world, &mut client, "near");
     world.pass(seconds(1));
     assert_eq!(world.reply(&client, step).map(|outcome| outcome.map(drop)), Some(Ok(())));
-    let ArrivingSteps { stalled_since, absent_rows, .. } = arriving.unwrap();
-    assert!(stalled_since.is_empty());
-    assert_eq!(absent_rows, [("table".into(), vec![(2..4, now - seconds(10))])].into());
-}
-
-#[test]
-fn an_arriving_first_write_is_stalled_by_any_shard_of_its_variable() {
-    let mut world = World::new();
-    let mut client = scatterer(&mut world);
-    world.agents[1].stalled = Some(Vec::new());
-    let Headway { now, arriving, .. } = unasked_headway(&mut world, &client);
-    let step = set_first_row(&mut world, &mut client, "first");
-    world.pass(seconds(1));
-    assert_eq!(world.reply(&client, step), None, "it waits for a shard that has none of its rows");
-    assert_eq!(arriving.unwrap().stalled_since, [(CompiledId(0), now - seconds(10))].into());
-}
-
-#[test]
-fn an_arriving_step_that_has_a_variable_to_create_is_stalled_by_any_shard_of_its_others() {
-    let mut world = World::new();
-    let mut client = scatterer(&mut world);
-    let first = set_first_row(&mut world, &mut client, "first");
-    world.wait(&client, first).unwrap();
-    let (mut graph, creating) = (Graph::default(), CompiledId(7));
-    let tables =
-        ["table", "new"].map(|name| graph.declare(adding_to(name).graph.variables()[0].clone()).unwrap());
-    let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();
-    let ids = add(Op::Input { name: "ids".into(), ty: TensorType::fixed(DType::I64, &[1]) }, &[]).into();
-    let updates = tables.map(|table| add(Op::Update(table, UpdateKind::ScatterAssign), &[ids, ids]));
-    let step = Step::prune(&graph, &[], &[ids], &updates).unwrap();
-    world.call(&mut client, Request::Recompile(creating, Box::new(step), Placer::Cost)).unwrap();
-    world.agents[1].stalled = Some(Vec::new());
-    let Headway { now, arriving, .. } = unasked_headway(&mut world, &client);
-    assert_eq!(arriving.unwrap().stalled_since, [(creating, now - seconds(10))].into());
-}
-
-/// What a client is told of its arriving steps, while this many shards of its table are out of reach.
-fn arriving_with_absent_shards(absent: u32) -> ArrivingSteps {
-    let mut world = World::new();
-    let mut client = scatterer_with_shards(&mut world, 2 * absent);
-    let first = set_first_row(&mut world, &mut client, "first");
-    world.wait(&client, first).unwrap();
-    world.agents[1].stalled = Some(Vec::new());
-    unasked_headway(&mut world, &client).arriving.unwrap()
-}
-
-#[test]
-fn the_list_of_absent_rows_is_too_short_to_fill_a_thin_link() {
-    assert_eq!(arriving_with_absent_shards(200).absent_rows["table"].len(), 200);
-    let ArrivingSteps { stalled_since, absent_rows, .. } = arriving_with_absent_shards(300);
-    assert!(absent_rows.is_empty() && stalled_since.contains_key(&CompiledId(0)));
-}
-
-#[test]
-#[should_panic(expected = "known issue: arriving_step_fails_beside_many_absent_shards")]
-fn an_arriving_step_is_not_stalled_by_many_shards_that_have_none_of_its_rows() {
-    let is_spared = arriving_with_absent_shards(300).stalled_since.is_empty();
-    assert!(is_spared, "known issue: arriving_step_fails_beside_many_absent_shards");
+    let is_spared = arriving.is_none_or(|arriving| arriving.stalled_since.is_empty());
+    assert!(is_spared, "known issue: arriving_step_fails_for_rows_that_it_leaves_alone");
 }
 
 #[test]

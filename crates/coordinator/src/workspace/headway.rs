@@ -20,7 +20,6 @@ use crate::io::ConnectionId;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
 use crate::plans::Route;
-use crate::shards::AbsentShard;
 use crate::wait::{Stall, Wait};
 
 /// The leader gives a call up once it has been stalled for this long. That is a little less than its client allows, since only the
@@ -33,11 +32,6 @@ const LONGEST_RECOVERY: Duration = Duration::from_secs(15);
 /// The queued steps are checked for shards that are out of reach at every tick, unless their feeds are so large that the leader
 /// would go through more than this in a second.
 const CHECKED_BYTES_A_SECOND: f64 = 64e6;
-/// About the most room that absent rows take in an unasked answer. A client earns one with 16 KiB, and longer ones would queue on its
-/// thin link and put its error off.
-const MOST_LISTED_BYTES: usize = 4 << 10;
-/// About what one shard takes of that.
-const LISTED_SHARD_BYTES: usize = 16;
 
 const INTERRUPTED: &str = "it was interrupted by one failure after another";
 
@@ -354,36 +348,16 @@ impl Workspace {
     ///
     /// Rule: a step that is still on a thin link is in its queue too.
     pub fn arriving_steps(&self, cx: &Context, session: SessionId, first: CallId) -> Option<ArrivingSteps> {
-        let absent = self.shards.out_of_reach(cx);
-        let since = |shard: &AbsentShard| shard.since.max(cx.now.saturating_sub(STEADY));
-        let snapshots_stalled_since = absent.values().flatten().map(since).min()?;
-        let (mut stalled_since, mut absent_rows) = (BTreeMap::new(), BTreeMap::new());
-        let (metadata, mut room) = (cx.metadata(self.id), MOST_LISTED_BYTES);
-        for (&id, compiled) in self.plans.compiled_by(session) {
-            let variables = compiled.step.graph.variables();
-            // A step that has a variable to create is planned on all shards, and a variable's first write needs all of its own.
-            let creates = variables.iter().any(|variable| metadata.variable(&variable.name).is_none());
-            for (at, variable) in variables.iter().enumerate() {
-                let Some(shards) = absent.get(variable.name.as_str()) else { continue };
-                let is_pristine = metadata.variable(&variable.name).is_some_and(|(_, it)| it.is_pristine());
-                let is_written = compiled.writes.binary_search_by_key(&at, |it| it.index()).is_ok();
-                let needs_all = creates || is_pristine && is_written;
-                if !needs_all && absent_rows.contains_key(&variable.name) {
-                    continue;
-                }
-                let bytes = variable.name.len() + shards.len() * LISTED_SHARD_BYTES;
-                let rows: usize = shards.iter().map(|shard| shard.rows.len()).sum();
-                if !needs_all && rows < variable.sharding().rows && bytes <= room {
-                    room -= bytes;
-                    let rows = shards.iter().map(|shard| (shard.rows.clone(), since(shard))).collect();
-                    absent_rows.insert(variable.name.clone(), rows);
-                } else {
-                    let earliest = stalled_since.entry(id).or_insert(cx.now);
-                    *earliest = shards.iter().map(since).fold(*earliest, Duration::min);
-                }
-            }
-        }
-        Some(ArrivingSteps { first, stalled_since, snapshots_stalled_since, absent_rows })
+        let absent = self.shards.out_of_reach(cx).into_iter().filter_map(|(name, shards)| {
+            Some((name, shards.iter().map(|shard| shard.since).min()?.max(cx.now.saturating_sub(STEADY))))
+        });
+        let absent: BTreeMap<_, _> = absent.collect();
+        let snapshots_stalled_since = *absent.values().min()?;
+        let stalls = self.plans.compiled_by(session).filter_map(|(&id, compiled)| {
+            let variables = compiled.step.graph.variables().iter();
+            Some((id, *variables.filter_map(|variable| absent.get(variable.name.as_str())).min()?))
+        });
+        Some(ArrivingSteps { first, stalled_since: stalls.collect(), snapshots_stalled_since })
     }
 
     /// Fails the calls in the queues and in the order that have had too many stalls. A step takes its session's later steps along.
