@@ -5,6 +5,7 @@ import os
 import signal
 
 import pytest
+from known_issues import expect_fixed, known_issue
 from test_fit_callbacks import lose_the_log
 from waiting import eventually
 
@@ -91,3 +92,15 @@ def test_it_does_not_go_by_another_runs_steps_when_the_log_is_lost():
 
         with pytest.raises(sw.KeyConflict, match="another run"):
             sw.fit(adding(session), 10, 1, None, name="train", on_result=on_result)
+
+
+@known_issue("shorter_fit_accepts_the_loss_of_later_batches")
+def test_a_shorter_call_of_a_loop_does_not_accept_the_loss_of_its_later_batches():
+    with sw.local(1, 1) as cluster, cluster.session(run="night") as session, cluster.session() as operator:
+        step, checkpoint = adding(session), session.save()
+        sw.fit(step, 6, name="train", final_save=False)
+        operator.restore(checkpoint)
+        with contextlib.suppress(sw.StepsLost):
+            sw.fit(step, 2, name="train")
+            total = session.read("total")
+            expect_fixed(total == 6, f"the total is {total}, and nothing was raised")
