@@ -9,7 +9,7 @@
 zeroes, and to exactly the padding row.
 
 At first that also refused `weight.data = init.normal_(weight.data)`, which assigns nothing new, and a negative `padding_idx`. It also let a refused table that 0.2 had made, once given `init=`, bring back
-its [random padding row](bug-torch_old_padding_row_is_read_or_exported.md) in silence. That row is now looked for by what 0.2 took the initializer to be, unless `init=` names that very distribution or constant.
+its [random padding row](bug-torch_old_padding_row_is_read_or_exported.md) in silence. That row is now looked for by what 0.2 took the initializer to be, unless `init=` names that very distribution or constant, in Python's types or NumPy's.
 
 **Test.** `test_a_large_table_is_refused_if_its_shards_cannot_draw_what_its_initialization_ends_with`, and the next three, in `tests/with_torch/test_modules.py`.
 `test_such_a_row_is_also_found_in_a_table_that_now_needs_init`, and the next two, in `tests/with_torch/test_old_padding_rows.py`.

@@ -146,12 +146,13 @@ def test_but_not_in_a_new_one(old, std):
     assert old.compile(rows).run().value.all() and model.state_dict(old)["weight"][3].all()
 
 
-def test_nor_in_one_that_is_given_the_constant_which_its_module_starts_from(old):
+@pytest.mark.parametrize("one", [sw.init.ones(), np.float32(1), np.ones(())], ids=repr)
+def test_nor_in_one_that_is_given_the_constant_which_its_module_starts_from(old, one):
     class Jittered(nn.Embedding):
         def reset_parameters(self):
             nn.init.ones_(self.weight)
             self._fill_padding_idx_with_zero()
             self.weight.data = self.weight.data + torch.randn_like(self.weight) / 100
 
-    model, rows = load(sw.init.ones(), Jittered)
+    model, rows = load(one, Jittered)
     assert old.compile(rows).run().value.all() and model.state_dict(old)["weight"][3].all()

@@ -88,12 +88,14 @@ class OldPadding:
 
 def draws_as_before(table: sw.Variable, given: Any, own: Any) -> bool:
     """Whether the `given` first value is what 0.2 made of the module's `own`, so a random row is meant."""
-    if isinstance(given, int | float) and np.isfinite(given):
-        given = sw.init.uniform(given, given)
-    if not isinstance(given, sw.init.Initializer) or not isinstance(own, sw.init.Initializer):
+    if not isinstance(own, sw.init.Initializer):
         return False
     old, shape = dataclasses.replace(own, zero_row=None), tuple(length or 0 for length in table.shape)
-    return given.encode(table.name, shape) == old.encode(table.name, shape)
+    if isinstance(given, int | float | np.generic | np.ndarray) and own.distribution == "Uniform":
+        bounds = np.array(list(own.parameters(shape).values()), table.dtype)
+        return all((np.asarray(given, table.dtype) == bound).all() for bound in bounds)
+    is_drawn = isinstance(given, sw.init.Initializer)
+    return is_drawn and given.encode(table.name, shape) == old.encode(table.name, shape)
 
 
 def _explain(session: sw.Session, table: sw.Variable) -> Explanation:
