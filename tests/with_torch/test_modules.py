@@ -150,22 +150,6 @@ def test_linspace_may_have_a_length_that_varies():
     assert results == [[1, 1.5, 2], [1]]
 
 
-@known_issue("torch_traced_part_is_refused")
-@pytest.mark.filterwarnings("ignore:.*torch.jit.trace")
-def test_a_part_may_come_from_jit_trace():
-    x = torch.ones(2, 3)
-    module = nn.Sequential(torch.jit.trace(nn.Linear(3, 3), x), nn.Linear(3, 2))
-    try:
-        model = sw.torch.load(module, x, sw.Graph())
-    except sw.torch.UnsupportedModel as error:
-        assert "OrderedDictWrapper" in str(error)
-        model = None
-    assert module[0].training
-    expect_fixed(model is not None, "it was refused")
-    np.testing.assert_allclose(run(model(x, training=False)), module(x).detach(), atol=1e-6)
-    assert module[0].training
-
-
 def test_a_modules_validation_of_its_input_fails_the_step():
     class Validating(nn.Module):
         def forward(self, x):

@@ -26,6 +26,8 @@ import torch
 from torch._subclasses.fake_tensor import is_fake
 from torch.utils._pytree import tree_leaves
 
+from stepwise.torch._script import held_by
+
 # What these packages keep for themselves is no state of a module's, and other threads may be using it.
 _OPAQUE = frozenset({*sys.stdlib_module_names, "numpy", "stepwise", "sympy", "torch"}) - {"__main__"}
 _NAMESPACES = ("argparse.Namespace", "types.SimpleNamespace", "collections.UserDict", "collections.UserList")
@@ -191,7 +193,8 @@ class Attributes:
                 changed[holder.name] = (len(before.keys), len(now.keys))
                 continue
             old, new = dict(zip(*before, strict=True)), dict(zip(*now, strict=True))
-            for key in old | new:
+            # A TorchScript part caches each method when that is first called.
+            for key in old | {key: x for key, x in new.items() if type(x) is not torch.ScriptMethod}:
                 if not _is_same(old.get(key, self), new.get(key, self)) and key not in _WEIGHTS:
                     changed[holder.name_of(key)] = (old.get(key), new.get(key))
         return changed
@@ -272,6 +275,9 @@ class Attributes:
                 self._hold(container)
             self._has_iterators |= issubclass(kind, Iterator) and not issubclass(kind, io.IOBase)
             is_namespace = f"{kind.__module__}.{kind.__name__}" in _NAMESPACES
+            if issubclass(kind, torch.jit.ScriptModule):
+                self._hold(_named(name, value, lambda: {"training": value.training}))
+                self._follow((name, x) for x in held_by(value))
             if issubclass(kind, torch.nn.Module):
                 self._visit_object(name, value)
             elif (_is_users(kind) or is_namespace) and _is_shared(value):

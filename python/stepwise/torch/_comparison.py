@@ -28,6 +28,7 @@ from stepwise.torch._patches import sparing_files
 from stepwise.torch._program import Program, Ref
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.random import STEADY_DRAW
+from stepwise.torch._script import unoptimized
 from stepwise.torch._translate import TOLERANCE, translate
 from stepwise.torch._weights import Weight, storage_of, to_array, written_by
 
@@ -265,7 +266,8 @@ def sandbox(module: torch.nn.Module, attributes: Attributes) -> Iterator[None]:
     weights = [(x, x.data, x.requires_grad) for x in (*module.parameters(), *module.buffers())]
     python, numpy, pytorch = random.getstate(), np.random.get_state(), torch.get_rng_state()
     try:
-        yield
+        with unoptimized(module):
+            yield
         if random.getstate() != python or not all(map(np.array_equal, np.random.get_state(), numpy)):
             raise Incomparable
     finally:

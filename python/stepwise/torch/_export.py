@@ -46,7 +46,8 @@ from stepwise.torch._patches import noting_seeds, quietly, sparing_files
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._questions import ASKED, FALLS_BACK, Questions
 from stepwise.torch._rules import RULES
-from stepwise.torch._selections import SqueezedSelections, Squeezes
+from stepwise.torch._script import given_copies, has_script, unoptimized
+from stepwise.torch._selections import SQUEEZED_IN_SCRIPT, SqueezedSelections, Squeezes
 from stepwise.torch._short_lengths import NotingCalls, TracedCall, agree
 from stepwise.torch._state import Assignments, in_mode, reshaped_buffer
 from stepwise.torch._weights import Weight, on_the_processor
@@ -226,8 +227,11 @@ class _Forward:
                 self.module.eval()
         assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
         idioms = Idioms(stand_ins, self.compared, self.questions.passes)
-        with NotingCalls(self.calls), self.selections, self.questions.answering(), self.accidents.noting():
+        noting = NotingCalls(self.calls, has_script(self.module))
+        with noting, self.selections, self.questions.answering(), self.accidents.noting():
             returned = self._call(tensors, idioms)
+        if self.selections.has_any_in_aten and has_script(self.module):
+            self.problems.append(SQUEEZED_IN_SCRIPT)
         if not idioms.frozen.isdisjoint(self.accidents.differentiated):
             self.problems.append(LEFT_FROZEN)
         self.changes, self.has_drawn = attributes.changes(), global_draws() != draws
@@ -244,7 +248,7 @@ class _Forward:
         """Makes an earlier call on copies of the inputs and weights, so only plain state carries over."""
         copies = {id(x): x.clone() for x in stand_ins.values()}
         copies |= {weight: copies[id(x)] for weight, x in stand_ins.items()}
-        with MarkedDraws(), self.questions.answering():
+        with MarkedDraws(), self.questions.answering(), given_copies(self.module, copies):
             self._call([x.clone() for x in tensors], Idioms(copies, [], self.questions.passes))
 
     def _call(self, tensors: Sequence[torch.Tensor], idioms: Idioms) -> Any:
@@ -256,6 +260,7 @@ class _Forward:
             noting_comparisons(self.compared),
             noting_seeds(self.seeds),
             sparing_files(is_made_up),
+            unoptimized(module),
             inference_as_no_grad(),
             custom_gradients(lambda: idioms.is_grad_enabled, self.problems),
             idioms,

@@ -18,6 +18,10 @@ _ONE_ROW = (
     "the module squeezes an axis whose length depends on the data, and is 1 in this step, for which it "
     "computes something else: give squeeze an axis that is always 1"
 )
+SQUEEZED_IN_SCRIPT = (
+    "a TorchScript part squeezes an axis whose length depends on the data: use the module that it was made "
+    "from, or give squeeze an axis that is always 1"
+)
 
 
 class Squeezes(enum.Enum):
@@ -35,7 +39,7 @@ class SqueezedSelections(TorchFunctionMode):
     def __init__(self, treatment: Squeezes) -> None:
         super().__init__()
         self._treatment = treatment
-        self.has_any = False
+        self.has_any = self.has_any_in_aten = False
         self._masks: dict[int, tuple[torch.Tensor, torch.Tensor]] = {}
         """By a mask's id, it and its stand-in. The exporter knows only of one mask that its counts agree."""
 
@@ -43,6 +47,8 @@ class SqueezedSelections(TorchFunctionMode):
         is_for_one_row = self._treatment in (Squeezes.ONE_ROW_KEPT, Squeezes.ONE_ROW_DROPPED)
         if is_for_one_row and args:
             args = self._selecting_one(getattr(function, "__name__", ""), list(args))
+        if getattr(function, "overloadpacket", None) in (torch.ops.aten.squeeze, torch.ops.aten.squeeze_):
+            self.has_any_in_aten |= bool(args and _selected_lengths(*args, **(kwargs or {})))
         if function not in (torch.squeeze, torch.Tensor.squeeze, torch.Tensor.squeeze_):
             return function(*args, **(kwargs or {}))
         selected = _selected_lengths(*args, **(kwargs or {}))

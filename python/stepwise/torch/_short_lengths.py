@@ -61,12 +61,17 @@ class TracedCall(NamedTuple):
 class NotingCalls(TorchFunctionMode):
     """Adds to `calls` each that the module makes."""
 
-    def __init__(self, calls: list[TracedCall]) -> None:
+    def __init__(self, calls: list[TracedCall], has_script: bool) -> None:
         super().__init__()
-        self._calls = calls
+        self._calls, self._has_script = calls, has_script
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         lengths: list[Any] = []
+        named = getattr(function, "overloadpacket", function) if self._has_script else function
+        if named is not function and "align_corners" in (
+            keys := [it.name for it in function._schema.arguments]
+        ):
+            args, kwargs = (), dict(zip(keys, args, strict=False)) | (kwargs or {})
 
         def described(x: Any) -> Any:
             is_dense = torch.is_tensor(x) and not x.is_nested
@@ -78,7 +83,7 @@ class NotingCalls(TorchFunctionMode):
         result = function(*args, **(kwargs or {}))
         with torch._C.DisableTorchFunction():
             if lengths and (shapes := _shapes_in(result)):
-                may_be_view = getattr(function, "__name__", "") in _COPIES_IF_NEED_BE
+                may_be_view = getattr(named, "__name__", "") in _COPIES_IF_NEED_BE
                 is_copy = may_be_view and args and storage_of(result) != storage_of(args[0])
                 self._calls.append(
                     TracedCall(function, arguments, shapes, lengths, result if is_copy else None)

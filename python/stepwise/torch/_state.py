@@ -30,8 +30,9 @@ class Assignments:
         """Does that once the forward pass is over. Outputs are copied first, as one may be an old value."""
         writes = []
         for path, part, before in self._before:
-            for key in before | part._buffers:
-                old, new, name = before.get(key), part._buffers.get(key), f"{path}.{key}".lstrip(".")
+            after = dict(part._buffers)
+            for key in before | after:
+                old, new, name = before.get(key), after.get(key), f"{path}.{key}".lstrip(".")
                 if new is old:
                     continue
                 if old is not None and new is not None and _is_alike(old, new):
@@ -51,8 +52,9 @@ class Assignments:
     def undo(self, keeps_caches: bool = False) -> None:
         """Puts the old buffers back instead. A cache is one that has been given another shape or type."""
         for _, part, before in self._before:
-            for key in before | part._buffers:
-                old, new = before.get(key), part._buffers.get(key)
+            after = dict(part._buffers)
+            for key in before | after:
+                old, new = before.get(key), after.get(key)
                 if keeps_caches and (old is None or new is None or not _is_alike(old, new)):
                     continue
                 if key in before:

@@ -25,6 +25,7 @@ from stepwise.torch._export import Exported, export, for_tracing
 from stepwise.torch._program import Expression, OtherPath, Program, UnsupportedModel
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.embeddings import TABLE_OPERATIONS
+from stepwise.torch._script import script_state
 from stepwise.torch._short_lengths import wrong_lengths
 from stepwise.torch._state import in_mode
 from stepwise.torch._translate import accepts, translate
@@ -37,6 +38,8 @@ class Tracer:
 
     def __init__(self, module: torch.nn.Module, example_inputs: Any, given: Collection[str]) -> None:
         """`given` names the weights that will not start as the module has them."""
+        if problems := script_state(module):
+            raise UnsupportedModel(problems)
         self._module, self.weights = module, weights_of(module)
         self._exports: list[tuple[Any, list[Spec], Exported]] = []
         self._wrong_lengths: dict[tuple[Any, ...], list[Expression]] = {}
