@@ -8,6 +8,11 @@ S3's client hides most such failures by its own retries, and a folder has none. 
 
 **Fix.** A failed write refuses a save only once it has waited 12 s for its manifest. Steps, compiles and other calls that wait at the same place are still refused at once.
 
-**Test.** `a_save_waits_for_a_store_that_is_away_for_a_moment` and `but_not_beyond_its_patience`, in the coordinator's `tests/checkpoints.rs`.
+At first that let a long history which failed soon, and then hung, pass for work a second time, so a save ended after 31 s. A save that has outwaited a failure now gets no more time for any history.
+A save also waited for a leader that had just found its store taken over, and would write no more. That one is refused at once again.
 
-**Cost.** If the store takes a save's parts and refuses its manifest, the error comes up to 12 s later.
+**Test.** `a_save_waits_for_a_store_that_is_away_for_a_moment` and `but_not_beyond_its_patience`, in the coordinator's `tests/checkpoints.rs`.
+`or_if_its_long_history_fails_soon_and_then_hangs` is in `tests/long_turns.rs`, and `a_save_does_not_wait_for_a_store_that_its_manifest_finds_taken_over` in `tests/fence.rs`.
+
+**Cost.** If the store takes a save's parts and refuses its manifest, the error comes about 12 s later. If the next try hangs, it comes as it does for any manifest that hangs.
+A save that meets a failure and then needs more than 24 s for its history still ends unconfirmed, as it did before.

@@ -43,6 +43,8 @@ struct Unstored {
     since: Duration,
     /// When a long history that its manifest had to follow last got anywhere, if there has been one.
     history_moved_at: Option<Duration>,
+    /// Whether it has outwaited a failed write. No history then renews its patience, since each try could hang afresh.
+    has_met_failure: bool,
 }
 
 /// A reply that may tell of anything up to `change_count`.
@@ -65,7 +67,8 @@ impl Gate {
 
     /// Notes that a long history got somewhere `at` this time. That is no help to a save whose manifest has counted already.
     pub(super) fn note_history_moved(&mut self, id: WorkspaceId, at: Duration) {
-        for held in self.for_store.get_mut(&Awaited::Workspace(id)).into_iter().flatten() {
+        let held = self.for_store.get_mut(&Awaited::Workspace(id)).into_iter().flatten();
+        for held in held.filter(|held| !held.has_met_failure) {
             held.history_moved_at = held.history_moved_at.max(Some(at));
         }
     }
@@ -170,7 +173,8 @@ pub(super) fn hold_for_store(
     reply: Reply,
     since: Duration,
 ) {
-    let held = Unstored { caller, reply, after: cx.ledger.serial, since, history_moved_at: None };
+    let after = cx.ledger.serial;
+    let held = Unstored { caller, reply, after, since, history_moved_at: None, has_met_failure: false };
     cx.gate.for_store.entry(awaited).or_default().push(held);
 }
 
@@ -181,11 +185,17 @@ pub(super) fn give_up_on_store(cx: &mut Context, awaited: &Awaited, patience: Du
     refuse(cx, awaited, |held| now - held.since.max(held.history_moved_at.unwrap_or_default()) >= patience);
 }
 
-/// Refuses those who waited for a workspace's write that has failed. A save first waits out its patience, as for a part.
+/// Refuses those who waited for a workspace's write that has failed. A save first waits out its patience, as for a part, unless
+/// this leader will write no more.
 pub(super) fn give_up_on_write(cx: &mut Context, id: WorkspaceId) {
-    let (now, patience) = (cx.now, cx.settings.patience);
+    let now = cx.now;
+    let patience = if cx.fence.token().is_some() { cx.settings.patience } else { Duration::ZERO };
     let is_patient = |held: &Unstored| matches!(held.reply, Reply::Saved(_)) && now - held.since < patience;
     refuse(cx, &Awaited::Workspace(id), |held| !is_patient(held));
+    for held in cx.gate.for_store.get_mut(&Awaited::Workspace(id)).into_iter().flatten() {
+        held.has_met_failure = true;
+        held.history_moved_at = None;
+    }
 }
 
 fn refuse(cx: &mut Context, awaited: &Awaited, is_chosen: impl Fn(&Unstored) -> bool) {

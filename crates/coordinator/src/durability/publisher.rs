@@ -189,7 +189,7 @@ impl Publisher {
         if matches!(self.writing, Some(Writing::History { is_long: true, .. })) {
             // A file that is tried again shows nothing until it has been written.
             self.long_history_at = self.answered_at.and(Some(cx.now));
-            // If this write fails, all who have waited long for the manifest are refused at once.
+            // If this write fails, all who wait for the manifest are refused at once, or lose this credit.
             cx.gate.note_history_moved(self.id, cx.now.saturating_sub(UNREPORTED));
         }
         if cx.fence.token().is_none() || self.writing.is_some() || cx.now < self.retry_at {

@@ -8,6 +8,7 @@ use stepwise_protocol::client::{Allowance, Error, Reply, Request, Subject};
 
 use super::old_disks::{busy, expect_loss, resting, still_on_their_way};
 use super::world::{World, seconds};
+use crate::io::StoreCall;
 
 pub fn lose_log(world: &mut World) {
     world.ledger = Ledger::default();
@@ -31,6 +32,18 @@ fn a_cluster_whose_store_was_taken_over_acknowledges_and_deletes_nothing() {
     let mut third = first.second_cluster("third");
     let mut client = third.client("run");
     assert_eq!(third.history(&mut client), ["a", "saved"]);
+}
+
+#[test]
+fn a_save_does_not_wait_for_a_store_that_its_manifest_finds_taken_over() {
+    let (mut first, mut client) = busy();
+    first.holds_call = |call| matches!(call, StoreCall::Create(path, _) if path.starts_with("manifests/"));
+    let call = first.send(&mut client, Request::Save);
+    first.store = first.second_cluster("other").store;
+    first.holds_call = |_| false;
+    first.release_calls();
+    let outcome = first.reply(&client, call);
+    assert!(matches!(outcome, Some(Err(Error::SaveUnfinished(_)))), "{outcome:?}");
 }
 
 #[test]

@@ -463,3 +463,22 @@ fn a_save_ends_in_time_if_its_history_is_short_or_cannot_be_written() {
         assert!(outcome.is_err() && waited <= 25, "{outcome:?} after {waited} s");
     }
 }
+
+#[test]
+fn or_if_its_long_history_fails_soon_and_then_hangs() {
+    for rows in [4, 1 << 20] {
+        let (mut world, mut client) = with_unsaved_history(60_000, rows);
+        world.saves = Some(Vec::new());
+        let call = world.send(&mut client, Request::Save);
+        let (outcome, waited) = wait_as_client(&mut world, &mut client, call, |world, second| match second {
+            4 => world.release_saves(),
+            15 | 31 => {
+                world.store_is_down = true;
+                world.release_calls();
+                world.store_is_down = false;
+            }
+            _ => {}
+        });
+        assert!(outcome.is_err() && waited < 30, "{outcome:?} after {waited} s");
+    }
+}
