@@ -118,11 +118,15 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 ## Bugs that are still open
 
+- [A step that is still arriving can fail for rows that it leaves alone](bug-arriving_step_fails_for_rows_that_it_leaves_alone.md)
 - [An answer that is on its way puts off the error](bug-buffered_answer_puts_off_the_error.md)
+- [A call behind a step is not judged by its own shards](bug-call_behind_a_step_is_not_judged_by_its_own_shards.md)
 - [Calls behind a long answer run out on a client's thin link](bug-calls_behind_a_long_answer_run_out.md)
 - [One session's cancelled or failed steps make another's slow step take several times as long](bug-cancels_restart_another_sessions_slow_step.md)
 - [The client reads the whole dataset](bug-client_reads_the_whole_dataset.md)
 - [A deletion that is on its way lands in a backup](bug-deletion_lands_in_a_backup.md)
+- [`fit` ends if its iterator meets a fault](bug-fit_ends_if_its_iterator_meets_a_fault.md)
+- [`fit` misplaces or loses a change that follows a failure which it was not told of](bug-fit_misplaces_a_change_after_a_failure.md)
 - [`fit` trains on without a step that its callback handed to another thread or session](bug-fit_misses_a_step_that_its_callback_handed_on.md)
 - [`fit` resumes, and repeats the change that made a batch](bug-fit_resumes_and_repeats_a_batchs_change.md)
 - [`fit` resumes after a crash without a step that its callback was to run](bug-fit_resumes_without_its_callbacks_step.md)
@@ -132,14 +136,19 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Parts that are silent only in their middles can fail another workspace's recovery](bug-parts_silent_in_their_middles_fail_another_workspace.md)
 - [A refused call keeps the variables that it made](bug-refused_call_keeps_the_variables_that_it_made.md)
 - [A request that kills a master at once is not traced to its user](bug-request_that_kills_a_master_at_once_is_not_traced.md)
+- [A silent part can fail a workspace that waits behind slow ones](bug-silent_part_fails_a_workspace_behind_slow_ones.md)
 - [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md)
 - [A step that faults keep restarting gets its error late](bug-step_that_faults_keep_restarting_fails_late.md)
 - [A hidden branch that the example does not take is left out](bug-torch_branch_that_the_example_does_not_take.md)
 - [A path that is equivalent can fail a step](bug-torch_equivalent_path_fails_a_step.md)
+- [An imported gradient is NaN beside an infinity, where PyTorch's is not](bug-torch_gradient_is_nan_beside_an_infinity.md)
+- [`torch.linspace` fixes a length](bug-torch_linspace_fixes_a_length.md)
 - [Loading a module wrote made-up values to its open log](bug-torch_load_logs_made_up_values.md)
 - [Loading a module from the meta device advances PyTorch's generator](bug-torch_load_of_a_meta_module_advances_the_generator.md)
 - [A module on the meta device that can tell that it is traced](bug-torch_meta_module_that_can_tell_it_is_traced.md)
 - [A slice with one element fails a step](bug-torch_slice_of_length_one_fails_a_step.md)
+- [A tiny change before a choice is taken for rounding](bug-torch_tiny_change_before_a_choice_is_unseen.md)
+- [A part from `torch.jit.trace` is refused](bug-torch_traced_part_is_refused.md)
 - [Training stops if the store goes just after a save](bug-training_stops_if_the_store_goes_just_after_a_save.md)
 - [Tries slow a recovery on a store that is slow at every request](bug-tries_slow_a_recovery_on_a_slow_store.md)
 - [A write lands in a bucket that has just replaced the store](bug-write_lands_in_a_bucket_that_has_just_been_replaced.md)
@@ -160,7 +169,6 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The alerts stayed quiet while work was lost](bug-alerts_stay_quiet_while_work_is_lost.md)
 - [One session's reconnections failed another's step](bug-another_sessions_reconnections_fail_a_step.md)
 - [A step that was still arriving failed for another step's shard](bug-arriving_step_fails_for_another_steps_shard.md)
-- [A step that was still arriving failed for rows that it leaves alone](bug-arriving_step_fails_for_rows_that_it_leaves_alone.md)
 - [A step that was still arriving outlasted its shard](bug-arriving_step_outlasts_its_shard.md)
 - [A cluster that started on a backup deleted it](bug-backup_is_destroyed_when_put_back.md)
 - [A backup lost its manifest if it came back while a mark was written](bug-backup_loses_its_manifest_while_a_mark_is_written.md)
@@ -188,6 +196,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Damaged allowances let a revoked user in](bug-damaged_allowances_let_a_revoked_user_in.md)
 - [The dashboard served an expired certificate](bug-dashboard_serves_an_expired_certificate.md)
 - [A dataset kept the `g.after` or `sw.when` block that it was first used in](bug-dataset_keeps_the_block_that_it_was_made_in.md)
+- [A draft of history passed for a saved workspace](bug-draft_of_history_passes_for_a_saved_workspace.md)
 - [The drafts of records were never swept](bug-drafts_of_records_are_never_swept.md)
 - [A machine was called drained while it was loading a shard](bug-drained_machine_is_given_shards.md)
 - [Drains fail a long step after one brief silence](bug-drains_fail_a_long_step_after_one_brief_silence.md)
@@ -230,6 +239,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [`fit` resumes another run's loop if their names join to the same text](bug-fit_resumes_another_runs_loop.md)
 - [`fit` carried on from weights that the program had dropped or assigned](bug-fit_resumes_on_weights_that_were_dropped_or_assigned.md)
 - [`fit` carried on from weights that the program had set back](bug-fit_resumes_on_weights_that_were_written_again.md)
+- [`fit` ran a batch at a later batch's rate](bug-fit_runs_a_batch_at_a_later_batchs_rate.md)
 - [`fit(skip_nonfinite=True)` could spin for ever](bug-fit_skipping_spins_for_ever.md)
 - [`fit` takes earlier steps for its own if their keys begin with its name](bug-fit_takes_steps_under_its_name_for_its_own.md)
 - [`fit` trained a dropped variable after a rollback](bug-fit_trains_a_dropped_variable_after_a_rollback.md)
@@ -239,6 +249,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A flapping machine failed a step that was only waiting for its turn](bug-flapping_machine_fails_a_step_that_waits_its_turn.md)
 - [A flapping machine restarts steps that do not use it](bug-flapping_machine_restarts_steps_that_do_not_use_it.md)
 - [A folder that stood in for the store for a moment was believed](bug-folder_that_stands_in_for_a_moment_is_believed.md)
+- [A folder that had been moved aside was still believed](bug-folder_that_was_moved_aside_is_believed.md)
 - [A forked child hung on its parent's serial session](bug-fork_hangs_on_a_serial_session.md)
 - [A forked child kept a closed session running](bug-fork_keeps_a_closed_session_running.md)
 - [A program and its forks hung when they read S3](bug-forks_that_read_s3_hang_their_parent.md)
@@ -311,6 +322,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Norms of very large values differed from PyTorch's](bug-norms_of_large_values_differ_from_pytorchs.md)
 - [One drain after another failed a long step](bug-one_drain_after_another_fails_a_long_step.md)
 - [One failed read skipped a renewal for good](bug-one_failed_read_skips_a_renewal_for_good.md)
+- [One failed record ends a save's wait](bug-one_failed_record_ends_a_saves_wait.md)
 - [One graph froze the masters](bug-one_graph_freezes_the_masters.md)
 - [One lost part of a large checkpoint stopped all saves](bug-one_lost_part_of_a_large_checkpoint_stops_all_saves.md)
 - [One move or reshard after another failed a long step](bug-one_move_after_another_fails_a_long_step.md)
