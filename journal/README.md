@@ -136,6 +136,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Parts that are silent only in their middles can fail another workspace's recovery](bug-parts_silent_in_their_middles_fail_another_workspace.md)
 - [A refused call keeps the variables that it made](bug-refused_call_keeps_the_variables_that_it_made.md)
 - [A request that kills a master at once is not traced to its user](bug-request_that_kills_a_master_at_once_is_not_traced.md)
+- [A shorter call of a loop accepts the loss of that loop's later batches](bug-shorter_fit_accepts_the_loss_of_later_batches.md)
 - [A silent part can fail a workspace that waits behind slow ones](bug-silent_part_fails_a_workspace_behind_slow_ones.md)
 - [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md)
 - [A step that faults keep restarting gets its error late](bug-step_that_faults_keep_restarting_fails_late.md)
@@ -148,7 +149,6 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A module on the meta device that can tell that it is traced](bug-torch_meta_module_that_can_tell_it_is_traced.md)
 - [A slice with one element fails a step](bug-torch_slice_of_length_one_fails_a_step.md)
 - [A tiny change before a choice is taken for rounding](bug-torch_tiny_change_before_a_choice_is_unseen.md)
-- [A part from `torch.jit.trace` is refused](bug-torch_traced_part_is_refused.md)
 - [Training stops if the store goes just after a save](bug-training_stops_if_the_store_goes_just_after_a_save.md)
 - [Tries slow a recovery on a store that is slow at every request](bug-tries_slow_a_recovery_on_a_slow_store.md)
 - [A write lands in a bucket that has just replaced the store](bug-write_lands_in_a_bucket_that_has_just_been_replaced.md)
@@ -468,6 +468,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [`SyncBatchNorm` was not synchronized](bug-torch_sync_batch_norm_is_not_synchronized.md)
 - [`take_along_dim` fixes the size of the batch](bug-torch_take_along_dim_fixes_the_batch.md)
 - [Ties in a sort refused a correct module](bug-torch_ties_in_a_sort_refuse_a_correct_module.md)
+- [A part from `torch.jit.trace` is refused](bug-torch_traced_part_is_refused.md)
 - [Tracing a module disturbed other threads](bug-torch_tracing_disturbs_other_threads.md)
 - [`model.train()` left parts in evaluation mode](bug-torch_train_leaves_parts_in_evaluation_mode.md)
 - [Nothing compared a translation with PyTorch](bug-torch_translation_is_not_compared.md)
