@@ -5,6 +5,7 @@ import io
 import numpy as np
 import pytest
 import torch
+from known_issues import expect_fixed, known_issue
 from torch import nn
 
 import stepwise as sw
@@ -108,3 +109,64 @@ def test_a_step_fails_if_one_computes_something_else_for_one_row(forward):
         np.testing.assert_allclose(step.run({"x": X.numpy()}).value, module(X), rtol=1e-5)
         with pytest.raises(sw.StepFailed, match="computes something else"):
             step.run({"x": X[:1].numpy()})
+
+
+def unregistered(part):
+    """A module that reaches `part` through a closure, once that has its optimized plan."""
+    module = nn.Sequential(nn.Linear(4, 4), Calling(lambda x: part(x)))
+    for _ in range(4):
+        module(X).sum().backward()
+    return module
+
+
+def test_a_frozen_one_passes_gradients_on_although_it_is_not_registered():
+    torch.manual_seed(0)
+    part = torch.jit.freeze(
+        torch.jit.trace(nn.Sequential(nn.Linear(4, 4), nn.Tanh(), nn.Linear(4, 4)).eval(), X)
+    )
+    module, g = unregistered(part), sw.Graph()
+    model = sw.torch.load(module, X, g)
+    loss = model(X).sum()
+    module.zero_grad()
+    module(X).sum().backward()
+    torch.optim.SGD(module.parameters(), 0.1).step()
+    with sw.serial() as session:
+        session.compile(loss, sw.optim.SGD(0.1).minimize(loss)).run()
+        torch.testing.assert_close(model.state_dict(session), module.state_dict())
+
+
+@pytest.mark.parametrize("is_traced", [False, True])
+def test_no_aten_call_may_squeeze_a_selection(is_traced):
+    part = Calling(lambda x: torch.ops.aten.squeeze.default(x[x[:, 0] > -9]).sum(0))
+    with pytest.raises(sw.torch.UnsupportedModel, match="TorchScript part squeezes"):
+        sw.torch.load(unregistered(traced(part) if is_traced else part), X, sw.Graph())
+
+
+class Flipping(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.axes = [1]
+
+    def forward(self, x):
+        return x.flip(self.axes)
+
+
+def reading_a_list():
+    return torch.jit.load(io.BytesIO(torch.jit.script(Flipping()).save_to_buffer()))
+
+
+def squeezing_a_selection():
+    return traced(Calling(lambda x: x[x[:, 0] > 0].squeeze().sum(0)))
+
+
+@known_issue("torch_traced_part_is_refused")
+@pytest.mark.parametrize("make", [reading_a_list, squeezing_a_selection])
+def test_one_may_read_a_list_or_squeeze_a_selection(make):
+    module = nn.Sequential(make())
+    try:
+        model = sw.torch.load(module, X, sw.Graph())
+    except sw.torch.UnsupportedModel as error:
+        assert "TorchScript" in str(error)
+        model = None
+    expect_fixed(model is not None, "it was refused")
+    np.testing.assert_allclose(sw.serial().compile(model(X)).run().value, module(X), rtol=1e-5)

@@ -168,6 +168,8 @@ class Attributes:
         """The names of the Python modules whose functions it may call."""
         self.tensors: list[torch.Tensor] = []
         """The tensors that are neither parameters nor buffers."""
+        self.scripts: list[torch.nn.Module] = []
+        """The TorchScript modules that it may call, including those that it does not register."""
         self._has_iterators = False
         self._seen: dict[Any, Any] = {id(it): it for it in (*module.parameters(), *module.buffers())}
         self._pending = collections.deque[tuple[str, Any]](module.named_modules())
@@ -276,7 +278,8 @@ class Attributes:
             self._has_iterators |= issubclass(kind, Iterator) and not issubclass(kind, io.IOBase)
             is_namespace = f"{kind.__module__}.{kind.__name__}" in _NAMESPACES
             if issubclass(kind, torch.jit.ScriptModule):
-                self._hold(_named(name, value, lambda: {"training": value.training}))
+                self.scripts.append(value)
+                self._hold(_named(name, value, lambda: {"training": getattr(value, "training", None)}))
                 self._follow((name, x) for x in held_by(value))
             if issubclass(kind, torch.nn.Module):
                 self._visit_object(name, value)

@@ -266,7 +266,7 @@ def sandbox(module: torch.nn.Module, attributes: Attributes) -> Iterator[None]:
     weights = [(x, x.data, x.requires_grad) for x in (*module.parameters(), *module.buffers())]
     python, numpy, pytorch = random.getstate(), np.random.get_state(), torch.get_rng_state()
     try:
-        with unoptimized(module):
+        with unoptimized(attributes.scripts):
             yield
         if random.getstate() != python or not all(map(np.array_equal, np.random.get_state(), numpy)):
             raise Incomparable

@@ -46,7 +46,7 @@ from stepwise.torch._patches import noting_seeds, quietly, sparing_files
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._questions import ASKED, FALLS_BACK, Questions
 from stepwise.torch._rules import RULES
-from stepwise.torch._script import given_copies, has_script, unoptimized
+from stepwise.torch._script import given_copies, unoptimized
 from stepwise.torch._selections import SQUEEZED_IN_SCRIPT, SqueezedSelections, Squeezes
 from stepwise.torch._short_lengths import NotingCalls, TracedCall, agree
 from stepwise.torch._state import Assignments, in_mode, reshaped_buffer
@@ -153,7 +153,7 @@ def _trace(
 ) -> tuple[Trace, list[str]]:
     module = forward.module
     attributes = Attributes(module)
-    forward.files = attributes.files
+    forward.files, forward.scripts = attributes.files, attributes.scripts
     try:
         with keeping_values(attributes.tensors), on_the_processor(module), for_tracing(), plain_attention():
             decomposed = _decomposed(_Flat(module, forward.run), specs, forward.problems)
@@ -212,6 +212,7 @@ class _Forward:
         self.seeds: list[int] = []
         self.files: Collection[str] = ()
         """The Python modules whose functions the forward pass may call."""
+        self.scripts: Sequence[torch.nn.Module] = ()
         self.accidents = Accidents()
         self.calls: list[TracedCall] = []
         self.selections = SqueezedSelections(squeezes)
@@ -227,10 +228,10 @@ class _Forward:
                 self.module.eval()
         assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
         idioms = Idioms(stand_ins, self.compared, self.questions.passes)
-        noting = NotingCalls(self.calls, has_script(self.module))
+        noting = NotingCalls(self.calls, bool(self.scripts))
         with noting, self.selections, self.questions.answering(), self.accidents.noting():
             returned = self._call(tensors, idioms)
-        if self.selections.has_any_in_aten and has_script(self.module):
+        if self.selections.has_any_in_aten:
             self.problems.append(SQUEEZED_IN_SCRIPT)
         if not idioms.frozen.isdisjoint(self.accidents.differentiated):
             self.problems.append(LEFT_FROZEN)
@@ -260,7 +261,7 @@ class _Forward:
             noting_comparisons(self.compared),
             noting_seeds(self.seeds),
             sparing_files(is_made_up),
-            unoptimized(module),
+            unoptimized(self.scripts),
             inference_as_no_grad(),
             custom_gradients(lambda: idioms.is_grad_enabled, self.problems),
             idioms,

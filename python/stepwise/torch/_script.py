@@ -3,21 +3,16 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import torch
 
 
-def has_script(module: torch.nn.Module) -> bool:
-    """Whether it has such a part. Function modes see its ATen operations, but cannot change their trace."""
-    return any(isinstance(part, torch.jit.ScriptModule) for part in module.modules())
-
-
 @contextlib.contextmanager
-def unoptimized(module: torch.nn.Module) -> Iterator[None]:
-    """Has those parts run as written. Their profiler fixes lengths, and their plans hide gradients."""
-    methods = [method for part in module.modules() for method in _methods(part)]
+def unoptimized(scripts: Iterable[torch.nn.Module]) -> Iterator[None]:
+    """Has them run as written. Their profiler fixes lengths, and their plans hide gradients."""
+    methods = [method for it in scripts for part in it.modules() for method in _methods(part)]
 
     def forget_plans() -> None:
         for method in methods:

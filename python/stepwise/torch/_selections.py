@@ -19,8 +19,8 @@ _ONE_ROW = (
     "computes something else: give squeeze an axis that is always 1"
 )
 SQUEEZED_IN_SCRIPT = (
-    "a TorchScript part squeezes an axis whose length depends on the data: use the module that it was made "
-    "from, or give squeeze an axis that is always 1"
+    "an ATen call or a TorchScript part squeezes an axis whose length depends on the data: call "
+    "torch.squeeze from Python, or give squeeze an axis that is always 1"
 )
 
 
