@@ -111,8 +111,6 @@ class Loop:
     """The program's changes that may have passed a batch, and those with a future that may fail unseen."""
     was_interrupted: bool = False
     """Whether the session's last call of this loop raised."""
-    owed: int = 0
-    """How many batches the session's earlier calls of this loop ran, unless the program accepted a loss."""
 
     def run(self) -> FitReport:
         notes = self.step.session._notes
@@ -121,19 +119,9 @@ class Loop:
         self.side_steps = notes.side_steps.setdefault(self.prefix, self.side_steps)
         self.side_steps.variables = self.step._variables()
         self.side_steps.exempt(self.step._plain.built.graph)
-        acknowledged, owed = notes.batches_run.get(self.prefix, (0, 0))
-        self.owed = owed if acknowledged == notes.acknowledged else 0
-        try:
-            with notes.listening() as self.heard:
-                while not self._attempt():
-                    pass
-            if self.fatal is None and self.report.losses and self.done < self.owed:
-                # The batches have run out, which could not be known before the loss was acknowledged.
-                self.fatal, self.owed = self._describe_shortfall(), 0
-        finally:
-            # A program that is run again answers for no batch that it has yet to ask for.
-            owed = max(self.owed, int(min(self.done, self._limit())))
-            notes.batches_run[self.prefix] = notes.acknowledged, 0 if self._unknown(self.heard) else owed
+        with notes.listening() as self.heard:
+            while not self._attempt():
+                pass
         if self.fatal is not None:
             raise StepsLost(self.fatal, self.report.losses)
         if self.done < self.batches.first:
@@ -208,7 +196,7 @@ class Loop:
         self._check_heard()
         index = self.done + len(self.window)
         if time.monotonic() >= self.deadline:
-            self.end = min(self.end, max(self.reached, self.owed))
+            self.end = min(self.end, self.reached)
         if self.window and self.alone == index - 1:
             return False
         if not self._follows_window() or not self._repeat_side_steps(index if index < self.end else math.inf):
@@ -457,8 +445,6 @@ class Loop:
             self.passed = self.done
         for loss in news:
             self._note(loss)
-            if isinstance(error, _Acknowledged) or loss.generation <= self.step.session._notes.acknowledged:
-                self.owed = 0
         self.unsure, self.unacknowledged = True, error
         self.setbacks += isinstance(error, _Acknowledged)
         if self.setbacks > MOST_SETBACKS:
@@ -519,9 +505,6 @@ class Loop:
                     "session.acknowledge(error), and repeat them"
                 )
                 return
-            if max(self._standing(history), self._limit()) < self.owed:
-                self.fatal = self._describe_shortfall()
-                return
             loss = self.unacknowledged.losses[-1]
             recalled = range(self._goes_on_from(history), min(self.passed, self._standing(history)))
             if revived := self.side_steps.find_revived(history, recalled):
@@ -579,12 +562,6 @@ class Loop:
         self.saver.rewind(self.done)
         self.display.restart(self.done, self._limit())
         self.unsure = False
-
-    def _describe_shortfall(self) -> str:
-        return (
-            f"a rollback undid batches of an earlier call, past the end of this one: ask for {self.owed} "
-            "again, or call session.acknowledge(error) to go on without them"
-        )
 
     def _review(self, history: list[Commit], open_from: float) -> SideStep | None:
         """Finds which of the program's steps are due. Returns one that cannot be made in its place."""

@@ -45,8 +45,6 @@ class Notes:
     """For each dataset, the step of the newest claim that its steps went by before any loss."""
     loops: set[str] = field(default_factory=set)
     """The prefixes of the loops that have caught up with all that earlier sessions did under them."""
-    batches_run: dict[str, tuple[int, int]] = field(default_factory=dict)
-    """For a loop's prefix, `acknowledged` as its last call ended, and how many batches its calls had run."""
     side_steps: dict[str, SideSteps] = field(default_factory=dict)
     """By the prefix of each loop that is running, or that has raised."""
     acknowledging: threading.RLock = field(default_factory=threading.RLock)
