@@ -149,6 +149,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A module on the meta device that can tell that it is traced](bug-torch_meta_module_that_can_tell_it_is_traced.md)
 - [A slice with one element fails a step](bug-torch_slice_of_length_one_fails_a_step.md)
 - [A tiny change before a choice is taken for rounding](bug-torch_tiny_change_before_a_choice_is_unseen.md)
+- [A part from `torch.jit.trace` is refused](bug-torch_traced_part_is_refused.md)
 - [Training stops if the store goes just after a save](bug-training_stops_if_the_store_goes_just_after_a_save.md)
 - [Tries slow a recovery on a store that is slow at every request](bug-tries_slow_a_recovery_on_a_slow_store.md)
 - [A write lands in a bucket that has just replaced the store](bug-write_lands_in_a_bucket_that_has_just_been_replaced.md)
@@ -468,7 +469,6 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [`SyncBatchNorm` was not synchronized](bug-torch_sync_batch_norm_is_not_synchronized.md)
 - [`take_along_dim` fixes the size of the batch](bug-torch_take_along_dim_fixes_the_batch.md)
 - [Ties in a sort refused a correct module](bug-torch_ties_in_a_sort_refuse_a_correct_module.md)
-- [A part from `torch.jit.trace` is refused](bug-torch_traced_part_is_refused.md)
 - [Tracing a module disturbed other threads](bug-torch_tracing_disturbs_other_threads.md)
 - [`model.train()` left parts in evaluation mode](bug-torch_train_leaves_parts_in_evaluation_mode.md)
 - [Nothing compared a translation with PyTorch](bug-torch_translation_is_not_compared.md)
