@@ -19,14 +19,21 @@ gain. They were repeated on a quieter host, after most of the later fixes:
 | `6402de0`, steps a minute | 2,719 | 2,665 | 3,071 |
 | `afa4efa` | 3,089 | 2,994 | 3,096 |
 
-Again no cost shows. The last timing has the manifests' marks and the changes to links:
+Again no cost shows. The next timing has the manifests' marks and the changes to links:
 
 | | First run | Second run | Third run |
 |---|---|---|---|
 | `6402de0`, steps a minute | 2,473 | 2,855 | 2,939 |
 | `88b63b81` | 2,650 | 2,658 | 3,034 |
 
-Its median is 7% lower and its mean 1% higher, and both lie within the range of `6402de0`'s own runs. So a cost of a few percent could hide there. Large saves, recovery and real machines were not timed again.
+Its median is 7% lower and its mean 1% higher, and both lie within the range of `6402de0`'s own runs. So a cost of a few percent could hide there. The last timing has every fix:
+
+| | First run | Second run | Third run |
+|---|---|---|---|
+| `6402de0`, steps a minute | 2,728 | 2,850 | 2,833 |
+| `59d4c828` | 2,856 | 2,581 | 2,941 |
+
+Its median is 1% higher and its mean the same. Large saves, recovery and real machines were not timed again.
 
 ## The programs that first showed the bugs
 
