@@ -5,7 +5,7 @@ use stepwise_protocol::client::{CompiledId, Reply, Request, Status};
 use stepwise_protocol::control::{Chore, Liveness, Report};
 use stepwise_tensor::Tensor;
 
-use super::world::{Client, PARAMETER, World, adding_with_copies, seconds};
+use super::world::{COMPUTE, Client, PARAMETER, World, adding_with_copies, seconds};
 
 fn status(world: &mut World, client: &mut Client) -> Status {
     let Ok(Reply::Status(status)) = world.call(client, Request::Status) else { panic!() };
@@ -110,4 +110,30 @@ fn a_copy_on_a_frozen_task_is_missing() {
     world.agents[PARAMETER].liveness = Liveness::Frozen;
     world.report(PARAMETER, Report::Heartbeat(world.health(PARAMETER)));
     assert_eq!(missing_copies(&mut world, &mut client), 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: drain_leaves_an_only_copy_on_a_compute_task")]
+fn a_drain_moves_an_only_copy_to_a_parameter_task_though_its_neighbours_standby_is_on_a_compute_task() {
+    let (mut world, mut client) = opened();
+    let other = 1;
+    world.disconnect(other);
+    world.pass(seconds(15));
+    world.call(&mut client, compiling(2)).unwrap();
+    world.run(&mut client, "a").unwrap();
+    let single = Box::new(adding_with_copies("single", Tensor::scalar(0i64), 4, 1));
+    world.call(&mut client, Request::Compile(CompiledId(0), single, Placer::Cost)).unwrap();
+    world.run(&mut client, "b").unwrap();
+    world.join(other);
+    world.pass(seconds(3));
+    assert!(holds_a_shard(&world, COMPUTE));
+
+    // The machine joined 18 s ago, so the leader does not wait for more changes, and the copies start before any hand-over.
+    drain(&mut world, &mut client, PARAMETER);
+    world.pass(seconds(60));
+    assert!(!holds_a_shard(&world, PARAMETER));
+    let singles = world.ledger.copies().filter(|copies| copies.variable == "single");
+    let holders: Vec<_> = singles.flat_map(|copies| copies.holders).collect();
+    let is_safe = holders.iter().all(|(machine, _)| *machine == format!("machine-{other}"));
+    assert!(is_safe, "known issue: drain_leaves_an_only_copy_on_a_compute_task: {holders:?}");
 }

@@ -1,8 +1,10 @@
 //! Which of two agents with one name has it.
 
 use stepwise_protocol::Incarnation;
+use stepwise_protocol::control::{Join, Report};
 
 use super::world::{COMPUTE, Client, PARAMETER, World, seconds};
+use crate::{ConnectionId, Input};
 
 /// The life of every agent in a new world.
 const FIRST: Incarnation = Incarnation(0);
@@ -96,5 +98,20 @@ fn a_second_agent_that_is_started_during_an_election_does_not_take_the_name() {
     assert!(!world.admits_namesake(PARAMETER, STRANGER));
     world.join(PARAMETER);
     world.reconnect(&mut client);
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
+}
+
+#[test]
+#[should_panic(expected = "known issue: late_join_of_a_dead_agent_takes_the_name")]
+fn a_join_that_arrives_after_its_agent_has_died_does_not_keep_out_the_one_with_the_shards() {
+    let (mut world, mut client) = replaced(PARAMETER);
+    world.disconnect(PARAMETER);
+    let (connection, join) = (ConnectionId(u64::MAX), world.introduction(PARAMETER));
+    world.input(Input::Report(connection, Report::Join(Box::new(Join { incarnation: STRANGER, ..join }))));
+    world.input(Input::Disconnected(connection));
+    world.pass(seconds(15));
+    world.join(PARAMETER);
+    let is_back = world.agents[PARAMETER].connection.is_some_and(|it| !world.closed.contains(&it));
+    assert!(is_back, "known issue: late_join_of_a_dead_agent_takes_the_name");
     assert_eq!(world.run(&mut client, "b"), Ok(2));
 }

@@ -545,7 +545,7 @@ impl World {
         self.queue_report(machine, Report::Join(Box::new(self.introduction(machine))));
     }
 
-    fn introduction(&self, machine: usize) -> Join {
+    pub fn introduction(&self, machine: usize) -> Join {
         let kind = if machine == COMPUTE { TaskKind::Compute } else { TaskKind::Parameter };
         let task = TaskSpec { name: format!("task-{machine}"), kind, speed: 1.0, memory_bytes: 1 << 30 };
         let idle = TaskSpec {
