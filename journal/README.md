@@ -125,6 +125,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [One session's cancelled or failed steps make another's slow step take several times as long](bug-cancels_restart_another_sessions_slow_step.md)
 - [The client reads the whole dataset](bug-client_reads_the_whole_dataset.md)
 - [A deletion that is on its way lands in a backup](bug-deletion_lands_in_a_backup.md)
+- [A drain leaves a shard's only copy on a compute task](bug-drain_leaves_an_only_copy_on_a_compute_task.md)
 - [`fit` ends if its iterator meets a fault](bug-fit_ends_if_its_iterator_meets_a_fault.md)
 - [`fit` misplaces or loses a change that follows a failure which it was not told of](bug-fit_misplaces_a_change_after_a_failure.md)
 - [`fit` trains on without a step that its callback handed to another thread or session](bug-fit_misses_a_step_that_its_callback_handed_on.md)
@@ -132,6 +133,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [`fit` resumes after a crash without a step that its callback was to run](bug-fit_resumes_without_its_callbacks_step.md)
 - [`fit` trusts masters' disks that were put back to just after an evaluation](bug-fit_trusts_disks_that_were_put_back_to_an_evaluation.md)
 - [A large call unseats a leader whose own link is thin](bug-large_call_unseats_a_leader_on_a_thin_link.md)
+- [A dead agent's late join takes the name from the live one](bug-late_join_of_a_dead_agent_takes_the_name.md)
 - [An ONNX export differs from PyTorch where the exporter has rewritten a call](bug-onnx_exporter_hides_a_call.md)
 - [Parts that are silent only in their middles can fail another workspace's recovery](bug-parts_silent_in_their_middles_fail_another_workspace.md)
 - [A refused call keeps the variables that it made](bug-refused_call_keeps_the_variables_that_it_made.md)
