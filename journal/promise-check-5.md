@@ -3,6 +3,7 @@
 Someone who wrote none of the engine repeated [the fourth check](promise-check-4.md) against the same 89 promises at their full strength, with every node a process of its own, last of all on the final code, `59d4c828`.
 There 65 rows held, 9 were broken in the runs, and 15 more are broken by the README's other known issues. In the runs no save was lost, the cluster gave no wrong value, and no new bug showed.
 "Held" speaks only for the cases that were recorded.
+[The last seeds](last-sweep-of-seeds.md#at-the-final-code) then showed two more bugs, in which unsaved steps are needlessly lost. The rows were not judged again for those.
 
 ## What ran
 
