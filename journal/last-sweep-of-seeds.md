@@ -144,14 +144,14 @@ restarted, fell silent, lost its task or lost its connection. The peer dropped t
 
 ## At the final code
 
-100,000 seeds from 730000000 ran over all families at `84c49263`, and 6 failed. 425,000 from 740000000 ran at `be8a8295`, and 25 failed.
+100,000 seeds from 730000000 ran over all families at `84c49263`, and 6 failed. 500,000 from 740000000 ran at `be8a8295`, and 32 failed.
 In none did the engine lose a save or give a wrong value. No seed was rerun away, and no judge was changed.
 
 | Seeds | Cause |
 |---|---|
 | `slow-steps` 740155830 | A new bug, which is open: [a dead agent's late join took the name](bug-late_join_of_a_dead_agent_takes_the_name.md). Crashes had really taken the three unsaved steps, but the bug put off the rollback until 32 s after the last fault |
 | `failovers` 740033022 | A new bug, which is open: [a drain left an only copy on a compute task](bug-drain_leaves_an_only_copy_on_a_compute_task.md). That task crashed, and a fault had spoilt the shard's part of the checkpoint for good. The steps that needed it were told so |
-| `flaky-stores` 730027966, 730054866, 740049191, 740106916, 740107941, 740120691, 740142416, 740173941, 740193966, 740223591, 740228966, 740230341, 740258141, 740269141, 740342966, 740365466, 740398141, 740411966 and 740423366; `slices` 740331521; `uploads` 730086367 | [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md), by the judge's own label. Not traced |
+| `flaky-stores` 730027966, 730054866, 740049191, 740106916, 740107941, 740120691, 740142416, 740173941, 740193966, 740223591, 740228966, 740230341, 740258141, 740269141, 740342966, 740365466, 740398141, 740411966, 740423366, 740429266, 740431316, 740431766, 740444241, 740452141, 740459016 and 740467166; `slices` 740331521; `uploads` 730086367 | [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md), by the judge's own label. Not traced |
 | `flaky-stores` 740294366 | The same bug. Steps waited 12.5 s for their manifest, and a save behind them then waited for other saves. Its error spoke of faults, though those had healed |
 | `relapses` 730024124 | The same bug, before any fault. A session's saves of 3 to 6 s each followed one another, and their time added up. When one ran out, the session's steps ended with `OutcomeUnknown` too |
 | `relapses` 730007599 and 740040724 | [Restarts for another session](bug-cancels_restart_another_sessions_slow_step.md). The first is described above. In the second, a cancel restarted a slow step 17 s after the last freeze |
