@@ -8,7 +8,7 @@ hooks: [scripts/docs_hooks.py]
 nav:
   - Overview: index.md
   - Learn: [concepts.md, tutorial.md, pytorch.md, from-tensorflow.md, data.md, warm-starts.md, onnx.md, glossary.md]
-  - Rely on: [promises.md, testing.md]
+  - Rely on: [promises.md, known-issues.md, testing.md]
   - Operate: [launching.md, plain-machines.md, checkpoints.md, monitoring.md, failures.md, runbook.md, sharing.md, scaling.md]
   - Measured: [performance.md, placement.md, kernels.md, real-machines.md, bad-night.md]
 

@@ -51,7 +51,7 @@ compiled just before the first step that needs it.
 ## Python's threads
 
 The client's thread never takes the GIL. A Python thread collects outcomes and settles the futures, so a slow
-callback cannot delay a ping. Callbacks run on [a second thread](bug-call_in_a_callback_hangs_the_session.md), so they may make any call.
+callback cannot delay a ping. Callbacks run on [a second thread](bugs/call_in_a_callback_hangs_the_session.md), so they may make any call.
 
 ## First measurements
 

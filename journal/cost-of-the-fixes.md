@@ -38,11 +38,11 @@ Its median is 1% higher and its mean the same. Large saves, recovery and real ma
 ## The programs that first showed the bugs
 
 At `27d575aa`, on a heavily loaded machine, 126 of the 130 passed, though one of those missed its case. Adapted copies of that one and of the other four passed on the same commit.
-[`slow_standby_holds_up_every_step`](bug-slow_standby_holds_up_every_step.md), which still showed at `a79d5ef`, now passes.
+[`slow_standby_holds_up_every_step`](bugs/slow_standby_holds_up_every_step.md), which still showed at `a79d5ef`, now passes.
 
 | Program | Result | Why |
 |---|---|---|
-| [`hung_spill_disk_hangs_steps_for_ever`](bug-hung_spill_disk_hangs_steps_for_ever.md) | Shows | It looks at the write after 6 s, and the error comes after 18.5. It passes if it waits for that |
-| [`new_variable_lands_on_a_drained_machine`](bug-new_variable_lands_on_a_drained_machine.md) | Misses its case | It drains the only parameter machine, so the compile now fails. It passes with two, whichever is drained |
-| [`one_graph_freezes_the_masters`](bug-one_graph_freezes_the_masters.md), [`user_forges_audit_lines`](bug-user_forges_audit_lines.md) | Miss their cases | They write the old protocol by hand. Both pass with the new byte of `Open` added |
-| [`workspace_without_its_manifest_opens_empty`](bug-workspace_without_its_manifest_opens_empty.md) | Passes, but misses its case | It removes the last file by name, which is now the manifest's `.whole` mark. With the manifest removed instead, or both, the run gets `CheckpointError`, and so it passes |
+| [`hung_spill_disk_hangs_steps_for_ever`](bugs/hung_spill_disk_hangs_steps_for_ever.md) | Shows | It looks at the write after 6 s, and the error comes after 18.5. It passes if it waits for that |
+| [`new_variable_lands_on_a_drained_machine`](bugs/new_variable_lands_on_a_drained_machine.md) | Misses its case | It drains the only parameter machine, so the compile now fails. It passes with two, whichever is drained |
+| [`one_graph_freezes_the_masters`](bugs/one_graph_freezes_the_masters.md), [`user_forges_audit_lines`](bugs/user_forges_audit_lines.md) | Miss their cases | They write the old protocol by hand. Both pass with the new byte of `Open` added |
+| [`workspace_without_its_manifest_opens_empty`](bugs/workspace_without_its_manifest_opens_empty.md) | Passes, but misses its case | It removes the last file by name, which is now the manifest's `.whole` mark. With the manifest removed instead, or both, the run gets `CheckpointError`, and so it passes |

@@ -1,18 +1,18 @@
 # The last sweep of seeds
 
-375,000 fresh seeds from 410000000 ran over all families at `362d33d1`, with 28 million steps. The engine has changed since, as in [the choice of a standby](bug-slow_standby_is_replaced_for_ever.md).
+375,000 fresh seeds from 410000000 ran over all families at `362d33d1`, with 28 million steps. The engine has changed since, as in [the choice of a standby](bugs/slow_standby_is_replaced_for_ever.md).
 Thirty seeds failed a judge. None of those lost a save or gave a wrong value. No seed was rerun away. Where the simulator was wrong, it has since been put right.
 
 ## The engine's failures
 
 | Seeds | What the judge said | Cause |
 |---|---|---|
-| `flaky-stores` 410008991, 410126866, 410173566, 410176441, 410177041, 410201491, 410202516, 410227191, 410252891, 410308691, 410350966 and 410372466; `slices` 410152296 | A save was not confirmed | [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md) |
-| `zones` 410135215 | Steps were lost with two copies | [A hand-over destroyed a new copy](bug-hand_over_destroys_a_new_copy.md), which is fixed. This was first taken for the simulator's mistake |
-| `relapses` 410054149, 410125199, 410214874, 410285449 and 410364374 | A step committed after 33 to 100 s | Not traced. They look like [restarts for other sessions' cancels](bug-cancels_restart_another_sessions_slow_step.md) |
+| `flaky-stores` 410008991, 410126866, 410173566, 410176441, 410177041, 410201491, 410202516, 410227191, 410252891, 410308691, 410350966 and 410372466; `slices` 410152296 | A save was not confirmed | [Small saves crawl on a slow store](bugs/small_saves_crawl_on_a_slow_store.md) |
+| `zones` 410135215 | Steps were lost with two copies | [A hand-over destroyed a new copy](bugs/hand_over_destroys_a_new_copy.md), which is fixed. This was first taken for the simulator's mistake |
+| `relapses` 410054149, 410125199, 410214874, 410285449 and 410364374 | A step committed after 33 to 100 s | Not traced. They look like [restarts for other sessions' cancels](bugs/cancels_restart_another_sessions_slow_step.md) |
 | `relapses` 410335174 | A client had not finished 120 s after the faults | Not traced. It looks like the same |
-| `relapses` 410060624 and 410229774 | A step's error came after 37.6 and 30.9 s | The first is [a step that faults keep restarting](bug-step_that_faults_keep_restarting_fails_late.md). In the second, [other sessions](bug-cancels_restart_another_sessions_slow_step.md) restarted a step three times, while its task was frozen for 45% of the time |
-| `relapses` 410162999 | A drop ended unconfirmed after 30.2 s, beside a machine that kept freezing | [Fixed](bug-drop_behind_a_stalled_step_fails_late.md) |
+| `relapses` 410060624 and 410229774 | A step's error came after 37.6 and 30.9 s | The first is [a step that faults keep restarting](bugs/step_that_faults_keep_restarting_fails_late.md). In the second, [other sessions](bugs/cancels_restart_another_sessions_slow_step.md) restarted a step three times, while its task was frozen for 45% of the time |
+| `relapses` 410162999 | A drop ended unconfirmed after 30.2 s, beside a machine that kept freezing | [Fixed](bugs/drop_behind_a_stalled_step_fails_late.md) |
 
 ## The simulator's mistakes
 
@@ -24,7 +24,7 @@ These include the later and earlier seeds below. Each seed passes now. Where onl
 | `slow-steps` 410057080 | An inexact loss had no cause | The machine with the only copy had crashed. The simulator told the new leader that the masters had resumed, for two followers' crash 58 s before. Real masters would have resumed at once | The term ends when most masters have restarted. No judge changed |
 | `copies` 410453151; `reshards` 400089481, 410245681 and 410475431; `slices` 311014125 and 410046521; `uploads` 410002117, 410109167, 410311142 and 944000153 | An `Unavailable` had no cause | Each call had new shards to place, while the only parameter machine was out, or one of the two machines that two copies need. The judge did not count a machine that held nothing | It does, if the faults left just the shortage that the error names, at the moment that it came |
 | `failovers` 410494472 | A rollback had no cause | A partition had left the last copy on a compute task. A lethal feed killed that task 0.3 s after the partition healed, so the steps were really gone. The judge knew of no death by such a feed | It counts one that kills a holder while a fault has taken another |
-| `backups` 410481193 | A checkpoint could not be loaded | A backup came back while a [mark](bug-late_manifest_passes_for_a_backup.md) was being written, and its only manifest was then deleted. A real master looks for its own manifest again before that deletion | The simulated one does too. No judge changed |
+| `backups` 410481193 | A checkpoint could not be loaded | A backup came back while a [mark](bugs/late_manifest_passes_for_a_backup.md) was being written, and its only manifest was then deleted. A real master looks for its own manifest again before that deletion | The simulated one does too. No judge changed |
 
 Two judges that [were found wrong earlier](one-account-of-stalls.md) are as they were, and whether their seeds meet the case depends on timing. `late-writes` 997001386 no longer does. `relapses` 884010896 did not at `362d33d1`, and did
 again once deletions were spared. There the clients share a queue of six slow steps, and steps go on committing, but one that is told `Overloaded` never gets the four steps in a row that it needs to finish.
@@ -46,9 +46,9 @@ cancelled steps held up a client's slow ones. `reshards` 400089481 is among the 
 
 12,000 seeds from 520000000 and 521000000 had four failures. Two are the slow store's saves. The other two fail in the same way without those changes, and no judge was changed for them.
 
-- In `zones` 521001478 a loss was reported that undid no step. That was the engine's fault: [a new copy had no witness](bug-copy_made_in_doubt_has_no_witness.md), which is fixed.
+- In `zones` 521001478 a loss was reported that undid no step. That was the engine's fault: [a new copy had no witness](bugs/copy_made_in_doubt_has_no_witness.md), which is fixed.
 - In `flaky-stores` 520001616 a slow store took 12.4 s over the manifest that an idle workspace's first step needs, with no fault. The step was refused as `Unavailable`, and its retry committed.
-  One write took all of that time, and [a request that is silent for 12 s is an outage](bug-step_gives_up_on_a_store_that_answers.md). The promises list that step among the calls that need the store.
+  One write took all of that time, and [a request that is silent for 12 s is an outage](bugs/step_gives_up_on_a_store_that_answers.md). The promises list that step among the calls that need the store.
 
 `relapses` 884010896 was traced a third time. In the 127 s after the faults, 51 steps committed, 11 to 14 for each of the four clients, so none was starved. `Overloaded` came while their queue of six was full, as
 [the limits](../docs/sharing.md#limits) say. The judge asks for four steps in a row with no refusal, which nothing promises. It was left as it is.
@@ -70,7 +70,7 @@ Someone who had written none of them checked each reason against the code, and r
 - `b6158fce` and `9714d416` excuse only what was excused before, and less. Both narrowings of `9714d416` now have tests with made-up histories.
 - No seed of 1,600 caught a client that overlooks half of its caller's looks at a failure, before `9714d416` or after. The likely reason is that such a step gets the earlier error again, and `Overloaded` needs no cause.
   Three of the client's own tests catch it.
-- [The wait for a seal](bug-hand_over_destroys_a_new_copy.md) could not be made endless. Streams open only in a review of the holders, which also makes the changes that waited. Of 3,163 seals in 2,000 seeds the longest took 3.1 s.
+- [The wait for a seal](bugs/hand_over_destroys_a_new_copy.md) could not be made endless. Streams open only in a review of the holders, which also makes the changes that waited. Of 3,163 seals in 2,000 seeds the longest took 3.1 s.
   In scripted cases a hand-over goes ahead within about 3 s if the new copy's machine fails, it outwaits a seal of 60 s, and a failover does not wait.
 - `scripts/remove-rules` caught all 32 removals at `71e77ccd`.
 
@@ -80,11 +80,11 @@ Someone who had written none of them checked each reason against the code, and r
 
 | Seeds | Cause |
 |---|---|
-| `amnesia` 620154284 and `lanes` 620161120 | [A restarted machine was taken for cut off](bug-held_route_keeps_a_restarted_machine_cut_off.md), which an earlier fix had caused. Both pass now |
-| `flaky-stores` 620001166, 620036741, 620043341, 620044141, 620062191, 620070516, 620096691 and 620184816; `uploads` 620150792 | [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md) |
-| `relapses` 620000524 | [A step that faults keep restarting](bug-step_that_faults_keep_restarting_fails_late.md). It now takes another course, and fails the judge of progress while a client's backlog commits a step every 5 to 15 s |
-| `relapses` 620037899 | [A lost connection undid a short attempt for free](bug-lost_link_undoes_a_short_attempt_for_free.md), which is fixed |
-| `relapses` 620104024 | [Restarts for another session's failed steps](bug-cancels_restart_another_sessions_slow_step.md) |
+| `amnesia` 620154284 and `lanes` 620161120 | [A restarted machine was taken for cut off](bugs/held_route_keeps_a_restarted_machine_cut_off.md), which an earlier fix had caused. Both pass now |
+| `flaky-stores` 620001166, 620036741, 620043341, 620044141, 620062191, 620070516, 620096691 and 620184816; `uploads` 620150792 | [Small saves crawl on a slow store](bugs/small_saves_crawl_on_a_slow_store.md) |
+| `relapses` 620000524 | [A step that faults keep restarting](bugs/step_that_faults_keep_restarting_fails_late.md). It now takes another course, and fails the judge of progress while a client's backlog commits a step every 5 to 15 s |
+| `relapses` 620037899 | [A lost connection undid a short attempt for free](bugs/lost_link_undoes_a_short_attempt_for_free.md), which is fixed |
+| `relapses` 620104024 | [Restarts for another session's failed steps](bugs/cancels_restart_another_sessions_slow_step.md) |
 | `relapses` 620163049 | The judge of time asks for more than is promised. See below |
 | `reshards` 620001856 and 620182631; `uploads` 620013567; `amnesia` 620045709 | The judge's mistakes. See below |
 
@@ -118,7 +118,7 @@ The first three rows ran on `reshards` and `uploads`, where 48 of those failures
 `d0457987` was wider than its reason. Any fault of the log would do, even one that left the retiring save in place. The list must now lack the last save too. Its seed still passes, and the table holds for both forms.
 Someone else then checked that narrowing, `630cc1af`, against the judge of `b9e0fccc`. A log loses only its end, so it cannot lose the retiring save and keep the last. Any list that lacks one of the three conditions fails as it did before.
 
-[The client's fix](bug-lost_link_undoes_a_short_attempt_for_free.md) could charge a step with the work of the one that had committed ahead of it, which is put right. Even before that, 500 seeds each of `slow-steps` and `failovers` had the same
+[The client's fix](bugs/lost_link_undoes_a_short_attempt_for_free.md) could charge a step with the work of the one that had committed ahead of it, which is put right. Even before that, 500 seeds each of `slow-steps` and `failovers` had the same
 traces with the fix as without it, and so did 598 of 600 of `relapses`. None failed a judge. In 741000390 an error first came 0.35 s sooner. In 741000053 a step failed after 25 s in which a connection broke about once a second,
 where it used to commit after 32 s. As it now is, the fix changes one trace in 700 further seeds of `relapses`, and none of those or of 4,000 seeds over all families fails.
 
@@ -136,10 +136,10 @@ Only 310013210 still fails. The other two no longer meet their case.
 
 ### Further seeds
 
-12,000 seeds from 730000000 had three failures with the new rules. Two are the slow store's saves. In `relapses` 730007599 [another session's lost connections](bug-cancels_restart_another_sessions_slow_step.md) restarted a step five times.
+12,000 seeds from 730000000 had three failures with the new rules. Two are the slow store's saves. In `relapses` 730007599 [another session's lost connections](bugs/cancels_restart_another_sessions_slow_step.md) restarted a step five times.
 With the client's fix as well, 4,000 seeds of `relapses` from 731000000 had none.
 
-[The fix for held routes](bug-held_route_keeps_a_restarted_machine_cut_off.md) was tried in 32 scripted cases. A step on one or two copies was held up, and was then left alone, cancelled, sent again or drained away. Its machine then
+[The fix for held routes](bugs/held_route_keeps_a_restarted_machine_cut_off.md) was tried in 32 scripted cases. A step on one or two copies was held up, and was then left alone, cancelled, sent again or drained away. Its machine then
 restarted, fell silent, lost its task or lost its connection. The peer dropped the old plan within about 3 s each time. Without the fix that took 40 s or more in 12 of them.
 
 ## At the final code
@@ -149,13 +149,13 @@ In none did the engine lose a save or give a wrong value. No seed was rerun away
 
 | Seeds | Cause |
 |---|---|
-| `slow-steps` 740155830 | A new bug, which is open: [a dead agent's late join took the name](bug-late_join_of_a_dead_agent_takes_the_name.md). Crashes had really taken the three unsaved steps, but the bug put off the rollback until 32 s after the last fault |
-| `failovers` 740033022 | A new bug, which is open: [a drain left an only copy on a compute task](bug-drain_leaves_an_only_copy_on_a_compute_task.md). That task crashed, and a fault had spoilt the shard's part of the checkpoint for good. The steps that needed it were told so |
-| `flaky-stores` 730027966, 730054866, 740049191, 740106916, 740107941, 740120691, 740142416, 740173941, 740193966, 740223591, 740228966, 740230341, 740258141, 740269141, 740342966, 740365466, 740398141, 740411966, 740423366, 740429266, 740431316, 740431766, 740444241, 740452141, 740459016 and 740467166; `slices` 740331521; `uploads` 730086367 | [Small saves crawl on a slow store](bug-small_saves_crawl_on_a_slow_store.md), by the judge's own label. Not traced |
+| `slow-steps` 740155830 | A new bug, which is open: [a dead agent's late join took the name](bugs/late_join_of_a_dead_agent_takes_the_name.md). Crashes had really taken the three unsaved steps, but the bug put off the rollback until 32 s after the last fault |
+| `failovers` 740033022 | A new bug, which is open: [a drain left an only copy on a compute task](bugs/drain_leaves_an_only_copy_on_a_compute_task.md). That task crashed, and a fault had spoilt the shard's part of the checkpoint for good. The steps that needed it were told so |
+| `flaky-stores` 730027966, 730054866, 740049191, 740106916, 740107941, 740120691, 740142416, 740173941, 740193966, 740223591, 740228966, 740230341, 740258141, 740269141, 740342966, 740365466, 740398141, 740411966, 740423366, 740429266, 740431316, 740431766, 740444241, 740452141, 740459016 and 740467166; `slices` 740331521; `uploads` 730086367 | [Small saves crawl on a slow store](bugs/small_saves_crawl_on_a_slow_store.md), by the judge's own label. Not traced |
 | `flaky-stores` 740294366 | The same bug. Steps waited 12.5 s for their manifest, and a save behind them then waited for other saves. Its error spoke of faults, though those had healed |
 | `relapses` 730024124 | The same bug, before any fault. A session's saves of 3 to 6 s each followed one another, and their time added up. When one ran out, the session's steps ended with `OutcomeUnknown` too |
-| `relapses` 730007599 and 740040724 | [Restarts for another session](bug-cancels_restart_another_sessions_slow_step.md). The first is described above. In the second, a cancel restarted a slow step 17 s after the last freeze |
-| `relapses` 740187674 | A step waited 77 s behind its session's others, which kept starting again. It then met four restarts, two for [a machine's broken connections](bug-step_that_faults_keep_restarting_fails_late.md) and two for [another session's](bug-cancels_restart_another_sessions_slow_step.md), and committed |
+| `relapses` 730007599 and 740040724 | [Restarts for another session](bugs/cancels_restart_another_sessions_slow_step.md). The first is described above. In the second, a cancel restarted a slow step 17 s after the last freeze |
+| `relapses` 740187674 | A step waited 77 s behind its session's others, which kept starting again. It then met four restarts, two for [a machine's broken connections](bugs/step_that_faults_keep_restarting_fails_late.md) and two for [another session's](bugs/cancels_restart_another_sessions_slow_step.md), and committed |
 | `relapses` 730078449 | The judge of progress asks for more than is promised, as in 884010896. The client saw 12 commits after the faults, and `Overloaded` in between |
 | `uploads` 740052017 | The judge's mistake. The masters had lost their log while one of the two machines was frozen, so the leader knew of only one, and refused two copies with `Placement`. The judge excuses such a shortage only for `Unavailable` |
 | `links` 740411548 | The judge's mistake. A drain named a machine that had never joined. It went to a former leader and then to the new one, so the refusal came as `Unconfirmed`. The judge excuses such a resent refusal for a missing variable, but not for a missing machine |

@@ -128,7 +128,7 @@ The benchmark's three seeds then ran, and equalled the serial run, on a busy mac
 ran in 32 MiB, but failed in 22 to 28, where it had been refused. That only moves the trouble, and it would keep the planner from falling back on a more cautious placement.
 
 No count that assumes an order can be a bound, because a task runs whatever is ready. The next thing to try is for the leader to plan again when a single step runs out of memory, counting that
-task as smaller by what was missing. The step would then end in a placement that runs, or in a `PlacementError`. That has [since been done](bug-plan_passes_the_memory_check_and_never_runs.md).
+task as smaller by what was missing. The step would then end in a placement that runs, or in a `PlacementError`. That has [since been done](bugs/plan_passes_the_memory_check_and_never_runs.md).
 
 ## Predictions
 

@@ -14,15 +14,15 @@ It replaces the workspace's flag of trouble, the leader's count of interruptions
 |---|---|
 | Count from the last progress | A machine that is frozen 97% of the time makes progress in every lull |
 | Stop the clock only for work beyond the best so far | One election would fail every step of over 25 s, since all of its second attempt would count. Attempts of 12 s or more are counted instead, to ten |
-| Never forget a stall | A step of hours would fail on any machine that stalls now and then. Stalls are forgotten after five minutes, and [silences after 40 s](bug-brief_silences_fail_a_long_step.md) |
+| Never forget a stall | A step of hours would fail on any machine that stalls now and then. Stalls are forgotten after five minutes, and [silences after 40 s](bugs/brief_silences_fail_a_long_step.md) |
 | Let any commit clear the session's account | A save needs the store and steps do not. In `flaky-stores`, with this and with waits for the store forgiven, 5 seeds of 4,000 were late |
 | Have tasks report how far each step has come | A step may be one long kernel, or an endless loop. Pings and beats show whether its machines run, which is all that the promise is about |
 
 ## What it does not see
 
-A machine that answers every ping within half a second is slow and not silent, however little it gets done, unless it [finds itself halted](bug-very_short_freezes_go_unseen.md) for most of the time.
+A machine that answers every ping within half a second is slow and not silent, however little it gets done, unless it [finds itself halted](bugs/very_short_freezes_go_unseen.md) for most of the time.
 A machine that has no step is not pinged, so it is otherwise silent only after 1.5 s.
-A long report is [a sign of life as it arrives](bug-long_message_on_a_thin_link_passes_for_silence.md), unless it only trickles.
+A long report is [a sign of life as it arrives](bugs/long_message_on_a_thin_link_passes_for_silence.md), unless it only trickles.
 
 Two silences are left out on purpose. A machine that is loading a megabyte or more can stall for seconds, and is judged by how far its loads get. A save or a read is stalled only while
 all the tasks that it still waits for are silent, since among hundreds some always are.
@@ -35,7 +35,7 @@ The family `relapses` has one fault strike one place for ten minutes, among seve
 
 About 3,800 seeds of it were run as the account was finished, and seven failed. One was the family's own mistake, and four led to fixes. The other two were these:
 
-- In 9002199 there is no fault, but [drops keep restarting a long step](bug-drops_of_its_own_variable_wear_a_long_step_out.md), which commits after 47 s. That has since been fixed.
+- In 9002199 there is no fault, but [drops keep restarting a long step](bugs/drops_of_its_own_variable_wear_a_long_step_out.md), which commits after 47 s. That has since been fixed.
 - In 21037 the simulated loop was wrong. A step was blamed for its task's crashes, its caller was told so, and four later steps committed. The loop had started over after a failed save, and 18 s after that
   error it submitted the step again, as a new call. So the cluster kept the order of submission. The loop now leaves out such a step, as it does one that it has cancelled, and the judge is unchanged.
 
@@ -56,16 +56,16 @@ Of about 22,000 further seeds of `relapses`, about one in 1,000 failed a judge. 
 | Cause | Seeds | What was done |
 |---|---|---|
 | The judge of time took a shard for out of reach if any link of its machine was cut. But a save or a pin crosses no link between machines, and a step may have gone round it | 77001649, 880000430, 881000993, 881001410, 882000175, 882002249, 882003497, 882005688, 884001754 | A cut between machines no longer counts for a save or a pin, nor for a running step if no installed plan crosses it |
-| Other sessions' failed or cancelled steps restarted a slow one | 880002975, 881001830, 882000134, 884001170 | [Open](bug-cancels_restart_another_sessions_slow_step.md) |
-| Faults kept restarting a slow step | 881000244 | [Open](bug-step_that_faults_keep_restarting_fails_late.md) |
+| Other sessions' failed or cancelled steps restarted a slow one | 880002975, 881001830, 882000134, 884001170 | [Open](bugs/cancels_restart_another_sessions_slow_step.md) |
+| Faults kept restarting a slow step | 881000244 | [Open](bugs/step_that_faults_keep_restarting_fails_late.md) |
 | The judge of causes missed a fault that had broken an idle session's link, so that its next call was sent twice | 882001152, 882001942, 882006778 | It looks back to the session's last answer, for a true refusal that is told as `Unconfirmed` |
 | It missed that a failed step takes later ones along until its caller has looked | 882005151, 882005918 | It knows when that was |
 | It missed that restarted masters wait for their witnesses, and that a recovered shard needs a parameter machine | `slow-steps` 885009123, 885015453 | It counts those machines as needed |
 | The judge of time gave no credit for a step that was submitted later, but was ahead in the order | 882002993 | It does, for the one attempt that was ahead at the call's first launch |
-| A commit cleared the stalls of a step that was stuck | `backups` 913026887, `uploads` 33002108 | [Fixed](bug-commit_clears_the_stalls_of_a_step_that_is_stuck.md) |
-| A machine heard the leader only now and then | 75003674 | [Fixed](bug-machine_that_hears_late_passes_for_well.md) |
+| A commit cleared the stalls of a step that was stuck | `backups` 913026887, `uploads` 33002108 | [Fixed](bugs/commit_clears_the_stalls_of_a_step_that_is_stuck.md) |
+| A machine heard the leader only now and then | 75003674 | [Fixed](bugs/machine_that_hears_late_passes_for_well.md) |
 
-Some 10,000 seeds after those changes had nine failures. One was [a wait for a plan](bug-step_waits_for_a_freezing_machine_to_take_up_its_plan.md), which is fixed, and 994002993 passes with that fix too. Seven came from the two open causes of
+Some 10,000 seeds after those changes had nine failures. One was [a wait for a plan](bugs/step_waits_for_a_freezing_machine_to_take_up_its_plan.md), which is fixed, and 994002993 passes with that fix too. Seven came from the two open causes of
 restarts, alone or together: 990001483, 993000801, 993001832, 993002037, 993002474, 993002714 and 993003493. So the family is not yet clean.
 
 In 999001028 a read ran out after many fresh starts. The judge of causes looked back to the first attempt only if the pin ran out, and now does so for the read too.

@@ -10,7 +10,7 @@ A recorder from outside this repository strikes with 31 kinds of episode while c
 
 | Commit | Seed | Store | Episodes | Steps | Violations |
 |---|---|---|--:|--:|---|
-| `f9a7ba4` | 290101 | S3 | 35 | 188,758 | Row 43, by [`drops_starve_a_long_step`](bug-drops_starve_a_long_step.md), since fixed. Row 37, by one save |
+| `f9a7ba4` | 290101 | S3 | 35 | 188,758 | Row 43, by [`drops_starve_a_long_step`](bugs/drops_starve_a_long_step.md), since fixed. Row 37, by one save |
 | `304f1ab` | 290202 | Folder | 37 | 131,137 | None |
 | `c1c1c6a` | 290303 | S3 | 36 | 163,393 | None |
 | `51efe2a` | 290405 | S3 | 33 | 135,822 | None |
@@ -32,8 +32,8 @@ The machine's load was between 60 and 310 on 32 cores throughout. The scenarios 
 
 - **A confirmed variable vanished, and a confirmed drop was undone in silence,** if the masters' log was lost within about a second. A warm start whose source had been dropped was then lost for good (rows 14, 36 and 58).
   `catalog` found both at `304f1ab`. `be79088` fixed them, and neither has shown since.
-- **A large write got its error after 36 to 40 s** while its machine kept freezing (row 8). [That is open](bug-large_write_outlasts_the_bound.md).
-- **A variable whose drop was undone found no room** (rows 11 and 54), in `catalog` with seed 38 at `00c5c5b`. [That is open](bug-undone_drop_finds_no_room.md).
+- **A large write got its error after 36 to 40 s** while its machine kept freezing (row 8). [That is open](bugs/large_write_outlasts_the_bound.md).
+- **A variable whose drop was undone found no room** (rows 11 and 54), in `catalog` with seed 38 at `00c5c5b`. [That is open](bugs/undone_drop_finds_no_room.md).
 - A restore keeps any variable that its checkpoint lacks, at its first value, even if it had been dropped by that step. This is not counted against row 47.
 - A scrub took about a minute, and succeeded, while a machine was frozen nearly all the time. No bound is promised for it.
 
@@ -48,14 +48,14 @@ The counts are of cases in the last round: the recorder's last two runs, and eac
 | 3 | Committed steps have one order | 539,018 | 63,543 | Held |
 | 4 | Results equal a serial run, bit for bit | 238,500 | 63,543 | Held |
 | 5 | Recovery restores the last acknowledged save | 418 | 987 | Held |
-| 6 | Undone steps are reported | 315,518 | 1,048 | **Broken** by a known issue that these runs did not meet: [`fit_accepts_an_inexact_loss_of_an_earlier_programs_write`](bug-fit_accepts_an_inexact_loss_of_an_earlier_programs_write.md) |
+| 6 | Undone steps are reported | 315,518 | 1,048 | **Broken** by a known issue that these runs did not meet: [`fit_accepts_an_inexact_loss_of_an_earlier_programs_write`](bugs/fit_accepts_an_inexact_loss_of_an_earlier_programs_write.md) |
 | 7 | A retried step applies once | 319,970 | 63,520 | Held |
-| 8 | An unreachable shard fails a step within 30 s | 187,401 | 65,639 | **Broken:** [`large_write_outlasts_the_bound`](bug-large_write_outlasts_the_bound.md) |
+| 8 | An unreachable shard fails a step within 30 s | 187,401 | 65,639 | **Broken:** [`large_write_outlasts_the_bound`](bugs/large_write_outlasts_the_bound.md) |
 | 9 | No partial results | 179,941 | | Held |
 | 10 | Every call ends | 196,105 | 65,827 | Held |
-| 11 | Work goes on after faults | 48 | 156 | **Broken:** [`undone_drop_finds_no_room`](bug-undone_drop_finds_no_room.md) |
+| 11 | Work goes on after faults | 48 | 156 | **Broken:** [`undone_drop_finds_no_room`](bugs/undone_drop_finds_no_room.md) |
 | 12 | A master on an old disk catches up first | 13 | | Held |
-| 13 | Kept checkpoints load, and are exact | 1,493 | 118 | **Broken** by a known issue that these runs did not meet: [`deletion_lands_in_a_backup`](bug-deletion_lands_in_a_backup.md) |
+| 13 | Kept checkpoints load, and are exact | 1,493 | 118 | **Broken** by a known issue that these runs did not meet: [`deletion_lands_in_a_backup`](bugs/deletion_lands_in_a_backup.md) |
 | 14 | First values outlast their sources | 1,208 | 8 | Held. Broken at `304f1ab`; see above |
 | 15 | A variable crosses to each machine once | 2 | | Held |
 | 16 | A session's steps commit in order | 338,559 | 33 | Held |
@@ -80,23 +80,23 @@ The counts are of cases in the last round: the recorder's last two runs, and eac
 | 35 | A restart of all masters loses nothing | 4 | 1,023 | Held |
 | 36 | What is confirmed outlasts the masters' disks | 361 | 500 | Held. Broken at `304f1ab`; see above |
 | 37 | A silent store fails calls within 30 s | 1,107 | | Held |
-| 38 | A silent data file fails its step within 30 s | 6 | | **Broken** by a known issue that these runs did not meet: [`silent_files_of_very_many_sessions_fail_in_turn`](bug-silent_files_of_very_many_sessions_fail_in_turn.md) |
+| 38 | A silent data file fails its step within 30 s | 6 | | **Broken** by a known issue that these runs did not meet: [`silent_files_of_very_many_sessions_fail_in_turn`](bugs/silent_files_of_very_many_sessions_fail_in_turn.md) |
 | 39 | With no quorum, calls fail within 30 s | 204 | | Held |
 | 40 | Training goes on without the store | 2 | | Held |
 | 41 | Steps that need no unreachable shard go on | 2 | | Held |
 | 42 | Long work gets no error | | 3 | Held |
 | 43 | A long step finishes, or fails | 2 | 2 | Held |
-| 44 | Two copies go on past a slow machine | 8 | | **Broken** by a known issue that these runs did not meet: [`slow_standby_with_no_replacement_holds_up_steps`](bug-slow_standby_with_no_replacement_holds_up_steps.md) |
+| 44 | Two copies go on past a slow machine | 8 | | **Broken** by a known issue that these runs did not meet: [`slow_standby_with_no_replacement_holds_up_steps`](bugs/slow_standby_with_no_replacement_holds_up_steps.md) |
 | 45 | A save outlives the store's faults | 15 | | Held. Outages of 40 s only |
 | 46 | A confirmed save is whole in the store | 1,079 | | Held |
 | 47 | A restore brings back exactly its checkpoint | 1,117 | 500 | Held. A restore also keeps variables that its checkpoint lacks, at their first values |
-| 48 | Five checkpoints are kept whole | 1,079 | 3 | **Broken** by a known issue that these runs did not meet: [`deletion_lands_in_a_backup`](bug-deletion_lands_in_a_backup.md) |
+| 48 | Five checkpoints are kept whole | 1,079 | 3 | **Broken** by a known issue that these runs did not meet: [`deletion_lands_in_a_backup`](bugs/deletion_lands_in_a_backup.md) |
 | 49 | A damaged part is never loaded | 2 | | Held |
 | 50 | A wrong store counts as away | 2 | | Held |
 | 51 | A store that is put back is mended | 4 | 8 | Held |
 | 52 | A backup undoes no revocation or drop | 51 | | Held |
 | 53 | No late write or second cluster undoes a save | 414 | 20 | Held |
-| 54 | The store alone recovers every workspace | 8 | 118 | **Broken:** [`undone_drop_finds_no_room`](bug-undone_drop_finds_no_room.md) |
+| 54 | The store alone recovers every workspace | 8 | 118 | **Broken:** [`undone_drop_finds_no_room`](bugs/undone_drop_finds_no_room.md) |
 | 55 | A full save stands alone | 2 | | Held |
 | 56 | `reshard` keeps every value | 23 | | Held |
 | 57 | An export is one whole state | 1,686 | | Held |
@@ -104,9 +104,9 @@ The counts are of cases in the last round: the recorder's last two runs, and eac
 | 59 | `session.write` is one step | 301 | | Held |
 | 60 | A warm start copies exactly | 208 | | Held |
 | 61 | An unknown version is refused, and nothing deleted | | 4 | Held. The store only, and no peer |
-| 62 | `fit` runs each batch once, in order | 58,616 | | **Broken** by a known issue that these runs did not meet: [`replay_uses_the_successor_of_an_unsaved_variable`](bug-replay_uses_the_successor_of_an_unsaved_variable.md), [`fit_accepts_an_inexact_loss_of_an_earlier_programs_write`](bug-fit_accepts_an_inexact_loss_of_an_earlier_programs_write.md) |
+| 62 | `fit` runs each batch once, in order | 58,616 | | **Broken** by a known issue that these runs did not meet: [`replay_uses_the_successor_of_an_unsaved_variable`](bugs/replay_uses_the_successor_of_an_unsaved_variable.md), [`fit_accepts_an_inexact_loss_of_an_earlier_programs_write`](bugs/fit_accepts_an_inexact_loss_of_an_earlier_programs_write.md) |
 | 63 | A crashed program carries on | 45 | | Held |
-| 64 | Each Parquet row is used once in a pass | 1,815 | | **Broken** by a known issue that these runs did not meet: [`paused_twin_trains_on_rows_of_a_replayed_restart`](bug-paused_twin_trains_on_rows_of_a_replayed_restart.md) |
+| 64 | Each Parquet row is used once in a pass | 1,815 | | **Broken** by a known issue that these runs did not meet: [`paused_twin_trains_on_rows_of_a_replayed_restart`](bugs/paused_twin_trains_on_rows_of_a_replayed_restart.md) |
 | 65 | A bad data file fails its step | 2 | | Held |
 | 66 | New files begin at their first batch | 2 | | Held |
 | 67 | No NaN reaches a variable | 2 | | Held |
@@ -118,8 +118,8 @@ The counts are of cases in the last round: the recorder's last two runs, and eac
 | 73 | Revoked and expired users stay out | 108 | | Held. Revocation only |
 | 74 | Only operators operate | 152 | | Held |
 | 75 | Users read only under a read root | 2 | | Held |
-| 76 | One user fails no other's step | 2,422 | 11,242 | **Broken** by a known issue that these runs did not meet: [`parquet_pages_escape_task_memory`](bug-parquet_pages_escape_task_memory.md), [`reads_escape_task_memory`](bug-reads_escape_task_memory.md) |
-| 77 | Quotas and limits hold | 165 | 2 | **Broken** by a known issue that these runs did not meet: [`parquet_pages_escape_task_memory`](bug-parquet_pages_escape_task_memory.md), [`marks_of_changed_rows_escape_task_memory`](bug-marks_of_changed_rows_escape_task_memory.md), [`reads_escape_task_memory`](bug-reads_escape_task_memory.md) |
+| 76 | One user fails no other's step | 2,422 | 11,242 | **Broken** by a known issue that these runs did not meet: [`parquet_pages_escape_task_memory`](bugs/parquet_pages_escape_task_memory.md), [`reads_escape_task_memory`](bugs/reads_escape_task_memory.md) |
+| 77 | Quotas and limits hold | 165 | 2 | **Broken** by a known issue that these runs did not meet: [`parquet_pages_escape_task_memory`](bugs/parquet_pages_escape_task_memory.md), [`marks_of_changed_rows_escape_task_memory`](bugs/marks_of_changed_rows_escape_task_memory.md), [`reads_escape_task_memory`](bugs/reads_escape_task_memory.md) |
 | 78 | `owner=` is checked | 162 | | Held |
 | 79 | The audit log is complete | 8 | | Held |
 | 80 | A node's files are private | 2 | | Held |
@@ -130,5 +130,5 @@ The counts are of cases in the last round: the recorder's last two runs, and eac
 | 85 | Masters are replaced and nodes upgraded without loss | | 3,401 | Held. With one release only |
 | 86 | Safety depends on no clock | | 1,181 | Held. Only the time of day was moved |
 | 87 | Operations, gradients and optimizers are right | | 144 | Held. Twelve formulas and three optimizers |
-| 88 | A step that fits runs | | 96 | **Broken** by a known issue that these runs did not meet: [`step_of_varying_size_stays_on_a_task_that_is_too_small`](bug-step_of_varying_size_stays_on_a_task_that_is_too_small.md) |
-| 89 | The status shows what is wrong | | 13 | **Broken** by a known issue that these runs did not meet: [`workspace_without_its_manifest_is_not_in_the_status`](bug-workspace_without_its_manifest_is_not_in_the_status.md). The status only, and no metric |
+| 88 | A step that fits runs | | 96 | **Broken** by a known issue that these runs did not meet: [`step_of_varying_size_stays_on_a_task_that_is_too_small`](bugs/step_of_varying_size_stays_on_a_task_that_is_too_small.md) |
+| 89 | The status shows what is wrong | | 13 | **Broken** by a known issue that these runs did not meet: [`workspace_without_its_manifest_is_not_in_the_status`](bugs/workspace_without_its_manifest_is_not_in_the_status.md). The status only, and no metric |

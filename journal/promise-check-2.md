@@ -21,13 +21,13 @@ Of the 130 programs, 126 pass. Two of those needed a second run, for files that 
 
 ## What was found
 
-- **A compile that raised `Unavailable` had made its variable** (row 18). [That has been fixed since](bug-compile_that_is_told_unavailable_has_made_its_variables.md), but for [a few siblings](bug-refused_call_keeps_the_variables_that_it_made.md).
+- **A compile that raised `Unavailable` had made its variable** (row 18). [That has been fixed since](bugs/compile_that_is_told_unavailable_has_made_its_variables.md), but for [a few siblings](bugs/refused_call_keeps_the_variables_that_it_made.md).
 - **Small saves and reshards took 31 to 38 s, and then succeeded,** on an S3 server that took 0.5 to 2.5 s over each request (row 37). Most also met a killed master. Each fell in the store's slow spell. On a folder,
-  under the same load, no such call took over 26 s. [That is open](bug-small_saves_crawl_on_a_slow_store.md).
-- **A busy workspace committed nothing through an outage of the store,** which began 20 ms after its save (row 40). The documents allow that, and the row does not. [That is open](bug-training_stops_if_the_store_goes_just_after_a_save.md).
+  under the same load, no such call took over 26 s. [That is open](bugs/small_saves_crawl_on_a_slow_store.md).
+- **A busy workspace committed nothing through an outage of the store,** which began 20 ms after its save (row 40). The documents allow that, and the row does not. [That is open](bugs/training_stops_if_the_store_goes_just_after_a_save.md).
 - **A move to a healthy machine was refused for a minute after its freezes had ended** (row 11). `5ebb7323` caused it, and `e0462e6f` fixed it.
 - **A manifest of an unknown version was called "missing or damaged"** (row 61). `2b02be26` caused it, and `e76ffe5d` fixed it.
-- **A variable found no room for good, though there was some** (rows 11 and 88). [`59cf0a77` fixed it](bug-second_copy_takes_the_room_of_a_variable_that_made_way.md), and its seed now passes.
+- **A variable found no room for good, though there was some** (rows 11 and 88). [`59cf0a77` fixed it](bugs/second_copy_takes_the_room_of_a_variable_that_made_way.md), and its seed now passes.
 
 Two alarms were false. The recorder blamed the store for a save that failed 14 s after the store had healed, when the next episode had frozen the save's shard (row 45). And `repeated_faults` killed both
 holders of a shard within 7 ms, since earlier freezes had driven its second copy onto a compute machine, where it stayed (row 32). That phase now runs before the freezes, and again after them.
@@ -85,17 +85,17 @@ The counts are of cases in the runs from `e76ffe5d` on. The known issues that th
 | 5 | Recovery restores the last acknowledged save | 2,026 | 2,551 | Held |
 | 6 | Undone steps are reported | 2,147,559 | 3,542 | Held |
 | 7 | A retried step applies once | 2,173,703 | 172,202 | Held |
-| 8 | An unreachable shard fails a step within 30 s | 1,273,438 | 178,859 | **Broken** by a known issue that these runs did not meet: [`commit_clears_the_stalls_of_a_step_that_is_stuck`](bug-commit_clears_the_stalls_of_a_step_that_is_stuck.md) |
+| 8 | An unreachable shard fails a step within 30 s | 1,273,438 | 178,859 | **Broken** by a known issue that these runs did not meet: [`commit_clears_the_stalls_of_a_step_that_is_stuck`](bugs/commit_clears_the_stalls_of_a_step_that_is_stuck.md) |
 | 9 | No partial results | 1,226,146 | | Held |
 | 10 | Every call ends | 1,330,200 | 179,261 | Held |
 | 11 | Work goes on after faults | 289 | 407 | Held. Broken at `7a1150c2` and `c7bcdaa8`; see above |
 | 12 | A master on an old disk catches up first | 86 | | Held |
-| 13 | Kept checkpoints load, and are exact | 8,842 | 36 | **Broken** by a known issue that these runs did not meet: [`deletion_lands_in_a_backup`](bug-deletion_lands_in_a_backup.md) |
+| 13 | Kept checkpoints load, and are exact | 8,842 | 36 | **Broken** by a known issue that these runs did not meet: [`deletion_lands_in_a_backup`](bugs/deletion_lands_in_a_backup.md) |
 | 14 | First values outlast their sources | 7,437 | 16 | Held |
 | 15 | A variable crosses to each machine once | 12 | | Held |
 | 16 | A session's steps commit in order | 2,318,537 | 98 | Held |
 | 17 | Reads, writes and saves follow earlier steps | 19,222 | | Held |
-| 18 | An error means that nothing changed | 21,350 | 153 | **Broken:** [`compile_that_is_told_unavailable_has_made_its_variables`](bug-compile_that_is_told_unavailable_has_made_its_variables.md) |
+| 18 | An error means that nothing changed | 21,350 | 153 | **Broken:** [`compile_that_is_told_unavailable_has_made_its_variables`](bugs/compile_that_is_told_unavailable_has_made_its_variables.md) |
 | 19 | A retry settles `OutcomeUnknown` | 93,768 | | Held |
 | 20 | `ResultExpired` means applied | 878 | | Held |
 | 21 | `KeyConflict` is for different work alone | 1,267,702 | | Held |
@@ -114,18 +114,18 @@ The counts are of cases in the runs from `e76ffe5d` on. The known issues that th
 | 34 | Other single faults lose no step | 480 | 178,645 | Held |
 | 35 | A restart of all masters loses nothing | 28 | | Held |
 | 36 | What is confirmed outlasts the masters' disks | 2,988 | 563 | Held. The recorder also books row 18's case here, though nothing was lost |
-| 37 | A silent store fails calls within 30 s | 7,057 | | **Broken,** if a slow store counts as silent: [`small_saves_crawl_on_a_slow_store`](bug-small_saves_crawl_on_a_slow_store.md) |
+| 37 | A silent store fails calls within 30 s | 7,057 | | **Broken,** if a slow store counts as silent: [`small_saves_crawl_on_a_slow_store`](bugs/small_saves_crawl_on_a_slow_store.md) |
 | 38 | A silent data file fails its step within 30 s | 821 | 3,202 | Held |
 | 39 | With no quorum, calls fail within 30 s | 1,766 | | Held |
-| 40 | Training goes on without the store | 14 | | **Broken:** [`training_stops_if_the_store_goes_just_after_a_save`](bug-training_stops_if_the_store_goes_just_after_a_save.md) |
+| 40 | Training goes on without the store | 14 | | **Broken:** [`training_stops_if_the_store_goes_just_after_a_save`](bugs/training_stops_if_the_store_goes_just_after_a_save.md) |
 | 41 | Steps that need no unreachable shard go on | 8 | 14 | Held |
-| 42 | Long work gets no error | | 10 | **Broken** by a known issue that these runs did not meet: [`small_saves_crawl_on_a_slow_store`](bug-small_saves_crawl_on_a_slow_store.md) |
+| 42 | Long work gets no error | | 10 | **Broken** by a known issue that these runs did not meet: [`small_saves_crawl_on_a_slow_store`](bugs/small_saves_crawl_on_a_slow_store.md) |
 | 43 | A long step finishes, or fails | 10 | 8 | Held |
 | 44 | Two copies go on past a slow machine | 32 | 2 | Held |
 | 45 | A save outlives the store's faults | 59 | 2 | Held. Outages of up to four minutes |
 | 46 | A confirmed save is whole in the store | 6,840 | | Held |
 | 47 | A restore brings back exactly its checkpoint | 7,041 | 563 | Held |
-| 48 | Five checkpoints are kept whole | 6,840 | 6 | **Broken** by a known issue that these runs did not meet: [`deletion_lands_in_a_backup`](bug-deletion_lands_in_a_backup.md) |
+| 48 | Five checkpoints are kept whole | 6,840 | 6 | **Broken** by a known issue that these runs did not meet: [`deletion_lands_in_a_backup`](bugs/deletion_lands_in_a_backup.md) |
 | 49 | A damaged part is never loaded | 12 | | Held |
 | 50 | A wrong store counts as away | 11 | | Held |
 | 51 | A store that is put back is mended | 22 | 16 | Held |
@@ -148,18 +148,18 @@ The counts are of cases in the runs from `e76ffe5d` on. The known issues that th
 | 68 | A step reads the values from before it | 1,226,146 | | Held |
 | 69 | No choice of the planner changes a bit | 360,350 | | Held. Placers only, on one processor |
 | 70 | A retried step repeats its random numbers | 12 | | Held |
-| 71 | PyTorch and ONNX models are right, or refused | | 194 | **Broken** by a known issue that these runs did not meet: [`torch_meta_module_that_can_tell_it_is_traced`](bug-torch_meta_module_that_can_tell_it_is_traced.md), [`onnx_exporter_hides_a_call`](bug-onnx_exporter_hides_a_call.md) |
+| 71 | PyTorch and ONNX models are right, or refused | | 194 | **Broken** by a known issue that these runs did not meet: [`torch_meta_module_that_can_tell_it_is_traced`](bugs/torch_meta_module_that_can_tell_it_is_traced.md), [`onnx_exporter_hides_a_call`](bugs/onnx_exporter_hides_a_call.md) |
 | 72 | A workspace is open only to its users | 1,171 | 12 | Held |
 | 73 | Revoked and expired users stay out | 650 | 8 | Held |
 | 74 | Only operators operate | 912 | | Held |
 | 75 | Users read only under a read root | 12 | | Held |
-| 76 | One user fails no other's step | 15,224 | 12,158 | **Broken** by a known issue that these runs did not meet: [`request_that_kills_a_master_at_once_is_not_traced`](bug-request_that_kills_a_master_at_once_is_not_traced.md) |
+| 76 | One user fails no other's step | 15,224 | 12,158 | **Broken** by a known issue that these runs did not meet: [`request_that_kills_a_master_at_once_is_not_traced`](bugs/request_that_kills_a_master_at_once_is_not_traced.md) |
 | 77 | Quotas and limits hold | 958 | 10 | Held |
 | 78 | `owner=` is checked | 846 | | Held |
 | 79 | The audit log is complete | 48 | | Held |
 | 80 | A node's files are private | 12 | | Held |
 | 81 | Certificates are replaced during training | 19,249 | | Held |
-| 82 | No node panics or ends by itself | 277 | 62 | **Broken** by a known issue that these runs did not meet: [`request_that_kills_a_master_at_once_is_not_traced`](bug-request_that_kills_a_master_at_once_is_not_traced.md) |
+| 82 | No node panics or ends by itself | 277 | 62 | **Broken** by a known issue that these runs did not meet: [`request_that_kills_a_master_at_once_is_not_traced`](bugs/request_that_kills_a_master_at_once_is_not_traced.md) |
 | 83 | A frozen node that wakes changes nothing | 88,885 | 5,629 | Held |
 | 84 | No transfer is taken for another's | 1,226,146 | | Held |
 | 85 | Masters are replaced and nodes upgraded without loss | | 24 | Held. With one release only |

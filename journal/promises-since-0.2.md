@@ -9,13 +9,13 @@ Each promise is back at its old strength, and the bug is fixed or is in the READ
 
 | Where | What had been added | The bug |
 |---|---|---|
-| `promises.md` | One known gap may lose a save, in S3 | [`deletion_lands_in_a_backup`](bug-deletion_lands_in_a_backup.md) |
-| `promises.md` | A workspace is idle from the moment of its save | [`training_stops_if_the_store_goes_just_after_a_save`](bug-training_stops_if_the_store_goes_just_after_a_save.md) |
-| `promises.md` | A drain's restarts count against a step that a silence has held up | [`drains_fail_a_long_step_after_one_brief_silence`](bug-drains_fail_a_long_step_after_one_brief_silence.md) |
-| `pytorch.md` | Threads and native code may log made-up values | [`torch_load_logs_made_up_values`](bug-torch_load_logs_made_up_values.md) |
-| `pytorch.md` | A module that is compared is judged by that alone | [`torch_branch_that_the_example_does_not_take`](bug-torch_branch_that_the_example_does_not_take.md) |
-| `data.md` | Files are known only by a sample | [`new_files_that_differ_outside_the_sample_are_begun_in_the_middle`](bug-new_files_that_differ_outside_the_sample_are_begun_in_the_middle.md), which had no test or README line, and is now fixed |
-| `data.md`, `sw.data.parquet` | Only batches stay out of the client, which must be able to read whole files | [`client_reads_the_whole_dataset`](bug-client_reads_the_whole_dataset.md) |
+| `promises.md` | One known gap may lose a save, in S3 | [`deletion_lands_in_a_backup`](bugs/deletion_lands_in_a_backup.md) |
+| `promises.md` | A workspace is idle from the moment of its save | [`training_stops_if_the_store_goes_just_after_a_save`](bugs/training_stops_if_the_store_goes_just_after_a_save.md) |
+| `promises.md` | A drain's restarts count against a step that a silence has held up | [`drains_fail_a_long_step_after_one_brief_silence`](bugs/drains_fail_a_long_step_after_one_brief_silence.md) |
+| `pytorch.md` | Threads and native code may log made-up values | [`torch_load_logs_made_up_values`](bugs/torch_load_logs_made_up_values.md) |
+| `pytorch.md` | A module that is compared is judged by that alone | [`torch_branch_that_the_example_does_not_take`](bugs/torch_branch_that_the_example_does_not_take.md) |
+| `data.md` | Files are known only by a sample | [`new_files_that_differ_outside_the_sample_are_begun_in_the_middle`](bugs/new_files_that_differ_outside_the_sample_are_begun_in_the_middle.md), which had no test or README line, and is now fixed |
+| `data.md`, `sw.data.parquet` | Only batches stay out of the client, which must be able to read whole files | [`client_reads_the_whole_dataset`](bugs/client_reads_the_whole_dataset.md) |
 
 ## Costs of fixes
 
@@ -28,7 +28,7 @@ These stay, and the changelog says each. It had lacked or understated those that
 - **Longer waits.** A drop can wait for more than 10 s*, and a stuck leader is replaced after 10 s. A machine with the only sound copy is waited for without end*. A user whose work has stopped two leaders is kept out.
 - **Faults on thin links are found later.** A machine that freezes while it is taking a backlog is suspected up to 8 s later, and given up after up to 30 s where `failures.md` had 3.
   A link between machines that fails in one direction is cut after 8 s* and not 3. The bound of 30 s on a step's error is unchanged.
-- **A mended file counts as new**, if it is mended [before `fit` has failed on it](bug-mended_file_is_taken_for_a_new_one.md).
+- **A mended file counts as new**, if it is mended [before `fit` has failed on it](bugs/mended_file_is_taken_for_a_new_one.md).
 - **Fewer copies.** Steps go on without a standby that has hardly run for 5 s*.
 - **Other changes.** A rollback can undo a drop. Removing a user restarts the workspace's steps*. The audit log can have `unknown` for an outcome*. Most of 0.2's loops cannot be resumed.
 

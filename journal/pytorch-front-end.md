@@ -37,7 +37,7 @@ values to see whether it is causal, which only chooses a kernel, so that test is
 
 A meta tensor has no values, and the calls that initialized it have left no trace. So the module's `reset_parameters` is run
 again under a recorder, and a last call of `normal_`, `uniform_` or `fill_` becomes the variable's initializer. The initializer
-also names the padding row, which it [leaves at zero](bug-torch_warm_start_brings_back_a_random_padding_row.md).
+also names the padding row, which it [leaves at zero](bugs/torch_warm_start_brings_back_a_random_padding_row.md).
 
 ## What the checks found
 

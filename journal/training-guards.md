@@ -25,7 +25,7 @@ writes as well. That is two or three checks a variable, and it added a quarter t
 benchmark graphs (3,707 for about 3,000). Now there is one (3,373): each optimizer checks the value that shows both faults, which
 is the sum of squares for Adagrad and Adam, and the change for SGD. An optimizer that names no such value has its gradient
 checked. Settings that could divide 0 by 0 are refused when the optimizer is made. That was not enough for a state that
-comes from elsewhere, so Adagrad and Adam [have since gained a check of the change](bug-adagrad_writes_nan_past_the_guard.md).
+comes from elsewhere, so Adagrad and Adam [have since gained a check of the change](bugs/adagrad_writes_nan_past_the_guard.md).
 
 Even with three checks a variable, the main job on 8 shards and 24 towers had the same transfers as with none (125 messages
 and 30 frames, of 3.1 MB), and the planner's estimate of the chain went from 4.673 to 4.679 ms. That is a model's figure:

@@ -1,4 +1,4 @@
-"""Marks the tests that show bugs which are still open. Each has a line in the README's known issues.
+"""Marks the tests that show bugs which are still open. Each has a line in docs/known-issues.md.
 
 A test in Rust is marked `#[should_panic(expected = "known issue: NAME")]`, and its last assertion says that.
 """
@@ -11,7 +11,7 @@ class StillBroken(AssertionError):
 
 
 def known_issue(name):
-    """Expects a test to fail at `expect_fixed`, for the bug that `journal/bug-NAME.md` describes.
+    """Expects a test to fail at `expect_fixed`, for the bug that `journal/bugs/NAME.md` describes.
 
     Any other failure still counts, so a test that no longer meets its case cannot pass for the bug.
     """

@@ -163,7 +163,7 @@ def parquet(
 ) -> Dataset:
     """The examples in some Parquet files. Only their footers should be read here; the tasks read the rest.
 
-    It is one of the README's known issues that the files are also hashed here. See `compare_data`.
+    It is one of the known issues that the files are also hashed here. See `compare_data`.
 
     Args:
         graph: The graph whose steps will read it.

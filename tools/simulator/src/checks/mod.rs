@@ -59,7 +59,7 @@ pub struct Violation {
 }
 
 impl Violation {
-    /// The promise of an error with no cause that is among the README's known issues. The seed has broken no other.
+    /// The promise of an error with no cause that is among the known issues. The seed has broken no other.
     pub const KNOWN_ISSUE: &str = "known issue";
 
     pub(crate) fn new(promise: &'static str, detail: impl Into<String>) -> Self {

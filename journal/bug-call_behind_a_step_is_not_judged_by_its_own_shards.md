@@ -1,13 +1,0 @@
-# A call behind a step is not judged by its own shards
-
-**How it showed.** With real processes, the machine that held one of two variables was frozen. A `read` of the other took 1 s, and a `save` with nothing new to write ended at once. Behind a feed of 6 MB at 1,200 kbit/s,
-that read raised `Unavailable` after 25 s, and with the machine killed a save raised `OutcomeUnknown`. The step in front needed no such shard, and ended with `OutcomeUnknown` too.
-A `move` of the frozen shard behind that feed had its error only after 54 s. Nothing is lost.
-
-**Cause.** A read first asks for a snapshot, which names no variable, and what a save must write is known only at its turn. So both are charged for every shard while they wait
-[in the leader's queues](bug-step_with_a_dead_shard_waits_behind_a_long_step.md) or [behind an arriving step](bug-read_behind_an_arriving_step_outlasts_its_shard.md). A `move` behind an arriving step is charged for none.
-
-**Still open.** No fix was built. The request for a snapshot would have to list the rows that will be read, and the leader's unasked answers every absent shard. Without the charge, a read that does need the shard had its error
-after 66 s, and later still behind a longer feed, so the charge was kept.
-
-**Test.** `a_read_behind_a_long_step_is_not_failed_by_another_variables_shard`, in the coordinator's `tests/stalls.rs`, is expected to fail.

@@ -1,49 +1,0 @@
-# Small saves crawl on a slow store
-
-**How it showed.** In `flaky-stores` 990007841, one of 8,000 fresh seeds over all families at `6328182`, a run that saves every step or two had not
-finished 120 s after the faults healed. Its saves of a few hundred bytes took 9 to 18 s each, and one was unconfirmed after 25 s. Nothing was lost.
-
-**Cause.** A request to that store takes 0.6 s on average, and one in 25 takes up to 9 s more. The trace shows the leader making eight in turn after a save's
-parts, where 0.2 made five: a listing, the history, its own fence, the manifest, the next fence, the new files, the manifests, and the deletion of older ones.
-The last three came with [the inspection](bug-backup_is_destroyed_when_put_back.md) and [that deletion](bug-missing_part_passes_for_a_backup.md). Each
-straggler among the eight holds the save up in full. The save of 25 s met three, of 5, 9 and 7 s, and two of those were listings and reads that could have overlapped.
-
-**Fix.** There are six rounds now, and every check is still made. The history is written beside the parts. The new files are listed as soon as the manifest is
-written, while the next fence is being read. If that fence is absent, it was absent all along, so the manifest already counted when they were listed. The manifests are
-still listed after both answers, and so a backup that comes back meanwhile is still seen. On such stores, over 500 seeds, a save that had its workspace to itself
-went from 6.0 to 5.1 s at the median, and from 6.6 to 6.2 s on average. That still left saves unconfirmed.
-
-So the leader also makes a small read again each 2 s that it is late, three times at most, and takes the first answer (`late_reads`). That covers both fences and every
-listing that a save waits for, if it should have no more than 1,000 names. Either answer shows the store at some time after the read was asked for, which is all
-that the rules need. Writes and deletions are not repeated. The slower copy of a manifest could land after a later one had been proven, and
-[pass for a backup's](bug-missing_part_passes_for_a_backup.md), and a deletion would rest on [an older look](bug-deletion_lands_in_a_backup.md).
-
-**Still open.** In part. A save ended unconfirmed with no fault in 4 of 800 seeds of `flaky-stores` before, and in about 6 of 10,000 after. A save still waits in full for
-its parts, its manifest, one deletion and, as a seventh round since those figures, [a mark](bug-late_manifest_passes_for_a_backup.md). One that is queued is also charged with the time of those ahead of it, though they are acknowledged. Promise 5 has always
-allowed that, since a store that needs 25 s for so small a workspace counts as silent. A step that needs a manifest [now has as long](bug-step_gives_up_on_a_store_that_answers.md), unless one request takes 12 s, as in 520001616.
-
-Starting a queued save's clock again at each acknowledgement was tried twice, and undone. The first try let a save wait for 31 s while its shard was frozen (31001127).
-The second took the fresh start back as soon as any holder was found out of reach, and left 2 of 6,000 seeds with an unconfirmed save where there had been 6. But a small save
-could then wait for 40 s and more, behind others on a store that promise 5 calls silent, and two seeds broke the bound. So a queued save is rightly charged, and only a faster save will do.
-
-What is left is the writes. In the seeds that were traced, the 25 s went on the parts of the saves ahead, each of which waits for its slowest part, and on two or three writes of 5 to 9 s.
-These were tried, on the same seeds of `flaky-stores` from 520000000. None ends the failures, and none was kept.
-
-| What was tried | Failing seeds |
-|---|---|
-| Nothing | 13 of 10,000 |
-| Files of history and marks are sent again, as late reads are | 16 of 15,000 |
-| So are manifests | 12 of 15,000 |
-| So are the deletions of older manifests | 7 of 15,000 |
-| Queued saves share a checkpoint after 2 s, and not 10 s | 14 of 15,000 |
-| Every request that takes 2 s is sent again, parts too | 2 of 15,000 |
-
-To repeat history and marks seems safe, but gains next to nothing. To repeat a manifest is not: if the slower copy lands in a backup, [that loses its own](bug-deletion_lands_in_a_backup.md).
-The last row is roughly what S3's driver does already, and neither the simulator nor a folder does. It would give a folder that bug too. Nor can the answer leave sooner. Without the mark
-[a late manifest](bug-late_manifest_passes_for_a_backup.md) passes for a backup's, and the deletion, which already overlaps the last look at the fence, covers a mark that goes missing.
-
-**Test.** In the coordinator's `tests/repairs.rs`, `a_save_waits_for_seven_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
-They take the place of the pinned seed. In `tests/store_waits.rs`, `a_small_save_does_not_wait_for_one_write_that_straggles` is expected to fail.
-`tests/interleavings.rs` has the calls of a save take effect and be answered in shuffled orders, with one of eight faults at each stage.
-
-**Cost.** A save that fails may leave a file of history that no checkpoint needs yet. A slow store gets up to 16 more small reads at a time.

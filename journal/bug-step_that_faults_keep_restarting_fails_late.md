@@ -1,28 +1,0 @@
-# A step that faults keep restarting gets its error late
-
-**How it showed.** In seeds 881000244, 990001483 and 993000801 of the simulator's `relapses`, a fault restarted a slow step every 5 to 15 s. The error came 29 to 38 s after the step was submitted, or after the last
-commit ahead of it, which is more than the judge of time allows. In none was a shard out of reach for 20 s of 30.
-
-In 972003574 connections broke every 4 s, and the error came after 40 s. In 972003005 and 310007845, [other sessions](bug-cancels_restart_another_sessions_slow_step.md) restarted the step as well.
-
-**Cause.** The leader cannot see how far a step has come. It takes the time in which the step's machines answer for work, and [does not count](one-account-of-stalls.md) an attempt of 12 s or more as a stall. The judge
-allows only for the time in which it has seen tasks compute. Nor can a client that loses its connection see that an attempt was short, [unless it followed a stall or a commit](bug-lost_link_undoes_a_short_attempt_for_free.md).
-
-**Still open.** The step does end, at its tenth long attempt at the latest. No rule can both end it within 30 s of its best attempt and keep the other promises. Let a fault undo each attempt after `L` seconds,
-so that the first is the best. The leader must decide by `L + 30`, from the faults that it has seen by then.
-
-| `L` | Faults seen by then | What has the same past, and must not fail |
-|---|---|---|
-| Over 30 s | One | A step of more than `L` that meets one election. Its second attempt gets no further than its first for `L` seconds |
-| 15 to 30 s | Two | A step that meets two faults. 0.2 promised that one lasts until the tenth that undoes 12 s of its work, which `a_step_that_outlasts_every_lull_between_faults_fails_in_the_end` checks at 20 s |
-| 12 to 15 s | Three | The same promise. The client's `a_long_step_whose_link_keeps_being_reset_ends` checks three resets at 13 s |
-
-Reports of progress from the tasks would change none of this, since the two steps have made the same progress too.
-
-The mildest rule was built and tried. If a fault struck a restarted step within 30 s of the last, the first 12 s of that attempt, which only repeat earlier work, counted as a stall. Two faults then failed no step,
-and the test below passed. But the third fault failed the step of the second row, so the rule was taken out. Nor did it mend the seeds. 993000801 and 972003574 failed as before, and 881000244 and 410060624 failed at a later step.
-Each of those two steps had met only one new fault in its first 30 s, and had its shards within reach for over 20 of them.
-
-In 410060624 the tasks were busy between the faults, mostly with other sessions' steps, which the judge does not allow for if they were submitted later.
-
-**Test.** `a_step_that_never_gets_further_than_before_fails_within_thirty_seconds_of_its_best_attempt`, in the coordinator's `tests/stalls.rs`, is expected to fail.
