@@ -2,7 +2,7 @@
 
 Such a step updates nothing but datasets' positions and metrics' counts, if those. The key that is made up for
 it has a label for each, since the history has nothing else from which a later program could tell. The leader
-knows these keys too, in `coordinator::durability::evaluations`.
+knows these keys too, in `coordinator::durability::replies::evaluations`.
 """
 
 from __future__ import annotations

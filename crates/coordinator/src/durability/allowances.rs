@@ -16,10 +16,10 @@ use stepwise_ledger::manifest::{ALLOWANCES, ManifestName, Serial, manifests_of};
 use stepwise_protocol::client::{Allowance, Error, Reply, Subject};
 
 use super::fence::FencedWrite;
-use super::gate::{
+use super::garbage::sweep::{Garbage, Sweep, advance_sweeps};
+use super::replies::gate::{
     Awaited, {self},
 };
-use super::sweep::{Garbage, Sweep, advance_sweeps};
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::{ConnectionId, StoreCall, StoreCallId, StoreOutput};

@@ -12,15 +12,15 @@ use stepwise_protocol::{ChangeCount, Epoch, StepKey, WorkspaceId};
 
 use super::StoreResult;
 use super::allowances::AllowanceWriter;
-use super::audit::{self, Gaps};
-use super::gate::{
+use super::fence::identity::Identification;
+use super::garbage::tombstones::Tombstones;
+use super::reconcile::audit::{self, Gaps};
+use super::reconcile::new_names::NewNames;
+use super::recovery::{Recovery, distrust_log};
+use super::replies::gate::{
     Awaited, {self},
 };
-use super::identity::Identification;
-use super::memos::Memos;
-use super::new_names::NewNames;
-use super::recovery::{Recovery, distrust_log};
-use super::tombstones::Tombstones;
+use super::replies::memos::Memos;
 use crate::context::Context;
 use crate::io::{ConnectionId, StoreCallId};
 use crate::outbox::Caller;

@@ -18,8 +18,8 @@ use stepwise_ledger::manifest::{
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::workspace::Metadata;
 
-use super::failed_reads::FailedReads;
 use super::fence::resign;
+use super::reconcile::failed_reads::FailedReads;
 use super::recovery::{blind_generation, describe_damage, record_damage, record_fragments};
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;

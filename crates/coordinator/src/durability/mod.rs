@@ -16,39 +16,26 @@
 //! use the [`Audit`], so those are kept in the context.
 
 mod allowances;
-mod audit;
-mod claim;
 mod cluster;
-mod compaction;
-mod evaluations;
-mod failed_reads;
 mod fence;
-mod gate;
+mod garbage;
 mod histories;
-mod identity;
-mod inspection;
-mod leases;
-mod memos;
-mod missing;
-mod new_names;
 mod publisher;
+mod reconcile;
 mod recovery;
-mod restore_check;
-mod sweep;
-mod tombstones;
-mod witnesses;
+mod replies;
 mod workspace;
 
 use std::time::Duration;
 
-pub(super) use self::audit::Audit;
 pub(super) use self::cluster::ClusterDurability;
 pub(super) use self::fence::Fence;
-pub(super) use self::gate::Gate;
-pub(super) use self::leases::Leases;
-pub(super) use self::new_names::describe_orphan;
+pub(super) use self::garbage::leases::Leases;
 pub(super) use self::publisher::Unrecorded;
+pub(super) use self::reconcile::audit::Audit;
+pub(super) use self::reconcile::new_names::describe_orphan;
 pub(super) use self::recovery::blind_generation;
+pub(super) use self::replies::gate::Gate;
 pub(super) use self::workspace::{Verdict, WorkspaceDurability};
 use crate::io::StoreOutput;
 

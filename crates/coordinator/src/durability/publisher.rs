@@ -11,11 +11,11 @@ use stepwise_ledger::workspace::{Activity, Archive, WorkspaceState};
 use stepwise_protocol::{StepNumber, WorkspaceId};
 
 use super::fence::FencedWrite;
-use super::gate::{
+use super::garbage::sweep::Garbage;
+use super::reconcile::inspection::{Candidate, Inspector, Setback};
+use super::replies::gate::{
     Awaited, {self},
 };
-use super::inspection::{Candidate, Inspector, Setback};
-use super::sweep::Garbage;
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};

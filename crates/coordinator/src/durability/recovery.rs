@@ -17,13 +17,13 @@ use stepwise_protocol::Generation;
 use stepwise_protocol::coverage::Probe;
 
 use super::allowances::adopt_allowances;
-use super::audit::{self, Gaps};
-use super::claim::{Claim, Outcome, leave_lineage};
-use super::compaction::RangeTombstone;
-use super::failed_reads::FailedReads;
+use super::fence::claim::{Claim, Outcome, leave_lineage};
 use super::fence::resign;
+use super::garbage::compaction::RangeTombstone;
 use super::histories::Histories;
-use super::memos::Memos;
+use super::reconcile::audit::{self, Gaps};
+use super::reconcile::failed_reads::FailedReads;
+use super::replies::memos::Memos;
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};

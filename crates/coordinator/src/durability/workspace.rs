@@ -15,13 +15,13 @@ use stepwise_protocol::Generation;
 use stepwise_protocol::client::{Error, Open, Reply};
 use stepwise_protocol::{ChangeCount, StepNumber, VariableId, WorkspaceId};
 
-use super::evaluations::Evaluations;
-use super::gate::{
+use super::publisher::{Publisher, Unrecorded, is_generation_published};
+use super::reconcile::restore_check::RestoreCheck;
+use super::replies::evaluations::Evaluations;
+use super::replies::gate::{
     Awaited, {self},
 };
-use super::publisher::{Publisher, Unrecorded, is_generation_published};
-use super::restore_check::RestoreCheck;
-use super::witnesses::Witnesses;
+use super::replies::witnesses::Witnesses;
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::{Effect, StoreCallId};

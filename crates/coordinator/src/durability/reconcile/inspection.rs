@@ -22,14 +22,14 @@ use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::{VariableId, WorkspaceId};
 
-use super::fence::read_fence;
 use super::missing::{
     Listing, {self},
 };
-use super::recovery::record_fragments;
-use super::sweep::{Garbage, Sweeps};
-use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
+use crate::durability::fence::read_fence;
+use crate::durability::garbage::sweep::{Garbage, Sweeps};
+use crate::durability::recovery::record_fragments;
+use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::{Deletion, StoreCall, StoreCallId, StoreOutput};
 use crate::late_reads::{SMALL_LISTING_NAMES, is_small_folder};
 
@@ -44,7 +44,7 @@ const MOST_MARK_PAUSE: Duration = Duration::from_secs(600);
 
 /// One workspace's inspections and sweeps, for one term.
 #[derive(Debug)]
-pub(super) struct Inspector {
+pub(in crate::durability) struct Inspector {
     id: WorkspaceId,
     proven: Option<Proven>,
     inspection: Option<Inspection>,
@@ -69,7 +69,7 @@ pub(super) struct Inspector {
 
 /// A manifest that counts.
 #[derive(Debug)]
-pub(super) struct Candidate {
+pub(in crate::durability) struct Candidate {
     pub metadata: Metadata,
     /// The manifest before it. Only a store that has been put back from a backup has this one without that.
     pub replaced: Option<Serial>,
@@ -79,7 +79,7 @@ pub(super) struct Candidate {
 
 /// What the publisher must do about a manifest that has not been proven.
 #[derive(Debug, Default)]
-pub(super) struct Setback {
+pub(in crate::durability) struct Setback {
     pub missing_history: Vec<String>,
     pub needs_manifest: bool,
     /// Whether a manifest must follow because the last has no mark.

@@ -25,7 +25,7 @@ pub struct Gate {
 
 /// Whose manifest a reply waits for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Awaited {
+pub(in crate::durability) enum Awaited {
     Workspace(WorkspaceId),
     /// One of that workspace's has counted, and must yet be shown to be whole. Only saves wait for that.
     Inspection(WorkspaceId),
@@ -58,7 +58,7 @@ struct Unwitnessed {
 
 impl Gate {
     /// Those who wait for a manifest, each with when a long history last got anywhere for it.
-    pub(super) fn callers(
+    pub(in crate::durability) fn callers(
         &self,
         awaited: &Awaited,
     ) -> impl Iterator<Item = (Caller, Option<Duration>)> + use<'_> {
@@ -66,7 +66,7 @@ impl Gate {
     }
 
     /// Notes that a long history got somewhere `at` this time. That is no help to a save whose manifest has counted already.
-    pub(super) fn note_history_moved(&mut self, id: WorkspaceId, at: Duration) {
+    pub(in crate::durability) fn note_history_moved(&mut self, id: WorkspaceId, at: Duration) {
         let held = self.for_store.get_mut(&Awaited::Workspace(id)).into_iter().flatten();
         for held in held.filter(|held| !held.has_met_failure) {
             held.history_moved_at = held.history_moved_at.max(Some(at));
@@ -74,18 +74,23 @@ impl Gate {
     }
 
     /// Since when a reply has waited for this manifest.
-    pub(super) fn awaits_store_since(&self, awaited: &Awaited) -> Option<Duration> {
+    pub(in crate::durability) fn awaits_store_since(&self, awaited: &Awaited) -> Option<Duration> {
         self.for_store.get(awaited).map(|held| held[0].since)
     }
 
     /// Whether a request on this connection waits for a tombstone or for the allowances.
-    pub(super) fn holds_cluster_request(&self, connection: ConnectionId) -> bool {
+    pub(in crate::durability) fn holds_cluster_request(&self, connection: ConnectionId) -> bool {
         let held = self.for_store.range(Awaited::Tombstone(String::new())..).flat_map(|(_, held)| held);
         held.map(|held| held.caller.connection).any(|other| other == connection)
     }
 
     /// Sends the replies that waited for this manifest, which now counts.
-    pub(super) fn release_stored(&mut self, awaited: &Awaited, serial: Serial, out: &mut Outbox) {
+    pub(in crate::durability) fn release_stored(
+        &mut self,
+        awaited: &Awaited,
+        serial: Serial,
+        out: &mut Outbox,
+    ) {
         for held in self.take(awaited, |held| held.after < serial) {
             if let (&Awaited::Workspace(id), Reply::Saved(_)) = (awaited, &held.reply) {
                 self.for_store.entry(Awaited::Inspection(id)).or_default().push(held);
@@ -97,19 +102,23 @@ impl Gate {
     }
 
     /// Takes the answers to the saves that waited for the inspection of this manifest.
-    pub(super) fn take_inspected(&mut self, id: WorkspaceId, serial: Serial) -> Vec<(Caller, Reply)> {
+    pub(in crate::durability) fn take_inspected(
+        &mut self,
+        id: WorkspaceId,
+        serial: Serial,
+    ) -> Vec<(Caller, Reply)> {
         let inspected = self.take(&Awaited::Inspection(id), |held| held.after < serial);
         inspected.into_iter().map(|held| (held.caller, held.reply)).collect()
     }
 
     /// Gives up a dropped workspace's replies, and says who waited for its manifest.
-    pub(super) fn forget(&mut self, id: WorkspaceId) -> Vec<Caller> {
+    pub(in crate::durability) fn forget(&mut self, id: WorkspaceId) -> Vec<Caller> {
         self.for_witnesses.remove(&id);
         let held = [Awaited::Inspection(id), Awaited::Workspace(id)].map(|it| self.take(&it, |_| true));
         held.into_iter().flatten().map(|held| held.caller).collect()
     }
 
-    pub(super) fn hold_for_witnesses(
+    pub(in crate::durability) fn hold_for_witnesses(
         &mut self,
         id: WorkspaceId,
         reply: Effect,
@@ -126,7 +135,7 @@ impl Gate {
     }
 
     /// Since when a reply has waited for this workspace's witnesses.
-    pub(super) fn awaits_witnesses_since(&self, id: WorkspaceId) -> Option<Duration> {
+    pub(in crate::durability) fn awaits_witnesses_since(&self, id: WorkspaceId) -> Option<Duration> {
         self.for_witnesses.get(&id)?.front().map(|first| first.since)
     }
 
@@ -166,7 +175,7 @@ impl Gate {
 }
 
 /// Holds a reply until a manifest that is begun from now on counts. Its request has waited `since` then.
-pub(super) fn hold_for_store(
+pub(in crate::durability) fn hold_for_store(
     cx: &mut Context,
     awaited: Awaited,
     caller: Caller,
@@ -180,14 +189,14 @@ pub(super) fn hold_for_store(
 
 /// Refuses those who have waited for this manifest for at least `patience`, since any long history last got anywhere. What they asked
 /// for is in the log.
-pub(super) fn give_up_on_store(cx: &mut Context, awaited: &Awaited, patience: Duration) {
+pub(in crate::durability) fn give_up_on_store(cx: &mut Context, awaited: &Awaited, patience: Duration) {
     let now = cx.now;
     refuse(cx, awaited, |held| now - held.since.max(held.history_moved_at.unwrap_or_default()) >= patience);
 }
 
 /// Refuses those who waited for a workspace's write that has failed. A save first waits out its patience, as for a part, unless
 /// this leader will write no more.
-pub(super) fn give_up_on_write(cx: &mut Context, id: WorkspaceId) {
+pub(in crate::durability) fn give_up_on_write(cx: &mut Context, id: WorkspaceId) {
     let now = cx.now;
     let patience = if cx.fence.token().is_some() { cx.settings.patience } else { Duration::ZERO };
     let is_patient = |held: &Unstored| matches!(held.reply, Reply::Saved(_)) && now - held.since < patience;

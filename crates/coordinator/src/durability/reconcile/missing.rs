@@ -17,7 +17,7 @@ const PARTS_A_RECORD: usize = 16_384;
 
 /// The paths that the store has been seen to hold.
 #[derive(Debug, Default)]
-pub(super) struct Listing(FxHashSet<String>);
+pub(in crate::durability) struct Listing(FxHashSet<String>);
 
 impl Listing {
     pub fn extend(&mut self, paths: &[String]) {
@@ -74,13 +74,13 @@ impl Listing {
 }
 
 /// The parts of the first values of the variables that exist.
-pub(super) fn first_values(metadata: &Metadata) -> impl Iterator<Item = (VariableId, &Part)> {
+pub(in crate::durability) fn first_values(metadata: &Metadata) -> impl Iterator<Item = (VariableId, &Part)> {
     let values = metadata.catalog.iter().map(|(&id, entry)| (id, &entry.declaration.first_value));
     values.flat_map(|(id, parts)| parts.iter().flatten().map(move |part| (id, part)))
 }
 
 /// What clients are told of a missing part.
-pub(super) fn reason(path: &str) -> String {
+pub(in crate::durability) fn reason(path: &str) -> String {
     format!("the part {path} is missing from the checkpoint store")
 }
 

@@ -15,17 +15,17 @@ use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::control::Command;
 
 use super::compaction::Compaction;
-use super::fence::FencedWrite;
-use super::gate::{
+use super::sweep::{Garbage, Sweep};
+use crate::context::Context;
+use crate::durability::fence::FencedWrite;
+use crate::durability::replies::gate::{
     Awaited, {self},
 };
-use super::sweep::{Garbage, Sweep};
-use super::{Progress, STORE_RETRY, StoreResult};
-use crate::context::Context;
+use crate::durability::{Progress, STORE_RETRY, StoreResult};
 use crate::io::StoreCallId;
 
 #[derive(Debug, Default)]
-pub(super) struct Tombstones {
+pub(in crate::durability) struct Tombstones {
     /// By folder. A dropped workspace that is not here is due for its next try.
     drops: BTreeMap<String, Stage>,
     /// The dropped workspaces whose change counts machines may still keep.

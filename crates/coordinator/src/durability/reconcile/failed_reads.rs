@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use stepwise_ledger::manifest::{ALLOWANCES, ManifestName, RANGE_TOMBSTONES, fence_path};
 
-use super::StoreResult;
 use crate::context::Context;
+use crate::durability::StoreResult;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
 /// A workspace's file is given up until the next election once so many reads of it have failed, a second or more apart, and
@@ -14,7 +14,7 @@ use crate::io::{StoreCall, StoreCallId, StoreOutput};
 const MOST_FAILED_READS: u32 = 8;
 
 #[derive(Debug, Default)]
-pub(super) struct FailedReads {
+pub(in crate::durability) struct FailedReads {
     /// For each file that failed when it was last read, how many probes have passed since its first failure.
     passed_probes: BTreeMap<String, u32>,
     /// The read of this leader's own fence that is outstanding.

@@ -18,7 +18,7 @@ const PREPARATIONS: [&str; 2] = ["/restart-", "/claim-"];
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
-pub(super) struct Evaluations {
+pub(in crate::durability) struct Evaluations {
     last_evaluation: StepNumber,
     /// The last step that wrote, and was no part of an evaluation.
     last_other_write: StepNumber,

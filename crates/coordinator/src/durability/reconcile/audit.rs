@@ -9,9 +9,9 @@ use std::time::Duration;
 use stepwise_ledger::Ledger;
 use stepwise_ledger::manifest::{ALLOWANCES, MANIFESTS, ManifestName, Serial, stem_of_folder};
 
-use super::compaction::count_tombstones;
-use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
+use crate::durability::garbage::compaction::count_tombstones;
+use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 use crate::late_reads::SMALL_LISTING_NAMES;
 
@@ -46,7 +46,7 @@ struct Listing {
 
 /// What the store has forgotten, and what it need no longer keep.
 #[derive(Debug, Default)]
-pub(super) struct Gaps {
+pub(in crate::durability) struct Gaps {
     pub lacks_allowances: bool,
     /// Whether it lacks the newest manifest of any workspace. If so, it may lack parts of all of them.
     pub lacks_manifest: bool,
@@ -81,7 +81,7 @@ impl Context {
 }
 
 /// Begins a listing if one is due.
-pub(super) fn advance(cx: &mut Context) {
+pub(in crate::durability) fn advance(cx: &mut Context) {
     let audit = &cx.audit;
     let is_wanted = audit.wanted > audit.begun && !cx.has_passed_audit(audit.wanted);
     let is_due = audit.listings.is_empty() && cx.now >= audit.due_at;
@@ -100,7 +100,11 @@ fn begin_listing(cx: &mut Context) {
 }
 
 /// Takes the answer to a call that the audit awaits. It gives nothing if the store has failed.
-pub(super) fn on_answer(cx: &mut Context, call: StoreCallId, answer: &StoreResult) -> Option<Gaps> {
+pub(in crate::durability) fn on_answer(
+    cx: &mut Context,
+    call: StoreCallId,
+    answer: &StoreResult,
+) -> Option<Gaps> {
     let at = cx.audit.listings.iter().position(|listing| listing.call == call).expect("it is awaited");
     let Listing { number, expected, drops, .. } = cx.audit.listings.remove(at);
     cx.audit.due_at = cx.now + STORE_RETRY;
@@ -122,7 +126,7 @@ pub(super) fn on_answer(cx: &mut Context, call: StoreCallId, answer: &StoreResul
 }
 
 /// The newest manifest of each stem that has counted.
-pub(super) fn expected_manifests(ledger: &Ledger) -> BTreeMap<String, Serial> {
+pub(in crate::durability) fn expected_manifests(ledger: &Ledger) -> BTreeMap<String, Serial> {
     let workspaces = ledger.workspaces.values();
     let published =
         workspaces.filter_map(|it| Some((stem_of_folder(&it.metadata.folder).into(), it.last_published?)));
@@ -130,7 +134,11 @@ pub(super) fn expected_manifests(ledger: &Ledger) -> BTreeMap<String, Serial> {
 }
 
 /// Compares the `paths` of the manifests with what was `expected` before they were listed.
-pub(super) fn find_gaps(ledger: &Ledger, expected: &BTreeMap<String, Serial>, paths: &[String]) -> Gaps {
+pub(in crate::durability) fn find_gaps(
+    ledger: &Ledger,
+    expected: &BTreeMap<String, Serial>,
+    paths: &[String],
+) -> Gaps {
     let mut names: Vec<_> = paths.iter().filter_map(|path| ManifestName::parse(path)).collect();
     names.sort();
     let newest: BTreeMap<_, _> = names.iter().map(|name| (name.stem.as_str(), name)).collect();

@@ -12,16 +12,16 @@ use stepwise_ledger::format::encode_range_tombstone;
 use stepwise_ledger::manifest::{MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, stem_of_folder};
 use stepwise_protocol::coverage::Probe;
 
-use super::fence::FencedWrite;
-use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
+use crate::durability::fence::FencedWrite;
+use crate::durability::{Progress, STORE_RETRY, StoreResult};
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
 /// The most tombstones that one call to the store deletes, so that it ends well within its time.
 const DELETIONS_A_CALL: usize = 1000;
 
 #[derive(Debug, Default)]
-pub(super) struct Compaction {
+pub(in crate::durability) struct Compaction {
     /// How many tombstones could be deleted, as far as this leader knows.
     tombstones: usize,
     stage: Option<Stage>,
@@ -40,7 +40,7 @@ enum Stage {
 
 /// The newest range tombstone in the store.
 #[derive(Debug)]
-pub(super) struct RangeTombstone {
+pub(in crate::durability) struct RangeTombstone {
     pub serial: Serial,
     pub spared: BTreeSet<String>,
 }
@@ -128,7 +128,7 @@ impl Stage {
 }
 
 /// How many of these names a compaction would delete.
-pub(super) fn count_tombstones(ledger: &Ledger, names: &[ManifestName]) -> usize {
+pub(in crate::durability) fn count_tombstones(ledger: &Ledger, names: &[ManifestName]) -> usize {
     let in_use: BTreeSet<_> = stems_in_use(ledger).collect();
     lone_tombstones(names).filter(|name| !in_use.contains(name.stem.as_str())).count()
 }

@@ -9,8 +9,8 @@ use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::manifest::{Serial, Token};
 use stepwise_protocol::control::{Command, Memo};
 
-use super::claim::Head;
 use crate::context::Context;
+use crate::durability::fence::claim::Head;
 use crate::io::ConnectionId;
 
 /// How long a leader that cannot trust its log waits for the first agent. By then one has missed its last leader and
@@ -19,7 +19,7 @@ const FIRST_AGENT: Duration = Duration::from_secs(4);
 
 /// The memos that agents have brought, and who has been sent the present one.
 #[derive(Debug, Default)]
-pub(super) struct Memos {
+pub(in crate::durability) struct Memos {
     brought: Vec<Memo>,
     has_met_agent: bool,
     /// What the present memo was made from: the token, the allowances' serial number and the last drop.

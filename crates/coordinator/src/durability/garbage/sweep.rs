@@ -11,8 +11,8 @@ use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::coverage::count_work;
 
-use super::{Progress, StoreResult};
 use crate::context::Context;
+use crate::durability::{Progress, StoreResult};
 use crate::io::{Deletion, StoreCall, StoreCallId, StoreOutput};
 
 /// A sweep looks again for the manifest that has made its garbage obsolete, after it has deleted each so many files.
@@ -23,7 +23,7 @@ const DELETIONS_A_LOOK: usize = 256;
 /// Rule: it is settled when that manifest is begun, and spares every later serial number. So however late a deletion
 /// reaches the store, it removes nothing that a later manifest needs.
 #[derive(Debug, Default)]
-pub(super) struct Garbage {
+pub(in crate::durability) struct Garbage {
     folder: String,
     /// Only what has an older serial number goes. With none, everything does.
     before: Option<Serial>,
@@ -36,7 +36,7 @@ pub(super) struct Garbage {
 
 /// The sweeps of a workspace that exists.
 #[derive(Debug, Default)]
-pub(super) struct Sweeps {
+pub(in crate::durability) struct Sweeps {
     listing: BTreeMap<StoreCallId, Garbage>,
     /// The path of the manifest that the store must still have, and the garbage that has been found.
     confirming: BTreeMap<StoreCallId, (String, Vec<String>)>,
@@ -46,7 +46,7 @@ pub(super) struct Sweeps {
 
 /// Lists a folder that belongs to no workspace in the ledger, and deletes its garbage.
 #[derive(Debug)]
-pub(super) struct Sweep {
+pub(in crate::durability) struct Sweep {
     garbage: Garbage,
     call: StoreCallId,
 }
@@ -156,7 +156,7 @@ impl Sweep {
 
 /// Passes an answer to the sweep that awaits it, if any does, and forgets that sweep once it ends. Garbage that one
 /// fails to delete is left for the next.
-pub(super) fn advance_sweeps(
+pub(in crate::durability) fn advance_sweeps(
     cx: &mut Context,
     sweeps: &mut Vec<Sweep>,
     call: StoreCallId,

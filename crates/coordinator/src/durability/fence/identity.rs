@@ -8,12 +8,12 @@ use std::time::Duration;
 use stepwise_ledger::change::Change;
 use stepwise_protocol::StoreId;
 
-use super::STORE_RETRY;
 use crate::context::Context;
+use crate::durability::STORE_RETRY;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
 #[derive(Debug, Default)]
-pub(super) struct Identification {
+pub(in crate::durability) struct Identification {
     call: Option<StoreCallId>,
     retry_at: Duration,
 }

@@ -27,7 +27,7 @@ impl Leases {
     }
 
     /// The leased parts of the workspace with this folder.
-    pub(super) fn paths_in(&self, folder: &str) -> impl Iterator<Item = &String> {
+    pub(in crate::durability) fn paths_in(&self, folder: &str) -> impl Iterator<Item = &String> {
         self.0.iter().filter(move |lease| lease.folder == folder).flat_map(|lease| &lease.paths)
     }
 }

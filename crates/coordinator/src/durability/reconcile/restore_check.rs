@@ -8,12 +8,12 @@ use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::Error;
 
 use super::missing::Listing;
-use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
+use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
 #[derive(Debug, Default)]
-pub(super) struct RestoreCheck {
+pub(in crate::durability) struct RestoreCheck {
     stage: Stage,
     began_at: Duration,
 }

@@ -11,14 +11,17 @@
 //!
 //! Fences are never deleted, since a deleted one could be created again. `tests/fence_model` checks these rules.
 
+pub(super) mod claim;
+pub(super) mod identity;
+
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::encode_fence;
 use stepwise_ledger::manifest::{ManifestName, Token, fence_path};
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::coverage::Probe;
 
-use super::{Progress, StoreResult};
 use crate::context::Context;
+use crate::durability::{Progress, StoreResult};
 use crate::io::{Effect, StoreCall, StoreCallId, StoreOutput};
 
 /// Whether this leader may write manifests.
@@ -41,7 +44,7 @@ enum State {
 
 /// One manifest or tombstone on its way to counting.
 #[derive(Debug)]
-pub(super) struct FencedWrite {
+pub(in crate::durability) struct FencedWrite {
     name: ManifestName,
     /// The writer's.
     token: Token,
@@ -63,11 +66,11 @@ impl Fence {
         matches!(self.state, State::Lost { .. }).then(|| "another cluster has taken it over".into())
     }
 
-    pub(super) fn token(&self) -> Option<Token> {
+    pub(in crate::durability) fn token(&self) -> Option<Token> {
         if let State::Held(token) = self.state { Some(token) } else { None }
     }
 
-    pub(super) fn hold(&mut self, token: Token) {
+    pub(in crate::durability) fn hold(&mut self, token: Token) {
         assert_eq!(self.state, State::Unchecked, "a leader holds one token");
         self.state = State::Held(token);
     }
@@ -77,7 +80,7 @@ impl Fence {
 /// commits.
 ///
 /// Rule: a cluster that has been fenced out claims no token again.
-pub(super) fn yield_store(cx: &mut Context) {
+pub(in crate::durability) fn yield_store(cx: &mut Context) {
     tracing::error!("a later leader has fenced the checkpoint store, so this one writes no more");
     cx.record(Change::FencedOut);
     cx.fence.state = State::Lost { was_checked: cx.fence.is_checked() };
@@ -85,12 +88,16 @@ pub(super) fn yield_store(cx: &mut Context) {
 }
 
 /// Hands over to a new coordinator, once the changes so far are durable. This one decides nothing more.
-pub(super) fn resign(cx: &mut Context) {
+pub(in crate::durability) fn resign(cx: &mut Context) {
     cx.out.after_log(Effect::Resign);
     cx.is_resigning = true;
 }
 
-pub(super) fn read_fence(cx: &mut Context, listener: Option<WorkspaceId>, token: Token) -> StoreCallId {
+pub(in crate::durability) fn read_fence(
+    cx: &mut Context,
+    listener: Option<WorkspaceId>,
+    token: Token,
+) -> StoreCallId {
     cx.read_store(listener, StoreCall::Get(fence_path(token)), true)
 }
 

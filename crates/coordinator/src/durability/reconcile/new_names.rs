@@ -14,17 +14,17 @@ use stepwise_ledger::manifest::{
 };
 use stepwise_protocol::client::Error;
 
-use super::fence::resign;
-use super::recovery::Recovery;
-use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
+use crate::durability::fence::resign;
+use crate::durability::recovery::Recovery;
+use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
 /// How soon the store's folders are gone through again, if one lacks its manifest or a request has failed.
 const SURVEY_AGAIN: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
-pub(super) struct NewNames {
+pub(in crate::durability) struct NewNames {
     /// Those that are under way or have just ended, by stem.
     lookups: BTreeMap<String, Lookup>,
     survey: Survey,

@@ -8,16 +8,16 @@ use stepwise_ledger::lineage::{Holder, Lineage};
 use stepwise_ledger::manifest::{FENCES, MANIFESTS, ManifestName, Serial, Token, fence_path, fence_token};
 use stepwise_protocol::coverage::Probe;
 
-use super::fence::yield_store;
-use super::memos::Memos;
-use super::recovery::distrust_log;
-use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
+use crate::durability::fence::yield_store;
+use crate::durability::recovery::distrust_log;
+use crate::durability::replies::memos::Memos;
+use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
 /// One leader's way to its token.
 #[derive(Debug, Default)]
-pub(super) struct Claim {
+pub(in crate::durability) struct Claim {
     stage: Stage,
     /// The highest token that names a manifest, if that is above the fences.
     used: Token,
@@ -27,7 +27,7 @@ pub(super) struct Claim {
 
 /// How far the store has come.
 #[derive(Debug, Default)]
-pub(super) struct Head {
+pub(in crate::durability) struct Head {
     /// The address of the leader that created the highest fence.
     leader: String,
     /// That of the highest fence.
@@ -38,7 +38,7 @@ pub(super) struct Head {
 
 /// How a claim has ended.
 #[derive(Debug)]
-pub(super) enum Outcome {
+pub(in crate::durability) enum Outcome {
     /// The leader has created the fence of the last token in this lineage.
     Held(Lineage),
     /// The store is another cluster's, or the log cannot be trusted.
@@ -165,7 +165,7 @@ impl Claim {
 }
 
 /// Gives up a log that the store has parted from. The next coordinator recovers from the store.
-pub(super) fn leave_lineage(cx: &mut Context) {
+pub(in crate::durability) fn leave_lineage(cx: &mut Context) {
     cx.record(Change::Diverged);
     distrust_log(cx, "another lineage in the store");
 }

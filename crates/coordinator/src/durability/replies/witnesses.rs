@@ -24,7 +24,7 @@ const WITNESSES: usize = 2;
 const LATE: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
-pub(super) struct Witnesses {
+pub(in crate::durability) struct Witnesses {
     id: WorkspaceId,
     /// The highest change count known to be durable.
     durable: ChangeCount,

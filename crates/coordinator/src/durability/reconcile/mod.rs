@@ -1,0 +1,8 @@
+//! Compares what the store holds with what the log knows it to have had.
+
+pub(super) mod audit;
+pub(super) mod failed_reads;
+pub(super) mod inspection;
+pub(super) mod missing;
+pub(super) mod new_names;
+pub(super) mod restore_check;
