@@ -11,6 +11,14 @@ In the test the live agent still has its shards. If it goes on asking, the works
 A real agent sends its join only after the leader has answered its hello. So the join must be held up just then, outlive its agent, and arrive while the next agent's connection is broken. The simulator
 has no hello, which makes this likelier there. It has not been seen with real processes. A second agent that is started during such a break, and soon stopped, would do the same.
 
-**Still open.** No fix was tried, since it was found too late to test one. The holder could keep its standing until the new agent has answered its welcome.
+If the dead agent had offered other tasks, its join also *retired* the live machine.
 
-**Test.** `a_join_that_arrives_after_its_agent_has_died_does_not_keep_out_the_one_with_the_shards`, in the coordinator's `tests/namesakes.rs`, is expected to fail. Without the late join it passes.
+**Fix.** A join shows only that its agent lived when its connection was opened, and a dead agent's was opened before its successor was started. So the transport numbers
+each connection before it answers the hello, and the leader closes a join that came on an older connection than the holder's. If the holder has not joined in this term, the start of the term stands
+in for its connection, for every agent but the holder itself. A live agent that is turned away just asks again. The simulator already numbered its sockets as they were opened.
+
+Letting the holder keep its standing until the new agent has answered its welcome was tried first. It still retired the machine, and broke a test of namesakes.
+
+A second agent that is really started during a break in the holder's connection is still taken for a restart, since nothing tells the two apart.
+
+**Tests.** The last three in the coordinator's `tests/namesakes.rs`, and `connections_are_numbered_before_their_handshakes` in the transport's.

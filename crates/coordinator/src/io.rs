@@ -12,7 +12,8 @@ use stepwise_tensor::id;
 use crate::planner::job::{PlanJob, Planned};
 
 id! {
-    /// A client's or an agent's connection. The driver chooses it, and never uses one twice.
+    /// A client's or an agent's connection. The driver never uses one twice, and numbers them in the order in which they were
+    /// opened, before the caller can have sent anything.
     ConnectionId(u64)
 }
 id! {

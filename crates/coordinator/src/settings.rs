@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use stepwise_protocol::Term;
 
+use crate::io::ConnectionId;
+
 /// The longest name of a workspace, a run or a user.
 pub(crate) const NAME_BYTES: usize = 255;
 /// The most of a client's tensors that the leader puts in one message, which is less than a message holds. One that could
@@ -19,6 +21,8 @@ pub struct Leadership {
     pub bootstrap: u64,
     /// Random, and different for every coordinator. A new cluster's identity comes from it.
     pub seed: u64,
+    /// Every connection below this was opened before the term began.
+    pub first_connection: ConnectionId,
     /// This master's address.
     pub address: String,
     /// Every master's address.

@@ -15,7 +15,7 @@ use stepwise_coordinator::{ConnectionId, Coordinator, Effect, Input, TICK};
 use stepwise_ledger::Applied;
 use stepwise_protocol::Term;
 use stepwise_protocol::client::Reply;
-use stepwise_transport::{Connection, Peer, Service};
+use stepwise_transport::{Connection, Peer, Service, next_connection_number};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
@@ -42,7 +42,6 @@ struct LeaderTerm {
     /// The processor time that had been taken by then.
     cpu_before: f64,
     links: HashMap<ConnectionId, Outbox>,
-    last_link: ConnectionId,
     inputs: mpsc::Sender<Arrival>,
     tasks: JoinSet<()>,
     planners: Planners,
@@ -68,6 +67,7 @@ impl LeaderTerm {
             term: Term(leadership.term),
             bootstrap: leadership.bootstrap,
             seed: RandomState::new().hash_one(leadership.term),
+            first_connection: ConnectionId(next_connection_number()),
             address: master.address.clone(),
             masters: leadership.members.clone(),
             store: master.store_location.clone(),
@@ -80,7 +80,6 @@ impl LeaderTerm {
             began: Instant::now(),
             cpu_before: cpu_seconds(),
             links: HashMap::new(),
-            last_link: ConnectionId(0),
             inputs,
             tasks: JoinSet::new(),
             planners: master.planners.clone(),
@@ -193,8 +192,7 @@ impl LeaderTerm {
     /// The transport has seen to it that only a node comes as an agent.
     fn admit(&mut self, mut connection: Connection) {
         connection.move_to_this_runtime();
-        self.last_link = self.last_link.next();
-        let (id, inputs) = (self.last_link, self.inputs.clone());
+        let (id, inputs) = (ConnectionId(connection.number), self.inputs.clone());
         tracing::debug!(%id, service = ?connection.service, peer = %connection.peer, "connected");
         if connection.service == Service::Agent {
             let (outbox, commands) = mpsc::unbounded_channel();

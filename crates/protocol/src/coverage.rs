@@ -54,6 +54,8 @@ pub enum Probe {
     /// A piece of a new copy, or a read of a scrub, had to wait for its turn because steps had slowed.
     TransferGaveWay,
     // Shards and copies.
+    /// A join came on a connection that was older than that of the agent which has its name.
+    LateJoinRefused,
     /// A standby whose load had failed was loaded again, because its home was out of reach.
     StandbyReloadedWithoutHome,
     /// A copy that had been given up was sent only the rows that it had missed.

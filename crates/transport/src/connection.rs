@@ -2,6 +2,7 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -44,7 +45,15 @@ pub struct Connection {
     pub address: SocketAddr,
     /// For a caller under TLS, how long its certificate had left when it called.
     pub time_left: Option<Duration>,
+    /// The [`next_connection_number`] as of before its handshake, and so before the other end had sent any message.
+    pub number: u64,
     stream: Stream,
+}
+
+/// A number that is higher than that of any connection which this process has begun to make or to answer.
+pub fn next_connection_number() -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    NEXT.fetch_add(1, Ordering::Relaxed)
 }
 
 enum Stream {
@@ -130,7 +139,7 @@ impl Connection {
     }
 
     async fn dial(mut socket: TcpStream, service: Service, security: &Security) -> Result<Self> {
-        let address = tune(&socket)?;
+        let (address, number) = (tune(&socket)?, next_connection_number());
         let stream = match security.tls() {
             None => {
                 hello::ask(&mut socket, service).await?;
@@ -147,7 +156,7 @@ impl Connection {
                 Stream::Tls(Box::new(stream.into()))
             }
         };
-        Ok(Self { service, peer: Peer::Node, address, time_left: None, stream })
+        Ok(Self { service, peer: Peer::Node, address, time_left: None, number, stream })
     }
 
     pub(crate) async fn answer(
@@ -155,7 +164,7 @@ impl Connection {
         security: &Security,
         handshake_limiter: &HandshakeLimiter,
     ) -> Result<Arrival> {
-        let address = tune(&socket)?;
+        let (address, number) = (tune(&socket)?, next_connection_number());
         let mut first = [0];
         socket.peek(&mut first).await?;
         if web::starts_request(first[0]) {
@@ -174,6 +183,7 @@ impl Connection {
                 peer: Peer::Node,
                 address,
                 time_left: None,
+                number,
                 stream: Stream::Plain(socket),
             }));
         };
@@ -202,7 +212,7 @@ impl Connection {
         }
         let service = hello::answer(&mut web::unread(first, &mut stream), &peer).await?;
         let stream = Stream::Tls(Box::new(stream.into()));
-        Ok(Arrival::Member(Self { service, peer, address, time_left, stream }))
+        Ok(Arrival::Member(Self { service, peer, address, time_left, number, stream }))
     }
 }
 
@@ -578,7 +588,7 @@ mod tests {
         socket2::SockRef::from(&far).attach_filter(&filter).unwrap();
         let (service, peer, stream) = (Service::Agent, Peer::Node, Stream::Plain(far));
         let (_sender, mut receiver) =
-            Connection { service, peer, address, time_left: None, stream }.split::<(), String>();
+            Connection { service, peer, address, time_left: None, number: 0, stream }.split::<(), String>();
         let mut bytes = Vec::new();
         frame::encode(&"x".repeat(100_000), &mut bytes).unwrap();
         for piece in [0..12_000, 12_000..12_100, 12_100..bytes.len()] {

@@ -18,7 +18,9 @@ mod security;
 mod tuning;
 pub mod web;
 
-pub use connection::{Connection, LEAST_PROGRESS_BYTES, Receiver, Sender, connect, connect_with};
+pub use connection::{
+    Connection, LEAST_PROGRESS_BYTES, Receiver, Sender, connect, connect_with, next_connection_number,
+};
 pub use delivery::{Backlog, Delivery, EarlyArrivals};
 pub use error::{Error, Result};
 pub use expiry::WARNING_PERIOD;

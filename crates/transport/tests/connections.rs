@@ -129,6 +129,24 @@ async fn a_silent_caller_holds_up_no_one() {
     assert!(hung_up.is_err(), "the second caller was served only after the first was dropped");
 }
 
+#[tokio::test]
+async fn connections_are_numbered_before_their_handshakes() {
+    let mut listener = Listener::bind("127.0.0.1:0", Security::Plain, false).await.unwrap();
+    let address = listener.local_addr().to_string();
+    let mut held_up = TcpStream::connect(&address).await.unwrap();
+    let (_caller, later) =
+        tokio::join!(connect(&address, Service::Agent, &Security::Plain), listener.accept());
+
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = relay.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        tokio::io::copy_bidirectional(&mut relay.accept().await.unwrap().0, &mut held_up).await
+    });
+    let (_caller, earlier) =
+        tokio::join!(connect(&address, Service::Agent, &Security::Plain), listener.accept());
+    assert!(earlier.number < later.number && later.number < stepwise_transport::next_connection_number());
+}
+
 #[test]
 fn credentials_are_private_and_never_overwritten() {
     let folder = tempfile::tempdir().unwrap();

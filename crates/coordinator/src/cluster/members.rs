@@ -69,6 +69,8 @@ pub(crate) struct Members {
 #[derive(Debug, Default)]
 pub(crate) struct Machine {
     pub connection: Option<ConnectionId>,
+    /// The last connection on which it joined in this term, even if that has ended.
+    pub joined_on: Option<ConnectionId>,
     pub incarnation: Incarnation,
     pub address: String,
     pub upload_address: String,

@@ -11,8 +11,10 @@ use stepwise_ledger::agents::MOST_NAMESAKES;
 use stepwise_ledger::change::Change;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::Incarnation;
+use stepwise_protocol::coverage::Probe;
 
 use crate::context::Context;
+use crate::io::ConnectionId;
 
 /// An agent that is still heard this long after another asked for its name runs beside that one, and has not been restarted.
 const OVERLAP: Duration = Duration::from_secs(1);
@@ -21,7 +23,10 @@ const GRACE_WITHOUT_SHARDS: Duration = Duration::from_secs(10);
 
 impl Context {
     /// Whether an agent must not have a machine's name now. It will ask again.
-    pub fn keeps_out(&mut self, id: MachineId, agent: Incarnation) -> bool {
+    pub fn keeps_out(&mut self, id: MachineId, agent: Incarnation, connection: ConnectionId) -> bool {
+        if Probe::LateJoinRefused.hit_if(self.is_late(id, agent, connection)) {
+            return true;
+        }
         let machine = &self.members.machines[id.index()];
         if self.ledger.machines[id.index()].agents.is_namesake(agent) {
             return !self.is_holder_given_up(id);
@@ -31,6 +36,20 @@ impl Context {
             self.note_turned_away(id, agent);
         }
         is_taken || self.awaits_another(id, agent)
+    }
+
+    /// Whether a join may be that of an agent which died before the holder was started.
+    ///
+    /// Rule: a join shows only that its agent lived when its connection was opened. So it counts only if that was after the holder's
+    /// was, or after this term began if the holder joined in an earlier one.
+    fn is_late(&self, id: MachineId, agent: Incarnation, connection: ConnectionId) -> bool {
+        match self.members.machines[id.index()].joined_on {
+            Some(holders) => connection < holders,
+            None => {
+                connection < self.leadership.first_connection
+                    && !self.ledger.machines[id.index()].agents.is_holder(agent)
+            }
+        }
     }
 
     /// Whether the agent that has a machine's shards may still be looking for this leader. After a restart of the masters it has

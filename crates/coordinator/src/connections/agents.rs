@@ -192,7 +192,7 @@ impl Coordinator {
         }
         let known = self.cx.members.by_name.get(&join.name).copied();
         if let Some(id) = known {
-            if self.cx.keeps_out(id, join.incarnation) {
+            if self.cx.keeps_out(id, join.incarnation, connection) {
                 return self.cx.out.at_once(Effect::Close(connection));
             }
             if self.cx.members.machines[id.index()].heard.is_none() {
@@ -207,6 +207,7 @@ impl Coordinator {
         cx.members.by_connection.insert(connection, id);
         cx.members.machines[id.index()] = Machine {
             connection: Some(connection),
+            joined_on: Some(connection),
             incarnation: join.incarnation,
             is_new: cx.members.met.insert((join.name.clone(), join.incarnation)),
             address: join.address,

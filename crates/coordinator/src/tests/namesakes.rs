@@ -1,5 +1,6 @@
 //! Which of two agents with one name has it.
 
+use stepwise_ledger::Presence;
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::control::{Join, Report};
 
@@ -101,17 +102,68 @@ fn a_second_agent_that_is_started_during_an_election_does_not_take_the_name() {
     assert_eq!(world.run(&mut client, "b"), Ok(2));
 }
 
-#[test]
-#[should_panic(expected = "known issue: late_join_of_a_dead_agent_takes_the_name")]
-fn a_join_that_arrives_after_its_agent_has_died_does_not_keep_out_the_one_with_the_shards() {
-    let (mut world, mut client) = replaced(PARAMETER);
+/// The first agent's successor has died too, before the present one was started. Its join is still on its way.
+fn with_late_join(change: fn(&mut Join)) -> (World, Client, impl FnOnce(&mut World)) {
+    let mut world = World::new();
     world.disconnect(PARAMETER);
-    let (connection, join) = (ConnectionId(u64::MAX), world.introduction(PARAMETER));
-    world.input(Input::Report(connection, Report::Join(Box::new(Join { incarnation: STRANGER, ..join }))));
-    world.input(Input::Disconnected(connection));
-    world.pass(seconds(15));
+    let (connection, mut join) = (ConnectionId(world.fresh_id()), world.introduction(PARAMETER));
+    change(&mut join);
+    world.reboot(PARAMETER);
     world.join(PARAMETER);
-    let is_back = world.agents[PARAMETER].connection.is_some_and(|it| !world.closed.contains(&it));
-    assert!(is_back, "known issue: late_join_of_a_dead_agent_takes_the_name");
-    assert_eq!(world.run(&mut client, "b"), Ok(2));
+    let mut client = world.client("run");
+    assert_eq!(world.run(&mut client, "a"), Ok(1));
+    let deliver = move |world: &mut World| {
+        let join = Box::new(Join { incarnation: STRANGER, ..join });
+        world.input(Input::Report(connection, Report::Join(join)));
+        world.input(Input::Disconnected(connection));
+    };
+    (world, client, deliver)
+}
+
+fn expect_shards_kept(world: &mut World, client: &mut Client) {
+    world.pass(seconds(15));
+    assert_eq!(world.ledger.machines[PARAMETER].presence, Presence::Away);
+    world.join(PARAMETER);
+    assert!(world.agents[PARAMETER].connection.is_some_and(|it| !world.closed.contains(&it)));
+    world.reconnect(client);
+    assert_eq!(world.run(client, "b"), Ok(2));
+}
+
+/// The dead agent offered the same tasks, or had been started with another memory limit.
+const OFFERS: [fn(&mut Join); 2] = [|_| {}, |join| join.tasks[0].memory_bytes /= 2];
+
+#[test]
+fn a_join_that_arrives_after_its_agent_has_died_does_not_keep_out_the_one_with_the_shards() {
+    for offer in OFFERS {
+        let (mut world, mut client, deliver) = with_late_join(offer);
+        world.disconnect(PARAMETER);
+        deliver(&mut world);
+        expect_shards_kept(&mut world, &mut client);
+    }
+}
+
+#[test]
+fn nor_does_one_that_arrives_at_a_later_leader() {
+    for (offer, has_restarted) in OFFERS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, mut client, deliver) = with_late_join(offer);
+        world.agents[PARAMETER].connection = None;
+        if has_restarted {
+            world.resume(world.ledger.clone());
+        } else {
+            world.elect();
+        }
+        world.pass(seconds(5));
+        deliver(&mut world);
+        expect_shards_kept(&mut world, &mut client);
+    }
+}
+
+#[test]
+fn an_agents_own_late_join_does_not_cost_it_its_connection() {
+    let mut world = World::new();
+    let (connection, join) = (ConnectionId(world.fresh_id()), world.introduction(PARAMETER));
+    world.join(PARAMETER);
+    world.input(Input::Report(connection, Report::Join(Box::new(join))));
+    assert!(world.closed.contains(&connection));
+    assert!(!world.closed.contains(&world.agents[PARAMETER].connection.unwrap()));
 }

@@ -110,6 +110,7 @@ impl Master {
             term: leader_term.term,
             bootstrap: env.log.bootstrap(),
             seed: env.random.bits(),
+            first_connection: connection(env.network.next_socket()),
             address: env.name(self.me.node).into(),
             masters: env.master_addresses(),
             store: "store".into(),

@@ -82,6 +82,11 @@ impl Network {
         self.listeners.insert(address, listener);
     }
 
+    /// Sockets are numbered as their connections are opened.
+    pub(super) fn next_socket(&self) -> Socket {
+        Socket(self.ends.len())
+    }
+
     pub(super) fn is_open(&self, socket: Socket) -> bool {
         self.ends[socket.0].open
     }
@@ -123,7 +128,7 @@ impl Env {
             severed: !open,
             established: false,
         };
-        let socket = Socket(self.network.ends.len());
+        let socket = self.network.next_socket();
         self.network
             .ends
             .extend([end(from, true), end(listener.map_or(from, |incarnation| incarnation.node), accepted)]);

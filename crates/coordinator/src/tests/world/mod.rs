@@ -519,7 +519,7 @@ impl World {
         format!("{:?}", self.coordinator)
     }
 
-    fn fresh_id(&mut self) -> u64 {
+    pub fn fresh_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
     }
@@ -622,5 +622,6 @@ pub fn number(outcome: Outcome) -> Result<u64, Error> {
 
 fn leadership(term: u64) -> Leadership {
     let (address, masters, store) = Default::default();
-    Leadership { term: Term(term), bootstrap: 0, seed: term, address, masters, store }
+    let first_connection = ConnectionId(term);
+    Leadership { term: Term(term), bootstrap: 0, seed: term, first_connection, address, masters, store }
 }
