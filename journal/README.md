@@ -12,6 +12,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Control flow and cancelling](control-flow.md)
 - [A batch as a function of its position](data-order.md)
 - [Importing ONNX](onnx-import.md)
+- [A warm start is exact unless it is told otherwise](warm-starts-by-default.md)
 
 ## Order and commit
 

@@ -55,13 +55,10 @@ def night(session: sw.Session, folder: Path, module: Ranker, init=None) -> tuple
     return tuple(sw.metrics.auc(each["clicked"], each["score"]) for each in (before, after))
 
 
-def from_monday(name: str, _own: object) -> object:
-    """The rows of items that Monday had not seen begin at random."""
-    return sw.init.from_checkpoint("monday", name, rest=sw.init.normal(std=0.1) if "items" in name else 0)
-
-
 def main(root: Path) -> None:
     torch.manual_seed(0)
+    # The rows of items that Monday had not seen begin at random.
+    from_monday = sw.init.warm("monday", moved={"*items*": sw.init.normal(std=0.1)})
     days = {"monday": (400, None), "tuesday": (480, from_monday)}
     for seed, (day, (items, _)) in enumerate(days.items()):
         clicks.write(root / day / "train", items, 40_000, 2 * seed)

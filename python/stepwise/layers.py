@@ -6,6 +6,7 @@ it twice shares its weights. All of these are in `sw.nn` too.
 
 from __future__ import annotations
 
+import dataclasses
 import math
 import zlib
 from typing import Any, Literal
@@ -111,6 +112,27 @@ def attention(
     return sw.where(mask, shares, 0) @ value
 
 
+def _chosen(init: Any, name: str, default: sw.init.Initializer) -> Any:
+    """What a layer's variable starts as, given the layer's `init`."""
+    return default if init is None else init(name, default) if isinstance(init, sw.init.Warm) else init
+
+
+def _bias_init(init: Any) -> Any:
+    """The bias starts from wherever the weight does, if that has one."""
+    if not isinstance(init, sw.init.Import):
+        return init if isinstance(init, sw.init.Warm) else 0
+
+    def source(name: str) -> dict[str, Any]:
+        ((kind, fields),) = init.source(name.removesuffix("bias") + "weight").items()
+        key = "variable" if kind == "Checkpoint" else "tensor"
+        return {kind: fields | {key: fields[key].removesuffix("weight") + "bias"}}
+
+    rest: Any = None if isinstance(init.rest, str | None) else 0
+    if isinstance(init.rest, sw.init.Columns):
+        rest = dataclasses.replace(init.rest, axis=0, rest=0) if init.rest.axis % 2 else None
+    return sw.init.Import(source, rest, init.state, is_optional=True)
+
+
 class Layer:
     """A function that owns the variables under its name."""
 
@@ -143,9 +165,10 @@ class Linear(Layer):
         dtype: Any = "float32",
     ) -> None:
         super().__init__(graph, name)
-        init = sw.init.glorot_uniform() if init is None else init
+        bias_init = _bias_init(init)
+        init = _chosen(init, f"{name}/weight", sw.init.glorot_uniform())
         self.weight = graph.variable(f"{name}/weight", (inputs, outputs), dtype, init)
-        self.bias = graph.variable(f"{name}/bias", (outputs,), dtype) if bias else None
+        self.bias = graph.variable(f"{name}/bias", (outputs,), dtype, bias_init) if bias else None
 
     def __call__(self, x: sw.Tensor) -> sw.Tensor:
         return x @ self.weight if self.bias is None else x @ self.weight + self.bias
@@ -166,7 +189,7 @@ class Embedding(Layer):
         dtype: Any = "float32",
     ) -> None:
         super().__init__(graph, name)
-        init = sw.init.normal(std=1 / math.sqrt(max(width, 1))) if init is None else init
+        init = _chosen(init, f"{name}/weight", sw.init.normal(std=1 / math.sqrt(max(width, 1))))
         self.weight = graph.variable(f"{name}/weight", (rows, width), dtype, init, shards)
 
     def __call__(self, ids: Any) -> sw.Tensor:

@@ -53,11 +53,11 @@ def test_a_mistake_is_explained(mistake):
         eval(mistake, {"sw": sw, "session": session, "w": w, "loss": (w * w).sum()})
 
 
-def test_a_tensor_that_is_taken_for_an_update_gets_a_warning():
+def test_a_tensor_that_is_taken_for_an_update_is_refused():
     g = sw.Graph()
     w = g.variable("w", ())
     with sw.serial() as session:
-        with pytest.warns(UserWarning, match="updates nothing"):
+        with pytest.raises(sw.GraphError, match="updates nothing"):
             session.compile(updates=[w + 1])
         with g.after(w.add(1)):
             later = w * 2

@@ -131,7 +131,6 @@ def test_a_batch_that_failed_does_not_shape_later_plans():
         step.run({"ids": np.arange(10)})
 
 
-@pytest.mark.filterwarnings("ignore:.*updates nothing")
 @pytest.mark.parametrize("is_among_updates", [False, True])
 def test_a_new_variable_that_the_step_does_not_read_is_placed(is_among_updates):
     g = sw.Graph()
@@ -140,5 +139,7 @@ def test_a_new_variable_that_the_step_does_not_read_is_placed(is_among_updates):
     with g.after(*([] if is_among_updates else [unread])):
         total = product + 1
     with sw.local(2, 2) as cluster, cluster.session() as session:
-        step = session.compile(total, [unread] if is_among_updates else [])
+        step = session.compile(
+            total, [unread, sw.check_finite(total, "it is not finite")] if is_among_updates else []
+        )
         assert (step.run({"x": np.ones((320, 320), "float32")}).value == 321).all()

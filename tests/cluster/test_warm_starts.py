@@ -188,7 +188,7 @@ def test_a_missing_or_misshapen_file_changes_nothing(connect, files):
         ("short", "w", (4, 4), "cut short"),
         (path.name, "x", (4, 4), r"no tensor 'x'.*\"half\", \"w\""),
         (path.name, "w", (3, 4), "does not fit"),
-        (path.name, "half", (2,), "F16"),
+        (path.name, "half", (3,), "does not fit"),
     ]:
         graph = sw.Graph()
         sound = graph.variable("sound", (4, 4), init=sw.init.from_file(path, "w"))
@@ -310,7 +310,9 @@ def test_a_copy_goes_on_through_a_fault(tmp_path, fault):
     with sw.local(2, 1, machines=3, masters=3, store=tmp_path) as cluster, cluster.session("new") as session:
         source = cluster.session("old")
         _, saved = last_night(source, (2_000_000, 32), shards=2)[-1]
-        table = sw.Graph().variable("table", (2_000_000, 33), init=sw.init.from_checkpoint("old"), shards=2)
+        table = sw.Graph().variable(
+            "table", (2_000_000, 33), init=sw.init.from_checkpoint("old", rest=0), shards=2
+        )
         with ThreadPoolExecutor(1) as pool:
             compiled = pool.submit(session.compile, table[0])
             while not folders.entries(tmp_path, "workspaces/new-*/initializers/*/*"):

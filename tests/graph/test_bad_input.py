@@ -139,7 +139,9 @@ def test_mistakes_while_compiling(t, mistake, message):
 @pytest.mark.parametrize(("mistake", "message"), WHILE_RUNNING)
 def test_mistakes_while_running(t, mistake, message):
     with sw.serial() as session:
-        step = session.compile(updates=[t.n.add(1), mistake(t)])
+        made = mistake(t)
+        fetch, more = (made, []) if isinstance(made, sw.Tensor) else (None, made)
+        step = session.compile(fetch, [t.n.add(1), more])
         with pytest.raises(sw.StepFailed, match=message) as caught:
             step.run({"x": np.ones((2, 3)), "ids": [0, 1]})
         assert _line_of(mistake) in str(caught.value)

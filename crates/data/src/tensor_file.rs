@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
-use stepwise_graph::Import;
+use stepwise_graph::Fit;
 use stepwise_tensor::{DType, Tensor};
 
 use crate::object::Object;
@@ -58,6 +58,10 @@ pub struct TensorRead {
     pub shape: Vec<usize>,
     /// The rows that are wanted. A scalar is row 0. Asking for none, of a variable that has some, only shows that the file answers.
     pub rows: Range<usize>,
+    /// How the tensor must fit in the variable.
+    pub fit: Fit,
+    /// Whether a file that lacks the tensor gives no rows, and not an error.
+    pub is_optional: bool,
 }
 
 /// What a [`TensorRead`] gave.
@@ -96,7 +100,8 @@ struct Share {
 
 /// Where a tensor is in its file.
 struct Found {
-    entry: Entry,
+    /// It has none if it is optional and the file lacks it.
+    entry: Option<Entry>,
     data_start: u64,
     /// Whether the header was read for it, in a room that had been empty.
     had_empty_room: bool,
@@ -163,18 +168,23 @@ impl TensorRead {
         };
         if self.rows.is_empty() && self.shape.first() != Some(&0) {
             Header::length(&object).map_err(failure)?;
-            let shape = [&[0], self.shape.get(1..).unwrap_or_default()].concat();
-            let values = Tensor::zeros(self.dtype, &shape).map_err(|error| failure(error.to_string()))?;
-            return Ok(TensorRows { values, stamp: stamp_of(&object) });
+            return Ok(TensorRows { values: self.no_rows()?, stamp: stamp_of(&object) });
         }
-        let Some(found) = header.find(&object, &self.tensor).map_err(failure)? else {
+        let Some(found) = header.find(&object, self).map_err(failure)? else {
             return Err(header.room.refusal(&self.path, Instant::now()));
         };
-        let values = self.read_from(&object, found.entry, found.data_start).map_err(failure)?;
+        let values = match found.entry {
+            Some(entry) => self.read_from(&object, entry, found.data_start).map_err(failure)?,
+            None => self.no_rows()?,
+        };
         if found.had_empty_room {
             *header.room.changed_hands_at() = Some(Instant::now());
         }
         Ok(TensorRows { values, stamp: stamp_of(&object) })
+    }
+
+    fn no_rows(&self) -> Result<Tensor> {
+        Ok(Tensor::zeros(self.dtype, &[&[0], self.shape.get(1..).unwrap_or_default()].concat())?)
     }
 
     fn read_from(
@@ -184,7 +194,13 @@ impl TensorRead {
         data_start: u64,
     ) -> std::result::Result<Tensor, String> {
         let name = &self.tensor;
+        let widen: Option<fn([u8; 2]) -> f32> = match entry.dtype.as_str() {
+            "F16" => Some(|bytes| half::f16::from_le_bytes(bytes).to_f32()),
+            "BF16" => Some(|bytes| half::bf16::from_le_bytes(bytes).to_f32()),
+            _ => None,
+        };
         let dtype = match entry.dtype.as_str() {
+            _ if widen.is_some() && self.dtype.is_float() => self.dtype,
             "BOOL" => DType::Bool,
             "I32" => DType::I32,
             "I64" => DType::I64,
@@ -192,10 +208,13 @@ impl TensorRead {
             "F64" => DType::F64,
             other => return Err(format!("'{name}' holds {other}, and the variable {}", self.dtype)),
         };
-        Import::check_fit((dtype, &entry.shape), (self.dtype, &self.shape))
+        self.fit
+            .check((dtype, &entry.shape), (self.dtype, &self.shape))
             .map_err(|why| format!("'{name}' {why}"))?;
         let (start, end) = entry.data_offsets;
-        let bytes = Tensor::bytes_for(dtype, &entry.shape).map_err(|error| error.to_string())?;
+        // How many times larger an element is in the variable than in the file.
+        let ratio = widen.map_or(1, |_| dtype.size() / size_of::<half::f16>());
+        let bytes = Tensor::bytes_for(dtype, &entry.shape).map_err(|error| error.to_string())? / ratio;
         if end.checked_sub(start) != Some(bytes as u64) || end > object.bytes - data_start {
             return Err(format!("'{name}' does not fit its place, so the file is damaged or cut short"));
         }
@@ -203,10 +222,21 @@ impl TensorRead {
         let rows = self.rows.start.min(shape[0])..self.rows.end.min(shape[0]);
         shape[0] = rows.len();
         let mut values = Tensor::private(dtype, &shape).map_err(|error| error.to_string())?;
-        let mut offset = data_start + start + (rows.start * values.row_bytes()) as u64;
+        let mut offset = data_start + start + (rows.start * values.row_bytes() / ratio) as u64;
         for chunk in values.bytes_mut().chunks_mut(READ_BYTES) {
-            let end = offset + chunk.len() as u64;
-            chunk.copy_from_slice(&object.read(offset..end).map_err(|error| error.to_string())?);
+            let end = offset + (chunk.len() / ratio) as u64;
+            let read = object.read(offset..end).map_err(|error| error.to_string())?;
+            match widen {
+                None => chunk.copy_from_slice(&read),
+                Some(widen) => {
+                    for (to, &from) in chunk.chunks_exact_mut(dtype.size()).zip(read.as_chunks().0) {
+                        match dtype {
+                            DType::F32 => to.copy_from_slice(&widen(from).to_le_bytes()),
+                            _ => to.copy_from_slice(&f64::from(widen(from)).to_le_bytes()),
+                        }
+                    }
+                }
+            }
             offset = end;
         }
         if dtype == DType::Bool {
@@ -227,11 +257,13 @@ impl HeaderCache {
     }
 
     /// Looks a tensor up. The header is read unless it has been kept. `None` if there is no room for that yet.
-    fn find(&self, object: &Object, tensor: &str) -> std::result::Result<Option<Found>, String> {
+    fn find(&self, object: &Object, read: &TensorRead) -> std::result::Result<Option<Found>, String> {
         // Whoever has the lock may be hung.
         let lock = || blocking(|| self.last.lock()).unwrap_or_else(PoisonError::into_inner);
         let look_up = |header: &Header, had_empty_room| {
-            Ok(Some(Found { entry: header.find(tensor)?, data_start: header.data_start, had_empty_room }))
+            let is_wanted = !read.is_optional || header.entries.0.contains_key(&read.tensor);
+            let entry = is_wanted.then(|| header.find(&read.tensor)).transpose()?;
+            Ok(Some(Found { entry, data_start: header.data_start, had_empty_room }))
         };
         let is_current = |header: &&Header| header.stamp == stamp_of(object);
         if let Some(header) = lock().as_ref().filter(is_current) {
@@ -348,7 +380,18 @@ mod tests {
         let path = format!("{root}/file");
         std::fs::write(&path, [&(text.len() as u64).to_le_bytes()[..], text, &[1]].concat()).unwrap();
         let roots = Arc::new(Roots::default().allow(&[root.into()]).unwrap());
-        (TensorRead { path, tensor: "t".into(), dtype: DType::Bool, shape: vec![1], rows: 0..1 }, roots)
+        (
+            TensorRead {
+                path,
+                tensor: "t".into(),
+                dtype: DType::Bool,
+                shape: vec![1],
+                rows: 0..1,
+                fit: Fit::Exact,
+                is_optional: false,
+            },
+            roots,
+        )
     }
 
     #[test]

@@ -13,3 +13,21 @@ pub struct GraphError {
     /// What is wrong.
     pub message: String,
 }
+
+impl GraphError {
+    /// One error that tells of all these, or of as many as a reader can use. `None` if there are none.
+    pub fn joined<'a>(errors: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
+        /// How many errors one message lists.
+        const MOST_LISTED: usize = 200;
+        let mut errors = errors.into_iter();
+        let mut joined = errors.next()?.clone();
+        let first = joined.message.clone();
+        // A missing workspace is the same trouble for every variable.
+        let mut others = errors.filter(|error| error.message != first);
+        others.by_ref().take(MOST_LISTED).for_each(|error| joined.message += &format!("\n{error}"));
+        if let more @ 1.. = others.count() {
+            joined.message += &format!("\nand {more} more");
+        }
+        Some(joined)
+    }
+}

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
 use crate::limits::MAX_NAME_BYTES;
-use crate::{Initializer, TensorType};
+use crate::{Fit, Initializer};
 
 /// The longest path, or name of a tensor in a file, that a variable's first value may come from.
 const MAX_PATH_BYTES: usize = 4096;
@@ -16,8 +16,6 @@ const MAX_PART_BYTES: usize = 16 << 20;
 const PART_HEADER_BYTES: usize = 64 << 10;
 
 /// A first value that is copied from a source when the variable is created, and does not need the source afterwards.
-///
-/// The source may be shorter than the variable along any axis. It fills the corner where all indices are lowest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Import {
     /// Where the values are.
@@ -25,6 +23,12 @@ pub struct Import {
     /// Gives every element that the source lacks, just as it would give it with no source.
     #[serde(deserialize_with = "crate::nesting::decode_nested")]
     pub rest: Initializer,
+    /// Where the source's elements go.
+    #[serde(default)]
+    pub fit: Fit,
+    /// Whether the checkpoint or the file may lack it, as it may an optimizer's state. `rest` then gives all of it.
+    #[serde(default)]
+    pub is_optional: bool,
 }
 
 /// Where an [`Import`]'s values are.
@@ -66,49 +70,30 @@ pub struct Part {
 }
 
 impl Import {
+    /// From a source that must be there, with the variable's shape.
+    pub fn new(source: ImportSource, rest: Initializer) -> Self {
+        Self { source, rest, fit: Fit::Exact, is_optional: false }
+    }
+
     /// The parts, if it is an upload.
     pub fn upload(&self) -> Option<&[Part]> {
         if let ImportSource::Upload(parts) = &self.source { Some(parts) } else { None }
     }
 
-    /// Refuses a source that does not fit in a variable. The message is worded to follow the source's name.
-    pub fn check_fit(
-        source: (DType, &[usize]),
-        variable: (DType, &[usize]),
-    ) -> std::result::Result<(), String> {
-        let is_inside =
-            source.1.len() == variable.1.len() && source.1.iter().zip(variable.1).all(|(a, b)| a <= b);
-        if source.0 == variable.0 && is_inside {
-            return Ok(());
-        }
-        let [source, variable] = [source, variable].map(|(dtype, shape)| TensorType::fixed(dtype, shape));
-        Err(format!(
-            "is {source}, which does not fit in {variable}: it must have the same type and number of axes, and be no \
-             longer along any"
-        ))
-    }
-
-    /// Copies `source`, which [fits](Self::check_fit), over the lowest corner of `target`.
-    pub fn overlay(source: &Tensor, target: &mut Tensor) {
-        assert_eq!(
-            Self::check_fit((source.dtype(), source.shape()), (target.dtype(), target.shape())),
-            Ok(())
-        );
-        if !source.is_empty() {
-            let shape = target.shape().to_vec();
-            copy_corner(source.bytes(), source.shape(), target.bytes_mut(), &shape);
-        }
-    }
-
     /// A variable's whole first value, given the whole source.
     pub fn whole_value(&self, dtype: DType, shape: &[usize], source: &Tensor) -> Result<Tensor> {
-        Self::check_fit((source.dtype(), source.shape()), (dtype, shape))
+        self.fit
+            .check((source.dtype(), source.shape()), (dtype, shape))
             .map_err(|why| TensorError::Mismatch(format!("{} {why}", self.source)))?;
-        if source.shape() == shape {
+        if source.shape() == shape && !matches!(self.fit, Fit::Moved { .. }) {
             return Ok(source.clone());
         }
         let mut value = self.rest.rows(dtype, shape, 0..shape[0])?;
-        Self::overlay(source, &mut value);
+        let width = value.row_bytes();
+        for run in self.fit.row_runs(source.rows(), shape[0]) {
+            let target = &mut value.bytes_mut()[run.to.start * width..run.to.end * width];
+            self.fit.overlay_rows(&source.slice_rows(run.source()), target, &shape[1..]);
+        }
         Ok(value)
     }
 
@@ -120,6 +105,12 @@ impl Import {
                 return refuse("`rest` is a number or a random initializer, and not an array");
             }
             rest => rest.check(dtype, shape)?,
+        }
+        if !self.fit.is_well_formed(shape) {
+            return refuse("its move goes beyond its shape, or is in too many pieces");
+        }
+        if matches!((&self.fit, &self.source), (Fit::Repeat { .. }, ImportSource::File { .. })) {
+            return refuse("only a checkpoint's rows can be repeated, and not a file's");
         }
         let is_well_formed = match &self.source {
             ImportSource::Checkpoint { workspace, variable, checkpoint, owner } => [workspace, variable]
@@ -158,16 +149,5 @@ impl std::fmt::Display for ImportSource {
             Self::File { path, tensor } => write!(f, "'{tensor}' in {path}"),
             Self::Upload(_) => f.write_str("the array"),
         }
-    }
-}
-
-/// No length in either shape is zero.
-fn copy_corner(from: &[u8], from_shape: &[usize], to: &mut [u8], to_shape: &[usize]) {
-    if from_shape.get(1..) == to_shape.get(1..) {
-        return to[..from.len()].copy_from_slice(from);
-    }
-    let (from_row, to_row) = (from.len() / from_shape[0], to.len() / to_shape[0]);
-    for (from, to) in from.chunks_exact(from_row).zip(to.chunks_exact_mut(to_row)) {
-        copy_corner(from, &from_shape[1..], to, &to_shape[1..]);
     }
 }

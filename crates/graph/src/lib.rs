@@ -4,6 +4,7 @@
 mod autodiff;
 mod error;
 mod fed_ids;
+mod fit;
 mod graph;
 mod import;
 mod infer;
@@ -23,6 +24,7 @@ mod variable;
 pub use autodiff::Gradient;
 pub use error::GraphError;
 pub use fed_ids::FedIds;
+pub use fit::{Fit, Run};
 pub use graph::{Constraint, Context, Graph, Node, NodeId, Origin, TaskKind, Value};
 pub use import::{Import, ImportSource, Part};
 pub use initializer::Initializer;

@@ -636,6 +636,12 @@ pub struct ImportOrder {
     pub shape: Vec<usize>,
     /// The rows. Those beyond the source's last are left out.
     pub rows: Range<usize>,
+    /// The source's row that the first of them comes from.
+    pub first_source_row: usize,
+    /// Where the elements of each row go.
+    pub fit: stepwise_graph::Fit,
+    /// Whether a file may lack the tensor.
+    pub is_optional: bool,
     /// Gives the elements that the source lacks. A row that is just as this gives it need not be written.
     pub init: Initializer,
     /// The source.
@@ -645,7 +651,7 @@ pub struct ImportOrder {
 /// What an [`ImportOrder`] reads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ImportFrom {
-    /// The same rows of a saved variable.
+    /// As many rows of a saved variable.
     Checkpoint(Recipe),
     /// A tensor in a safetensors file.
     File {

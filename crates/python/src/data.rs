@@ -72,14 +72,24 @@ fn buckets_of(values: Vec<Vec<u8>>, buckets: std::num::NonZeroU64) -> Vec<u64> {
     values.iter().map(|bytes| stepwise_data::bucket_of(bytes, buckets.get())).collect()
 }
 
-/// The whole of a tensor in a file, which must fit in the variable.
-pub(crate) fn read_tensor(path: &str, tensor: &str, variable: &Variable) -> stepwise_data::Result<Tensor> {
+/// The whole of a tensor in a file, which must fit in the variable. `None` if it has no rows to give.
+pub(crate) fn read_tensor(
+    path: &str,
+    tensor: &str,
+    variable: &Variable,
+) -> stepwise_data::Result<Option<Tensor>> {
     let folder = path.rsplit_once('/').filter(|_| path.starts_with("s3://")).map(|(folder, _)| folder.into());
     let roots = Arc::new(Roots::clone(&lock(&ROOTS)).allow(folder.as_slice())?);
-    let (dtype, shape, rows) = (variable.dtype, variable.shape.clone(), 0..variable.sharding().rows);
-    let read = TensorRead { path: path.into(), tensor: tensor.into(), dtype, shape, rows };
+    let stepwise_graph::Import { fit, is_optional, .. } =
+        variable.import().expect("it starts from the file").clone();
+    let (dtype, shape, rows) = (variable.dtype, variable.shape.clone(), 0..usize::MAX);
+    let read = TensorRead { path: path.into(), tensor: tensor.into(), dtype, shape, rows, fit, is_optional };
     let values = read.perform(&roots, Arc::default())?.values;
-    Ok(if variable.shape.is_empty() { values.reshaped(&[])? } else { values })
+    Ok(match () {
+        () if is_optional && values.rows() == 0 => None,
+        () if variable.shape.is_empty() => Some(values.reshaped(&[])?),
+        () => Some(values),
+    })
 }
 
 /// Reads with the same code as a task does, but waits.

@@ -133,12 +133,9 @@ impl PyGraph {
         origin: &str,
     ) -> PyResult<u32> {
         let (init, source) = first_value;
-        let rest = match init.extract::<&str>() {
-            Ok(json) => parse(json, origin)?,
-            Err(_) => Initializer::Value(to_tensor(&init)?),
-        };
+        let rest = initializer(&init, origin)?;
         let init = match source {
-            Some(json) => Initializer::Import(Box::new(Import { source: parse(&json, origin)?, rest })),
+            Some(json) => Initializer::Import(Box::new(Import::new(parse(&json, origin)?, rest))),
             None => rest,
         };
         let (dtype, shape) = (parse(&format!("{:?}", ty.0), origin)?, ty.1);
@@ -146,6 +143,25 @@ impl PyGraph {
         let ((shards, copies), cuts) = (kept_as, Default::default());
         let variable = Variable { name, dtype, shape, shards, cuts, copies, init, constraint, origin };
         Ok(self.graph.declare(variable).map_err(graph_error)?.0)
+    }
+
+    /// Whether the ids of a variable's lookups are computed from a hash, and all the integers that they come from.
+    fn id_sources(&self, variable: u32) -> (bool, BTreeSet<PyValue>) {
+        let lookups = self.graph.nodes().iter().filter(|node| node.op == Op::Lookup(VariableRef(variable)));
+        let mut pending: Vec<Value> = lookups.map(|node| node.inputs[0]).collect();
+        let (mut seen, mut has_hash) = (BTreeSet::new(), false);
+        while let Some(Value { node: id, output }) = pending.pop() {
+            let node = self.graph.node(id);
+            if !node.outputs[output as usize].dtype.is_integer() || !seen.insert((id.0, output)) {
+                continue;
+            }
+            match &node.op {
+                Op::Pure(pure) if pure.name() == "hash" => has_hash = true,
+                Op::Pure(Pure::Dim { .. } | Pure::ReadBatch(_)) | Op::Lookup(_) => {}
+                _ => pending.extend(&node.inputs),
+            }
+        }
+        (has_hash, seen)
     }
 
     /// See [`Graph::raise_copies`].
@@ -307,6 +323,14 @@ impl PyGraph {
     }
 }
 
+/// From JSON or an array.
+fn initializer(init: &Bound<'_, PyAny>, origin: &str) -> PyResult<Initializer> {
+    match init.extract::<&str>() {
+        Ok(json) => parse(json, origin),
+        Err(_) => Ok(Initializer::Value(to_tensor(init)?)),
+    }
+}
+
 /// A pruned step, ready for a session to compile.
 #[pyclass(name = "Step", module = "stepwise._core", frozen)]
 pub(crate) struct PyStep {
@@ -317,7 +341,7 @@ impl PyStep {
     /// The same step, with whatever initializers `choose` gives in place of imports.
     fn with_initializers(
         &self,
-        choose: impl Fn(&Variable, &Import) -> PyResult<Option<Initializer>>,
+        mut choose: impl FnMut(&Variable, &Import) -> PyResult<Option<Initializer>>,
     ) -> PyResult<Self> {
         let mut step = Step::clone(&self.step);
         for (id, variable) in (0..).map(VariableRef).zip(self.step.graph.variables()) {
@@ -394,30 +418,59 @@ impl PyStep {
         variables.filter_map(|it| Some((&*it.name, &*it.origin.0, json(it.import()?)))).collect()
     }
 
+    /// The names of the variables whose sources may lack them.
+    fn optional_imports(&self) -> Vec<&str> {
+        let variables = self.step.graph.variables().iter();
+        variables.filter(|it| it.import().is_some_and(|it| it.is_optional)).map(|it| &*it.name).collect()
+    }
+
+    /// The same step, in which these variables are imports. Each has the JSON of its source, its fit and whether it is
+    /// optional, and then the initializer for the rest, as JSON or as an array.
+    fn with_imports(&self, imports: BTreeMap<String, (String, Bound<'_, PyAny>)>) -> PyResult<Self> {
+        let mut step = Step::clone(&self.step);
+        for (id, variable) in (0..).map(VariableRef).zip(self.step.graph.variables()) {
+            let Some((json, rest)) = imports.get(&variable.name) else { continue };
+            let (source, fit, is_optional) = parse(json, &variable.origin.0)?;
+            let import = Import { source, rest: initializer(rest, &variable.origin.0)?, fit, is_optional };
+            step.graph.set_initializer(id, Initializer::Import(Box::new(import))).map_err(graph_error)?;
+        }
+        Ok(Self { step: Arc::new(step) })
+    }
+
     /// The same step, in which these variables have these sources, given as JSON.
     fn with_sources(&self, sources: BTreeMap<String, String>) -> PyResult<Self> {
         self.with_initializers(|variable, import| {
             let Some(json) = sources.get(&variable.name) else { return Ok(None) };
             let source = parse(json, &variable.origin.0)?;
-            Ok(Some(Initializer::Import(Box::new(Import { source, rest: import.rest.clone() }))))
+            Ok(Some(Initializer::Import(Box::new(Import { source, ..import.clone() }))))
         })
     }
 
     /// The same step, in which these variables have whole first values, for the serial interpreter. Each is made from
-    /// the source's array, or with `None` from its file.
-    fn with_values(&self, arrays: BTreeMap<String, Option<Bound<'_, PyAny>>>) -> PyResult<Self> {
-        self.with_initializers(|variable, import| {
-            let blame = |error: &dyn std::fmt::Display| graph_error(variable.blame(error));
-            let source = match (arrays.get(&variable.name), &import.source) {
-                (Some(Some(array)), _) => to_tensor(array)?,
+    /// the source's array or its file, or from its `rest` if it has neither. A string says why it cannot be had.
+    fn with_values(&self, sources: BTreeMap<String, Option<Bound<'_, PyAny>>>) -> PyResult<Self> {
+        let mut misfits = Vec::new();
+        let step = self.with_initializers(|variable, import| {
+            let source = match (sources.get(&variable.name), &import.source) {
+                (None, _) => return Ok(None),
+                (Some(Some(why)), _) if let Ok(why) = why.extract::<String>() => Err(why),
+                (Some(Some(array)), _) => Ok(Some(to_tensor(array)?)),
                 (Some(None), ImportSource::File { path, tensor }) => {
-                    crate::data::read_tensor(path, tensor, variable).map_err(|error| blame(&error))?
+                    crate::data::read_tensor(path, tensor, variable).map_err(|error| error.to_string())
                 }
-                _ => return Ok(None),
+                (Some(None), _) if import.is_optional => Ok(None),
+                (Some(None), _) => return Ok(None),
             };
-            let value = import.whole_value(variable.dtype, &variable.shape, &source);
-            Ok(Some(Initializer::Value(value.map_err(|error| blame(&error))?)))
-        })
+            let init = source.and_then(|source| match source {
+                Some(source) => import
+                    .whole_value(variable.dtype, &variable.shape, &source)
+                    .map(Initializer::Value)
+                    .map_err(|error| error.to_string()),
+                None => Ok(import.rest.clone()),
+            });
+            Ok(init.map_err(|why| misfits.push(variable.blame(why))).ok())
+        })?;
+        GraphError::joined(&misfits).map_or(Ok(step), |error| Err(graph_error(error)))
     }
 
     /// The name and the replicas of each node, in order.

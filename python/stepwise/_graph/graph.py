@@ -19,8 +19,9 @@ from stepwise._graph.origin import graph_error, user_line
 from stepwise._graph.tensor import Tensor, emit
 from stepwise._graph.update import effect_nodes, flatten_effects, require_conditions
 from stepwise._graph.variable import Variable
+from stepwise._graph.warm_starts import WarmStarts
 from stepwise._ops.base import constant, pure
-from stepwise.init import Import, Initializer
+from stepwise.init import Import, Initializer, Warm
 
 CARRIED_BYTES = 16 << 20
 """Steps carry this much of a graph's initial arrays to the leader. The rest go around it."""
@@ -51,13 +52,15 @@ class Implied(ABC):
 class Graph:
     """Operations on tensors. Building one computes nothing: a session compiles part of it into a step.
 
-    `copies` is the default for its variables.
+    `copies` is the default for its variables. With `init=sw.init.warm(...)` they all start from a checkpoint.
     """
 
-    def __init__(self, *, copies: int = 1) -> None:
+    def __init__(self, *, copies: int = 1, init: Warm | None = None) -> None:
+        if not isinstance(init, Warm | None):
+            raise graph_error("Graph", f"init must be made by sw.init.warm, and is {init!r:.80}")
         self.copies = as_int(copies, "Graph", "copies", range(1, 3))
         self._nodes = Nodes(self)
-        self._warm_started: set[str] = set()
+        self._warm_starts = WarmStarts(self, init)
         self._carried_bytes = 0
         # The initial arrays that steps do not carry, by their variables' names.
         self._held_arrays: dict[str, np.ndarray] = {}
@@ -70,7 +73,7 @@ class Graph:
         """A digest of what each variable was declared to start as."""
         self._older_initializers: dict[str, Callable[..., bool]] = {}
         """For some variables, whether a session has them as an older release declared them, given a step."""
-        self._compile_checks: list[Callable[..., None]] = []
+        self._compile_checks: list[Callable[..., None]] = [self._warm_starts.refuse_cold]
         """Each may refuse a step, given the session that has compiled it, the step and its explanation."""
         self._write_checks: list[Callable[[Mapping[str, Any]], None]] = []
         """Each may refuse a change of variables, given the values written to each, or None for a step."""
@@ -153,15 +156,17 @@ class Graph:
         ):
             wanted = f"{dtype}, shape={shape}, shards={shards}"
             raise graph_error(operation, f"({wanted}) is not the {existing!r} from {existing.origin}")
+        init = self._warm_starts.choose(name, init, trainable)
         try:
             first, held = self._first_value(name, shape, dtype, init)
         except ValueError as error:
             raise graph_error(operation, f"bad initial value: {error}") from None
         origin = user_line()
+        self._warm_starts.note(name, init, trainable)
         digest = _digest(held if held is not None else first[1] or first[0])
         if existing is not None:
             # An optimizer declares its state afresh, after the user has declared a warm start for it.
-            is_fallback = name in self._warm_started and not isinstance(init, Import)
+            is_fallback = name in self._warm_starts and not isinstance(init, Import)
             if digest not in (None, self._initializers[name]) and not is_fallback:
                 warn_of_unused_initializers([name], f"it was declared at {existing.origin}. {_AFRESH}")
             existing.copies = max(existing.copies, copies)
@@ -171,8 +176,6 @@ class Graph:
         index = self._nodes.native.declare(
             name, (dtype.name, shape), (shards, copies), first, self._nodes.scope, origin
         )
-        if isinstance(init, Import):
-            self._warm_started.add(name)
         if held is not None:
             self._held_arrays[name] = held
             self._nodes.constant_bytes += held.nbytes if held.flags.owndata else 0
@@ -186,7 +189,7 @@ class Graph:
         self, name: str, shape: tuple[int, ...], dtype: np.dtype, init: Any
     ) -> tuple[tuple[str | np.ndarray, str | None], np.ndarray | None]:
         """The native initializer and source, and the array if it is too large for a step to carry."""
-        source, rest = (encode(init.source(name)), init.rest) if isinstance(init, Import) else (None, init)
+        source, rest = (encode(init.source(name)), init.fill) if isinstance(init, Import) else (None, init)
         if isinstance(rest, Import):
             raise ValueError("`rest` is a number or a random initializer")
         if isinstance(rest, Initializer):

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import warnings
+import json
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
@@ -13,7 +13,7 @@ from stepwise import _core
 from stepwise._graph import dtypes
 from stepwise._graph.gradients import SparseRows
 from stepwise._graph.nodes import PARAMETER, Nodes, Value, host
-from stepwise._graph.origin import graph_error, user_line
+from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Shape, Tensor
 from stepwise._graph.update import Update, effect_nodes, flatten_effects
 from stepwise.errors import StepFailed
@@ -80,7 +80,10 @@ class BuiltStep:
     def held_arrays(self) -> dict[str, np.ndarray]:
         """The initial values of its variables that the native step does not carry."""
         held = {} if self.graph is None else self.graph._held_arrays
-        return {name: held[name] for name, _, _ in self.native.imports() if name in held} if held else {}
+        imports = self.native.imports() if held else []
+        return {
+            name: held[name] for name, _, source in imports if name in held and "Upload" in json.loads(source)
+        }
 
     def fed_intermediates(self, feeds: Mapping[Any, Any]) -> tuple[Tensor, ...]:
         """The keys of `feeds` that are tensors but not inputs. Each set of them needs a step of its own."""
@@ -121,9 +124,10 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
     if nodes.graph is not None:
         roots += nodes.graph._state_writers.checks(fed_values, roots + computed)
     native = nodes.native.prune(fed_values, fetched, roots, _plotted(nodes, fetches, bool(effects)))
+    native = native if nodes.graph is None else nodes.graph._warm_starts.apply(native)
     for check in () if nodes.graph is None else nodes.graph._write_checks:
         check(dict.fromkeys(native.updated_variables()))
-    _warn_if_idle(nodes, [effect for effect in effects if isinstance(effect, Tensor)])
+    _refuse_if_idle(nodes, [effect for effect in effects if isinstance(effect, Tensor)])
     for name, origin in native.inputs():
         if name.startswith(PARAMETER):
             raise graph_error("compile", f"a tensor from inside the loop at {origin} is used outside it")
@@ -168,7 +172,7 @@ def _implied_nodes(nodes: Nodes, fed: list[Value], roots: list[int]) -> list[int
     return [node for effect in effects for node in effect_nodes(nodes, effect)]
 
 
-def _warn_if_idle(nodes: Nodes, effects: list[Tensor]) -> None:
+def _refuse_if_idle(nodes: Nodes, effects: list[Tensor]) -> None:
     """`v += 1` makes a tensor, and a step with that for its update would run and change nothing."""
     if not effects:
         return
@@ -176,10 +180,7 @@ def _warn_if_idle(nodes: Nodes, effects: list[Tensor]) -> None:
     may_act = ("check", "check_finite", "cond", "scan", "while_loop")
     if not any(name in may_act or " to '" in name for name, _ in operations):
         advice = "A variable is changed by v.assign(x) or v.add(x), and not by `v += x`"
-        warnings.warn(
-            f"compile at {user_line()}: {effects[0]!r} is in updates=, but updates nothing. {advice}",
-            stacklevel=1,
-        )
+        raise graph_error("compile", f"{effects[0]!r} is in updates=, but updates nothing. {advice}")
 
 
 def _by_key(fetch: Any) -> dict[Hashable, Tensor]:

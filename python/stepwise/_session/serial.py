@@ -27,7 +27,6 @@ from stepwise._session.step import Committed, failed
 from stepwise.errors import (
     CheckpointError,
     Error,
-    GraphError,
     InvalidRequest,
     KeyConflict,
     Loss,
@@ -245,14 +244,15 @@ class SerialSession(Session):
         """Creates the step's new variables, reading any sources. Names the initializers left unused."""
         if handle.removals == self._removals:
             return []
-        sources = {name: (origin, json.loads(source)) for name, origin, source in handle.step.imports()}
+        sources = {name: json.loads(source) for name, _, source in handle.step.imports()}
         for info in _variables(interpreter) if sources else ():
             sources.pop(info.name, None)
+        optional = set(handle.step.optional_imports())
         arrays = {
-            name: _saved_value(name, origin, **source["Checkpoint"])
+            name: _saved_value(name in optional, **source["Checkpoint"])
             if "Checkpoint" in source
             else handle.held_arrays.get(name)
-            for name, (origin, source) in sources.items()
+            for name, source in sources.items()
         }
         unused = interpreter.declare(handle.step.with_values(arrays) if arrays else handle.step)
         handle.removals = self._removals
@@ -425,11 +425,11 @@ def _source_initializers(step: _core.Step) -> dict[str, Any]:
 
 
 def _saved_value(
-    name: str, origin: str, workspace: str, variable: str, checkpoint: str | None, owner: str | None
-) -> np.ndarray:
+    is_optional: bool, workspace: str, variable: str, checkpoint: str | None, owner: str | None
+) -> np.ndarray | str | None:
     """A variable in a checkpoint of the newest serial session on that workspace, which must still be open.
 
-    Serial sessions have no users, so any `owner` will do.
+    A string says why it cannot be had. Serial sessions have no users, so any `owner` will do.
     """
     session, saved = _sessions.get(workspace), _find_saved(workspace, checkpoint)
     if session is None or session._interpreter is None:
@@ -438,10 +438,12 @@ def _saved_value(
         lack = f"no checkpoint '{checkpoint}'" if checkpoint else "never been saved"
         why = f"the workspace '{workspace}' has {lack}"
     elif all(info.name != variable for info in _variables(saved.variables)):
+        if is_optional:
+            return None
         why = f"the checkpoint '{saved.checkpoint.id}' of '{workspace}' has no variable '{variable}'"
     else:
         return saved.variables.read(variable, None)
-    raise GraphError(f"variable '{name}' at {origin}: {why}", f"variable '{name}'", origin)
+    return why
 
 
 def _resharded(interpreter: _core.Interpreter, counts: dict[str, int]) -> _core.Interpreter:

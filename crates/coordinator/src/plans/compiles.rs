@@ -262,7 +262,7 @@ impl Plans {
             let first = &entry.declaration;
             if let Some(import) = variable.import() {
                 // Sources are not recorded, so all that can be seen is a warm start of a variable that began cold.
-                return import.upload().is_none() && first.first_value.is_none();
+                return import.upload().is_none() && !import.is_optional && first.first_value.is_none();
             }
             // A large first value is in the store, so it cannot be compared with another array.
             let is_array = matches!(&variable.init, Initializer::Value(value) if !value.shape().is_empty());

@@ -49,6 +49,13 @@ impl Plans {
             |index: usize| self.first_values.declare(cx, compiled, index, cuts[index].clone(), &users);
         // Every variable is tried before any wait is returned, so that all their first values are asked for at once.
         let declarations: Vec<_> = missing.map(declare).collect();
+        let misfits = declarations.iter().filter_map(|it| match it {
+            Err(Wait::Hopeless(Error::Graph(error))) => Some(error),
+            _ => None,
+        });
+        if let Some(error) = stepwise_graph::GraphError::joined(misfits) {
+            return Err(Wait::Hopeless(Error::Graph(error)));
+        }
         let declarations: Vec<_> = declarations.into_iter().collect::<Result<_, _>>()?;
         cx.check_quota(self.id, &declarations).map_err(|error| Wait::Hopeless(Error::Placement(error)))?;
         Ok(declarations)

@@ -15,7 +15,7 @@ use super::world::{Client, PARAMETER, World, adding, seconds, step};
 
 pub fn starting_from(source: ImportSource) -> Request {
     let mut step: Step = adding("new", Tensor::scalar(0i64), 4);
-    let import = Import { source, rest: Initializer::Value(Tensor::scalar(0i64)) };
+    let import = Import::new(source, Initializer::Value(Tensor::scalar(0i64)));
     step.graph.set_initializer(VariableRef(0), Initializer::Import(Box::new(import))).unwrap();
     Request::Compile(CompiledId(1), Box::new(step), Placer::Cost)
 }
@@ -174,7 +174,7 @@ fn a_task_hears_of_each_attempt_at_a_range_that_is_given_up() {
 
 fn tiny_imports(count: usize) -> Request {
     let source = ImportSource::File { path: "/models/tiny.safetensors".into(), tensor: "t".into() };
-    let import = Import { source, rest: Initializer::Value(Tensor::scalar(0i64)) };
+    let import = Import::new(source, Initializer::Value(Tensor::scalar(0i64)));
     let like = adding("new", Tensor::scalar(0i64), 4).graph.variables()[0].clone();
     let (mut graph, mut reads) = (Graph::default(), Vec::new());
     for index in 0..count {

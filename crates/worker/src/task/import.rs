@@ -277,7 +277,7 @@ impl Import {
                 self.input = Input::Held { rows: rows.map_err(invalid)?, is_last: false };
             }
             Input::Unread if let ImportFrom::Checkpoint(recipe) = &self.order.from => {
-                let rows = self.next_row..recipe.rows.end.min(self.next_row + window_rows(recipe));
+                let rows = self.next_source_rows(window_rows(recipe));
                 self.input = Input::Loading(Box::new(Load::new(narrowed(recipe, rows))?));
             }
             Input::Unread => {
@@ -316,16 +316,26 @@ impl Import {
         self.row_shape().iter().product::<usize>() * self.order.dtype.size()
     }
 
+    /// At most so many of the source's rows, from the one that `next_row` comes from.
+    fn next_source_rows(&self, count: usize) -> Range<usize> {
+        let first = self.order.first_source_row + (self.next_row - self.order.rows.start);
+        first..first + count.min(self.order.rows.end - self.next_row)
+    }
+
     /// Asks for at most so many of the file's next rows.
     fn read_of(&self, job: u64, count: usize) -> TaskOutput {
-        let ImportOrder { from: ImportFrom::File { path, tensor }, dtype, shape, rows, .. } =
+        let ImportOrder { from: ImportFrom::File { path, tensor }, dtype, shape, fit, is_optional, .. } =
             self.order.clone()
         else {
             unreachable!("only a file is read by ranges")
         };
-        let rows = self.next_row..rows.end.min(self.next_row + count);
+        let rows = self.next_source_rows(count);
         let (folder, _) = self.order.prefix.rsplit_once('/').unwrap_or_default();
-        TaskOutput::ReadFile(job, TensorRead { path, tensor, dtype, shape, rows }, folder.into())
+        TaskOutput::ReadFile(
+            job,
+            TensorRead { path, tensor, dtype, shape, rows, fit, is_optional },
+            folder.into(),
+        )
     }
 
     /// Lays the next few of the source's rows over the initializer's, and keeps those that this changes.
@@ -334,12 +344,11 @@ impl Import {
             unreachable!("it has rows to copy")
         };
         let count = held.rows().min(self.rows_in(SLICE_BYTES));
-        let ImportOrder { dtype, shape, init, .. } = &self.order;
+        let ImportOrder { dtype, shape, init, fit, .. } = &self.order;
         let base = init.rows(*dtype, shape, self.next_row..self.next_row + count).map_err(invalid)?;
         let (source, mut wanted) = (held.slice_rows(0..count), base.clone());
-        stepwise_graph::Import::check_fit((source.dtype(), source.shape()), (*dtype, wanted.shape()))
-            .map_err(|why| ChoreError::Invalid(format!("the source {why}")))?;
-        stepwise_graph::Import::overlay(&source, &mut wanted);
+        wanted.make_exclusive().map_err(invalid)?;
+        fit.overlay_rows(&source, wanted.bytes_mut(), self.row_shape());
         self.draft.add(self.next_row, &base, &wanted);
         // Rows that need no writing are progress too.
         self.has_news |= self.next_row % self.rows_in(PART_BYTES) < count;

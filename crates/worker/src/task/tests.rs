@@ -261,6 +261,9 @@ fn ask_to_import_as(
         dtype: DType::I64,
         shape: vec![rows],
         rows: 0..rows,
+        first_source_row: 0,
+        fit: stepwise_graph::Fit::Corner,
+        is_optional: false,
         init: stepwise_graph::Initializer::Value(Tensor::scalar(0i64)),
         from: ImportFrom::File { path: path.into(), tensor: "t".into() },
     };

@@ -161,7 +161,13 @@ async fn send(
 fn starting_from(variable: Variable, source: ImportSource) -> Variable {
     // No row should be left to this, so any that is will show.
     let rest = Initializer::Value(Tensor::zeros(variable.dtype, &[]).expect("a scalar fits"));
-    Variable { init: Initializer::Import(Box::new(Import { source, rest })), ..variable }
+    Variable {
+        init: Initializer::Import(Box::new(Import {
+            fit: stepwise_graph::Fit::Corner,
+            ..Import::new(source, rest)
+        })),
+        ..variable
+    }
 }
 
 async fn create(caller: &Caller, variable: Variable) -> Result<(), Error> {

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_graph::{Import, ImportSource, Initializer, Variable};
+use stepwise_graph::{Fit, Import, ImportSource, Initializer, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::manifest::{Serial, initializers_of};
@@ -314,34 +314,51 @@ impl Job {
     }
 
     fn add(&mut self, cx: &mut Context, folder: &str, variable: &Variable, homes: &Homes) {
-        let Import { source, rest } = variable.import().expect("only imports are copied");
-        let saved = matches!(source, ImportSource::Checkpoint { .. })
-            .then(|| find_saved(&cx.ledger, variable).expect("it has been checked"));
+        let Import { source, rest, fit, is_optional } = variable.import().expect("only imports are copied");
+        let is_file = matches!(source, ImportSource::File { .. });
+        let saved =
+            if is_file { None } else { find_saved(&cx.ledger, variable).expect("it has been checked") };
         // With nothing to add, the source's own initializer gives the most rows for free.
-        let same_shape =
-            saved.map(|(_, it)| &it.declaration.variable).filter(|it| it.shape == variable.shape);
-        let init = same_shape.map_or(rest, |source| &source.init);
-        let source_rows = saved.map_or(usize::MAX, |(_, saved)| saved.rows().end);
+        let gives_all = |source: &&Variable| match (fit, &source.init) {
+            (Fit::Moved { .. }, _) => false,
+            (Fit::Repeat { .. }, Initializer::Value(value)) if value.shape().is_empty() => true,
+            _ => source.shape == variable.shape,
+        };
+        let init =
+            saved.map(|(_, it)| &it.declaration.variable).filter(gives_all).map_or(rest, |it| &it.init);
         let (sharding, first, shared) = (variable.sharding(), self.ranges.len(), Arc::new(variable.clone()));
+        let runs = fit.row_runs(saved.map_or(usize::MAX, |(_, saved)| saved.rows().end), sharding.rows);
         for (shard, &task) in (0..).zip(homes) {
-            let rows = sharding.range(shard).start..sharding.range(shard).end.min(source_rows);
-            let from = match (source, saved) {
-                (ImportSource::File { path, tensor }, _) => {
-                    ImportFrom::File { path: path.clone(), tensor: tensor.clone() }
-                }
-                (_, Some((_, saved))) if !rows.is_empty() => {
-                    ImportFrom::Checkpoint(saved.declaration.recipe_for_rows(Some(saved), rows.clone()))
-                }
-                _ => continue,
-            };
-            let prefix = format!("{folder}{}-", self.ranges.len());
-            let (dtype, shape) = (variable.dtype, variable.shape.clone());
-            let order = ImportOrder { prefix, dtype, shape, rows, init: init.clone(), from };
-            let variable = shared.clone();
-            let range = RangeCopy { variable, order, task, attempt: 0, has_begun: false, parts: None };
-            self.bytes = self.bytes.saturating_add(range.bytes());
-            self.ranges.push(range);
-            self.queue(self.ranges.len() - 1);
+            let own = sharding.range(shard);
+            let later = &runs[runs.partition_point(|run| run.to.end < own.start)..];
+            for run in later.iter().take_while(|run| run.to.start <= own.end).map(|run| run.within(&own)) {
+                let from = match (source, saved) {
+                    // A file is read for a variable with no rows too, which shows that it fits.
+                    (ImportSource::File { path, tensor }, _) if !run.to.is_empty() || own.is_empty() => {
+                        ImportFrom::File { path: path.clone(), tensor: tensor.clone() }
+                    }
+                    (_, Some((_, saved))) if !run.to.is_empty() => {
+                        ImportFrom::Checkpoint(saved.declaration.recipe_for_rows(Some(saved), run.source()))
+                    }
+                    _ => continue,
+                };
+                let order = ImportOrder {
+                    prefix: format!("{folder}{}-", self.ranges.len()),
+                    dtype: variable.dtype,
+                    shape: variable.shape.clone(),
+                    rows: run.to,
+                    first_source_row: run.from,
+                    fit: fit.clone(),
+                    is_optional: *is_optional,
+                    init: init.clone(),
+                    from,
+                };
+                let variable = shared.clone();
+                let range = RangeCopy { variable, order, task, attempt: 0, has_begun: false, parts: None };
+                self.bytes = self.bytes.saturating_add(range.bytes());
+                self.ranges.push(range);
+                self.queue(self.ranges.len() - 1);
+            }
         }
         self.variables.insert(variable.name.clone(), (init.clone(), first..self.ranges.len()));
         if let Some((metadata, saved)) = saved {

@@ -1,6 +1,6 @@
 //! Finds the checkpoint that a new variable is to start from.
 
-use stepwise_graph::{Import, ImportSource, Initializer, Variable};
+use stepwise_graph::{ImportSource, Initializer, Variable};
 use stepwise_ledger::Ledger;
 use stepwise_ledger::catalog::SavedVariable;
 use stepwise_ledger::workspace::Metadata;
@@ -51,7 +51,7 @@ pub fn source_initializer<'a>(
 ) -> Option<&'a Initializer> {
     let ImportSource::Checkpoint { .. } = source_of(variable)? else { return None };
     check_source(cx, variable, std::slice::from_ref(user)).ok()?;
-    Some(&find_saved(&cx.ledger, variable).ok()?.1.declaration.variable.init)
+    Some(&find_saved(&cx.ledger, variable).ok()??.1.declaration.variable.init)
 }
 
 /// Rule: values come from another user's workspace only if that user was named, since anyone can make a workspace with a
@@ -72,10 +72,12 @@ fn check_access(source: &Metadata, meant: Option<&str>, users: &[Option<String>]
 }
 
 /// The workspace and the saved variable that a variable starts from, which must be a checkpoint's.
+/// `None` if it is optional and the checkpoint lacks it.
 pub(super) fn find_saved<'a>(
     ledger: &'a Ledger,
     target: &Variable,
-) -> Result<(&'a Metadata, &'a SavedVariable), String> {
+) -> Result<Option<(&'a Metadata, &'a SavedVariable)>, String> {
+    let import = target.import().expect("it starts from a checkpoint");
     let Some(source @ ImportSource::Checkpoint { workspace, variable, checkpoint, .. }) = source_of(target)
     else {
         unreachable!("it starts from a checkpoint")
@@ -91,6 +93,9 @@ pub(super) fn find_saved<'a>(
             format!("the workspace '{workspace}' has no checkpoint '{id}', only {kept:?}")
         })?,
     };
+    if import.is_optional && state.variable(variable).is_none() {
+        return Ok(None);
+    }
     let name_of = |saved: &'a SavedVariable| &saved.declaration.variable.name;
     let saved = state.variable(variable).ok_or_else(|| {
         let (id, count) = (state.summary().id, state.variables.len());
@@ -98,9 +103,11 @@ pub(super) fn find_saved<'a>(
         format!("the checkpoint '{id}' of '{workspace}' has no variable '{variable}'. Among its {count} are {shown:?}")
     })?;
     let Variable { dtype, shape, .. } = &saved.declaration.variable;
-    Import::check_fit((*dtype, shape), (target.dtype, &target.shape))
+    import
+        .fit
+        .check((*dtype, shape), (target.dtype, &target.shape))
         .map_err(|why| format!("{source} {why}"))?;
-    Ok((metadata, saved))
+    Ok(Some((metadata, saved)))
 }
 
 fn source_of(variable: &Variable) -> Option<&ImportSource> {

@@ -1,0 +1,173 @@
+"""Decides, as a step is built, which of its variables start from a checkpoint or a file, and how they fit.
+
+Only then is it known what state an optimizer has added, and which tables are looked up by hashed ids.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
+
+from stepwise import _core
+from stepwise._graph import dtypes
+from stepwise._graph.nodes import encode
+from stepwise._graph.origin import graph_error
+from stepwise.init import REPEAT, Columns, Import, Initializer, Warm
+
+if TYPE_CHECKING:
+    from stepwise._graph.graph import Graph
+    from stepwise._graph.variable import Variable
+
+
+class _Plan(NamedTuple):
+    start: Import
+    source: dict[str, Any]
+    fit: Any
+    """As the native `Fit`."""
+    rest: Any
+
+
+class WarmStarts:
+    """What a graph's variables were declared to start as. `default` is for those that name no source."""
+
+    def __init__(self, graph: Graph, default: Warm | None) -> None:
+        self._graph, self._default = graph, default
+        self._imports: dict[str, Import] = {}
+        self._bookkeeping: set[str] = set()
+        """The variables that were declared not to be trainable, as state and counters are."""
+        self.own: dict[str, Any] = {}
+        """The number or the random initializer that each variable has apart from a source, if it has one."""
+        self.inseparable: set[str] = set()
+        """The variables, such as a table's keys, without which the one that they follow means nothing."""
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._imports
+
+    def choose(self, name: str, init: Any, trainable: bool) -> Any:
+        """What to declare a variable with."""
+        if isinstance(init, Warm):
+            return init(name, 0)
+        is_open = self._default is not None and trainable and name not in self._graph.variables
+        return (
+            self._default(name, init) if self._default and is_open and not isinstance(init, Import) else init
+        )
+
+    def note(self, name: str, init: Any, trainable: bool) -> None:
+        """Records a declaration. An optimizer declares its state again, after a user's warm start for it."""
+        if name not in self._graph.variables:
+            if isinstance(init, Import):
+                self._imports[name] = init
+            if not trainable:
+                self._bookkeeping.add(name)
+        if isinstance(init, Initializer) or (not isinstance(init, Import) and not np.ndim(init)):
+            self.own.setdefault(name, init)
+
+    def apply(self, step: _core.Step) -> _core.Step:
+        """The step, with a source and a fit for each of its variables that has a warm start."""
+        if not self._imports and self._default is None:
+            return step
+        plans = {name: plan for name, _ in step.outline()[0] if (plan := self._plan(name)) is not None}
+        for warm in {plan.start.warm for plan in plans.values()}:
+            if warm is not None and (unused := warm.unused_moves()):
+                raise graph_error("warm", f"moved= has {unused}, which no variable of the model matches")
+        imports = {
+            name: (encode([plan.source, plan.fit, plan.start.is_optional]), self._native(name, plan.rest))
+            for name, plan in plans.items()
+        }
+        return step.with_imports(imports) if imports else step
+
+    def refuse_cold(self, session: Any, _: object, explanation: Any) -> None:
+        """Refuses a step whose warm start would be ignored, because its variables exist and began cold."""
+
+        def is_foreign(name: str) -> bool:
+            plan = self._plan(name)
+            return (
+                plan is not None and plan.source.get("Checkpoint", {}).get("workspace") != session.workspace
+            )
+
+        if cold := [name for name in explanation.unused_initializers if is_foreign(name)]:
+            raise graph_error(
+                "compile",
+                f"the warm start of {cold!r:.400} cannot be made: the workspace has them already, and "
+                "they began cold. Use another workspace or session.drop(name), or remove the warm start",
+            )
+
+    def _native(self, name: str, rest: Any) -> str | np.ndarray:
+        variable = self._graph.variables[name]
+        if isinstance(rest, Initializer):
+            return rest.encode(name, variable.shape)
+        return dtypes.to_array(rest, variable.dtype)
+
+    def _plan(self, name: str) -> _Plan | None:
+        variable, start = self._graph.variables[name], self._imports.get(name)
+        if start is None and name in self._bookkeeping:
+            if (leader := self._leader(name)) is not None:
+                return self._following(variable, leader)
+            if self._default is not None and not self._counts_one_run(name):
+                own = self.own.get(name)
+                if isinstance(found := self._default(name, own or 0), Import):
+                    start = dataclasses.replace(found, is_optional=own is not None)
+        if start is None:
+            return None
+        rest = self.own.get(name, 0) if start.is_optional and start.rest is None else start.fill
+        return _Plan(start, start.source(name), self._fit(variable, start.rest), rest)
+
+    def _counts_one_run(self, name: str) -> bool:
+        """A dataset's position and a metric's counts are no part of a model."""
+        graph = self._graph
+        is_of_dataset = any(name.startswith(f"{data.name}/") for data in graph._datasets)
+        return is_of_dataset or name in graph._side_effects or name in graph._tallies
+
+    def _leader(self, name: str) -> Variable | None:
+        """The variable `NAME`, for one that is called `NAME/...`."""
+        while name := name.rpartition("/")[0]:
+            if name in self._graph.variables:
+                return self._graph.variables[name]
+        return None
+
+    def _following(self, state: Variable, leader: Variable) -> _Plan | None:
+        plan, is_needed = self._plan(leader.name), state.name in self.inseparable
+        if plan is None or "Upload" in plan.source or not (plan.start.state or is_needed):
+            return None
+        ((kind, fields),), fit = plan.source.items(), plan.fit
+        key = "variable" if kind == "Checkpoint" else "tensor"
+        source = {kind: fields | {key: fields[key] + state.name.removeprefix(leader.name)}}
+        if not state.shape:
+            fit = "Exact"
+        elif isinstance(fit, dict) and "Moved" in fit:
+            axes = fit["Moved"]["axis"] + 1
+            fit = fit if state.shape[:axes] == leader.shape[:axes] else "Exact"
+        start = dataclasses.replace(plan.start, is_optional=not is_needed and state.name in self.own)
+        return _Plan(start, source, fit, self.own.get(state.name, 0))
+
+    def _fit(self, variable: Variable, rest: Any) -> Any:
+        if rest is None:
+            return "Exact"
+        if isinstance(rest, Columns):
+            return {"Moved": rest.encode(variable.name, variable.shape)}
+        is_hashed, columns = self._hashes(variable)
+        if not isinstance(rest, str):
+            return "SameRows" if is_hashed else "Corner"
+        assert rest == REPEAT
+        if len(columns) > 1 or any(buckets != len(variable) for buckets, _ in columns):
+            raise graph_error(
+                f"variable {variable.name!r}",
+                f"repeating its rows keeps ids' values only if all are hashed alike to its {len(variable)} "
+                f"rows, and its columns are hashed to {sorted(buckets for buckets, _ in columns)}",
+            )
+        return {"Repeat": {"reserved": max((reserved for _, reserved in columns), default=0)}}
+
+    def _hashes(self, table: Variable) -> tuple[bool, set[tuple[int, int]]]:
+        """Whether a table's ids are hashed, and the count and the reserved ids of each such column."""
+        nodes = self._graph._nodes
+        has_hash, values = nodes.native.id_sources(table._index)
+        columns = {
+            (column.buckets, getattr(column, "reserve", 0))
+            for data in self._graph._datasets
+            for name, read in (data._batch or {}).items()
+            if (column := data.columns[name]).buckets is not None
+            and nodes.value(read[0] if isinstance(read, tuple) else read) in values
+        }
+        return has_hash or bool(columns), columns

@@ -1,0 +1,227 @@
+"""Warm starts of a changed model: each keeps its predictions and its optimizer's state, or raises."""
+
+import ml_dtypes
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from probes import bits
+from safetensors.numpy import save_file
+
+import stepwise as sw
+
+RANDOM = sw.init.uniform(-1, 1, seed=3)
+OPTIMIZERS = [sw.optim.SGD(0.1, 0.9), sw.optim.Adagrad(0.1), sw.optim.RowAdagrad(0.1), sw.optim.AdamW(0.1)]
+
+
+@pytest.fixture(scope="module")
+def files(tmp_path_factory):
+    return tmp_path_factory.mktemp("files")
+
+
+@pytest.fixture(scope="module")
+def cluster(files):
+    with sw.local(3, 1, read_roots=files) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["cluster", "serial"])
+def nights(request):
+    """Sessions on two workspaces of this test's own."""
+    opener = request.getfixturevalue("cluster").session if request.param == "cluster" else sw.serial
+    with opener(f"{request.node.name}-old") as old, opener(f"{request.node.name}-new") as new:
+        yield old, new
+
+
+def trained(session, init, optimizer, steps, rows=6):
+    table = sw.Graph().variable("items", (rows, 2), init=init, shards=2)
+    step = session.compile(updates=optimizer.minimize(((table[np.array([1, 4])] - 5) ** 2).sum()))
+    for _ in range(steps):
+        step.run()
+    return session.read(table)
+
+
+def saved(session, shape, name="w"):
+    value = session.read(sw.Graph().variable(name, shape, init=RANDOM, shards=2))
+    session.save()
+    return value
+
+
+def ranker(graph, features):
+    """Predictions, and their loss. Its first layer has the features' rows in the order given."""
+    ids = np.arange(12).reshape(4, 3) % 7
+    tables = {name: sw.nn.Embedding(graph, name, 7, 2, shards=2) for name in features}
+    x = sw.concatenate([tables[name](ids[:, "abc".index(name)]) for name in features], axis=1)
+    y = sw.nn.Linear(graph, "top", 2 * len(features), 1)(x)
+    return y, ((y - 1) ** 2).mean()
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("optimizer", OPTIMIZERS, ids=lambda it: type(it).__name__)
+def test_an_optimizers_state_follows_its_variable(nights, optimizer):
+    old, new = nights
+    trained(old, RANDOM, optimizer, 5)
+    old.save()
+    warm = trained(new, sw.init.from_checkpoint(old.workspace), optimizer, 5)
+    assert bits(warm) == bits(trained(old, RANDOM, optimizer, 5))
+
+
+@pytest.mark.parametrize(("state", "optimizer"), [(False, OPTIMIZERS[1]), (True, OPTIMIZERS[3])])
+def test_state_begins_afresh_if_that_is_asked_for_or_the_optimizer_is_another(nights, state, optimizer):
+    old, new = nights
+    weights = trained(old, RANDOM, OPTIMIZERS[1], 5)
+    old.save()
+    warm = trained(new, sw.init.from_checkpoint(old.workspace, state=state), optimizer, 3)
+    assert bits(warm) == bits(trained(sw.serial(), weights, optimizer, 3))
+
+
+@pytest.mark.parametrize("has_state", [False, True])
+def test_state_follows_from_a_file_that_has_it(nights, files, has_state):
+    (old, new), optimizer = nights, OPTIMIZERS[3]
+    weights, path = trained(old, RANDOM, optimizer, 5), files / old.workspace
+    old.export(path, None if has_state else ["items"])
+    expected = (
+        trained(old, RANDOM, optimizer, 2) if has_state else trained(sw.serial(), weights, optimizer, 2)
+    )
+    assert bits(trained(new, sw.init.from_file(path), optimizer, 2)) == bits(expected)
+
+
+@pytest.mark.parametrize("shape", [(7, 4), (6, 5)])
+def test_another_shape_is_never_filled_in_unasked(nights, files, shape):
+    old, new = nights
+    saved(old, (6, 4))
+    old.export(files / old.workspace)
+    for init in sw.init.from_checkpoint(old.workspace), sw.init.from_file(files / old.workspace):
+        with pytest.raises(sw.GraphError, match=r"does not fit.*say where its values go"):
+            new.read(sw.Graph().variable("w", shape, init=init))
+    assert new.variables() == []
+
+
+def test_repeating_grows_a_table_and_its_state(nights):
+    old, new = nights
+    weights = trained(old, RANDOM, OPTIMIZERS[2], 3)
+    old.save()
+    init = sw.init.from_checkpoint(old.workspace, rest="repeat")
+    with pytest.raises(sw.GraphError, match="whole factor"):
+        trained(new, init, OPTIMIZERS[2], 0, rows=16)
+    assert bits(trained(new, init, OPTIMIZERS[2], 0, rows=18)) == bits(np.tile(weights, (3, 1)))
+    assert bits(new.read("items/row_adagrad")) == bits(np.tile(old.read("items/row_adagrad"), 3))
+
+
+@pytest.mark.parametrize("hashed_by", ["column", "operation"])
+def test_a_hashed_table_grows_only_by_repeating(nights, files, hashed_by):
+    old, new = nights
+    pq.write_table(pa.table({"id": np.arange(64) * 977}), path := files / f"{old.workspace}.parquet")
+
+    def lookups(session, rows, init, count=None):
+        graph = sw.Graph()
+        column = sw.data.hashed(count or rows) if hashed_by == "column" else "int64"
+        ids = sw.data.parquet(graph, "data", path, {"id": column}, 64).batch()["id"]
+        table = graph.variable("table", (rows, 2), init=init, shards=3)
+        return session.compile(table[ids if hashed_by == "column" else sw.hash(ids) % rows]).run().value
+
+    before, repeat = lookups(old, 10, RANDOM), sw.init.from_checkpoint(old.workspace, rest="repeat")
+    old.save()
+    with pytest.raises(sw.GraphError, match="ids are hashed to its rows"):
+        lookups(new, 30, sw.init.from_checkpoint(old.workspace, rest=RANDOM))
+    if hashed_by == "column":
+        with pytest.raises(sw.GraphError, match=r"hashed to \[25\]"):
+            lookups(new, 30, repeat, count=25)
+    assert bits(lookups(new, 30, repeat)) == bits(before)
+
+
+@pytest.mark.parametrize("axis", [0, 1, 2])
+@pytest.mark.parametrize("source", ["checkpoint", "file"])
+def test_columns_move_along_any_axis(nights, files, axis, source):
+    old, new = nights
+    value, old_to_new = saved(old, (6, 6, 6)), np.array([5, 6, -1, 0, 3, 2])
+    old.export(files / old.workspace)
+    moves, shape = sw.init.columns(old_to_new, 0.5, axis=axis), tuple(np.roll([8, 6, 6], axis))
+    init = sw.init.from_checkpoint(old.workspace, rest=moves)
+    init = init if source == "checkpoint" else sw.init.from_file(files / old.workspace, rest=moves)
+    expected = np.full(shape, 0.5, "float32")
+    expected.swapaxes(0, axis)[old_to_new[old_to_new >= 0]] = value.swapaxes(0, axis)[old_to_new >= 0]
+    assert bits(new.read(sw.Graph().variable("w", shape, init=init, shards=3))) == bits(expected)
+
+
+@pytest.mark.parametrize("old_to_new", [[], [0, 0], [-1], [0.5], [[0]], [-2, 0]])
+def test_a_move_that_makes_no_sense_is_refused(old_to_new):
+    with pytest.raises(ValueError, match="old_to_new"):
+        sw.init.columns(old_to_new)
+
+
+@pytest.mark.filterwarnings("error")
+def test_one_call_starts_a_model_that_has_gained_a_feature(nights):
+    (old, new), optimizer = nights, sw.optim.Adam(0.1)
+    y, loss = ranker(graph := sw.Graph(), "ac")
+    step = old.compile(updates=[optimizer.minimize(loss), graph.variable("steps", (), "int64").add(1)])
+    for _ in range(3):
+        step.run()
+    old.save()
+    moved = {"top/weight": sw.init.columns([0, 1, 4, 5], axis=0)}
+    graph = sw.Graph(init=sw.init.warm(old.workspace, new="b/*", moved=moved))
+    wider, loss = ranker(graph, "abc")
+    count = graph.variable("steps", (), "int64", trainable=False)
+    new.compile(updates=[optimizer.minimize(loss), count.add(1)])
+    np.testing.assert_allclose(new.compile(wider).run().value, old.compile(y).run().value, rtol=1e-6)
+    assert bits(new.read("top/weight/adam_v")[[0, 1, 4, 5]]) == bits(old.read("top/weight/adam_v"))
+    assert [new.read(it) for it in ("steps", "a/weight/adam_steps", "b/weight/adam_steps")] == [3, 3, 0]
+    assert new.read("b/weight").all()
+
+
+def test_one_error_lists_all_that_does_not_fit(nights):
+    old, new = nights
+    old.compile(ranker(sw.Graph(), "a")[0])
+    old.save()
+    with pytest.raises(sw.GraphError) as error:
+        new.compile(ranker(sw.Graph(init=sw.init.warm(old.workspace)), "abc")[0])
+    assert all(f"variable '{name}/weight' at" in str(error.value) for name in ("b", "c", "top"))
+    assert new.variables() == []
+    with pytest.raises(sw.GraphError, match=r"moved= has.*tpo"):
+        new.compile(ranker(sw.Graph(init=sw.init.warm(old.workspace, moved={"tpo/*": 0})), "a")[0])
+
+
+def test_appended_rows_come_from_the_variables_own_initializer(nights):
+    old, new = nights
+    value, fresh = saved(old, (6, 4)), sw.init.normal(seed=1)
+    graph = sw.Graph(init=sw.init.warm(old.workspace, moved={"w": "append"}))
+    cold = sw.serial().read(sw.Graph().variable("w", (9, 4), init=fresh))
+    assert bits(new.read(graph.variable("w", (9, 4), init=fresh))) == bits(np.concatenate([value, cold[6:]]))
+
+
+def test_a_models_warm_start_leaves_datasets_and_metrics_alone(nights, files):
+    pq.write_table(pa.table({"y": [0.0, 1.0] * 4}), path := files / f"{nights[0].workspace}.parquet")
+    for session, init in zip(nights, [None, sw.init.warm(nights[0].workspace)], strict=True):
+        graph = sw.Graph(init=init)
+        y = sw.data.parquet(graph, "data", path, {"y": "float32"}, 8).batch()["y"]
+        auc, total = sw.metrics.StreamingAUC(graph, "auc"), graph.variable("total", ())
+        session.compile(updates=[auc.update(y, y), total.add(y.sum())]).run()
+        session.save()
+    assert session.read(total) == 8 and session.read(auc.counts).sum() == 8
+
+
+@pytest.mark.parametrize("make", [sw.init.warm, sw.init.from_checkpoint])
+def test_a_layers_bias_starts_with_its_weight(nights, make):
+    old, new = nights
+    layer = sw.nn.Linear(sw.Graph(), "layer", 3, 2)
+    old.compile(updates=[layer.weight.add(1), layer.bias.add(2)]).run()
+    old.save()
+    assert new.read(sw.nn.Linear(sw.Graph(), "layer", 3, 2, init=make(old.workspace)).bias).tolist() == [2, 2]
+
+
+def test_a_warm_start_of_a_variable_that_began_cold_is_refused(cluster):
+    with cluster.session("began warm") as old, cluster.session("began cold") as new:
+        saved(old, (6, 4))
+        saved(new, (6, 4))
+        warm = sw.Graph().variable("w", (6, 4), init=sw.init.from_checkpoint(old.workspace), shards=2)
+        with pytest.raises(sw.GraphError, match="began cold"):
+            new.compile(warm).run()
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+@pytest.mark.parametrize("half", [np.float16, ml_dtypes.bfloat16])
+def test_half_precision_weights_are_widened_exactly(nights, files, half, dtype):
+    value = np.random.default_rng(0).normal(size=(101, 3)).astype(half)
+    save_file({"w": value}, path := files / nights[0].workspace)
+    variable = sw.Graph().variable("w", value.shape, dtype, sw.init.from_file(path), shards=3)
+    assert bits(nights[0].read(variable)) == bits(value.astype(dtype))
