@@ -4,7 +4,9 @@
 
 **Cause.** The error is raised inside the iterator, and a generator that has raised cannot go on. The loop ends on purpose, as in 0.2, since it would otherwise take the batches to have run out.
 
-**Still open.** No fix was tried. The loop cannot ask an iterator again, so it would have to recover inside the iterator's own call, and hide the error from it.
+**What was tried first.** No fix was tried. The loop cannot ask an iterator again, so it would have to recover inside the iterator's own call, and hide the error from it.
 A function of the index is asked again. A loop can also resume with a new iterator, if [its steps have keys](fit_resumes_and_repeats_a_batchs_change.md).
 
-**Test.** `test_a_loop_outlives_a_fault_that_its_iterators_step_meets`, in `tests/client/test_fit_callbacks.py`, is expected to fail.
+**Fix.** An iterator's first use of the session is refused, with or without a fault, and the error points to a function of the index. See [a loop replays only its own batches](../fit-owns-its-session.md).
+
+**Test.** `test_an_iterator_may_not_use_the_session_and_a_function_outlives_the_fault`, in `tests/client/test_fit_callbacks.py`.

@@ -5,7 +5,7 @@ Another iterator submitted its step and never looked at the future. The step fai
 
 **Cause.** A session's steps fail behind a failed one until the program has looked at a failure. A program that catches one lets its next step pass the loop's batches in flight. A future's failure is left to its owner.
 
-**Still open.** Only in part. The loop [looks for a failed batch before it asks for the next](fit_runs_a_batch_at_a_later_batchs_rate.md), which mends a failure that was caught in an earlier call, and it asks a function of the index again, which mends a rate.
+**What was tried first.** Only in part. The loop [looks for a failed batch before it asks for the next](fit_runs_a_batch_at_a_later_batchs_rate.md), which mends a failure that was caught in an earlier call, and it asks a function of the index again, which mends a rate.
 It no longer asks again if the function has added to a variable for a batch in flight, since that made the change twice.
 It now also notes each step that updates one of its variables and that followed a caught failure, or whose future nobody has looked at. Once the batch or the last save behind that step has succeeded, it raises `RuntimeError` if the history lacks the step or has it too early.
 To look any sooner ended loops that a rollback was about to put right. A skipped batch does not count, since it comes after the change in any case.
@@ -14,6 +14,6 @@ That ends some loops whose changes did no harm out of place, such as sums or a r
 Some cases are left, in which raising would end many loops that are right. A function of the index that only overwrites is asked again, which does not help if it sets a rate for some batches and not for others.
 Its futures are left to it. So are the futures of a call that has seen some failure, and steps that update none of the loop's variables.
 
-**Test.** In `tests/client/test_fit_callbacks.py`, `test_it_raises_if_a_failure_has_misplaced_or_lost_a_change` and `test_a_function_that_has_caught_a_lost_answer_does_not_make_its_change_twice` show what is mended.
-`test_a_change_that_failed_unseen_just_before_a_rollback_is_made_again` and `test_a_change_is_not_too_early_for_coming_before_a_skip` show loops that it must not end.
-`test_a_rate_that_is_set_once_keeps_its_place_after_a_failure` is expected to fail.
+**Fix.** Now [a loop replays only its own batches](../fit-owns-its-session.md), and its session refuses such a change. `submit` raises at once, so no future hides that.
+
+**Test.** `test_no_change_passes_a_batch_that_is_retried`, in `tests/client/test_fit_callbacks.py`.

@@ -6,8 +6,10 @@ So it did when the callback used a second session. It warns that a step which is
 **Cause.** A loop [knows its callback's steps](fit_trains_on_without_its_callbacks_step.md) by the thread and the session that submit them. Any other step looks like that of a job which shares the workspace,
 and which recovers by itself.
 
-**Still open.** We built a fix that takes any thread's step for the callback's if it is submitted during the call, and undid it. It mended a callback that waits for its thread, but one whose thread came a moment later still ended with 10.
+**What was tried first.** We built a fix that takes any thread's step for the callback's if it is submitted during the call, and undid it. It mended a callback that waits for its thread, but one whose thread came a moment later still ended with 10.
 It also takes in whatever an unrelated thread happens to submit just then, so the loop would repeat, or raise for, steps that their owner runs again too. Nothing tells those two kinds of thread apart,
 and a second session may be in another process. To raise for every undone step of others would end loops that share a workspace at each rollback.
 
-**Test.** `test_a_step_that_its_callback_hands_on_is_run_again_or_its_loss_is_raised`, in `tests/client/test_fit_callbacks.py`, is expected to fail.
+**Fix.** Now [a loop replays only its own batches](../fit-owns-its-session.md). The session refuses the step from any thread, and `fit` raises if a rollback undoes another session's.
+
+**Test.** `test_a_callbacks_change_is_refused_and_a_rollback_loses_nothing`, in `tests/client/test_fit_callbacks.py`, and `tests/client/test_fit_beside_others.py`.

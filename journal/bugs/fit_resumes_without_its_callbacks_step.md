@@ -5,7 +5,7 @@ and before the callback had run. It was run again, resumed at batch 5, and never
 
 **Cause.** A batch and its callback are not one step. A loop resumes after the last batch in the history, and nothing there says for which batches the callback has run.
 
-**Still open.** We built two fixes, and undid both. Each resumes `in_flight` batches early, asks for their results by key, and calls `on_result` for them. The first does so if the history ends with a batch.
+**What was tried first.** We built two fixes, and undid both. Each resumes `in_flight` batches early, asks for their results by key, and calls `on_result` for them. The first does so if the history ends with a batch.
 The second does so only if no other step lies among or after those batches, so that it can repeat no change.
 
 | The program that crashed | Right | First | Second |
@@ -19,4 +19,6 @@ Both also call back twice for batches that had been reported. With the second, a
 A callback that has run and made no change leaves the same history as one that has yet to run, so any rule repeats the one or leaves out the other. To refuse would stop every program with a callback from resuming,
 though most only log. A step to mark each callback's end would double their steps, and still could not bring back a result that is not kept.
 
-**Test.** `test_a_program_that_crashes_before_its_callback_still_makes_the_change`, in `tests/client/test_fit_callbacks.py`, is expected to fail.
+**Fix.** Now [a loop replays only its own batches](../fit-owns-its-session.md), and its session refuses a callback's change.
+
+**Test.** `test_a_program_that_could_crash_before_its_callbacks_change_is_refused_if_it_does_not`, in `tests/client/test_fit_callbacks.py`, and the test after it.

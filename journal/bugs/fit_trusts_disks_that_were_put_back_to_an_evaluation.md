@@ -10,7 +10,7 @@ and `fit` then raises. But while steps commit there was one only every ten secon
 which those before it did not. Any disks that lack such a step are then behind the store. The wait ends if the manifest fails, or after five seconds, so training goes on without the store.
 The warning says that later steps may be lost too, and the loss, in the report, is not `exact`.
 
-**Still open.** If that manifest never arrives before the stop, `fit` still only warns. The store must be away, or take over five seconds, or the leader must change just then. No fix can close the first case
+**What that left.** If that manifest never arrives before the stop, `fit` still only warns. The store must be away, or take over five seconds, or the leader must change just then. No fix can close the first case
 and keep the rest. Take two nights that save and evaluate, and then lose the store:
 
 | | What follows | `fit` must |
@@ -23,8 +23,8 @@ The disks and the store are the same after both, and no agent remembers anything
 - A mark that an orderly stop writes is missing after any other stop. Nodes are stopped by being killed, and a master cannot tell its own end from the cluster's. So ordinary nights would raise.
 - A mark that the evaluation or its session's end writes must be taken back before the next write. That write would need the store, as [the one after a save does](training_stops_if_the_store_goes_just_after_a_save.md).
 
-**Test.** `test_it_raises_if_the_masters_disks_were_put_back_to_before_an_unsaved_write`, in `tests/client/test_fit_after_evaluations.py`, and the coordinator's `tests/evaluations.rs`.
-`test_it_raises_too_if_the_store_was_away_from_that_write_to_the_stop` is expected to fail. It checks the warning.
+**Fix.** The wait no longer ends without the manifest, and the ledger keeps what is owed for the next leader (`ledger::evaluations`). So the write in case 2 is never confirmed, at the price that it needs the store.
 
-**Cost.** After a save that evaluations follow directly, one more manifest for the next write, and one for each further dataset's or metric's variable that they write. The workspace's answers wait for each,
-but for a silent store only once, for five seconds. Evaluations beside unsaved training cost nothing.
+**Test.** The last two tests of `tests/client/test_fit_after_evaluations.py`, and the coordinator's `tests/evaluations.rs`.
+
+**Cost.** After a save that evaluations follow directly, one more manifest for the next write, and one for each further dataset's or metric's variable that they write. The workspace's answers wait for each. Evaluations beside unsaved training cost nothing.

@@ -2,9 +2,11 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 import os
 import shutil
 import signal
+import time
 
 import numpy as np
 import pytest
@@ -12,6 +14,8 @@ import signals
 from waiting import eventually
 
 import stepwise as sw
+from harness import inject
+from stepwise._session.step import failed
 
 MODULUS = 1_000_003
 COUNT = 200
@@ -225,13 +229,42 @@ def test_it_shows_the_shards_loading_after_a_rollback(cluster, capsys):
         assert session.read("state").tolist() == expected()
 
 
-def test_a_loop_inside_another_needs_a_name(session):
-    step, count = hasher(session), sw.Graph().variable("count", (), "int64")
-    evaluate = session.compile(updates=count.add(1))
-    with pytest.raises(ValueError, match="still running"):
-        sw.fit(step, refilled(), on_result=once(50, lambda: sw.fit(evaluate, 10)))
-    sw.fit(step, refilled(), on_result=once(100, lambda: sw.fit(evaluate, 10, name="evaluation")))
-    assert session.read(count) == 10 and session.read("state").tolist() == expected()
+def test_it_stops_when_every_save_has_failed_for_as_long_as_its_patience(tmp_path):
+    with sw.local(1, 1, store=tmp_path / "store") as cluster, cluster.session() as session:
+        step, heals = hasher(session), []
+        unmount = once(10, lambda: heals.append(inject.unmount_store(tmp_path / "store")))
+        with (
+            pytest.warns(RuntimeWarning, match="a checkpoint failed"),
+            pytest.raises(sw.CheckpointError, match="every save has failed"),
+        ):
+            sw.fit(step, lambda index: {"x": index}, 4, 100, on_result=unmount, patience=1, seconds=120)
+        heals[0]()
+        done = len(session.history())
+        report = sw.fit(step, lambda index: {"x": index}, steps=done + 10)
+        assert report.checkpoint.step == done + 10 and session.read("state").tolist() == expected(done + 10)
+
+
+def test_a_save_that_succeeds_renews_its_patience(session, monkeypatch):
+    start_save, turns = session.start_save, itertools.count()
+
+    def fail_every_other_time():
+        if next(turns) % 2:
+            return start_save()
+        time.sleep(0.02)
+        return failed(sw.CheckpointError("the store is full"))
+
+    monkeypatch.setattr(session, "start_save", fail_every_other_time)
+    with pytest.warns(RuntimeWarning, match="the store is full"):
+        report = sw.fit(hasher(session), refilled(), 1, 10, patience=0.01, final_save=False)
+    assert report.saves and session.read("state").tolist() == expected()
+
+
+def test_an_iterator_that_has_been_used_up_is_refused(session):
+    step, batches = hasher(session), refilled()
+    sw.fit(step, batches)
+    with pytest.raises(sw.InvalidRequest, match="no batches"):
+        sw.fit(step, batches)
+    assert sw.fit(step, 0).steps == 0
 
 
 def test_other_and_shorter_work_is_not_taken_for_a_loop_that_raised(session):

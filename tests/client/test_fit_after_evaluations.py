@@ -3,14 +3,12 @@
 import contextlib
 import shutil
 import signal
-import warnings
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import signals
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 from harness import inject
@@ -235,7 +233,7 @@ def test_only_a_reset_clears_a_lost_metric_for_a_later_loop(cluster, root, chang
 
 
 def fit_after_a_write_that_old_disks_lack(root, folder, has_store):
-    """The next night's report, or None if it raises; its warnings; and the seconds that the write took."""
+    """Whether the write was confirmed, and whether the next night raised."""
     data, disk, options = folder / "data", folder / "disk", {"store": folder / "store", "read_roots": root}
     with sw.local(1, 1, data=data, **options) as cluster, cluster.session(run="run") as session:
         night = Night(session, root / "monday")
@@ -245,26 +243,24 @@ def fit_after_a_write_that_old_disks_lack(root, folder, has_store):
         signals.send(pid := cluster.nodes("master")[0].pid, signal.SIGSTOP)
         shutil.copytree(data / "master-0", disk)
         signals.send(pid, signal.SIGCONT)
-        seconds = session.write("seen", 5).seconds
+        is_confirmed = False
+        with contextlib.suppress(sw.OutcomeUnknown):
+            is_confirmed = bool(session.write("seen", 5))
     heal()
     shutil.rmtree(data / "master-0")
     disk.rename(data / "master-0")
     with sw.local(1, 1, data=data, **options) as cluster, cluster.session(run="run") as session:
-        night, report = Night(session, root / "tuesday"), None
-        with warnings.catch_warnings(record=True) as told, contextlib.suppress(sw.StepsLost):
-            warnings.simplefilter("always")
-            report = sw.fit(night.step, night.data)
-    return report, [str(it.message) for it in told], seconds
+        try:
+            Night(session, root / "tuesday").train()
+        except sw.StepsLost:
+            return is_confirmed, True
+    return is_confirmed, False
 
 
 def test_it_raises_if_the_masters_disks_were_put_back_to_before_an_unsaved_write(root, tmp_path):
-    report, _, seconds = fit_after_a_write_that_old_disks_lack(root, tmp_path, has_store=True)
-    # After five seconds the store counts as away, which is the case below.
-    assert report is None or seconds >= 5
+    assert fit_after_a_write_that_old_disks_lack(root, tmp_path, has_store=True) == (True, True)
 
 
-@known_issue("fit_trusts_disks_that_were_put_back_to_an_evaluation")
-def test_it_raises_too_if_the_store_was_away_from_that_write_to_the_stop(root, tmp_path):
-    report, told, _ = fit_after_a_write_that_old_disks_lack(root, tmp_path, has_store=False)
-    assert report is None or any("perhaps later ones" in it for it in told)
-    expect_fixed(report is None, "fit trained on without the write")
+def test_such_a_write_is_not_confirmed_while_the_store_is_away(root, tmp_path):
+    is_confirmed, _ = fit_after_a_write_that_old_disks_lack(root, tmp_path, has_store=False)
+    assert not is_confirmed

@@ -30,7 +30,7 @@ def test_it_raises_the_loss_of_another_runs_write_just_before_it(cluster, fault,
         assert sw.fit(step, 10).steps == 10
 
 
-@pytest.mark.parametrize("what", ["an evaluation", "a step that has run again", "a step beside it"])
+@pytest.mark.parametrize("what", ["an evaluation", "a step that has run again"])
 def test_it_goes_on_after_the_loss_of_what_it_does_not_build_on(cluster, what):
     with cluster.session(run="night") as session, cluster.session() as other:
         step, bonus = adding(session, 1), adding(other, 1000)
@@ -42,8 +42,7 @@ def test_it_goes_on_after_the_loss_of_what_it_does_not_build_on(cluster, what):
                 look.run() if what == "an evaluation" else bonus.run(key="bonus")
                 other.restore(checkpoints.pop())
 
-        if what != "a step beside it":
-            roll_back()
+        roll_back()
         if is_redone := what == "a step that has run again":
             bonus.run(key="bonus")
         assert sw.fit(step, 10, 1, None, on_result=roll_back).losses

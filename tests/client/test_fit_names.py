@@ -5,7 +5,6 @@ import os
 import signal
 
 import pytest
-from known_issues import expect_fixed, known_issue
 from test_fit_callbacks import lose_the_log
 from waiting import eventually
 
@@ -94,24 +93,57 @@ def test_it_does_not_go_by_another_runs_steps_when_the_log_is_lost():
             sw.fit(adding(session), 10, 1, None, name="train", on_result=on_result)
 
 
-@known_issue("shorter_fit_accepts_the_loss_of_later_batches")
-def test_a_shorter_call_of_a_loop_does_not_accept_the_loss_of_its_later_batches():
+@pytest.mark.filterwarnings("ignore:a rollback also undid")
+@pytest.mark.parametrize("is_resumed", [False, True])
+@pytest.mark.parametrize("fault", ["a restore", "a lost log"])
+def test_a_shorter_call_of_a_loop_does_not_accept_the_loss_of_its_later_batches(fault, is_resumed):
+    with sw.local(1, 1, machines=2) as cluster, contextlib.ExitStack() as stack:
+        session = stack.enter_context(cluster.session(run="night"))
+        step, checkpoint = adding(session), session.save()
+        sw.fit(step, 6, name="train", final_save=False)
+        if fault == "a restore":
+            stack.enter_context(cluster.session()).restore(checkpoint)
+        else:
+            # A new variable waits for a manifest, which then knows of the loop.
+            session.read(sw.Graph().variable("spare", ()))
+            lose_the_log(cluster)
+            eventually(session.losses)
+        if is_resumed:
+            step = adding(session := stack.enter_context(cluster.session(run="night")))
+        for _ in range(2):
+            with pytest.raises(sw.StepsLost) as lost:
+                sw.fit(step, 2, name="train")
+        if fault == "a lost log" and not is_resumed:
+            session.acknowledge(lost.value)
+        assert sw.fit(step, 6, name="train").steps == 6 and session.read("total") == 6
+
+
+def test_nor_does_one_whose_batches_turn_out_to_be_fewer():
     with sw.local(1, 1) as cluster, cluster.session(run="night") as session, cluster.session() as operator:
         step, checkpoint = adding(session), session.save()
         sw.fit(step, 6, name="train", final_save=False)
         operator.restore(checkpoint)
-        with contextlib.suppress(sw.StepsLost):
-            sw.fit(step, 2, name="train")
-            total = session.read("total")
-            expect_fixed(total == 6, f"the total is {total}, and nothing was raised")
+        with pytest.raises(sw.StepsLost, match="batches up to 5"):
+            sw.fit(step, iter([{}] * 2), name="train")
 
 
-def test_a_program_that_is_tried_again_in_its_session_reaches_its_longer_call_later():
+def test_a_call_that_is_out_of_time_still_runs_the_lost_batches_again():
+    with sw.local(1, 1) as cluster, cluster.session(run="night") as session, cluster.session() as operator:
+        step, checkpoint = adding(session), session.save()
+        sw.fit(step, 100, name="train", steps=6, final_save=False)
+        operator.restore(checkpoint)
+        assert sw.fit(step, 100, name="train", seconds=0).steps == 6 and session.read("total") == 6
+
+
+def test_a_program_that_is_tried_again_reaches_its_longer_call_once_it_has_acknowledged():
     with sw.local(1, 1) as cluster, cluster.session(run="night") as session, cluster.session() as operator:
         step, checkpoint = adding(session), session.save()
         for steps in (2, 4):
             sw.fit(step, 6, name="train", steps=steps, final_save=False)
         operator.restore(checkpoint)
+        with pytest.raises(sw.StepsLost, match="past the end of this call") as lost:
+            sw.fit(step, 6, name="train", steps=2, final_save=False)
+        session.acknowledge(lost.value)
         for steps in (2, 4, 6):
             sw.fit(step, 6, name="train", steps=steps, final_save=False)
         assert session.read("total") == 6

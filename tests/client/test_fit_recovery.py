@@ -101,7 +101,8 @@ def test_it_replays_a_rollback_that_its_callback_has_accepted(cluster, folder, h
             if how == "acknowledges":
                 session.acknowledge(loss)
             elif how == "fits":
-                sw.fit(other, 2, name="evaluation")
+                with pytest.raises(sw.InvalidRequest, match="still running"):
+                    sw.fit(other, 2, name="evaluation")
 
         report = sw.fit(step, data, 4, on_result=once(at, roll_back))
         assert (session.read("seen") == 1).all() and report.lost_steps > at and len(report.losses) == 1

@@ -50,10 +50,7 @@ def test_fit_stops_if_a_rollback_has_undone_the_drop(cluster):
             other.drop("w")
             other.compile(updates=sw.Graph().variable("w", (), "int64", init=100).add(1)).run()
 
-        with (
-            pytest.warns(RuntimeWarning, match="also undid"),
-            pytest.raises(sw.StepsLost, match="drop of 'w'") as raised,
-        ):
+        with pytest.raises(sw.StepsLost, match="drop of 'w'") as raised:
             fit_and_lose_a_shard(cluster, session, first=5000, just_before=start_afresh)
         assert raised.value.losses[0].undone_drops == ["w"]
         session.acknowledge(raised.value)

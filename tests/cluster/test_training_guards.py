@@ -104,7 +104,7 @@ def test_a_step_that_updates_nothing_is_refused(session, folder):
         with pytest.raises(sw.GraphError, match="updates no variable"):
             sw.fit(step, batches)
     assert session.history() == []
-    with pytest.warns(RuntimeWarning, match="no batches"):
+    with pytest.raises(sw.InvalidRequest, match="no batches"):
         sw.fit(session.compile(updates=w.add(1)), iter([]))
 
 

@@ -8,6 +8,7 @@ pub mod catalog;
 pub mod change;
 mod checkpoints;
 pub mod drops;
+pub mod evaluations;
 pub mod fetches;
 pub mod format;
 pub mod fragments;

@@ -16,6 +16,7 @@ use stepwise_tensor::Tensor;
 
 use super::catalog::{Catalog, Entry, SavedState};
 use super::change::{Commit, Edit, RollBack, SessionEdit};
+use super::evaluations::Evaluations;
 use super::fetches::KeptFetches;
 use super::history::{History, Request, RunId};
 use super::lagging::LaggingCopies;
@@ -69,6 +70,9 @@ pub struct WorkspaceState {
     pub drop_change_count: ChangeCount,
     /// The variables that no manifest has yet, each with the change count just after it was created.
     pub unpublished_variables: BTreeMap<VariableId, ChangeCount>,
+    /// The writes that no client may hear of until a manifest has followed them.
+    #[serde(default)]
+    pub evaluations: Evaluations,
     /// The variables that no step has read or written. The store does not have this, so after a recovery there are none.
     pub unused_variables: BTreeSet<VariableId>,
     /// Each hears of a step before any client does, unless the store has.
@@ -313,6 +317,7 @@ impl WorkspaceState {
             loss_change_count: ChangeCount(0),
             drop_change_count: ChangeCount(0),
             unpublished_variables: BTreeMap::new(),
+            evaluations: Evaluations::default(),
             unused_variables: BTreeSet::new(),
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
@@ -475,6 +480,7 @@ impl WorkspaceState {
             Edit::DropVariable(id) => {
                 metadata.drop_variable(*id, !self.unused_variables.remove(id));
                 self.unpublished_variables.remove(id);
+                self.evaluations.forget(*id);
                 self.drop_change_count = self.change_count;
             }
             Edit::FirstUse(ids) => ids.iter().for_each(|id| _ = self.unused_variables.remove(id)),
@@ -536,6 +542,7 @@ impl WorkspaceState {
                     (Some(*serial), *reserved, *change_count);
                 self.dismissed.retain(|_, after| *after >= *serial);
                 self.unpublished_variables.retain(|_, created| *created > *change_count);
+                self.evaluations.note_published(*change_count);
                 if matches!(self.activity, Activity::Waking(after) if after < *serial) {
                     self.activity = Activity::Busy;
                 }
@@ -580,6 +587,7 @@ impl WorkspaceState {
             entry.version = version;
         }
         self.sessions.edit(commit.session, &SessionEdit::Passed(commit.call), self.metadata.generation());
+        self.evaluations.note_commit(commit, &self.metadata, self.change_count);
         if !commit.kept.is_empty() {
             self.fetches.keep(step, &commit.kept);
         }
@@ -597,6 +605,7 @@ impl WorkspaceState {
         }
         self.begin_epoch();
         let version = self.load_version();
+        self.evaluations = Evaluations::default();
         self.saving.note_rollback(rollback, &self.metadata, version);
         let metadata = &mut self.metadata;
         assert!(rollback.generation > metadata.generation, "generations only grow");

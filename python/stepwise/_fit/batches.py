@@ -8,10 +8,10 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sized
 from typing import Any
 
-from stepwise._session.side_steps import SideStep
+from stepwise._session import running
 from stepwise._session.step import CompiledStep, Work
 from stepwise.data import Dataset
-from stepwise.errors import Error, InvalidRequest
+from stepwise.errors import InvalidRequest, OutcomeUnknown, Overloaded, StepsLost, Unavailable
 
 # An iterator's batches are kept until a checkpoint holds them. At the first size a save is called for early,
 # and at the second the loop waits for it.
@@ -26,8 +26,6 @@ class Batches:
     kept_bytes = 0
     first = 0
     """The earliest index that can still be had."""
-    is_drawn = False
-    """Whether the program is asked for each batch only once."""
 
     def __init__(self, step: CompiledStep, make: Callable[[int], Any], length: int | None) -> None:
         self._step, self._make = step, make
@@ -76,8 +74,6 @@ class Epochs(Batches):
 class Buffered(Batches):
     """An iterator's batches, kept as copies since it may refill the same arrays."""
 
-    is_drawn = True
-
     def __init__(self, step: CompiledStep, batches: Iterable[Any]) -> None:
         self._step, self._iterator = step, iter(batches)
         self._kept: deque[Work] = deque()
@@ -100,9 +96,12 @@ class Buffered(Batches):
 
     def _draw(self) -> list[Any]:
         """The next feeds, or none at the end."""
+        loop = running.loop_of(self._step.session)
+        assert loop is not None, "only a running loop asks for batches"
         try:
-            return list(itertools.islice(self._iterator, 1))
-        except Error as error:
+            with loop.in_iterator():
+                return list(itertools.islice(self._iterator, 1))
+        except (Unavailable, Overloaded, OutcomeUnknown, StepsLost) as error:
             # This must not be retried: a generator that has raised would then seem to have run out.
             raise RuntimeError("the iterator of batches raised: resume with a new one") from error
 
@@ -110,35 +109,6 @@ class Buffered(Batches):
         while self.first < before and self._kept:
             self.kept_bytes -= self._kept.popleft().feeds.nbytes + _OVERHEAD_BYTES
             self.first += 1
-
-
-class Made:
-    """The batches for which a function of the index made changes, which another call would make again."""
-
-    def __init__(self) -> None:
-        self._kept: dict[int, tuple[Work, list[SideStep]]] = {}
-        self._kept_bytes = 0
-        self._first = 0
-        """No earlier index is kept."""
-
-    def get(self, index: int) -> tuple[Work, list[SideStep]] | None:
-        return self._kept.get(index)
-
-    def keep(self, index: int, work: Work, changes: list[SideStep]) -> None:
-        assert index not in self._kept, "it was dropped before the function was called again"
-        self._first = min(self._first, index) if self._kept else index
-        self._kept[index] = work, changes
-        self._kept_bytes += work.feeds.nbytes + _OVERHEAD_BYTES
-
-    def drop(self, index: int) -> None:
-        if kept := self._kept.pop(index, None):
-            self._kept_bytes -= kept[0].feeds.nbytes + _OVERHEAD_BYTES
-
-    def forget(self, saved: int, done: int) -> None:
-        """Lets go of those before `saved`, and of those before `done` while there are too many."""
-        while self._kept and self._first < (done if self._kept_bytes > HURRY_BYTES else saved):
-            self.drop(self._first)
-            self._first += 1
 
 
 def nth_missing(indices: list[int], n: int) -> int:

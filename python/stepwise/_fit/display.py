@@ -9,7 +9,7 @@ import sys
 
 from tqdm.auto import tqdm
 
-from stepwise._fit.events import EventFile
+from stepwise._fit.curves import Curves
 from stepwise._session.records import Result
 
 SCALARS_ON_THE_BAR = 4
@@ -18,8 +18,9 @@ SCALARS_ON_THE_BAR = 4
 class Display:
     """Either part may be off. By default the bar shows on a terminal."""
 
-    def __init__(self, progress: bool | None, logdir: str | os.PathLike[str] | None) -> None:
-        self._events = None if logdir is None else EventFile(logdir)
+    def __init__(self, progress: bool | None, logdir: str | os.PathLike[str] | None, loop: str) -> None:
+        """`loop` tells this one from any other that has the same `logdir`."""
+        self._curves, self._loop = None if logdir is None else Curves.of(logdir), loop
         self._bar = tqdm(
             unit="step",
             dynamic_ncols=True,
@@ -33,16 +34,14 @@ class Display:
         return not self._bar.disable
 
     def restart(self, index: int, total: float) -> None:
-        """The next batch is this one, and whatever was shown of it or of later ones is void."""
+        """The next batch is this one."""
         self._bar.total = None if total == math.inf else total
         self._bar.n = self._bar.last_print_n = index
-        if self._events is not None:
-            self._events.restart(index)
 
     def advance(self, index: int, result: Result | None) -> None:
-        """A batch has committed. Its result is None if that has expired."""
-        if self._events is not None and result is not None:
-            self._events.scalars(index, _scalars(result))
+        """A batch has committed. Its result is None if it was skipped, or that has expired."""
+        if self._curves is not None and result is not None:
+            self._curves.add(self._loop, index, _scalars(result))
         if self._bar.update() and result is not None:
             self._bar.set_postfix(dict(itertools.islice(_scalars(result).items(), SCALARS_ON_THE_BAR)))
 
@@ -51,9 +50,11 @@ class Display:
             self._bar.write(message, file=self._bar.fp)
 
     def close(self) -> None:
-        if self._events is not None:
-            self._events.close()
         self._bar.close()
+        # A traceback may keep this alive, and the next writer must read afresh where the curves end.
+        curves, self._curves = self._curves, None
+        if curves is not None:
+            curves.flush()
 
 
 def _scalars(result: Result) -> dict[str, float]:

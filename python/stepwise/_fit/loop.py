@@ -15,19 +15,21 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 
-from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches, Made, nth_missing
+from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches, Epochs, nth_missing
 from stepwise._fit.display import Display
+from stepwise._fit.keys import SKIPPED, index_in, is_own
+from stepwise._fit.others import Others
 from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Saver
-from stepwise._fit.skips import SKIPPED, Skips
-from stepwise._fit.start import Displaced, Start, index_in, is_own
+from stepwise._fit.skips import Skips
+from stepwise._fit.start import Displaced, Start
 from stepwise._graph.graph import Graph
 from stepwise._ops.elementwise import check
 from stepwise._session.cancellable import abandon, ends_within
 from stepwise._session.claims import is_claim
 from stepwise._session.records import Commit, Result
-from stepwise._session.side_steps import NEVER_AGAIN, SideStep, SideSteps, await_batches, has_failed_unseen
-from stepwise._session.step import CompiledStep, Variant, Work
+from stepwise._session.running import RunningLoop, tell_of_change
+from stepwise._session.step import CompiledStep, Work
 from stepwise.errors import (
     Error,
     InvalidRequest,
@@ -64,6 +66,7 @@ class Loop:
     saver: Saver
     display: Display
     skips: Skips
+    presence: RunningLoop
     prefix: str
     in_flight: int
     on_result: Callable[[int, Result], object] | None
@@ -71,8 +74,6 @@ class Loop:
     end: float
     """No batch from this one on is to be run."""
     deadline: float
-    is_nested: bool
-    """Whether it was called from another loop's callback."""
     report: FitReport = field(default_factory=FitReport)
     done: int = 0
     """Every batch before this one has committed, and has been reported. `window` holds the next few."""
@@ -84,8 +85,10 @@ class Loop:
     unsure: bool = True
     """Whether `done` has to be held against the history."""
     unacknowledged: StepsLost | None = None
-    passed: int = 0
-    """What `done` was before the losses that are unacknowledged."""
+    owed: int = 0
+    """Batches before this one have committed at some time, in this call or another."""
+    may_owe: int = 0
+    """An earlier call may have come so far, before a loss that lists nothing."""
     refusal: BaseException | None = None
     """It is raised unless the history shows a new claim on a dataset."""
     is_exhausted: bool = False
@@ -101,25 +104,35 @@ class Loop:
     """No other batch is submitted while this one is under way."""
     fatal: str | None = None
     """Why a rollback has ended the loop, if one has."""
-    side_steps: SideSteps = field(default_factory=SideSteps)
     unreported: dict[int, Result] = field(default_factory=dict)
     """The results that have come for batches from `done` on. The cluster may not give them a second time."""
-    made: Made = field(default_factory=Made)
-    last_added: int = -1
-    """The last batch for which the function of the index made a change that must not be made twice."""
-    doubts: list[tuple[SideStep, Future | None]] = field(default_factory=list)
-    """The program's changes that may have passed a batch, and those with a future that may fail unseen."""
-    was_interrupted: bool = False
-    """Whether the session's last call of this loop raised."""
+    others: Others = field(init=False)
 
     def run(self) -> FitReport:
-        notes = self.step.session._notes
-        notes.await_enclosing_loops()
-        self.was_interrupted = self.prefix in notes.side_steps
-        self.side_steps = notes.side_steps.setdefault(self.prefix, self.side_steps)
-        self.side_steps.variables = self.step._variables()
-        self.side_steps.exempt(self.step._plain.built.graph)
-        with notes.listening() as self.heard:
+        session = self.step.session
+        self.others = Others(session, self.presence)
+        try:
+            self._run_to_end()
+        except BaseException:
+            session._notes.interrupted[self.prefix] = max(self.owed, self.may_owe, self.reached or 0)
+            raise
+        session._notes.interrupted.pop(self.prefix, None)
+        if last := self.report.last:
+            # Nobody will run its batches again from now on.
+            tell_of_change(session, Commit(last.step, last.key), self.step._plain.updated)
+        self.report.skipped_batches = self.skips.before(self.done)
+        self.report.steps = self.done - self.report.skipped
+        self.report.saves, self.report.checkpoint = self.saver.count, self.saver.last
+        if self.report.skipped:
+            message = f"fit skipped {self.report.skipped} of {self.done} batches, which were not finite"
+            warnings.warn(message, RuntimeWarning, stacklevel=1)
+        if self.start and self.start.has_undone_restart and self.done == self.report.resumed_from:
+            message = f"the run has already made the pass '{self.prefix}', so it was not made again"
+            warnings.warn(message, RuntimeWarning, stacklevel=1)
+        return self.report
+
+    def _run_to_end(self) -> None:
+        with self.step.session._notes.listening() as self.heard:
             while not self._attempt():
                 pass
         if self.fatal is not None:
@@ -127,19 +140,14 @@ class Loop:
         if self.done < self.batches.first:
             message = f"batch {self.done} was undone, and is no longer kept for replay"
             raise StepsLost(message, self.report.losses)
-        del notes.side_steps[self.prefix]
-        self.report.skipped_batches = self.skips.before(self.done)
-        self.report.steps = self.done - self.report.skipped
-        self.report.saves, self.report.checkpoint = self.saver.count, self.saver.last
-        if self.report.skipped:
-            message = f"fit skipped {self.report.skipped} of {self.done} batches, which were not finite"
-            warnings.warn(message, RuntimeWarning, stacklevel=1)
-        elif not self.done and self.is_exhausted:
-            warnings.warn("fit was given no batches, so nothing was trained", RuntimeWarning, stacklevel=1)
-        if self.start and self.start.has_undone_restart and self.done == self.report.resumed_from:
-            message = f"the run has already made the pass '{self.prefix}', so it was not made again"
-            warnings.warn(message, RuntimeWarning, stacklevel=1)
-        return self.report
+        # A dataset may end sooner than it did, if another loop has taken the rows.
+        if self.done < self.owed and self.is_exhausted and not isinstance(self.batches, Epochs):
+            message = f"a rollback undid batches up to {self.owed - 1}, and this call was given {self.done}"
+            raise StepsLost(message, self.report.losses)
+        if not self.done and self.is_exhausted:
+            raise InvalidRequest(
+                "fit was given no batches, so nothing was trained. An iterator can be used only once"
+            )
 
     def _attempt(self) -> bool:
         """Goes as far as it can. False means that it met a failure, and is ready to try again."""
@@ -150,7 +158,6 @@ class Loop:
                 self._check_heard()
                 self.saver.finish()
                 self._check_heard()
-                self._check_doubts(before=self.done + 1)
             return True
         except StepsLost as error:
             self._drain()
@@ -179,14 +186,12 @@ class Loop:
             while len(self.window) < self.in_flight and self._submit_next():
                 hurry = self.batches.kept_bytes > HURRY_BYTES
                 self.saver.start_if_due(self.done + len(self.window), self.done, hurry)
-            self._check_doubts(before=self.done)
             if not self.window:
                 return
             self._take_oldest()
             self.saver.collect(wait=self.batches.kept_bytes > FULL_BYTES)
             self.batches.forget(self.saver.safe)
-            self.made.forget(self.saver.safe, self.done)
-            self.side_steps.let_go(self.saver.safe)
+            self.others.count_steps()
             # With no checkpoint to be had, memory stays bounded at the price of not being able to replay.
             if self.saver.failing and self.batches.kept_bytes > FULL_BYTES:
                 self.batches.forget(self.done)
@@ -195,11 +200,11 @@ class Loop:
         assert self.reached is not None and self.start, "the run finds where it stands before it submits"
         self._check_heard()
         index = self.done + len(self.window)
-        if time.monotonic() >= self.deadline:
-            self.end = min(self.end, self.reached)
+        if time.monotonic() >= self.deadline and index >= max(self.reached, self.owed):
+            return False
         if self.window and self.alone == index - 1:
             return False
-        if not self._follows_window() or not self._repeat_side_steps(index if index < self.end else math.inf):
+        if not self._follows_window():
             return False
         work = self._work(index) if index < self.end else None
         if work is None:
@@ -222,30 +227,9 @@ class Loop:
         """Whether a step that is submitted now cannot commit in place of one that is under way."""
         streak = self.step.session._streak()
         # The user's code has seen a failure and ended the streak. The window's may be still to come.
-        if streak != self.streak and not await_batches(self.window):
+        if streak != self.streak and not _await_batches(self.window):
             return False
         self.streak = streak
-        return True
-
-    def _repeat_side_steps(self, index: float) -> bool:
-        """Runs again the program's undone steps that came before this batch. False means not yet."""
-        due, session = self.side_steps.due, self.step.session
-        while due and due[0].place <= index:
-            if not self._follows_window():
-                return False
-            if (recipe := due[0].recipe) is None:
-                raise RuntimeError(f"the step {due[0].key!r} was undone, and is no longer kept for replay")
-            variant = recipe.variant() or Variant(session, recipe.built, recipe.placer)
-            variant.check(session)
-            try:
-                self._submit_under(due[0].key, Work(variant, recipe.feeds)).result()
-            except ResultExpired:
-                pass
-            except StepFailed:
-                # The program hears of it once, as it would have the first time.
-                self.side_steps.steps.remove(due.popleft())
-                raise
-            self.side_steps.note_repeated()
         return True
 
     def _submit(self, work: Work, index: int, suffix: str | None = None) -> Future[Result]:
@@ -270,70 +254,11 @@ class Loop:
     def _work(self, index: int) -> Work | None:
         """What to submit for a batch, or None past the end."""
         try:
-            work = self._make(index)
+            work = self.batches.get(index)
         except StepFailed as error:
             _name_batch(error, index)
             raise
         return self.skips.work() if work is not None and index in self.skips else work
-
-    def _make(self, index: int) -> Work | None:
-        """Asks the program for a batch, unless that would repeat changes which stand."""
-        if (kept := self.made.get(index)) and self.side_steps.all_stand(kept[1]):
-            return kept[0]
-        self.made.drop(index)
-        # A batch stands only if the steps that made it do. But an iterator is not asked for it again.
-        called_for = NEVER_AGAIN if self.batches.is_drawn else index
-        with self.step.session._notes.watching(self.side_steps, called_for, index, self.window):
-            work = self.batches.get(index)
-        begun = self.side_steps.begun
-        if self.batches.is_drawn:
-            self._note_doubts(self.side_steps.unawaited)
-        elif begun:
-            if not all(step.only_overwrites for step in begun):
-                self.last_added = max(self.last_added, index)
-            if self.heard or (self.last_added < self.done and self._has_passed_failure()):
-                # The batches that run again would meet these changes, and not their own.
-                self.made = Made()
-                return work
-            self._note_doubts()
-            if work is not None:
-                self.made.keep(index, work, begun)
-        return work
-
-    def _has_passed_failure(self) -> bool:
-        """Whether the program has dealt with a fault itself, so that its steps may have passed a batch."""
-        return self.step.session._streak() != self.streak and any(it.exception() for it in self.window)
-
-    def _note_doubts(self, unawaited: Iterable[tuple[SideStep, Future]] = ()) -> None:
-        """After a call of the program which a retry does not make again."""
-        changes = [(step, None) for step in self.side_steps.begun if step.changes_loop]
-        if changes and self._has_passed_failure():
-            self.doubts += changes
-        # A program that has seen one failure knows of those behind it, and may have submitted them again.
-        if self.step.session._streak() == self.streak:
-            self.doubts += unawaited
-
-    def _check_doubts(self, before: int) -> None:
-        """Raises if a change with an earlier place than this is missing, or has come too soon.
-
-        Until the batch or the save behind a change has succeeded, the fault may yet end in a rollback.
-        """
-        for step, future in self.doubts:
-            if step.place >= before or (future and not has_failed_unseen(future)):
-                continue
-            keys = [key for _, key in self.step.session.history()]
-            if future and step.key not in keys:
-                raise RuntimeError(
-                    f"{_describe(step)} failed, and nobody looked at its future. Wait for such steps"
-                ) from Future.exception(future)
-            later = self._indices(keys[keys.index(step.key) :]) if step.key in keys else []
-            # A skip, and the batches behind it, come after the change even if nothing else fails.
-            if later and min(later) < step.place and min(later) not in self.skips:
-                raise RuntimeError(
-                    f"{_describe(step)} committed before batch {min(later)}, whose failure the program had "
-                    "caught. Let the cluster's errors reach fit"
-                )
-        self.doubts = [doubt for doubt in self.doubts if doubt[0].place >= before]
 
     def _take_oldest(self) -> None:
         try:
@@ -344,17 +269,17 @@ class Loop:
         self.window.popleft()
         if self.done in self.skips:
             result = None
-        elif result is None and self.on_result is not None and self.side_steps.has_callbacks():
-            message = f"batch {self.done} has committed, but on_result, which makes changes, cannot be called"
-            raise ResultExpired(f"{message}: the result is no longer kept. Call fit again to go on without")
+        elif result is None and self.on_result is not None:
+            raise ResultExpired(
+                f"batch {self.done} has committed, but a fault has lost its result, so on_result cannot be "
+                "called. Call fit again, which goes on after the batches that have committed. Only fetches "
+                "of up to 64 KiB are kept through a fault"
+            )
         if result is not None:
             self.report.last = self.unreported[self.done] = result
             if self.on_result is not None:
                 self._check_heard()
-                place = self.done + 1 + len(self.window)
-                with self.step.session._notes.watching(self.side_steps, self.done, place, self.window):
-                    self.on_result(self.done, result)
-                self._note_doubts(self.side_steps.unawaited)
+                self.on_result(self.done, result)
         self.unreported.pop(self.done, None)
         self.display.advance(self.done, result)
         self.done, self.failing_since = self.done + 1, None
@@ -441,8 +366,6 @@ class Loop:
 
     def _rewind(self, error: StepsLost) -> None:
         news = self._unknown(error.losses)
-        if self.unacknowledged is None:
-            self.passed = self.done
         for loss in news:
             self._note(loss)
         self.unsure, self.unacknowledged = True, error
@@ -454,22 +377,19 @@ class Loop:
             # A callback may be using another session, which will go on saying the same.
             self._back_off(error)
 
-    def _replaced_variables(self, losses: Iterable[Loss]) -> list[str]:
-        """The names in the step's graph under which these losses have brought dropped variables back."""
-        graph = self.step._plain.built.graph
-        return [
-            name for loss in losses for name in loss.undone_drops if graph is None or name in graph.variables
-        ]
-
     def _note(self, loss: Loss) -> None:
         lost = set(self._indices(loss.keys_to_redo))
         self.report.losses.append(loss)
         self.report.lost_steps += len(lost)
+        self.owed = max(self.owed, self.done, max(lost, default=-1) + 1)
         self.done = min([self.done, *lost])
         count = len(lost) if loss.exact else "the later"
         self.display.say(
             f"Rolled back to step {loss.restored_step}, so {count} batches run again: {loss.reason}"
         )
+
+    def _warn_of_others(self, loss: Loss) -> None:
+        """The loop needs none of these steps, but the program may."""
         if others := sum(not is_own(key, self.prefix) and not is_claim(key) for key in loss.keys):
             message = f"a rollback also undid {others} steps that are not this loop's"
             if not loss.exact:
@@ -479,58 +399,25 @@ class Loop:
         elif not loss.exact and not self.furthest:
             message = "a rollback also undid any unsaved steps from before this call; see session.losses()"
             warnings.warn(message, RuntimeWarning, stacklevel=1)
-        if loss.undone_drops and not self._replaced_variables([loss]):
-            message = f"a rollback also undid the drops of the variables {loss.undone_drops}"
-            warnings.warn(message, RuntimeWarning, stacklevel=1)
 
     def _recover(self) -> None:
         if not self.unsure:
             return
-        self.side_steps.wait()
-        history = self.step.session.history()
-        if self.start is None and self.side_steps.acknowledged != self.step.session._notes.acknowledged:
-            self.side_steps.forget_undone(history)
-        start = self.start = self.start or Start(
-            self.step, self.prefix, history, self.is_nested, self.was_interrupted, self._limit()
-        )
+        session, known_change = self.step.session, self.presence.last_change
+        history = session.history()
+        start = self.start = self.start or Start(self.step, self.prefix, history, self._limit())
         refusal, self.refusal = self.refusal, None
         if refusal is not None and not start.is_overtaken(history):
             raise refusal
         if self.unacknowledged is not None:
-            if start.is_lost(history, self.unacknowledged.losses, is_under_way=self.furthest > 0):
-                loss = self.unacknowledged.losses[-1]
-                self.fatal = (
-                    f"a rollback to step {loss.restored_step} {'undid' if loss.exact else 'may have undone'} "
-                    f"steps from before this loop, which it cannot run again: {loss.reason}. Call "
-                    "session.acknowledge(error), and repeat them"
-                )
-                return
-            loss = self.unacknowledged.losses[-1]
-            recalled = range(self._goes_on_from(history), min(self.passed, self._standing(history)))
-            if revived := self.side_steps.find_revived(history, recalled):
-                self.fatal = (
-                    f"a rollback to step {loss.restored_step} brought back {_describe(revived)}, which the "
-                    f"loop would repeat: {loss.reason}. Call session.acknowledge(error), and see what stands"
-                )
-                return
-            # A step that ran after a drop would now meet an older variable of that name.
-            has_drops = any(loss.undone_drops for loss in self.unacknowledged.losses)
-            open_from = math.inf if has_drops else self._standing(history)
-            if undone := self._review(history, open_from):
-                self.fatal = (
-                    f"a rollback to step {loss.restored_step} undid {_describe(undone)}, which the loop "
-                    f"cannot run again: {loss.reason}. Call session.acknowledge(error), and repeat such steps"
-                )
-                return
-            if names := self._replaced_variables(self.unacknowledged.losses):
-                self.fatal = (
-                    f"a rollback undid the drop of {names[0]!r}, so the loop would use an older variable of "
-                    "that name. Call session.acknowledge(error), and drop it again"
-                )
+            self.fatal = self._why_beyond_repair(start, known_change, history, self.unacknowledged.losses)
+            if self.fatal is not None:
                 return
             start.accept(self.unacknowledged)
-            self.unacknowledged = None
-        self.side_steps.acknowledged = self.step.session._notes.acknowledged
+            losses, self.unacknowledged = self.unacknowledged.losses, None
+            for loss in losses:
+                self._warn_of_others(loss)
+        self.others.go_on_from(history, session.losses())
         if self.reached is None and (waived := start.find_waived(history)):
             name, loss = waived
             self.report.losses += self._unknown([loss])
@@ -557,21 +444,45 @@ class Loop:
             self.done = standing
         # Nor does it list a skip's mark. Submitting that batch again finds the skip, and marks it.
         self.done -= self.skips.take_lost_mark(self.done - 1)
-        # A call that is made again submits its steps again.
-        self.doubts = [(step, future) for step, future in self.doubts if not future or step.index < self.done]
         self.saver.rewind(self.done)
         self.display.restart(self.done, self._limit())
         self.unsure = False
 
-    def _review(self, history: list[Commit], open_from: float) -> SideStep | None:
-        """Finds which of the program's steps are due. Returns one that cannot be made in its place."""
-        again_from, end = self._goes_on_from(history), self.end if self.is_exhausted else None
-        undone = self.side_steps.review(history, again_from, open_from, end)
-        if undone is None or undone.index != end:
-            return undone
-        # The function can be asked again where its batches end, but only after any steps that are due.
-        self.end += 1
-        return self.side_steps.review(history, again_from, open_from) or next(iter(self.side_steps.due), None)
+    def _why_beyond_repair(
+        self, start: Start, known_change: Commit | None, history: list[Commit], losses: list[Loss]
+    ) -> str | None:
+        """None if running this call's batches again makes up for these losses, so that it may accept them."""
+        last, notes = losses[-1], self.step.session._notes
+        rollback, verb = (
+            f"a rollback to step {last.restored_step}",
+            "undid" if last.exact else "may have undone",
+        )
+        if start.is_lost(history, losses, is_under_way=self.furthest > 0):
+            return (
+                f"{rollback} {verb} steps from before this loop, which it cannot run again: {last.reason}. "
+                "Call session.acknowledge(error), and repeat them"
+            )
+        if names := [name for loss in losses for name in loss.undone_drops]:
+            return (
+                f"{rollback} undid the drop of {names[0]!r}, so an older variable may have that name again: "
+                f"{last.reason}. Call session.acknowledge(error), and drop it again"
+            )
+        if undone := self.others.find_undone(known_change, history, losses):
+            notes.refused[self.prefix] = last.generation
+            return (
+                f"{rollback} {undone}. It is not this loop's, so the loop cannot run it again: "
+                f"{last.reason}. Call session.acknowledge(error), and see that such steps are repeated"
+            )
+        self.may_owe = start.earlier_end(losses)
+        owed = max(self.owed, self.may_owe)
+        if owed > max(
+            self.end if isinstance(self.batches, Epochs) else self._limit(), self._standing(history)
+        ):
+            return (
+                f"{rollback} {verb} batches up to {owed - 1}, which are past the end of this call: "
+                f"{last.reason}. Ask for at least {owed} batches, or call session.acknowledge(error)"
+            )
+        return None
 
     def _goes_on_from(self, history: list[Commit]) -> int:
         """The next batch for which the program will be called, if this history stands."""
@@ -658,10 +569,14 @@ class Loop:
         return [index for key in keys if (index := index_in(key, self.prefix)) is not None]
 
 
-def _describe(step: SideStep) -> str:
-    caller = "on_result" if step.index < step.place else "the function of the index"
-    origin = "the iterator of batches" if step.index == NEVER_AGAIN else f"{caller}, for batch {step.index},"
-    return f"the step {step.key!r} that {origin} had submitted"
+def _await_batches(batches: Iterable[Future]) -> bool:
+    """Whether a step may follow these. It raises the error of the first that failed, if loops retry that."""
+    for future in batches:
+        if isinstance(error := future.exception(), Unavailable | Overloaded | OutcomeUnknown | StepsLost):
+            raise error
+        if error is not None and not isinstance(error, ResultExpired | StepFailed):
+            return False
+    return True
 
 
 def _name_batch(error: StepFailed, index: int, advice: str = "") -> None:

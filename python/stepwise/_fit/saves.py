@@ -12,16 +12,19 @@ from concurrent.futures import Future
 
 from stepwise._session.base import Session
 from stepwise._session.records import Checkpoint
-from stepwise.errors import Error, StepsLost
+from stepwise.errors import CheckpointError, Error, StepsLost
 
 Period = int | float | datetime.timedelta | None
+
+RETRY_SECONDS = 30.0
+"""A save that has failed is tried again after this long at most."""
 
 
 class Saver:
     """Starts a save whenever one is due, one at a time."""
 
-    def __init__(self, session: Session, every: Period, at_the_end: bool) -> None:
-        self._session, self._at_the_end = session, at_the_end
+    def __init__(self, session: Session, every: Period, at_the_end: bool, patience: float) -> None:
+        self._session, self._at_the_end, self._patience = session, at_the_end, patience
         self._every_steps = self._every_seconds = math.inf
         if isinstance(every, numbers.Integral):
             self._every_steps = every
@@ -35,15 +38,20 @@ class Saver:
         self._last_index, self._last_time = 0, time.monotonic()
         self.count = 0
         self.last: Checkpoint | None = None
-        self.failing = False
-        """Whether the last save failed."""
+        self._failing_since: float | None = None
         self.safe = 0
         """Batches before this index are in a checkpoint."""
+
+    @property
+    def failing(self) -> bool:
+        """Whether the last save failed."""
+        return self._failing_since is not None
 
     def start_if_due(self, submitted: int, committed: int, hurry: bool) -> None:
         """`submitted` and `committed` count batches from the first."""
         seconds = time.monotonic() - self._last_time
         due = submitted - self._last_index >= self._every_steps or seconds >= self._every_seconds
+        due |= self.failing and seconds >= RETRY_SECONDS
         # A failing store must not be asked again after every step.
         if self._under_way is None and (due or (hurry and seconds >= 1)):
             self._under_way = self._session.start_save(), committed
@@ -58,17 +66,22 @@ class Saver:
             self.collect(wait=True)
 
     def collect(self, wait: bool) -> None:
-        """Takes the outcome of the save under way. If it failed, but for a rollback, training goes on."""
+        """Takes the outcome of the save under way. Training outlasts failures for as long as its patience."""
         if self._under_way is None or not (wait or self._under_way[0].done()):
             return
         (future, committed), self._under_way = self._under_way, None
         try:
             self._keep(future.result())
-            self.safe, self.failing = committed, False
+            self.safe, self._failing_since = committed, None
         except StepsLost:
             raise
         except Error as error:
-            self.failing = True
+            self._failing_since = self._failing_since or time.monotonic()
+            if (seconds := time.monotonic() - self._failing_since) >= self._patience:
+                raise CheckpointError(
+                    f"every save has failed for {seconds:.0f} s, so the loop stops. Its batches stand, but "
+                    f"are not saved. Call fit again to go on once this is mended: {error}"
+                ) from error
             warnings.warn(f"a checkpoint failed, and training goes on: {error}", RuntimeWarning, stacklevel=1)
 
     def rewind(self, index: int) -> None:

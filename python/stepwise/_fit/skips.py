@@ -11,11 +11,11 @@ from __future__ import annotations
 
 from collections.abc import Collection, Iterable
 
+from stepwise._fit.keys import SKIPPED
 from stepwise._graph.graph import Graph
 from stepwise._session.step import CompiledStep, Work
 from stepwise.errors import StepFailed
 
-SKIPPED = "/skipped"
 MOST_IN_A_ROW = 100
 
 

@@ -9,8 +9,8 @@ import re
 from collections.abc import Iterable
 from concurrent.futures import Future
 
+from stepwise._fit.keys import SKIPPED, index_in, is_own
 from stepwise._fit.saves import Saver
-from stepwise._fit.skips import SKIPPED
 from stepwise._session import claims, evaluations
 from stepwise._session.records import BegunLoop, Commit
 from stepwise._session.step import CompiledStep
@@ -19,47 +19,25 @@ from stepwise.errors import InvalidRequest, KeyConflict, Loss, StepsLost
 
 _STOPPED = "the cluster stopped while steps were running"
 """How the reason begins of a loss that is inexact only because nobody can vouch for the masters' disks."""
-_INDEX = re.compile(r"0|[1-9][0-9]*")
-_OWN = re.compile(rf"({_INDEX.pattern})({SKIPPED})?|begin-[0-9a-f]{{8}}|restart-[0-9a-f]{{12}}-\d+-\w+-\w+")
-"""What follows the prefix in the key of a batch, of a skip, and of a step that puts a dataset in position."""
 
 
 class Displaced(InvalidRequest):
     """Another session of the run has moved a dataset from where the loop needs it."""
 
 
-def index_in(key: str, prefix: str) -> int | None:
-    """The index of the batch that a key is for, if it is of the loop with this prefix."""
-    tail = key.removeprefix(prefix).removesuffix(SKIPPED)
-    return int(tail) if key.startswith(prefix) and _INDEX.fullmatch(tail) else None
-
-
-def is_own(key: str, prefix: str) -> bool:
-    """Whether the loop with this prefix makes such a key. Other steps' keys may begin with that too."""
-    return key.startswith(prefix) and _OWN.fullmatch(key, len(prefix)) is not None
-
-
 class Start:
     """The workspace as one call of `sw.fit` found it."""
 
-    def __init__(
-        self,
-        step: CompiledStep,
-        prefix: str,
-        history: list[Commit],
-        is_nested: bool,
-        was_interrupted: bool,
-        end: float,
-    ) -> None:
+    def __init__(self, step: CompiledStep, prefix: str, history: list[Commit], end: float) -> None:
         self._step, self._session, self._prefix = step, step.session, prefix
         self._last_batch = self._last_batch_in(history)
         notes = self._session._notes
         # It is read after the history, which so shows all that any later loss can undo from before the loop.
         self._generation = max((loss.generation for loss in self._session.losses()), default=0)
-        self._was_interrupted = was_interrupted
-        self._has_returned = prefix in notes.loops and not was_interrupted
-        # A program that is run again repeats what it did between its loops, but not what a callback did.
-        self._is_rerun = self._last_batch > 0 and prefix not in notes.loops and not is_nested
+        self._was_interrupted = prefix in notes.interrupted
+        self._has_returned = prefix in notes.loops and not self._was_interrupted
+        # A program that is run again repeats what it did between its loops.
+        self._is_rerun = self._last_batch > 0 and prefix not in notes.loops
         for name, claim in self._claims_in(history).items():
             notes.claims.setdefault(name, claim)
         idle = self._evaluations(key for _, key in history)
@@ -81,7 +59,6 @@ class Start:
             max(self._needed, default=0),
             math.ceil(end) if 0 <= end < 2**63 else None,
         )
-        self._is_nested = is_nested
         self._recording: Future[object] | None = None
         self._claims: dict[str, claims.Claim] = {}
         self.has_undone_restart = False
@@ -104,6 +81,15 @@ class Start:
         if not has_begun and not is_under_way and any(self._undid_any_steps(it, history) for it in losses):
             return True
         return self._session._shares_run and not self._was_there() and self._is_unaccounted(history, losses)
+
+    def earlier_end(self, losses: list[Loss]) -> int:
+        """How far an earlier call of the loop may have come, if losses from before this call hide it."""
+        if all(it.exact or it.generation > self._generation for it in losses):
+            return 0
+        if self._was_interrupted:
+            return self._session._notes.interrupted[self._prefix]
+        last = self._session._last_loop()
+        return (last.end or 0) if last is not None and last.prefix == self._record.prefix else 0
 
     def _hides_steps(self, history: list[Commit], losses: list[Loss]) -> bool:
         """Whether a loss from before this call may have undone any run's steps, without listing them."""
@@ -140,7 +126,7 @@ class Start:
     def record(self) -> None:
         """Tells the run's later programs that what follows is this loop's. It does not wait."""
         recording = self._recording
-        if not self._is_nested and (recording is None or (recording.done() and recording.exception())):
+        if recording is None or (recording.done() and recording.exception()):
             self._recording = self._session._begin_loop(self._record)
 
     def _undid_earlier_steps(self, loss: Loss) -> bool:
@@ -156,9 +142,7 @@ class Start:
         return {key for key in self._earlier_keys(loss) if key not in idle and not claims.is_claim(key)}
 
     def _earlier_keys(self, loss: Loss) -> Iterable[str]:
-        # The loop answers for a step that was run to make its first batch.
-        inner = {step.key for step in self._session._notes.side_steps[self._prefix].steps}
-        return itertools.takewhile(lambda key: not is_own(key, self._prefix) and key not in inner, loss.keys)
+        return itertools.takewhile(lambda key: not is_own(key, self._prefix), loss.keys)
 
     def accept(self, error: StepsLost) -> None:
         """Acknowledges losses. This loop can do without their evaluations, but a later one may not."""

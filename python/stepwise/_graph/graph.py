@@ -178,8 +178,6 @@ class Graph:
         )
         if held is not None:
             self._held_arrays[name] = held
-            self._nodes.constant_bytes += held.nbytes if held.flags.owndata else 0
-        self._nodes.constant_bytes += first[0].nbytes if isinstance(first[0], np.ndarray) else 0
         # The read is shared by every use of the variable, so no enclosing block applies to it.
         read = self._nodes.native.add(encode({"Read": index}), [], None, origin)
         self.variables[name] = Variable(self._nodes, read, index, name, shards, copies, trainable, origin)

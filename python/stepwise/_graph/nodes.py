@@ -100,7 +100,6 @@ class Nodes:
         self.graph = graph
         self.native = _core.Graph()
         self.scope: Scope | None = None
-        self.constant_bytes = 0
         # The nodes here that began in a draft, both ways round. In a draft, that is all of them.
         self._draft: dict[int, _DraftNode] = {}
         self._copies: dict[_DraftNode, int] = {}
@@ -120,7 +119,6 @@ class Nodes:
 
     def _append(self, op: Operation, inputs: list[Value], scope: Scope | None, origin: str) -> Described:
         described = self.native.add(op, inputs, scope, origin)
-        self.constant_bytes += op.nbytes if isinstance(op, np.ndarray) else 0
         for watcher in watchers.get():
             watcher.first_nodes.setdefault(self, described[0])
         return described

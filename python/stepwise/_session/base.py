@@ -17,7 +17,7 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
-from stepwise._session import claims, export, write
+from stepwise._session import claims, export, running, write
 from stepwise._session.budgets import staged
 from stepwise._session.built import BuiltStep
 from stepwise._session.notes import Notes
@@ -126,6 +126,7 @@ class Session(ABC):
         room for the new rows beside the old until the step commits. After `OutcomeUnknown`, write again.
         """
         name, graph = name_of(variable), None if isinstance(variable, str) else variable.graph
+        running.check_change(self, f"{name!r} cannot be written")
         for check in () if graph is None else graph._write_checks:
             check({name: values})
 
@@ -163,6 +164,7 @@ class Session(ABC):
 
         If the store is away, this raises `SaveUnfinished`, and the save may still finish when it is back.
         """
+        running.check_call(self)
         saved = self.start_save(full=True) if full else self.start_save()
         self._await_save(saved, progress)
         return saved.result()
@@ -302,7 +304,8 @@ class Session(ABC):
 
         A rollback that undoes one of those steps undoes the drop too, as `Loss.undone_drops` explains.
         """
-        self._drop(name := name_of(variable))
+        running.check_change(self, f"{(name := name_of(variable))!r} cannot be dropped")
+        self._drop(name)
         self._notes.drops.add(name)
 
     @abstractmethod

@@ -6,6 +6,8 @@ import functools
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
+from stepwise._session import running
+
 F = TypeVar("F", bound=Callable[..., Any])
 
 
@@ -14,6 +16,7 @@ def staged(method: F) -> F:
 
     @functools.wraps(method)
     def within_budget(session: Any, *args: Any, **kwargs: Any) -> Any:
+        running.check_call(session)
         with session._budget():
             return method(session, *args, **kwargs)
 

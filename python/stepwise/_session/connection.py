@@ -61,14 +61,11 @@ class StepCall(Call):
     No other call may stand in for it: a program that has seen a save fail does not yet know of its steps.
     """
 
-    is_noticed = False
-
     def exception(self, timeout: float | None = None) -> BaseException | None:
         error = super().exception(timeout)
         if self._failed_as is not None:
             # Only now may later steps go ahead: the program knows, and can put its retries first.
             self._connection.native.notice(self._failed_as)
-            self.is_noticed = True
         return error
 
 

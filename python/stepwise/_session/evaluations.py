@@ -2,7 +2,9 @@
 
 Such a step updates nothing but datasets' positions and metrics' counts, if those. The key that is made up for
 it has a label for each, since the history has nothing else from which a later program could tell. The leader
-knows these keys too, in `coordinator::durability::replies::evaluations`.
+knows these keys too, in `ledger::evaluations`.
+
+The key of a step that writes a few other variables has labels too, for a loop that does not use those.
 """
 
 from __future__ import annotations
@@ -13,15 +15,30 @@ from collections.abc import Iterable
 from stepwise.data import _label_of
 
 _EVALUATION = re.compile(r"[0-9a-f]{10}-evaluation-((?:[0-9a-f]{12}-)*)\d+")
+_WRITE = re.compile(r"[0-9a-f]{10}-write-((?:[0-9a-f]{12}-)+)\d+")
 _RESTART = re.compile(r"/restart-([0-9a-f]{12})-\d+-\w+-\w+$")
 _MOST_LABELS = 64
 """More would make too long a key."""
+_MOST_WRITTEN = 4
+"""A step that writes more is taken to train, and every one of its keys would cost more."""
 
 
 def kind_of(names: list[str]) -> str:
     """The part of the key between the session's token and the count, given the datasets and metrics."""
     labels = "".join(f"{_label_of(name)}-" for name in names)
     return f"evaluation-{labels}" if len(names) <= _MOST_LABELS else ""
+
+
+def kind_of_write(variables: list[str]) -> str:
+    """Like `kind_of`, for a step that is no evaluation."""
+    labels = "".join(f"{_label_of(name)}-" for name in variables)
+    return f"write-{labels}" if 0 < len(variables) <= _MOST_WRITTEN else ""
+
+
+def labels_in(key: str, of_writes: bool) -> set[str] | None:
+    """Those of all that a step changed, if its key says."""
+    found = _EVALUATION.fullmatch(key) or _RESTART.search(key) or (of_writes and _WRITE.fullmatch(key))
+    return set(found[1].split("-")) - {""} if found else None
 
 
 def labels_of(variable: str) -> set[str]:

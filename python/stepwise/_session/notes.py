@@ -5,13 +5,10 @@ from __future__ import annotations
 import contextlib
 import threading
 from collections import Counter
-from collections.abc import Iterable, Iterator
-from concurrent.futures import Future
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from stepwise._session.built import BuiltStep
 from stepwise._session.claims import Claim
-from stepwise._session.side_steps import SideSteps
 from stepwise.errors import Loss
 
 
@@ -32,7 +29,7 @@ class Notes:
     drops: set[str] = field(default_factory=set)
     """The variables that it has dropped, unless a loss that it has acknowledged brought them back."""
     refused: dict[str, int] = field(default_factory=dict)
-    """For a loop's prefix, the generation of the last loss that undid steps from before that loop."""
+    """For a loop's prefix, the generation of the last loss that undid steps which it cannot run again."""
     waived: dict[str, Loss] = field(default_factory=dict)
     """By a dataset's or a metric's label, a loss of its evaluations that only a loop has acknowledged."""
     restarts: Counter[str] = field(default_factory=Counter)
@@ -45,36 +42,11 @@ class Notes:
     """For each dataset, the step of the newest claim that its steps went by before any loss."""
     loops: set[str] = field(default_factory=set)
     """The prefixes of the loops that have caught up with all that earlier sessions did under them."""
-    side_steps: dict[str, SideSteps] = field(default_factory=dict)
-    """By the prefix of each loop that is running, or that has raised."""
+    interrupted: dict[str, int] = field(default_factory=dict)
+    """By the prefix of each loop whose last call raised, how many batches it had submitted."""
     acknowledging: threading.RLock = field(default_factory=threading.RLock)
     """While a thread holds this, no other can tell the listeners of a loss, or acknowledge one."""
     _listeners: dict[object, list[Loss]] = field(default_factory=dict)
-    _watching: dict[int, list[SideSteps]] = field(default_factory=dict)
-    """For each thread, the loops that have called the code which it is running."""
-
-    @contextlib.contextmanager
-    def watching(
-        self, side_steps: SideSteps, index: int, place: int, ahead: Iterable[Future]
-    ) -> Iterator[None]:
-        """The steps that this thread submits in the block are the program's own, for this batch of a loop."""
-        loops = self._watching.setdefault(threading.get_ident(), [])
-        side_steps.index, side_steps.place = index, place
-        side_steps.ahead, side_steps.begun, side_steps.unawaited = ahead, [], []
-        loops.append(side_steps)
-        try:
-            yield
-        finally:
-            loops.pop()
-
-    def await_enclosing_loops(self) -> None:
-        """Lets the batches end that are in flight for the loops which have called this thread's code."""
-        for side_steps in self._watching.get(threading.get_ident(), ()):
-            side_steps.await_ahead()
-
-    def watchers_of(self, built: BuiltStep) -> list[SideSteps]:
-        """The loops that must know of a step which this thread is submitting."""
-        return [it for it in self._watching.get(threading.get_ident(), ()) if it.counts(built)]
 
     @contextlib.contextmanager
     def listening(self) -> Iterator[list[Loss]]:
@@ -87,8 +59,5 @@ class Notes:
 
     def tell_listeners(self, losses: list[Loss]) -> None:
         with self.acknowledging:
-            if any(loss.generation > self.acknowledged for loss in losses):
-                for side_steps in self._watching.get(threading.get_ident(), ()):
-                    side_steps.let_go_of_this_call()
             for heard in list(self._listeners.values()):
                 heard.extend(loss for loss in losses if loss.generation > self.acknowledged)

@@ -218,10 +218,7 @@ class RemoteSession(Session):
         with Upload(self._connection) as upload:
             (parts,) = upload.send([what], progress)
             update = write.uploaded_update(info, parts, is_whole=len(what.rows) == info.shape[0])
-            step = self.compile(updates=update)
-            # Its upload is removed as this block ends.
-            step._is_repeatable = False
-            return step.run()
+            return self.compile(updates=update).run()
 
     def _explain(self, handle: int) -> Explanation | None:
         with contextlib.suppress(Error):

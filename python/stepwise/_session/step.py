@@ -15,11 +15,10 @@ from stepwise import _core
 from stepwise._graph.graph import warn_of_unused_initializers
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import flatten_effects
-from stepwise._session import claims, evaluations
+from stepwise._session import claims, evaluations, running
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
-from stepwise._session.records import Explanation, Form, Result
-from stepwise._session.side_steps import Recipe
+from stepwise._session.records import Commit, Explanation, Form, Result
 from stepwise.errors import (
     Error,
     OutcomeUnknown,
@@ -81,9 +80,9 @@ class Variant:
         # Any assignment to a metric but its reset may keep some of its counts.
         kept = {*built.native.read_variables(), *(built.graph._tallies if built.graph else ())}
         self.overwritten = (set(built.native.assigned_variables()) - kept) | built.resets
-        updated = set(built.native.updated_variables())
+        self.updated = frozenset(built.native.updated_variables())
         datasets = built.graph._datasets if built.graph else []
-        self._moved = [data.name for data in datasets if data.position.name in updated]
+        self._moved = [data.name for data in datasets if data.position.name in self.updated]
         self.handle, self.explanation = session._compile(built, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
         self.unchecked: Explanation | None = self.explanation
@@ -140,8 +139,6 @@ class CompiledStep:
         self._updates = flatten_effects(updates, "compile")
         self._fed = (feed,) if isinstance(feed, (Tensor, str)) else tuple(feed)
         self._plain = self._compile(self._fed)
-        self._is_repeatable = True
-        """Whether the same feeds are all that it needs to run again later."""
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
         self._kind = self._kind_of_key()
         self._lookalikes = self._possible_lookalikes()
@@ -166,7 +163,7 @@ class CompiledStep:
         return self._run(feeds, key, timeout)
 
     def _run(self, feeds: Feeds | None, given: str | None, timeout: float | None) -> Result:
-        key = self.session._key(given, self._kind)
+        key = self._key(given)
         work = self._prepare_for(feeds, given)
         if timeout is not None:
             return wait_or_cancel(self._submit(work, key), timeout)
@@ -182,15 +179,14 @@ class CompiledStep:
         fails for the cluster's reasons, so do the session's later ones, until the program has looked at one
         of those failures; so retries keep their order. A `PlacementError` counts as such a failure.
         `future.cancel()` takes the step back.
+
+        While `sw.fit` runs on the session, a step that does more than evaluate raises `InvalidRequest` here.
         """
-        given, key = key, self.session._key(key, self._kind)
+        given, key = key, self._key(key)
         try:
-            future = self._submit(self._prepare_for(feeds, given), key)
+            return self._submit(self._prepare_for(feeds, given), key)
         except Error as error:
-            future = self.session._refuse(key, error)
-        for side_steps in self.session._notes.watchers_of(self._plain.built):
-            side_steps.follow(key, future, self._plain.built)
-        return future
+            return self.session._refuse(key, error)
 
     __call__ = run
 
@@ -277,13 +273,27 @@ class CompiledStep:
             if data._batch and data.position.name in updated
         ]
 
+    def _key(self, given: str | None) -> str:
+        """The key for one of the program's steps, unless a loop that is running rules the step out."""
+        key = self.session._key(given, self._kind)
+        if (loop := running.loop_of(self.session)) is not None:
+            loop.check_call()
+            if not loop.owns(key):
+                graph = self._plain.built.graph
+                incidental = set() if graph is None else graph._tallies | graph._side_effects
+                if changed := self._plain.updated - (incidental - loop.variables):
+                    raise loop.refusal(f"{min(changed)!r} cannot be changed")
+                if evaluations.labels_in(key, of_writes=False) is None:
+                    loop.harmless.add(key)
+        return key
+
     def _kind_of_key(self) -> str:
         """What its made-up keys say of it. A variant updates no more than the plain step does."""
         built, datasets = self._plain.built, self._datasets()
         updated = set(built.native.updated_variables())
         tallies = sorted(updated & built.graph._tallies) if built.graph else []
         if updated != {*tallies, *(data.position.name for data in datasets)}:
-            return ""
+            return evaluations.kind_of_write(sorted(updated))
         if datasets and self._updates and not tallies:
             return ""
         return evaluations.kind_of([*(data.name for data in datasets), *tallies])
@@ -355,25 +365,19 @@ class CompiledStep:
             variant.handle, key, work.feeds, variant.unless(session), self._finisher(work, key)
         )
 
-    def _recipe(self, work: Work) -> Recipe | None:
-        """There is none for a step that moves a dataset, since a loop puts those in position by itself."""
-        if not self._is_repeatable or work.variant._moved:
-            return None
-        return Recipe(weakref.ref(work.variant), work.variant.built, self._placer, work.feeds)
-
     def _finisher(self, work: Work, key: str) -> Callable[[Committed], Result]:
         start, notes, variant = time.perf_counter(), self.session._notes, work.variant
         acknowledged = notes.acknowledged
         for name in variant.built.resets:
             notes.resets[name] = key
-        watchers = [
-            (it, it.begin(key, self._recipe(work), variant)) for it in notes.watchers_of(variant.built)
-        ]
+        session, loop = self.session, running.loop_of(self.session)
 
         def finish(committed: Committed) -> Result:
-            for side_steps, step in watchers:
-                step.stands = True
-                side_steps.steps.append(step)
+            if loop is not None:
+                # A claim is a step too, and comes before a dataset's next move or batch.
+                loop.steps.extend([committed[0], *(it.step for it in list(notes.claims.values()))])
+            elif variant.updated:
+                running.tell_of_change(session, Commit(committed[0], key), variant.updated)
             for name in variant.overwritten:
                 notes.assignments[name] = max(notes.assignments.get(name, 0), committed[0])
             notes.newest = max(notes.newest, (acknowledged, committed[0], key))

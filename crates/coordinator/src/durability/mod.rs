@@ -6,7 +6,7 @@
 //! - *Which manifest is the truth?* The one with the highest serial number, because of the `fence`. Each term starts with a
 //!   `claim`, and `recovery` then compares the log with the store, and reads the `histories` that it lacks. The `publisher`, `tombstones` and `allowances` write new ones,
 //!   and each then has a `sweep` delete what is obsolete and under none of the `leases`. `compaction` bounds the tombstones.
-//! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know. A write that follows only `evaluations` has a manifest too.
+//! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know. A write that follows only evaluations has a manifest too.
 //! - *Has the store been put back from a backup?* The `audit` asks the log. If that is lost too, agents bring `memos`.
 //! - *Does the store hold what a manifest names?* The log is never trusted for that. An `inspection` follows each manifest, a
 //!   `restore_check` comes before each restore, and both record what is `missing`. `new_names` are looked up before they are used.

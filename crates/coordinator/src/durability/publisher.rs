@@ -118,11 +118,6 @@ impl Publisher {
         self.long_history_at
     }
 
-    /// Whether a write has just failed, and is yet to be tried again.
-    pub fn has_just_failed(&self, now: Duration) -> bool {
-        now < self.retry_at
-    }
-
     pub fn note_change(&mut self) {
         self.has_changed = true;
     }

@@ -13,11 +13,10 @@ use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
 use stepwise_program::MachineId;
 use stepwise_protocol::Generation;
 use stepwise_protocol::client::{Error, Open, Reply};
-use stepwise_protocol::{ChangeCount, StepNumber, VariableId, WorkspaceId};
+use stepwise_protocol::{ChangeCount, StepNumber, WorkspaceId};
 
 use super::publisher::{Publisher, Unrecorded, is_generation_published};
 use super::reconcile::restore_check::RestoreCheck;
-use super::replies::evaluations::Evaluations;
 use super::replies::gate::{
     Awaited, {self},
 };
@@ -34,7 +33,6 @@ pub struct WorkspaceDurability {
     id: WorkspaceId,
     publisher: Publisher,
     witnesses: Witnesses,
-    evaluations: Evaluations,
     restore_check: RestoreCheck,
     /// Whether a session has waited for a manifest since the last call of [`Self::advance`].
     is_awaited: bool,
@@ -61,7 +59,6 @@ impl WorkspaceDurability {
             id,
             publisher: Publisher::new(id),
             witnesses: Witnesses::new(id, cx.state(id)),
-            evaluations: Evaluations::new(cx.state(id)),
             restore_check: RestoreCheck::default(),
             is_awaited: false,
             needed_since: cx.now,
@@ -119,14 +116,6 @@ impl WorkspaceDurability {
         self.publisher.note_change();
         self.publisher.note_garbage();
         self.needed_since = now;
-        self.evaluations = Evaluations::default();
-    }
-
-    /// Notes the step that has just been put in the ledger, with its key and the variables that it wrote.
-    pub fn note_commit(&mut self, cx: &Context, key: &str, writes: &[VariableId]) {
-        if self.evaluations.note_commit(cx.state(self.id), cx.now, key, writes) {
-            self.publisher.note_change();
-        }
     }
 
     pub fn note_missing_shard(&mut self) {
@@ -160,7 +149,7 @@ impl WorkspaceDurability {
     /// The highest change count that any old disk would be found to lack.
     pub fn proven_change_count(&self, state: &WorkspaceState) -> ChangeCount {
         let proven = self.witnesses.proven(state);
-        self.evaluations.held_after().map_or(proven, |held| held.min(proven))
+        state.evaluations.held_after().map_or(proven, |held| held.min(proven))
     }
 
     /// Whether replies wait for a manifest, because the witnesses will not do.
@@ -178,6 +167,9 @@ impl WorkspaceDurability {
     /// Checks that answers are not piling up for want of a witness.
     pub fn check_answers(&self, cx: &Context) -> Result<(), Wait> {
         let Some(since) = self.witnesses.late_since(cx) else { return Ok(()) };
+        if cx.state(self.id).evaluations.held_after().is_some() {
+            return Err(self.wait_for_manifest(cx, since));
+        }
         Err(Wait::Trouble(since, format!("a machine cannot be reached, and {}", cx.store_trouble())))
     }
 
@@ -288,9 +280,8 @@ impl WorkspaceDurability {
         }
         gate::give_up_on_store(cx, &awaited, 2 * cx.settings.patience);
         gate::give_up_on_store(cx, &Awaited::Inspection(self.id), 2 * cx.settings.patience);
-        self.evaluations.end_waits(cx.state(self.id), cx.now, self.publisher.has_just_failed(cx.now));
         let is_wanted = std::mem::take(&mut self.is_awaited)
-            || self.evaluations.held_after().is_some()
+            || cx.state(self.id).evaluations.held_after().is_some()
             || self.witnesses.need_store(cx)
             || cx.gate.awaits_store_since(&awaited).is_some();
         self.publisher.advance(cx, is_wanted, unrecorded);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Error, Request};
+use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
 use stepwise_tensor::Tensor;
 
 use super::old_disks::{busy, resting};
@@ -87,23 +87,61 @@ fn steps_that_a_rollback_undid_do_not_count() {
 }
 
 #[test]
-fn training_follows_an_evaluation_without_the_store() {
+fn a_write_after_evaluations_is_confirmed_only_once_the_store_is_back() {
     let (mut world, mut client) = evaluated();
     world.store_is_down = true;
-    assert_eq!(time_to_run(&mut world, &mut client, "b"), Duration::ZERO);
+    assert!(!is_hidden(world, |world| {
+        let request = step("b", 1, client.streak);
+        let call = world.send(&mut client, request);
+        world.pass(seconds(10));
+        assert_eq!(world.reply(&client, call), None);
+        world.store_is_down = false;
+        assert!(matches!(world.wait(&client, call), Ok(Reply::Committed(..))));
+    }));
+}
 
+#[test]
+fn a_silent_store_is_never_given_up_on() {
     let (mut world, mut client) = evaluated();
     world.store_is_hung = true;
-    assert_eq!(time_to_run(&mut world, &mut client, "b"), seconds(5));
+    let request = step("b", 1, client.streak);
+    let call = world.send(&mut client, request);
+    world.pass(seconds(60));
+    assert_eq!(world.reply(&client, call), None);
+}
+
+#[test]
+fn the_next_leader_owes_the_manifest_too() {
+    let (mut world, mut client) = evaluated();
+    world.store_is_down = true;
+    assert!(!is_hidden(world, |world| {
+        let request = step("b", 1, client.streak);
+        world.send(&mut client, request);
+        world.pass(seconds(1));
+        world.elect();
+        // Even the answer to this would tell of the write.
+        let open = world.send_open(&mut client);
+        world.pass(seconds(10));
+        assert_eq!(world.reply(&client, open), None);
+        world.store_is_down = false;
+        world.reconnect(&mut client);
+        assert_eq!(world.run(&mut client, "b"), Ok(3));
+    }));
+}
+
+#[test]
+fn only_the_first_write_needs_the_store() {
+    let (mut world, mut client) = evaluated();
+    world.run(&mut client, "b").unwrap();
+    world.store_is_hung = true;
     for key in ["c", "t-evaluation-1", "d"] {
         assert_eq!(time_to_run(&mut world, &mut client, key), Duration::ZERO, "{key}");
     }
 }
 
 #[test]
-fn a_silent_store_is_waited_for_only_once() {
+fn evaluations_go_on_without_the_store() {
     let (mut world, mut client) = evaluated();
     world.store_is_hung = true;
-    restart_other(&mut world, &mut client);
-    assert_eq!(time_to_run(&mut world, &mut client, "b"), Duration::ZERO);
+    assert_eq!(time_to_run(&mut world, &mut client, "t-evaluation-1"), Duration::ZERO);
 }

@@ -138,7 +138,6 @@ impl Workspace {
         {
             self.monitor.trace_for_review(cx, step, plan, instructions);
         }
-        self.durability.note_commit(cx, &request_key, &route.writes);
         let reply = Reply::Committed(number, fetches);
         if cx.state(self.id).is_unpublished(number) {
             self.durability.reply_when_published(cx, caller, reply);

@@ -1,6 +1,5 @@
 //! Decides when a reply may leave, and has agents remember what it said.
 
-pub(super) mod evaluations;
 pub(super) mod gate;
 pub(super) mod memos;
 pub(super) mod witnesses;

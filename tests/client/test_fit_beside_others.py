@@ -1,0 +1,178 @@
+"""Other sessions may write a loop's variables, and `sw.fit` raises if a rollback undoes such a write."""
+
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from test_fit_callbacks import adding, lose_the_log, lose_the_shard
+from test_fit_recovery import Crash, crash
+from waiting import eventually
+
+import stepwise as sw
+
+pytestmark = pytest.mark.filterwarnings("ignore:a rollback also undid")
+
+WRITER = """
+import sys, stepwise as sw
+with sw.connect(sys.argv[1], "shared") as session:
+    step = session.compile(updates=sw.Graph().variable(sys.argv[2], (), "int64").add(1000))
+    step.run(key=sys.argv[3] or None)
+"""
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with sw.local(1, 1, machines=2, read_roots=tmp_path) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def session(cluster):
+    with cluster.session("shared", "night") as session:
+        yield session
+
+
+def write_elsewhere(cluster, name="total", key=""):
+    """In a process of its own, which can tell the loop nothing."""
+    subprocess.run([sys.executable, "-c", WRITER, cluster.address, name, key], check=True)
+
+
+def script(actions):
+    """A callback that does each of these the first time that it sees that batch."""
+    return lambda index, _: actions.pop(index, int)()
+
+
+def striking(cluster, session, fault):
+    return lambda: (fault(cluster), eventually(session.losses))
+
+
+def restore_last(cluster):
+    with cluster.session("shared") as operator:
+        operator.restore(operator.checkpoints()[-1])
+
+
+@pytest.mark.parametrize("key", ["", "bonus"])
+@pytest.mark.parametrize("fault", [lose_the_shard, lose_the_log, restore_last])
+def test_it_raises_until_the_loss_of_another_clients_write_is_acknowledged(cluster, session, fault, key):
+    step, strike = adding(session, 1), striking(cluster, session, fault)
+    on_result = script({3: session.save, 4: lambda: write_elsewhere(cluster, key=key), 7: strike})
+    for _ in range(2):
+        with pytest.raises(sw.StepsLost, match="cannot run") as lost:
+            sw.fit(step, 10, 1, None, on_result=on_result)
+    session.acknowledge(lost.value)
+    write_elsewhere(cluster, key=key)
+    assert sw.fit(step, 10).resumed_from == 4 and session.read("total") == 1010
+
+
+@pytest.mark.parametrize("fault", [lose_the_shard, lose_the_log])
+def test_a_write_that_was_saved_ends_nothing(cluster, session, fault):
+    actions = {3: lambda: write_elsewhere(cluster), 4: session.save, 7: striking(cluster, session, fault)}
+    assert sw.fit(adding(session, 1), 10, 1, None, on_result=script(actions)).losses
+    assert session.read("total") == 1010
+
+
+def test_a_write_to_a_variable_that_it_does_not_use_ends_nothing(cluster, session):
+    actions = {
+        3: session.save,
+        4: lambda: write_elsewhere(cluster, "other"),
+        7: lambda: restore_last(cluster),
+    }
+    with pytest.warns(RuntimeWarning, match="also undid 1 steps"):
+        assert sw.fit(adding(session, 1), 10, 1, None, on_result=script(actions)).losses
+    assert session.read("total") == 10
+
+
+def test_it_does_not_accept_the_loss_of_any_write_for_its_run(cluster, session):
+    with cluster.session("shared", "night") as sibling:
+        other = sibling.compile(updates=sw.Graph().variable("other", ()).add(1))
+        on_result = script({3: session.save, 4: other.run, 7: lambda: restore_last(cluster)})
+        with pytest.raises(sw.StepsLost, match="not this loop's"):
+            sw.fit(adding(session, 1), 10, 1, None, on_result=on_result)
+
+
+@pytest.mark.parametrize("how", ["step", "key like a batch's", "loop"])
+@pytest.mark.parametrize("fault", [lose_the_shard, lose_the_log])
+def test_it_raises_for_what_its_callback_handed_on_though_no_batch_has_followed(cluster, session, fault, how):
+    with cluster.session("shared") as other:
+        bonus = adding(other, 1000)
+        change = {
+            "step": bonus.run,
+            "key like a batch's": lambda: bonus.run(key="night/bonus/0"),
+            "loop": lambda: sw.fit(bonus, 1, save_every=None, final_save=False),
+        }[how]
+        on_result = script({3: session.save, 4: lambda: (change(), striking(cluster, session, fault)())})
+        with pytest.raises(sw.StepsLost, match="not this loop's"):
+            sw.fit(adding(session, 1), 10, 1, None, on_result=on_result)
+
+
+@pytest.mark.parametrize(
+    ("when", "fault"), [("down", lose_the_shard), ("resumed", lose_the_shard), ("resumed", lose_the_log)]
+)
+def test_a_program_that_resumes_raises_for_a_write_among_its_earlier_batches(cluster, session, when, fault):
+    on_result = script({3: session.save, 4: lambda: write_elsewhere(cluster), 6: crash})
+    with pytest.raises(Crash):
+        sw.fit(adding(session, 1), 10, 1, None, on_result=on_result)
+    if when == "down":
+        striking(cluster, session, fault)()
+    with cluster.session("shared", "night") as later, pytest.raises(sw.StepsLost, match="not this loop's"):
+        sw.fit(adding(later, 1), 10, 1, None, on_result=script({8: striking(cluster, later, fault)}))
+
+
+def test_loops_that_share_a_variable_each_run_their_own_batches_again(cluster):
+    begun, halfway, struck = threading.Barrier(2), threading.Barrier(2), threading.Barrier(2)
+
+    def program(amount):
+        with cluster.session("shared", f"job-{amount}") as session:
+
+            def meet():
+                if not halfway.wait(60):
+                    lose_the_shard(cluster)
+                eventually(session.losses)
+                struck.wait(60)
+
+            step = adding(session, amount)
+            # Both have looked at the history before either has run a batch.
+            first = script({0: lambda: begun.wait(60)})
+            batches = lambda index: (first(index, None), {})[1]  # noqa: E731
+            return sw.fit(step, batches, 4, None, steps=40, on_result=script({20: meet})).lost_steps
+
+    with ThreadPoolExecutor(2) as pool:
+        assert all(pool.map(program, [1, 1000]))
+    with cluster.session("shared") as session:
+        assert session.read("total") == 40_040
+
+
+def test_its_own_evaluations_do_not_pass_for_anothers_steps_when_the_log_is_lost(cluster, session, tmp_path):
+    pq.write_table(pa.table({"x": [1.0, 2.0]}), tmp_path / "part.parquet")
+    data = sw.data.parquet(sw.Graph(), "held-out", tmp_path, {"x": "float32"}, 2)
+    look = session.compile(data.batch()["x"])
+    actions = script({3: session.save, 2500: striking(cluster, session, lose_the_log)})
+
+    def on_result(index, result):
+        if index % 500 == 4:
+            data.restart(session)
+            look.run(key=None if index % 1000 == 4 else f"look-{index}-{len(session.losses())}")
+        actions(index, result)
+
+    assert sw.fit(adding(session, 1), 2600, 16, None, on_result=on_result).losses
+    assert session.read("total") == 2600
+
+
+def test_it_remembers_an_unsaved_write_however_many_batches_follow(cluster, session):
+    strike = striking(cluster, session, lose_the_log)
+    on_result = script({3: session.save, 4: lambda: write_elsewhere(cluster), 5000: strike})
+    with pytest.raises(sw.StepsLost, match="may have changed its variables"):
+        sw.fit(adding(session, 1), 6000, 16, None, on_result=on_result)
+
+
+def test_it_raises_if_a_restore_undoes_the_drop_of_any_variable(cluster, session):
+    step = adding(session, 1)
+    session.read(sw.Graph().variable("spare", ()))
+    session.save()
+    session.drop("spare")
+    with pytest.raises(sw.StepsLost, match="drop of 'spare'"):
+        sw.fit(step, 10, 1, None, on_result=script({4: lambda: restore_last(cluster)}))
