@@ -9,6 +9,9 @@ from stepwise._graph import conditions
 
 __all__ = ["StreamingAUC", "auc"]
 
+_MIDDLE_LOGIT = 16.0
+"""Half of the bins are for logits nearer to 0 than this. The others widen to cover every float."""
+
 
 def auc(labels: Any, scores: Any) -> Any:
     """The exact area under the ROC curve: the chance that a positive outscores a negative, with ties as half.
@@ -19,7 +22,7 @@ def auc(labels: Any, scores: Any) -> Any:
     positive, flat = sw.ravel(labels) > 0.5, sw.ravel(scores)
     values, ranks = sw.unique(flat, return_inverse=True)
     has_nan = sw.isnan(flat).any() | sw.isnan(labels).any()
-    area = sw.where(has_nan, float("nan"), _area(_histogram(positive, ranks, sw.size(values))))
+    area = sw.where(has_nan, float("nan"), _area(sw.segment_sum(_sides(positive), ranks, sw.size(values))))
     if isinstance(labels, sw.Tensor) or isinstance(scores, sw.Tensor):
         return area
     with sw.serial() as session:
@@ -27,15 +30,20 @@ def auc(labels: Any, scores: Any) -> Any:
 
 
 class StreamingAUC:
-    """The AUC of many steps' probabilities, counted in `bins` equal bins. Those in one bin count as ties."""
+    """The AUC of many steps' probabilities, counted in `bins` bins. Those in one bin count as ties.
 
-    def __init__(self, graph: sw.Graph, name: str, bins: int = 4096) -> None:
-        self.counts = graph.variable(name, (bins, 2), "int64", trainable=False)
+    The bins follow the logit, so rare events are told apart as well as even ones. By default a bin spans a
+    change in the odds of 0.01% at a probability of a half, and of 0.04% at one in a million.
+    """
+
+    def __init__(self, graph: sw.Graph, name: str, bins: int = 2**18) -> None:
+        self.name = name
+        self.counts = graph.variable(f"{name}/by_logit", (bins, 2), "int64", trainable=False)
         """The negatives and the positives in each bin."""
         graph._tallies.add(self.counts.name)
 
     def __repr__(self) -> str:
-        return f"StreamingAUC({self.counts.name!r}, bins={len(self.counts)})"
+        return f"StreamingAUC({self.name!r}, bins={len(self.counts)})"
 
     def update(self, labels: Any, probabilities: Any) -> sw.Update:
         """Counts a batch. A probability below 0 or over 1, as a logit may be, fails the step. So does NaN."""
@@ -43,8 +51,7 @@ class StreamingAUC:
         classes = sw.check_finite(classes, "a label is not finite") if classes.dtype.kind == "f" else classes
         flat = sw.check(~((flat < 0) | (flat > 1)), "a probability is below 0 or over 1", flat)
         flat = sw.check_finite(flat, "a probability is NaN") if flat.dtype.kind == "f" else flat
-        ranks = (flat * bins).astype("int64").clip(0, bins - 1)
-        return self._as_own(self.counts.add(_histogram(classes > 0.5, ranks, bins)))
+        return self._as_own(self.counts.scatter_add(_bin_of(flat, bins), _sides(classes > 0.5)))
 
     def result(self) -> sw.Tensor:
         """The AUC of what earlier steps counted."""
@@ -63,8 +70,15 @@ class StreamingAUC:
         return update
 
 
-def _histogram(positive: sw.Tensor, ranks: sw.Tensor, bins: int | sw.Tensor) -> sw.Tensor:
-    return sw.segment_sum(sw.one_hot(positive.astype("int64"), 2, "int64"), ranks, bins)
+def _bin_of(probabilities: sw.Tensor, bins: int) -> sw.Tensor:
+    exact = probabilities.astype("float64")
+    logits = (sw.log(exact) - sw.log1p(-exact)).clip(-1e3, 1e3)
+    squashed = logits / (sw.abs(logits) + _MIDDLE_LOGIT)
+    return ((squashed + 1) * (bins / 2)).astype("int64")
+
+
+def _sides(positive: sw.Tensor) -> sw.Tensor:
+    return sw.one_hot(positive.astype("int64"), 2, "int64")
 
 
 def _area(histogram: sw.Tensor) -> sw.Tensor:

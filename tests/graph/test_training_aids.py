@@ -176,12 +176,28 @@ def test_auc_counts_pairs_and_ties():
     assert sw.metrics.auc(labels, scores) == pytest.approx(expected)
     assert np.isnan([sw.metrics.auc([1, 1], [0.2, 0.3]), sw.metrics.auc([0, 1], [0.2, np.nan])]).all()
     g = sw.Graph()
-    stream, y, p = sw.metrics.StreamingAUC(g, "auc", 16), g.input("y", (None,)), g.input("p", (None,))
+    stream, y, p = sw.metrics.StreamingAUC(g, "auc"), g.input("y", (None,)), g.input("p", (None,))
     with sw.serial() as session:
         count = session.compile(updates=sw.replicate(stream.update, 3)(y, p))
         for half in (slice(100), slice(100, None)):
             count.run({y: labels[half], p: scores[half]})
         assert session.compile(stream.result()).run().value == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("spread", [0.02, 1, 6])
+@pytest.mark.parametrize("logit", [-60, -20, -9.7, -3, 0, 8])
+def test_a_streaming_auc_is_within_a_thousandth_at_any_base_rate(logit, spread):
+    random = np.random.default_rng(0)
+    labels = random.integers(0, 2, 20_000)
+    scores = (1 / (1 + np.exp(-logit - spread * (random.normal(size=len(labels)) + labels)))).astype(
+        "float32"
+    )
+    scores[:4] = 0, 1, 0, 1
+    stream = sw.metrics.StreamingAUC(sw.Graph(), "auc")
+    with sw.serial() as session:
+        session.compile(updates=stream.update(labels, scores)).run()
+        counted = session.compile(stream.result()).run().value
+    assert counted == pytest.approx(sw.metrics.auc(labels, scores), abs=1e-3)
 
 
 class Foreign:
