@@ -13,6 +13,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A batch as a function of its position](data-order.md)
 - [Importing ONNX](onnx-import.md)
 - [A warm start is exact unless it is told otherwise](warm-starts-by-default.md)
+- [Importing ONNX](onnx-import.md), and [the gradients that a file cannot vouch for](onnx-gradients.md)
 
 ## Order and commit
 

@@ -3,6 +3,7 @@
 Both files are committed, so only this script needs `pip install torch onnxscript`.
 """
 
+import re
 from pathlib import Path
 
 import clicks
@@ -47,8 +48,9 @@ def export(model: DLRM) -> None:
         model.eval(), example, dynamic_shapes=(size, size), optimize=False, output_names=["logits"]
     )
     proto = program.model_proto
-    for part in (*proto.graph.node, *proto.graph.value_info, *proto.graph.initializer, proto.graph):
-        part.ClearField("metadata_props")  # Stack traces, which are most of the file.
+    # Training needs the exporter's notes, but not the folders that they name.
+    for note in (note for node in proto.graph.node for note in node.metadata_props):
+        note.value = re.sub(r'File "[^"]*?(torch/nn/[^"]*|[^"/]*)"', r'File "\1"', note.value)
     onnx.save(proto, HERE / "dlrm.onnx")
 
 

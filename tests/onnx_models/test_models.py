@@ -22,6 +22,12 @@ def parse(graph: str, **weights: np.ndarray) -> onnx.ModelProto:
     return model
 
 
+def as_if_by_hand(path: Path) -> onnx.ModelProto:
+    model = onnx.load(path)
+    model.ClearField("producer_name")
+    return model
+
+
 def run(fetch, feeds):
     with sw.serial() as session:
         return session.compile(fetch).run(feeds).value
@@ -43,12 +49,18 @@ def run(fetch, feeds):
 def test_outputs_and_gradients_are_pytorchs(name, varying):
     expected, model = (
         dict(np.load(FIXTURES / f"{name}.npz")),
-        sw.onnx.load(FIXTURES / f"{name}.onnx", shards=2),
+        sw.onnx.load(FIXTURES / f"{name}.onnx", shards=2, without_detach="optimized" in name),
     )
     feeds, direction = {"ids": expected.pop("ids")}, expected.pop("direction")
     ids = sw.Graph().input("ids", (None, None) if varying else feeds["ids"].shape, "int64")
     output = model(ids) if "towers" in name or "bags" in name else sw.replicate(model, 3)(ids)
     trained = {key: variable for key, variable in model.variables.items() if variable.trainable}
+    if "torchscript" in name:
+        np.testing.assert_allclose(run(output, feeds), expected["output"], rtol=1e-4, atol=2e-5)
+        with pytest.raises(sw.GraphError, match="lacks the exporter's notes"):
+            sw.grad(output.sum(), trained)
+        model = sw.onnx.load(as_if_by_hand(FIXTURES / f"{name}.onnx"), shards=2)
+        output, trained = model(sw.Graph().input("ids", ids.shape, "int64")), model.variables
     gradients = sw.grad((output * direction).sum(), trained)
     assert (
         isinstance(gradients["items.weight"], sw.SparseRows) and model.variables["items.weight"].shards == 2

@@ -30,14 +30,42 @@ def test_padding_and_detach_are_honoured_where_the_file_shows_them():
         np.testing.assert_allclose(value, expected[key], rtol=1e-4, atol=2e-5, err_msg=key)
 
 
-def test_the_user_can_say_what_the_file_does_not():
+@pytest.mark.parametrize("stripped", ["fx_node", "stack_trace", "graph_signature"])
+def test_a_file_from_pytorch_that_lacks_its_notes_has_no_gradient_whatever_the_user_says(stripped):
     proto = onnx.load(FIXTURES / "traps.onnx")
+    for part in (*proto.graph.node, proto.graph):
+        kept = [note for note in part.metadata_props if not note.key.endswith(stripped)]
+        part.ClearField("metadata_props")
+        part.metadata_props.extend(kept)
+    with pytest.raises(sw.GraphError, match=r"lacks the exporter's notes.*sw\.torch\.load"):
+        gradients(proto, trainable=True, without_detach=True)
+
+
+def test_a_converters_file_is_trained_only_as_far_as_the_user_says_what_it_does_not():
+    proto = onnx.load(FIXTURES / "traps.onnx")
+    proto.producer_name = "tf2onnx"
     for node in proto.graph.node:
         node.ClearField("metadata_props")
-    assert gradients(proto, trainable=True)["items.weight"][0].any()
-    changes = gradients(proto, trainable=["items.weight"], padding_idx={"items.weight": 0})
+    with pytest.raises(sw.GraphError, match=r"'tf2onnx' keeps no note of a stop_gradient"):
+        gradients(proto, trainable=True)
+    assert gradients(proto, trainable=True, without_detach=True)["items.weight"][0].any()
+    changes = gradients(
+        proto, trainable=["items.weight"], padding_idx={"items.weight": 0}, without_detach=True
+    )
     assert not changes["items.weight"][0].any()
     assert [key for key, change in changes.items() if change.any()] == ["items.weight"]
+
+
+def test_a_refused_gradient_is_refused_by_grad_too_and_a_head_still_trains_on_the_frozen_model():
+    g, expected = sw.Graph(), np.load(FIXTURES / "traps_torchscript.npz")
+    model = sw.onnx.load(FIXTURES / "traps_torchscript.onnx", g, trainable=False)
+    head = g.variable("head", (), init=1)
+    loss = sw.replicate(model, 2)(g.constant(expected["ids"])).sum() * head
+    with pytest.raises(sw.GraphError, match="lacks the exporter's notes"):
+        sw.grad(loss, model.variables["items.weight"])
+    with sw.serial() as session:
+        session.compile(updates=sw.optim.SGD(1).minimize(loss)).run()
+        assert session.read(head) == pytest.approx(1 - expected["output"].sum(), rel=1e-4)
 
 
 def test_training_needs_the_users_word_even_beside_other_variables():
@@ -51,7 +79,7 @@ def test_training_needs_the_users_word_even_beside_other_variables():
     [
         ("traps_optimized", r"merged or folded the weights \['second.bias', 'second.weight'\]"),
         ("traps_optimized", "dropped a detach"),
-        ("traps_torchscript", r"merged or folded the weights \['second.bias', 'second.weight'\]"),
+        ("traps_torchscript", "lacks the exporter's notes"),
         ("transformer_optimized", "merged or folded"),
         ("normalized", "BatchNormalization was exported for inference"),
     ],
@@ -72,11 +100,12 @@ def optimized(calls, parameters):
     nodes = [helper.make_node("Mul", [values[at], "w"], [values[at + 1]]) for at in range(len(calls))]
     for node, call in zip(nodes, calls, strict=True):
         node.metadata_props.add(key="pkg.torch.onnx.fx_node", value=call)
+        node.metadata_props.add(key="pkg.torch.onnx.stack_trace", value="in forward")
     x, y = (helper.make_tensor_value_info(name, onnx.TensorProto.FLOAT, ["n"]) for name in ("x", values[-1]))
     graph = helper.make_graph(nodes, "m", [x], [y], [onnx.numpy_helper.from_array(np.ones(1, "f"), "w")])
     signature = "".join(f"p_{name}: PARAMETER target='{name}'\n" for name in parameters) + "x: USER_INPUT\n"
     graph.metadata_props.add(key="pkg.torch.export.ExportedProgram.graph_signature", value=signature)
-    return helper.make_model(graph, opset_imports=[helper.make_opsetid("", 18)])
+    return helper.make_model(graph, producer_name="pytorch", opset_imports=[helper.make_opsetid("", 18)])
 
 
 def minimize(proto, **options):

@@ -4,10 +4,8 @@ import io
 import itertools
 
 import numpy as np
-import onnx
 import pytest
 import torch
-from known_issues import expect_fixed, known_issue
 from test_idioms import Around, Function, run
 from torch.nn import functional as F
 
@@ -78,13 +76,18 @@ def test_a_call_that_the_exporter_writes_as_several_nodes_is_pytorchs(options):
         loss = F.binary_cross_entropy_with_logits(x, torch.ones_like(x), reduction="none")
         spread = x.std(1, keepdim=True) + 2 * x.std(1, unbiased=False, keepdim=True)
         # The older exporter writes a `MaxPool`, which is refused.
-        pooled = F.adaptive_max_pool1d(x[None], 1)[0] if options.get("dynamo", True) else 0
+        pooled = torch.nn.AdaptiveMaxPool1d(1)(x[None])[0] if options.get("dynamo", True) else 0
         return F.logsigmoid(x) + 2 * loss + spread + pooled
 
     leaf, file = torch.tensor([[-200.0, -200.0], [0, 0], [1, 2], [200, 3]], requires_grad=True), io.BytesIO()
     torch.onnx.export(Function(function).eval(), (leaf,), file, **options)
     x = sw.Graph().constant(leaf.detach().numpy())
-    output, expected = sw.onnx.load(onnx.load_from_string(file.getvalue()))(x), function(leaf)
+    output, expected = sw.onnx.load(file.getvalue(), without_detach=True)(x), function(leaf)
+    if not options.get("dynamo", True):
+        np.testing.assert_allclose(run(output), expected.detach(), rtol=1e-5, atol=1e-5)
+        with pytest.raises(sw.GraphError, match="lacks the exporter's notes"):
+            sw.grad(output.sum(), x)
+        return
     expected.sum().backward()
     actual = run([output, sw.grad(output.sum(), x)])
     np.testing.assert_allclose(actual, torch.stack([expected.detach(), leaf.grad]), rtol=1e-5, atol=1e-5)
@@ -98,7 +101,7 @@ def test_cross_entropy_of_a_saturated_sigmoid_has_pytorchs_gradient(optimize):
     leaf = torch.tensor([-200.0, -200, 20, 20, 1, 1], requires_grad=True)
     exported = torch.onnx.export(Function(function).eval(), (leaf,), optimize=optimize)
     x = sw.Graph().constant(leaf.detach().numpy())
-    output, expected = sw.onnx.load(exported.model_proto)(x), function(leaf)
+    output, expected = sw.onnx.load(exported.model_proto, without_detach=optimize)(x), function(leaf)
     expected.sum().backward()
     actual = run([output, sw.grad(output.sum(), x)])
     np.testing.assert_allclose(actual, torch.stack([expected.detach(), leaf.grad]), rtol=1e-5, atol=1e-5)
@@ -114,16 +117,46 @@ def test_an_amax_on_the_same_line_as_max_pooling_still_shares_its_gradient():
     assert run(sw.grad(sw.onnx.load(exported.model_proto)(x).sum(), x)).tolist() == [[[2, 1]]]
 
 
-@known_issue("onnx_exporter_hides_a_call")
-def test_max_pooling_in_a_helper_function_has_pytorchs_gradient_at_a_tie():
-    pooling, sharing = (
-        torch.onnx.export(Function(it).eval(), (torch.ones(1, 1, 2),), dynamo=True, optimize=False)
-        for it in (lambda x: F.adaptive_max_pool2d(x, 1), lambda x: x.amax((-2, -1), keepdim=True))
-    )
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: F.adaptive_max_pool2d(x, 1),
+        lambda x: F.adaptive_max_pool1d(x, 1),
+        lambda x: x.amax((-2, -1), keepdim=True),
+    ],
+)
+def test_max_pooling_in_a_helper_function_has_no_gradient_since_an_amax_looks_the_same(function):
+    exported = torch.onnx.export(Function(function).eval(), (torch.ones(1, 1, 2),), optimize=False)
+    x = sw.Graph().constant([[[1.0, 2.0]]])
+    output = sw.onnx.load(exported.model_proto, without_detach=True)(x)
+    assert run(output).tolist() == [[[2]]]
+    with pytest.raises(sw.GraphError, match="pooling or an amax"):
+        sw.grad(output.sum(), x)
+
+
+def test_an_amax_that_its_line_names_shares_its_gradient():
+    class Named(torch.nn.Module):
+        def forward(self, x):
+            return x.amax((-2, -1), keepdim=True)
+
+    exported = torch.onnx.export(Named().eval(), (torch.ones(1, 1, 2),), optimize=False)
     x = sw.Graph().constant([[[1.0, 1.0]]])
-    gradient = run(sw.grad(sw.onnx.load(pooling.model_proto)(x).sum(), x))
-    assert pooling.model_proto == sharing.model_proto, "the files now differ, so this can be fixed"
-    expect_fixed(gradient.tolist() == [[[1, 0]]], f"the gradient is {gradient}")
+    assert run(sw.grad(sw.onnx.load(exported.model_proto)(x).sum(), x)).tolist() == [[[0.5, 0.5]]]
+
+
+@pytest.mark.parametrize("forward", [lambda x: x, lambda x: x.view_as(x), torch.round])
+def test_a_backward_pass_of_the_modules_own_refuses_training(forward):
+    class Reversed(torch.autograd.Function):
+        @staticmethod
+        def forward(_, x):
+            return forward(x)
+
+        @staticmethod
+        def backward(_, gradient):
+            return -gradient
+
+    with pytest.raises(sw.GraphError, match=r"autograd\.Function"):
+        minimize(lambda _, h: Reversed.apply(h))
 
 
 def test_an_argument_that_the_exporter_has_dropped_refuses_training():

@@ -166,6 +166,7 @@ fn only_moves_elements(op: &Op) -> bool {
             | Op::Pure(
                 Identity(_)
                     | StopGradient(_)
+                    | NoGradient(_)
                     | Reshape(_)
                     | ExpandDims(_)
                     | Squeeze(_)

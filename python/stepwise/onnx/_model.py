@@ -17,13 +17,11 @@ from stepwise._graph.origin import graph_error
 from stepwise.onnx._bags import with_bags_pooled
 from stepwise.onnx._support import UnsupportedModel, survey
 from stepwise.onnx._tracer import Tracer
-from stepwise.onnx._training import NEEDS_WORD, dangers, removals, untracked_blocks
-from stepwise.onnx._values import DTYPES, Value, as_tensor
+from stepwise.onnx._training import NEEDS_WORD, lost_gradients, lost_weights
+from stepwise.onnx._values import DTYPES, Value, as_tensor, without_gradient
 from stepwise.onnx._weights import parameters, shard_tables
 
 Source = str | os.PathLike[str] | bytes | ModelProto
-
-_USE_TORCH = ". A PyTorch model trains as it is through sw.torch.load"
 
 
 def load(
@@ -51,10 +49,11 @@ def load(
         trainable: The weights that optimizers train. ONNX does not say which are frozen, so until this is
             given an optimizer refuses them all. True means those that PyTorch's exporter marked as
             parameters; or, with no marks, all floats but scalars, infinite masks and running statistics.
-            Whatever is given, an optimizer refuses a model whose file shows that it would train wrongly.
+            Whatever is given, a gradient that the file cannot vouch for is refused.
         padding_idx: For tables by name, the row that gets no gradient. Needed only if the file does not say.
         frozen_batch_norm: Allows training around `BatchNormalization` whose statistics stay as they are.
-        without_detach: Says that the source had no `detach` or `no_grad`, where the file leaves a doubt.
+        without_detach: Says that the source did nothing to its gradients, with `detach`, `no_grad`,
+            `stop_gradient` or a backward pass of its own, where the file leaves a doubt.
         prefix: Goes before each variable's name, to keep two models apart in one workspace.
         dropout_counter: An integer scalar that differs in each step. `Dropout` needs it in training mode.
     """
@@ -115,10 +114,11 @@ class Model:
             if trainable in (None, True)
             else set(cast("Collection[str]", trainable or ()))
         )
-        found = dangers(proto, self._arrays, training.frozen_batch_norm)
-        found += removals(proto, trainable not in (None, True), training.without_detach)
-        found += [] if training.without_detach else untracked_blocks(proto, self._trainable)
-        self._refusal = "; ".join(found) + _USE_TORCH if found else NEEDS_WORD if trainable is None else None
+        self._needs_word, self._without_detach = trainable is None, training.without_detach
+        found = lost_gradients(proto, training.without_detach)
+        if trainable:
+            found += lost_weights(proto, trainable is not True, training.frozen_batch_norm)
+        self._refusal = "; ".join(found)
         self._weights = [
             name
             for name, x in self._arrays.items()
@@ -151,12 +151,15 @@ class Model:
                 raise graph_error("ONNX model", "no input belongs to a graph: pass one to sw.onnx.load")
             self._declare(graphs[0] if graphs else None)
         tracer = Tracer(self._proto, self._counter)
-        tracer.padding = self._padding
+        tracer.padding, tracer.without_detach = self._padding, self._without_detach
         # Each call drops other elements.
         tracer.draws = itertools.count(next(self._calls) << 32)
         # A tracer that does not collect problems raises the first, so no output is None.
         outputs = cast("list[Value]", tracer.trace({**self._arrays, **self.variables, **tensors}))
-        return as_tensor(outputs[0]) if len(outputs) == 1 else tuple(map(as_tensor, outputs))
+        results = [
+            without_gradient(as_tensor(x), self._refusal) if self._refusal else as_tensor(x) for x in outputs
+        ]
+        return results[0] if len(results) == 1 else tuple(results)
 
     def weights(self, session: sw.Session) -> dict[str, np.ndarray]:
         """The workspace's weights as they are now, under their original names. Each is read by itself."""
@@ -196,7 +199,7 @@ class Model:
             variables[name] = graph.variable(
                 self._prefix + name, x.shape, x.dtype, x, shards, name in self._trainable
             )
-            variables[name]._refusal = self._refusal
+            variables[name]._refusal = NEEDS_WORD if self._needs_word else None
         return variables
 
     def _declare(self, graph: sw.Graph | None) -> None:

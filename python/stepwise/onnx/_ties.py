@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,13 +12,15 @@ from onnx import NodeProto
 
 import stepwise as sw
 from stepwise.onnx._rules import RULES
-from stepwise.onnx._training import call_of, names_max_pool
-from stepwise.onnx._values import as_ints, as_scalar, as_tensor
+from stepwise.onnx._training import call_of, lines_of
+from stepwise.onnx._values import as_ints, as_scalar, as_tensor, without_gradient
 
 Tensor = sw.Tensor
 
 # The exporter makes a tensor of each bound that was a number.
 _TENSOR_BOUND = re.compile(r"%(?!scalar_tensor_default)")
+# The exporter turns global max pooling into an `amax` with these arguments.
+_POOLING_ARGUMENTS = ("[-2, -1], True", "[-3, -2, -1], True")
 
 
 class Source(NamedTuple):
@@ -31,8 +33,10 @@ class Source(NamedTuple):
 class Sources:
     """Where each tensor came from, for the calls that the exporter writes as several nodes."""
 
-    def __init__(self) -> None:
+    def __init__(self, nodes: Iterable[NodeProto]) -> None:
         self._by_id: dict[int, tuple[Tensor, Source]] = {}
+        self.plain_maxima = {lines_of(it) for it in nodes if _is_amax(it) and not _may_be_pooling(it)}
+        """The lines that gave an `amax` which cannot be pooling."""
 
     def add(self, output: Tensor, source: Source) -> None:
         # A node such as `Identity` gives its input itself.
@@ -85,8 +89,10 @@ def as_in_pytorch(
         first = (sw.argmax if kind == "ReduceMax" else sw.argmin)(inputs[0], axis, keepdims=True)
         picked = sw.take_along_axis(inputs[0], first, axis)
         return picked if attributes.get("keepdims", 1) else sw.squeeze(picked, axis)
-    if kind == "ReduceMax" and function == "amax.default" and _is_max_pool(node, inputs[0], sources):
-        return _first_of_last_axes(inputs[0], attributes.get("axes") or as_ints(inputs[1]), output)
+    if _may_be_pooling(node):
+        return _pooled_or_shared(
+            node, inputs[0], attributes.get("axes") or as_ints(inputs[1]), output, sources
+        )
     if kind == "Where" and function.startswith("xlogy"):
         # The product is 0 by itself where its first factor is, unless the logarithm is infinite.
         condition, special, product = map(as_tensor, inputs)
@@ -136,13 +142,28 @@ def _is_variance(x: Any, sources: Sources) -> bool:
     return bool(square and square.inputs[0] is square.inputs[1] and sources.of(square.inputs[0], "Sub"))
 
 
-def _is_max_pool(node: NodeProto, x: Any, sources: Sources) -> bool:
-    """Whether an `amax` stands for adaptive max pooling, which in one dimension is given a second first."""
-    call = ", ".join(call_of(node)[1][1:])
-    widened = sources.of(x, "Unsqueeze")
-    if call == "[-2, -1], True" and widened and call_of(widened.node)[1][1:] == ["-2"]:
-        return True
-    return call in ("[-2, -1], True", "[-3, -2, -1], True") and names_max_pool(node)
+def _is_amax(node: NodeProto) -> bool:
+    return node.op_type == "ReduceMax" and call_of(node)[0] == "amax.default"
+
+
+def _may_be_pooling(node: NodeProto) -> bool:
+    return _is_amax(node) and ", ".join(call_of(node)[1][1:]) in _POOLING_ARGUMENTS
+
+
+def _pooled_or_shared(
+    node: NodeProto, x: Tensor, axes: Sequence[int], greatest: Tensor, sources: Sources
+) -> Tensor:
+    """Pooling gives its gradient to the first of any ties, and `amax` shares it. Its line tells which."""
+    line = lines_of(node).rpartition("\n")[2]
+    is_pooling = "adaptive_max_pool" in line
+    is_amax = re.search(r"\bamax\b", line) is not None and lines_of(node) not in sources.plain_maxima
+    if is_pooling != is_amax:
+        return _first_of_last_axes(x, axes, greatest) if is_pooling else greatest
+    return without_gradient(
+        greatest,
+        f"the node {node.name!r} is global max pooling or an amax, whose gradients differ at ties, and the "
+        "file does not say which: call it alone on a line of a forward method, or use nn.AdaptiveMaxPool2d",
+    )
 
 
 def _inside(x: Tensor, low: float | None, high: float | None) -> Tensor:

@@ -17,8 +17,8 @@ from stepwise.onnx._folding import Folder
 from stepwise.onnx._rules import RULES
 from stepwise.onnx._support import EXPANDED, is_standard, opset_of
 from stepwise.onnx._ties import Source, Sources, as_in_pytorch
-from stepwise.onnx._training import is_detach, padding_of
-from stepwise.onnx._values import Lacking, Value, Varies, as_tensor
+from stepwise.onnx._training import all_nodes, doubt_about, is_detach, padding_of
+from stepwise.onnx._values import Lacking, Value, Varies, as_tensor, without_gradient
 
 
 class Tracer:
@@ -28,9 +28,11 @@ class Tracer:
         self.model, self.counter, self.problems = model, counter, problems
         self.functions = {(function.domain, function.name): function for function in model.functions}
         self.draws, self.folder = itertools.count(), Folder()
-        self.sources = Sources()
+        self.sources = Sources(all_nodes(model))
         self.padding: Mapping[str, int] = {}
         """For some tables, the row that gets no gradient."""
+        self.without_detach = False
+        """Whether the user has said that the source did nothing to its gradients."""
 
     def trace(self, values: Mapping[str, Value]) -> list[Value | None]:
         """The model's outputs, given its inputs and initializers. One that a problem prevents is None."""
@@ -98,14 +100,20 @@ class Scope:
             and attributes.keys() <= RULES[node.op_type].parameters.keys()
         ):
             outputs = self._apply(node, inputs, attributes)
-            if isinstance(outputs[0], sw.Tensor):
-                if self.tracer.model.producer_name == "pytorch" and outputs[0].dtype.kind == "f":
-                    decoded = {name: _decode(value) for name, value in attributes.items()}
-                    outputs[0] = as_in_pytorch(node, inputs, decoded, outputs[0], self.tracer.sources)
-                    self.tracer.sources.add(outputs[0], Source(node, inputs))
-                outputs[0] = self._with_gradient_stopped(node, inputs, outputs[0])
+            first, sources = outputs[0], self.tracer.sources
+            if (
+                self.tracer.model.producer_name == "pytorch"
+                and isinstance(first, sw.Tensor)
+                and first.dtype.kind == "f"
+            ):
+                decoded = {name: _decode(value) for name, value in attributes.items()}
+                outputs[0] = first = as_in_pytorch(node, inputs, decoded, first, sources)
+                sources.add(first, Source(node, inputs))
         else:
             raise Undefined(f"the operation {node.op_type}")
+        outputs = [
+            self._with_gradient_stopped(node, inputs, x) if isinstance(x, sw.Tensor) else x for x in outputs
+        ]
         for name, output in itertools.zip_longest(node.output, outputs[: len(node.output)]):
             if name and output is None:
                 raise Lacking(f"{len(node.output)} outputs")
@@ -115,6 +123,9 @@ class Scope:
         """The output of a node, through which no gradient passes where none would have in PyTorch."""
         if is_detach(node):
             return sw.stop_gradient(output)
+        keeps_shape = node.op_type == "Reshape" and as_tensor(inputs[0]).shape == output.shape
+        if not self.tracer.without_detach and (doubt := doubt_about(node, keeps_shape)):
+            return without_gradient(output, doubt)
         if (padding := padding_of(node, self.tracer.padding)) is None:
             return output
         rows, ids = sw.size(inputs[0], 0), as_tensor(inputs[1])

@@ -1,34 +1,36 @@
 """Whether a model in ONNX, which is a format for inference, can be trained as its source would have been.
 
-PyTorch's exporter leaves a note on each node, with the call that it came from. Where a note shows something
-that matters only to gradients, the model is traced accordingly. What cannot be put right is refused.
+PyTorch's exporter leaves notes on each node, with the call and the lines that it came from. Where they show
+something that matters only to gradients, the model is traced accordingly. A gradient that they cannot vouch
+for is refused.
 """
 
 from __future__ import annotations
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
-import numpy as np
 from onnx import ModelProto, NodeProto
 
 from stepwise.onnx._support import walk
 from stepwise.onnx._weights import FOLDED_FROM, SIGNATURE, note
 
 NEEDS_WORD = (
-    "an ONNX file does not say which weights are frozen or tied, and may have dropped padding_idx, detach "
-    "and dropout. For a PyTorch model use sw.torch.load, which keeps them all. Otherwise tell sw.onnx.load "
-    "what to train: trainable=True if the model has none of those, a list of weights (with padding_idx= if "
-    "it needs that), or False to keep it frozen"
+    "an ONNX file does not say which weights are frozen or tied, nor what was done to gradients outside the "
+    "calls that it records. For a PyTorch model use sw.torch.load, which sees all of that. Otherwise tell "
+    "sw.onnx.load what to train: trainable=True, a list of weights, or False to keep it frozen"
 )
 
 _CALL = "pkg.torch.onnx.fx_node"
 _STACK = "pkg.torch.onnx.stack_trace"
+_MODULES = "pkg.torch.onnx.class_hierarchy"
 # The exporter traces a block again, so its calls come from generated code and not from the model's.
 _IN_A_BLOCK = 'File "<eval_with_key>'
+_TORCHS_FILE = re.compile(r"\btorch[/\\]nn[/\\]")
 _ATEN_CALL = re.compile(r"target=torch\.ops\.aten\.([\w.]+)\]\(args = \((.*)\), kwargs")
 _STATISTICS = ("running_mean", "running_var", "num_batches_tracked")
 _UNOPTIMIZED = "export it with optimize=False"
+_UNLESS_NONE = "pass without_detach=True if the source did nothing to its gradients"
 
 
 def is_detach(node: NodeProto) -> bool:
@@ -55,29 +57,89 @@ def call_of(node: NodeProto) -> tuple[str, list[str]]:
     return ("", []) if call is None else (call[1], call[2].split(", "))
 
 
-def names_max_pool(node: NodeProto) -> bool:
-    """Whether its line calls adaptive max pooling, which the exporter has turned into `amax` beforehand."""
-    return "adaptive_max_pool" in note(node, _STACK)
+def lines_of(node: NodeProto) -> str:
+    """The line of each `forward` that was running. Those of other functions are not noted."""
+    return note(node, _STACK)
 
 
-def dangers(proto: ModelProto, arrays: Mapping[str, np.ndarray], frozen_batch_norm: bool) -> list[str]:
-    """All that the file shows would make training go wrong, each with what to do about it."""
-    nodes = list(walk([*proto.graph.node, *(node for function in proto.functions for node in function.node)]))
-    found = [*_stale_state(proto, nodes, frozen_batch_norm)]
-    floats = {name for name, x in arrays.items() if x.dtype.kind == "f" and x.ndim}
-    if changed := _optimized_away(proto, nodes):
-        found.append(f"the exporter has merged or folded the weights {changed}: {_UNOPTIMIZED}")
-    if changed := _changed_by_older_exporter(proto, nodes, floats):
-        found.append(
-            f"the exporter has merged or folded the weights {changed}: {_UNOPTIMIZED} and dynamo=True"
-        )
+def all_nodes(proto: ModelProto) -> list[NodeProto]:
+    """Those of the graph, its subgraphs and its functions."""
+    return list(walk([*proto.graph.node, *(node for function in proto.functions for node in function.node)]))
+
+
+def lost_gradients(proto: ModelProto, without_detach: bool) -> list[str]:
+    """Why no gradient through the model can be trusted, each with what to do about it."""
+    nodes = all_nodes(proto)
+    if proto.producer_name != "pytorch":
+        # A file that names no producer was written by hand, and has no other source.
+        if without_detach or not proto.producer_name:
+            return []
+        return [
+            f"{proto.producer_name!r} keeps no note of a stop_gradient or a custom gradient: {_UNLESS_NONE}"
+        ]
+    if not (
+        note(proto.graph, SIGNATURE) and any(map(lines_of, nodes)) and any(note(it, _CALL) for it in nodes)
+    ):
+        return [
+            "the file lacks the exporter's notes, which alone show a detach, a padding_idx and the like: "
+            f"{_UNOPTIMIZED} and dynamo=True, and keep its metadata_props"
+        ]
+    found = _dropped_arguments(nodes)
     calls = " ".join(note(node, _CALL) for node in nodes)
     kept = {note(node, _CALL).split()[0] for node in nodes if is_detach(node)}
     if set(re.findall(r"%detach(?:_\d+)?\b", calls)) - kept:
         found.append(f"the exporter has dropped a detach: {_UNOPTIMIZED}")
     if any(_embedding_arguments(node)[3:4] == ["True"] for node in nodes):
         found.append("an embedding has scale_grad_by_freq, which ONNX cannot express")
-    return [*found, *_dropped_arguments(nodes)]
+    if not without_detach and (removed := _removed_calls(proto)):
+        found.append(
+            f"the exporter has removed the calls {removed!s:.300}, and any detach before them: "
+            f"{_UNOPTIMIZED}, or {_UNLESS_NONE}"
+        )
+    return found
+
+
+def lost_weights(proto: ModelProto, lists_weights: bool, frozen_batch_norm: bool) -> list[str]:
+    """Why the weights and buffers would not change as the source's do, each with what to do about it."""
+    nodes = all_nodes(proto)
+    found = _stale_state(proto, nodes, frozen_batch_norm)
+    if changed := _optimized_away(proto, nodes):
+        found.append(f"the exporter has merged or folded the weights {changed!s:.300}: {_UNOPTIMIZED}")
+    marked = set(re.findall(r"PARAMETER target='([^']*)'", note(proto.graph, SIGNATURE)))
+    absent = sorted(marked - {tensor.name for tensor in proto.graph.initializer})
+    if absent and not lists_weights and _removed_calls(proto):
+        found.append(
+            f"the parameters {absent!s:.300} are not in the file, and its optimizer may have removed them: "
+            f"{_UNOPTIMIZED}, or list the weights to train"
+        )
+    return found
+
+
+def doubt_about(node: NodeProto, keeps_shape: bool) -> str | None:
+    """Why the source may have passed another gradient through this node than its own, if there is a sign."""
+    lines, modules = lines_of(node), re.findall(r"'([^']*)'", note(node, _MODULES))[:-1]
+    if _IN_A_BLOCK in lines:
+        return (
+            f"the node {node.name!r} was under no_grad or autocast, and the file does not say which: use "
+            f"detach in place of no_grad, or {_UNLESS_NONE}"
+        )
+    # An `autograd.Function` shows as a `forward` that is no module's, or else as a view that nobody wrote.
+    function, arguments = call_of(node)
+    is_unwritten_view = (
+        keeps_shape
+        and function == "view.default"
+        and "-1" not in " ".join(arguments)
+        and not re.search("view|reshape|flatten", lines.rpartition("\n")[2])
+        and not "".join(modules[-1:]).startswith("torch.nn.")
+    )
+    own_modules = [name for name in modules if not name.startswith("torch.nn.")]
+    own_forwards = [file for file in re.findall(r'File "([^"]*)"', lines) if not _TORCHS_FILE.search(file)]
+    if is_unwritten_view or ".apply(" in lines or (modules and len(own_forwards) > len(own_modules)):
+        return (
+            f"the node {node.name!r} may be from an autograd.Function, whose backward is not in the file: "
+            f"{_UNLESS_NONE}"
+        )
+    return None
 
 
 def _dropped_arguments(nodes: list[NodeProto]) -> list[str]:
@@ -95,41 +157,6 @@ def _dropped_arguments(nodes: list[NodeProto]) -> list[str]:
                 "the exporter has dropped the mean of a scatter_reduce: divide a sum by a count instead"
             )
     return sorted(found)
-
-
-def removals(proto: ModelProto, lists_weights: bool, without_detach: bool) -> list[str]:
-    """What the calls that the exporter's optimizer has removed may have taken with them."""
-    if not (removed := _removed_calls(proto)):
-        return []
-    marked = set(re.findall(r"PARAMETER target='([^']*)'", note(proto.graph, SIGNATURE)))
-    absent = sorted(marked - {tensor.name for tensor in proto.graph.initializer})
-    found = []
-    if absent and not lists_weights:
-        found.append(
-            f"the parameters {absent} are not in the file, and its optimizer may have removed them: "
-            f"{_UNOPTIMIZED}, or list the weights to train"
-        )
-    if not without_detach:
-        found.append(
-            f"the exporter has removed the calls {removed}, and any detach before them: {_UNOPTIMIZED}, "
-            "or pass without_detach=True if the model has none"
-        )
-    return found
-
-
-def untracked_blocks(proto: ModelProto, trained: Collection[str]) -> list[str]:
-    """What a `no_grad` block may have stopped. Its nodes show only that they were in some kind of block."""
-    reached = set(trained)
-    for node in walk(proto.graph.node):
-        if node.op_type in ("Shape", "Size") or is_detach(node) or reached.isdisjoint(node.input):
-            continue
-        if _IN_A_BLOCK in note(node, _STACK):
-            return [
-                f"the node {node.name!r} was under no_grad or autocast, and the file does not say which: use "
-                "detach in place of no_grad, or pass without_detach=True if the model has neither"
-            ]
-        reached.update(node.output)
-    return []
 
 
 def _removed_calls(proto: ModelProto) -> list[str]:
@@ -159,7 +186,7 @@ def _stale_state(proto: ModelProto, nodes: list[NodeProto], frozen_batch_norm: b
             "update them: pass frozen_batch_norm=True if that is what you want"
         )
     if others := [name for name in mutated if not name.endswith(_STATISTICS)]:
-        found.append(f"the buffers {others} would never be updated")
+        found.append(f"the buffers {others!s:.300} would never be updated")
     return found
 
 
@@ -175,14 +202,3 @@ def _optimized_away(proto: ModelProto, nodes: list[NodeProto]) -> list[str]:
     }
     initializers = {tensor.name for tensor in proto.graph.initializer}
     return sorted((used - initializers) | (folded & set(targets.values())))
-
-
-def _changed_by_older_exporter(
-    proto: ModelProto, nodes: list[NodeProto], floats: Collection[str]
-) -> list[str]:
-    """It writes a weight that equals another as an `Identity` of that one, and renames what it folds."""
-    if proto.producer_name != "pytorch" or note(proto.graph, SIGNATURE):
-        return []
-    copies = [node for node in nodes if node.op_type == "Identity" and not is_detach(node)]
-    merged = [node.output[0] for node in copies if node.input[0] in floats]
-    return sorted([*merged, *(name for name in floats if name.startswith("onnx::"))])

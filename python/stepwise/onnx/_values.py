@@ -13,6 +13,7 @@ import numpy as np
 from onnx import TensorProto
 
 import stepwise as sw
+from stepwise._ops.base import pure
 
 DTYPES: dict[int, np.dtype] = {
     TensorProto.BOOL: sw.bool_,
@@ -57,6 +58,12 @@ def assemble(items: list[Any], shape: tuple[int, ...]) -> np.ndarray | Partial:
 def elements(value: np.ndarray | Partial) -> list[Any]:
     """The inverse of `assemble`."""
     return value.items if isinstance(value, Partial) else [np.array(item) for item in value.flat]
+
+
+def without_gradient(x: sw.Tensor, reason: str) -> sw.Tensor:
+    """`x`, through which `sw.grad` and the optimizers refuse to go."""
+    message = f"{reason}. A PyTorch model trains as it is through sw.torch.load"
+    return pure("no_gradient", x, message=message) if x.dtype.kind == "f" else x
 
 
 def as_tensor(value: Value) -> sw.Tensor:

@@ -11,7 +11,7 @@ use super::backward::{Backward, Gradient};
 use super::operation::{Inputs, Operation, Sizes, exactly, one, typed};
 use super::rules::{broadcast, dim_at};
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::{Dim, TensorType};
+use crate::{Dim, GraphError, Origin, TensorType};
 
 /// What [`super::Pure::Constant`] does.
 pub(super) struct Constant<'a>(pub &'a Tensor);
@@ -133,6 +133,40 @@ impl Operation for StopGradient {
 
     fn gradient(&self, _: &Backward<'_>, _: usize) -> Gradient {
         Ok(None)
+    }
+}
+
+/// `(x)`: `x`, for a value whose gradient is not known. Asking for one through it is an error.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NoGradient {
+    /// What the error says.
+    pub message: Arc<str>,
+}
+
+impl Operation for NoGradient {
+    fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
+        check_message(&self.message)?;
+        Identity {}.infer(inputs)
+    }
+
+    fn eval(&self, inputs: &mut [Tensor]) -> Result<Outputs> {
+        Identity {}.eval(inputs)
+    }
+
+    fn cost_ns(&self, _: Sizes<'_>) -> f64 {
+        0.0
+    }
+
+    fn is_rowwise(&self, _: &[&TensorType]) -> bool {
+        true
+    }
+
+    fn gradient(&self, _: &Backward<'_>, _: usize) -> Gradient {
+        Err(GraphError {
+            operation: "grad".into(),
+            origin: Origin::default(),
+            message: self.message.to_string(),
+        })
     }
 }
 

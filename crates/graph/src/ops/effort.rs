@@ -43,7 +43,14 @@ impl Pure {
     pub fn effort(&self, inputs: &[Tensor]) -> f64 {
         let read = || inputs.iter().map(Tensor::len).sum::<usize>() as f64;
         let elements = match (self, inputs) {
-            (Self::Constant(_) | Self::Dim { .. } | Self::Identity(_) | Self::StopGradient(_), _) => 0.0,
+            (
+                Self::Constant(_)
+                | Self::Dim { .. }
+                | Self::Identity(_)
+                | Self::StopGradient(_)
+                | Self::NoGradient(_),
+                _,
+            ) => 0.0,
             (Self::Reshape(_) | Self::ExpandDims(_) | Self::Squeeze(_), _) => 0.0,
             (Self::Argsort(_) | Self::Unique(_) | Self::TopK(_), _) => return read() * SORTED_ELEMENT_NS,
             (Self::Matmul(op), [a, b]) => {

@@ -35,7 +35,7 @@ use stepwise_tensor::{DType, MAX_RANK, Result, Tensor, ensure};
 
 use self::backward::Backward;
 pub use self::backward::{Builder, Call};
-pub use self::basic::{Cast, Check, Identity, Select, StopGradient};
+pub use self::basic::{Cast, Check, Identity, NoGradient, Select, StopGradient};
 pub use self::binary::Binary;
 pub use self::control::{Body, Cond, Execution, Progress, Rehearsal, Scan, While};
 pub use self::data::{Cell, Column, DataFile, Dataset, Padding, ReadBatch};
@@ -151,6 +151,7 @@ operations! {
     CheckFinite = "check_finite",
     SegmentMax = "segment_max",
     Rehearsal = "rehearsal",
+    NoGradient = "no_gradient",
 }
 
 impl Pure {

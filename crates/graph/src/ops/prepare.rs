@@ -40,7 +40,7 @@ impl Pure {
                 return None;
             }
             (Self::Cast(Cast { dtype }), [x]) if x.dtype == *dtype => return Some(Prepared::View),
-            (Self::Identity(_) | Self::StopGradient(_) | Self::Reshape(_), [_])
+            (Self::Identity(_) | Self::StopGradient(_) | Self::NoGradient(_) | Self::Reshape(_), [_])
             | (Self::ExpandDims(_) | Self::Squeeze(_), [_]) => return Some(Prepared::View),
             (Self::Cast(Cast { dtype }), [x]) => prepared::cast(x, *dtype),
             (Self::CheckFinite(_), [x, ..]) => Some(CheckFinite::prepared(x.dtype)),

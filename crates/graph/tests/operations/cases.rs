@@ -163,6 +163,9 @@ impl Sampler {
             0 => Cast { dtype: if self.values == Values::Smooth { dtype } else { self.pick(&DType::ALL) } }
                 .into(),
             1 => Identity {}.into(),
+            2 if self.values == Values::Hostile && self.one_in(2) => {
+                NoGradient { message: "no".into() }.into()
+            }
             2 if self.values == Values::Hostile => StopGradient {}.into(),
             3 if self.one_in(2) => {
                 if self.one_in(2) {

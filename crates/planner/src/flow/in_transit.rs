@@ -36,7 +36,7 @@ impl Flow<'_> {
         let node = self.node(id);
         let is_linear = match &node.op {
             Op::Pure(Transpose(_) | Reshape(_) | ExpandDims(_) | Squeeze(_) | Slice(_)) => true,
-            Op::Pure(Unary(_) | Cast(_) | Identity(_) | StopGradient(_) | Reduce(_)) => true,
+            Op::Pure(Unary(_) | Cast(_) | Identity(_) | StopGradient(_) | NoGradient(_) | Reduce(_)) => true,
             Op::Pure(Binary(_)) => node.inputs.iter().any(|&input| self.type_of(input).dims.is_empty()),
             _ => false,
         };

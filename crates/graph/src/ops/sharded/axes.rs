@@ -32,6 +32,7 @@ impl Pure {
             | Self::Identity(_)
             | Self::CheckFinite(_)
             | Self::StopGradient(_)
+            | Self::NoGradient(_)
             | Self::SigmoidCrossEntropy(_) => inputs.iter().map(|ty| aligned(&ty.dims, rank, axis)).collect(),
             Self::BroadcastTo(op) if !op.shape.contains(&None) => {
                 Some(vec![aligned(&inputs[0].dims, rank, axis)?])
