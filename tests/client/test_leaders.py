@@ -45,6 +45,6 @@ def test_strangers_are_denied_and_a_workspace_opens_once_shared(tmp_path):
         ada = cluster.data / "credentials/users/ada"
         for credentials in (None, tmp_path / "users/ada", ada):
             with pytest.raises(sw.Denied):
-                sw.connect(cluster.address, "private", credentials=credentials)
+                sw.connect(cluster.address, "private", owner="local", credentials=credentials)
         owner.share("ada")
         sw.connect(cluster.address, "private", owner="local", credentials=ada).close()

@@ -47,7 +47,7 @@ def from_parts(name: str, rows: int, parts: list[dict]) -> sw.Tensor:
     return sw.Graph().variable(name, (rows,), "bool", sw.init.Import(lambda _: {"Upload": parts}))[0]
 
 
-def test_dropping_a_variable_does_not_make_a_visitors_step_copy_in_her_checkpoint(cluster):
+def test_nobody_enters_a_workspace_unawares_so_no_step_copies_her_checkpoint_into_it(cluster):
     def first(init: object) -> sw.Tensor:
         return sw.Graph().variable("w", (2,), "int64", init)[0]
 
@@ -56,16 +56,8 @@ def test_dropping_a_variable_does_not_make_a_visitors_step_copy_in_her_checkpoin
         private.save()
         bob.compile(first(0)).run()
         bob.share(["ada"])
-        with pytest.warns(sw.SecurityWarning):
-            visitor = cluster.session("bait", user="ada")
-        with visitor:
-            with pytest.warns(UserWarning):
-                step = visitor.compile(first(sw.init.from_checkpoint("private")))
-            assert step.run().value == 0
-            bob._connection.call({"DropVariable": "w"})
-            with pytest.raises(sw.Denied, match="belongs to the user 'bob'"):
-                step.run()
-        assert not bob.variables()
+        with pytest.raises(sw.Denied, match="belongs to the user 'bob'"):
+            cluster.session("bait", user="ada")
 
 
 def test_initializers_nested_a_million_deep_only_lose_their_connection(cluster):

@@ -116,10 +116,8 @@ def test_a_tempting_name_gets_nobodys_variables_and_no_allowance():
             cluster.session("nightly", user="mallory")
         bait = cluster.session("ranker", user="mallory")
         bait.share(["ada"])
-        with pytest.warns(sw.SecurityWarning, match="belongs to the user 'mallory'"):
-            unaware = cluster.session("ranker", user="ada")
-        with pytest.raises(sw.Denied, match="owner='mallory'"):
-            counter(unaware)
+        with pytest.raises(sw.Denied, match=r"belongs to the user 'mallory'.*owner='mallory'"):
+            cluster.session("ranker", user="ada")
         assert bait.variables() == []
         for workspace, owner in [("ranker", "bob"), ("ranker", "ada"), ("absent", "mallory")]:
             with pytest.raises(sw.Denied):
@@ -173,7 +171,7 @@ def test_changes_are_logged_by_user_and_no_file_is_open_to_others(tmp_path):
         assert not [path for path, status in paths.items() if stat.S_IMODE(status.st_mode) & 0o077]
         session.drop("count")
         with pytest.raises(sw.Denied):
-            cluster.session("ranker", user="eve")
+            cluster.session("ranker", user="eve", owner="ada")
         session.drop_workspace()
         log = cluster.leader().log.read_text().splitlines()
 

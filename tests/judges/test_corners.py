@@ -38,7 +38,7 @@ def guest(cluster: sw.LocalCluster) -> sw.Session:
     if not (secrets / "users/guest").exists():
         command = [Path(sys.executable).with_name("stepwise"), "credentials", secrets, "--user", "guest"]
         subprocess.run(command, check=True, capture_output=True)
-    return sw.connect(cluster.address, "w", credentials=secrets / "users/guest")
+    return sw.connect(cluster.address, "w", owner="local", credentials=secrets / "users/guest")
 
 
 @pytest.mark.parametrize("saved", [False, True])

@@ -29,6 +29,11 @@ class Job:
     size: Size
     seed: int
 
+    @property
+    def owner(self) -> str | None:
+        """Whose credentials it has. An intruder names them, so that only the list of users stops her."""
+        return Path(self.credentials).name if self.credentials else None
+
 
 def describe(error: Exception) -> dict[str, Any]:
     told = {"outcome": type(error).__name__, "typed": isinstance(error, sw.Error), "message": str(error)}
@@ -280,7 +285,7 @@ def intrude(job: Job, credentials: str, stop: Any) -> None:
     record = Recorder(job.folder / "intruder.jsonl")
 
     def peek() -> None:
-        session = sw.connect(job.addresses, job.workspace, credentials=credentials)
+        session = sw.connect(job.addresses, job.workspace, owner=job.owner, credentials=credentials)
         with contextlib.closing(session):
             session.history()
 

@@ -679,7 +679,7 @@ fn connecting_is_unconfirmed_if_an_attempt_may_have_made_the_workspace_or_the_ru
         world.session = Session::new(vec!["a".into()], Some(identity), Limits::default());
         world.links.clear();
         (world.holds_opens, world.open_refusal) = (first_answer.is_none(), first_answer);
-        let connecting = world.call(Request::Stranger);
+        let connecting = world.call(Request::Greet);
         world.pass(1);
         if world.holds_opens {
             world.reset_link();
@@ -694,7 +694,7 @@ fn connecting_is_unconfirmed_if_an_attempt_may_have_made_the_workspace_or_the_ru
 #[test]
 fn so_it_is_if_the_leader_goes_just_after_it_has_opened_the_session() {
     let mut world = World::new();
-    let connecting = world.call(Request::Stranger);
+    let connecting = world.call(Request::Greet);
     world.frozen = vec!["a", "b", "c"];
     world.pass(30);
     let outcome = &world.outcomes[&connecting];

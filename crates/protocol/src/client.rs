@@ -127,8 +127,8 @@ pub enum Request {
     EndUpload(UploadId),
     /// Ends a user's access at once, and for good. It is otherwise like `Allow`.
     Revoke(String),
-    /// Answered by [`Reply::Stranger`].
-    Stranger,
+    /// The call by which a program connects. Answered by [`Reply::Done`] once its session is open.
+    Greet,
     /// Lets a step that was compiled on an earlier connection be submitted on this one. It creates no variable, since the
     /// steps that follow may have committed already, and the variable been dropped since. Answered by [`Reply::Done`].
     Recompile(CompiledId, Box<Step>, Placer),
@@ -202,7 +202,7 @@ impl Request {
             | Self::Upload(..)
             | Self::UploadPiece(..)
             | Self::EndUpload(_)
-            | Self::Stranger
+            | Self::Greet
             | Self::BeginLoop(_)
             | Self::LastLoop
             | Self::Watch(..) => Consequence::None,
@@ -316,11 +316,6 @@ impl Open {
     pub fn has_made_up_name(&self) -> bool {
         self.run.strip_prefix(UNNAMED_RUN).is_some_and(|rest| rest.bytes().all(|it| it.is_ascii_hexdigit()))
     }
-
-    /// Whether `user` is coming into another user's workspace without having named its owner.
-    pub fn is_by_stranger(&self, user: &Option<String>, owner: &Option<String>) -> bool {
-        self.owner.is_none() && user.is_some() && owner.is_some() && user != owner
-    }
 }
 
 /// One step to run.
@@ -396,8 +391,6 @@ pub enum Reply {
     Part(crate::Part),
     /// A workspace's slowest steps, slowest first.
     SlowSteps(Vec<SlowStep>),
-    /// The owner of the session's workspace, if that is another user whom the session did not name.
-    Stranger(Option<String>),
     /// Every master's address. The leader sends it unasked, as the answer to [`NEWS`], whenever that list changes.
     Masters(Vec<String>),
     /// The last loop that the run is known to have begun.

@@ -68,9 +68,9 @@ def revoke(connection: Connection, user: str) -> None:
     connection.call({"Revoke": user})
 
 
-def unexpected_owner(connection: Connection) -> str | None:
-    """The workspace's owner, if that is another user whom the session did not name."""
-    return connection.call("Stranger")
+def greet(connection: Connection) -> None:
+    """Waits until the session is open."""
+    connection.call("Greet")
 
 
 def share(connection: Connection, users: Iterable[str]) -> None:

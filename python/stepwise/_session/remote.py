@@ -7,7 +7,6 @@ import functools
 import json
 import math
 import time
-import warnings
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
@@ -47,7 +46,6 @@ from stepwise.errors import (
     OutcomeUnknown,
     Overloaded,
     PlacementError,
-    SecurityWarning,
     StepsLost,
     Unavailable,
 )
@@ -74,7 +72,7 @@ def connect(
     folder as `stepwise credentials` makes it; the default is `$STEPWISE_CREDENTIALS`.
 
     To use a workspace that another user has shared, name its `owner`, who can read and change all of it.
-    Otherwise opening it gives a `SecurityWarning`, and making a variable there raises `Denied`.
+    Otherwise opening it raises `Denied`.
     """
     return RemoteSession(addresses, workspace, run, credentials, owner)
 
@@ -97,12 +95,7 @@ class RemoteSession(Session):
         self._cluster: object = None
         """The local cluster that opened it, if one did, which it keeps alive."""
         try:
-            if stranger := control.unexpected_owner(self._connection):
-                message = (
-                    f"the workspace {workspace!r} belongs to the user {stranger!r}, who can read and change "
-                    f"all of it. Connect with owner={stranger!r} if you mean that, or choose another name"
-                )
-                warnings.warn(message, SecurityWarning, stacklevel=3)
+            control.greet(self._connection)
         except BaseException:
             self.close(wait=False)
             raise

@@ -287,7 +287,9 @@ class Neighbour(Client):
         self.ticket += 1
         cluster, user = self.site.cluster, f"mallory-{self.ticket}"
         connect = lambda: cluster.session(user, user=user)  # noqa: E731
-        self.call("abuse", lambda: cluster.session(WORKSPACE, user=user).history(), intrudes=True)
+        self.call(
+            "abuse", lambda: cluster.session(WORKSPACE, user=user, owner="local").history(), intrudes=True
+        )
         if self.rng.random() < 0.5:
             self.call("allow", lambda: cluster.allow(user=user, priority="high"))
         if not (session := self.call("abuse", connect)):

@@ -50,7 +50,13 @@ class Clerk:
 
     def connect(self, run: str | None = None, credentials: Path | None = None) -> sw.Session:
         job = self.job
-        return sw.connect(job.addresses, self.workspace, run, credentials=credentials or job.credentials)
+        return sw.connect(
+            job.addresses,
+            self.workspace,
+            run,
+            owner=job.owner if credentials else None,
+            credentials=credentials or job.credentials,
+        )
 
     def attempt(self, act: Callable[[], None]) -> bool:
         try:

@@ -186,10 +186,10 @@ fn machine_row(machine: &MachineStatus) -> [String; 8] {
 }
 
 /// A session in a run of its own.
-pub(super) fn open(config: Config, workspace: &str) -> anyhow::Result<Client> {
+pub(super) fn open(config: Config, workspace: &str, owner: Option<String>) -> anyhow::Result<Client> {
     let session = stepwise_client::random();
     let identity = Identity {
-        owner: None,
+        owner,
         workspace: workspace.into(),
         run: format!("{UNNAMED_RUN}{session:x}"),
         is_named: false,

@@ -67,18 +67,21 @@ pub struct Move {
     /// A task or a machine [default: the emptiest task on a machine that has no copy]
     #[arg(long, value_name = "NAME")]
     to: Option<String>,
+    /// Whose the workspace is, if another user has shared it with you
+    #[arg(long, value_name = "USER")]
+    owner: Option<String>,
     #[command(flatten)]
     target: Target,
 }
 
 impl Move {
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { workspace, variable, shard, to, target } = self;
+        let Self { workspace, variable, shard, to, owner, target } = self;
         let config = target.config_as(Folder::user_credentials)?;
         // Opening a workspace creates it.
         let exists = status(config.clone())?.workspaces.iter().any(|it| it.name == workspace);
         ensure!(exists, "there is no workspace '{workspace}' that you may open");
-        let client = open(config, &workspace)?;
+        let client = open(config, &workspace, owner)?;
         let home = |info: &VariableInfo| info.homes.get(shard as usize).cloned();
         let find = |all: &[VariableInfo]| {
             let found = all.iter().find(|info| info.name == variable).and_then(home);

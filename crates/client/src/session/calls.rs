@@ -343,7 +343,7 @@ impl Calls {
 
     /// Ends the call by which a program connects, when an attempt to open its session may have made a workspace or a run.
     pub(super) fn doubt_connecting(&mut self, reason: &str) {
-        if let Some((&id, _)) = self.pending.iter().find(|(_, call)| call.request == Request::Stranger) {
+        if let Some((&id, _)) = self.pending.iter().find(|(_, call)| call.request == Request::Greet) {
             let why = format!("the making of the workspace or the run was not confirmed: {reason}");
             self.abandon(id, &Error::Unconfirmed(why));
         }

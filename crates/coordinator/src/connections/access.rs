@@ -22,18 +22,12 @@ const TIME_TO_BE_TOLD: Duration = Duration::from_secs(2);
 pub(crate) struct Access {
     /// If it came when its user had too many: what to tell it, and when to close it.
     excess: Option<(Exceeded, Duration)>,
-    /// The owner of its session's workspace, if that is another user whom it did not name.
-    stranger: Option<String>,
 }
 
 impl Access {
     pub fn check(&self, cx: &Context, user: Option<&str>) -> Result<(), Error> {
         cx.check_standing(user)?;
         self.excess.as_ref().map_or(Ok(()), |(exceeded, _)| Err(exceeded.clone().into()))
-    }
-
-    pub fn stranger(&self) -> Option<String> {
-        self.stranger.clone()
     }
 }
 
@@ -85,29 +79,25 @@ impl Coordinator {
         let most = if user.is_some() { self.cx.limit(user.as_deref(), Limit::Connections) } else { u64::MAX };
         let exceeded = Limit::Connections.check(others.count() as u64 + 1, most).err();
         let excess = exceeded.map(|exceeded| (exceeded, self.cx.now + TIME_TO_BE_TOLD));
-        self.clients.insert(connection, Client::new(user, Access { excess, stranger: None }));
+        self.clients.insert(connection, Client::new(user, Access { excess }));
     }
 
-    /// Checks that a workspace is the one that an `Open` means, and notes if its owner may come as a surprise.
-    pub(crate) fn check_owner(
-        &mut self,
-        connection: ConnectionId,
-        id: WorkspaceId,
-        open: &Open,
-    ) -> Result<(), Error> {
-        let metadata = self.cx.metadata(id);
-        let client = self.clients.get_mut(&connection).expect("it is opening a session");
-        if let Some(meant) = &open.owner
-            && !metadata.belongs_to(meant, client.user.as_deref())
-        {
-            let name = &open.workspace;
-            return Err(Error::Denied(format!(
-                "the workspace '{name}' does not belong to the user '{meant}'"
-            )));
+    /// Checks that a workspace is the one that an `Open` means.
+    ///
+    /// Rule: a user enters another's workspace only by naming its owner, since anyone can make a workspace with a
+    /// tempting name and share it.
+    pub(crate) fn check_owner(&self, user: Option<&str>, id: WorkspaceId, open: &Open) -> Result<(), Error> {
+        let (metadata, name) = (self.cx.metadata(id), &open.workspace);
+        match (&open.owner, &metadata.owner) {
+            (Some(meant), _) if !metadata.belongs_to(meant, user) => {
+                Err(Error::Denied(format!("the workspace '{name}' does not belong to the user '{meant}'")))
+            }
+            (None, Some(owner)) if user.is_some_and(|user| user != owner) => Err(Error::Denied(format!(
+                "the workspace '{name}' belongs to the user '{owner}', who can read and change all of it. \
+                 Connect with owner='{owner}' if you mean that, or choose another name"
+            ))),
+            _ => Ok(()),
         }
-        let owner = &metadata.owner;
-        client.access.stranger = owner.clone().filter(|_| open.is_by_stranger(&client.user, owner));
-        Ok(())
     }
 
     /// Ends the sessions of revoked users, with their running steps, and closes connections that were one too many.

@@ -75,7 +75,7 @@ impl Coordinator {
             request,
             Request::Ping
                 | Request::Status
-                | Request::Stranger
+                | Request::Greet
                 | Request::Drain(..)
                 | Request::Allow(..)
                 | Request::Revoke(_)
@@ -91,9 +91,7 @@ impl Coordinator {
             return self.cx.out.refuse(caller, error);
         }
         match (request, &client.binding) {
-            (Request::Stranger, _) => {
-                self.cx.out.reply(caller, Ok(Reply::Stranger(client.access.stranger())))
-            }
+            (Request::Greet, _) => self.cx.out.reply(caller, Ok(Reply::Done)),
             (Request::Ping, _) => {
                 let answer = self.answer_ping(caller);
                 self.cx.out.reply(caller, Ok(answer))
@@ -282,7 +280,7 @@ impl Coordinator {
         if !self.cx.metadata(id).admits(user.as_deref()) {
             return Err(Error::Denied(format!("the workspace '{}' is not shared with you", open.workspace)));
         }
-        self.check_owner(caller.connection, id, open)?;
+        self.check_owner(user.as_deref(), id, open)?;
         self.cx.check_not_barred(&self.cx.payer_of(id))?;
         if !self.cx.metadata(id).runs.contains_key(&open.run) && open.keeps_run() {
             self.workspaces[&id].budget().check_records(&self.cx, 0)?;

@@ -32,8 +32,6 @@ const MOST_EXAMINED_SIZE: usize = 16_384;
 #[derive(Debug)]
 pub(super) struct SessionSteps {
     pub user: Option<String>,
-    /// Whether the workspace is another user's, whom the session did not name.
-    pub is_stranger: bool,
     pub compiled: BTreeMap<CompiledId, Arc<Compiled>>,
 }
 
@@ -68,8 +66,8 @@ impl Plans {
         callers.any(|other| other.connection == caller.connection && other.call < caller.call)
     }
 
-    pub fn open_session(&mut self, id: SessionId, user: Option<String>, is_stranger: bool) {
-        self.sessions.insert(id, SessionSteps { user, is_stranger, compiled: BTreeMap::new() });
+    pub fn open_session(&mut self, id: SessionId, user: Option<String>) {
+        self.sessions.insert(id, SessionSteps { user, compiled: BTreeMap::new() });
     }
 
     /// Lets go of a session's compiled steps, and forgets those that it was waiting for.

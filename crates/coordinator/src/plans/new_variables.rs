@@ -7,7 +7,6 @@ use std::sync::Arc;
 use stepwise_graph::{Cuts, Sharding, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::workspace::Metadata;
 use stepwise_program::{Homes, Standbys, TaskId};
 use stepwise_protocol::client::{Error, SessionId};
 use stepwise_protocol::limits::Limit;
@@ -38,9 +37,7 @@ impl Plans {
         let missing = (0..bindings.len()).filter(|&index| bindings[index].is_none());
         let new = missing.clone().map(|index| &variables[index]);
         await_parameter_tasks(cx, new.clone())?;
-        if let Some(variable) = new.clone().next() {
-            check_not_for_stranger(&self.sessions, cx.metadata(self.id), compiled, variable)
-                .map_err(Wait::Hopeless)?;
+        if new.clone().next().is_some() {
             cx.await_room_for_recovered()?;
         }
         check_new_variables(cx, budget, new).map_err(Wait::Hopeless)?;
@@ -129,38 +126,10 @@ impl Plans {
     }
 }
 
-/// Rule: a user makes no variable in another's workspace without having named its owner, since anyone can make a workspace
-/// with a tempting name and share it. That is checked here, and not as the step arrives, because the owner can drop a
-/// variable afterwards and so have the step make it again.
-fn check_not_for_stranger(
-    sessions: &BTreeMap<SessionId, SessionSteps>,
-    metadata: &Metadata,
-    compiled: &Compiled,
-    variable: &Variable,
-) -> Result<(), Error> {
-    // A step may still be queued after its session has released it, and then it could be any session's.
-    let is_in_use = !users_of(sessions, compiled.original().unwrap_or(compiled.fingerprint)).is_empty();
-    match &metadata.owner {
-        Some(owner) if !is_in_use && sessions.values().any(|session| session.is_stranger) => {
-            Err(Error::Denied(format!(
-                "the workspace '{}' belongs to the user '{owner}', who could read and change '{}' if it were made there. \
-                 Connect with owner='{owner}' if you mean that, or choose another name",
-                metadata.name, variable.name
-            )))
-        }
-        _ => Ok(()),
-    }
-}
-
 /// The users of the sessions that have compiled a step, and with whose rights it may create variables.
 fn users_of(sessions: &BTreeMap<SessionId, SessionSteps>, step: Fingerprint) -> Vec<Option<String>> {
     let has_step = |session: &&SessionSteps| session.compiled.values().any(|it| it.fingerprint == step);
-    sessions
-        .values()
-        .filter(|session| !session.is_stranger)
-        .filter(has_step)
-        .map(|session| session.user.clone())
-        .collect()
+    sessions.values().filter(has_step).map(|session| session.user.clone()).collect()
 }
 
 /// The cuts of each of a step's variables. A new one takes those of one like it, so that an optimizer's state can lie

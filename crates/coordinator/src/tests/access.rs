@@ -28,7 +28,9 @@ fn open_as(world: &mut World, user: Option<&str>, owner: Option<&str>) -> Result
 }
 
 fn is_denied(world: &mut World, user: &str) -> bool {
-    matches!(open_as(world, Some(user), None), Err(Error::Denied(_)))
+    [None, Some("ada")]
+        .into_iter()
+        .all(|owner| matches!(open_as(world, Some(user), owner), Err(Error::Denied(_))))
 }
 
 /// Makes a call on a connection that has no session.
@@ -553,7 +555,7 @@ fn strike(world: &mut World, subject: &Subject, occasion: u64) {
 }
 
 fn is_barred(world: &mut World, user: &str) -> bool {
-    match open_as(world, Some(user), None) {
+    match open_as(world, Some(user), Some("ada")) {
         Ok(_) => false,
         Err(Error::Unavailable(why)) if why.contains("'ada'") => true,
         Err(other) => panic!("{other:?}"),

@@ -200,6 +200,7 @@ fn a_variable_has_one_declaration() {
 fn a_workspace_is_open_only_to_its_owner_and_those_named() {
     let mut world = World::new();
     let (mut ada, mut bob) = (world.stranger("a", Some("ada")), world.stranger("b", Some("bob")));
+    bob.open.owner = Some("ada".into());
     world.reconnect(&mut ada);
     assert!(matches!(world.open(&mut bob), Err(Error::Denied(_))));
     world.call(&mut ada, Request::Share(vec!["bob".into()])).unwrap();

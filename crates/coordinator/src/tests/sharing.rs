@@ -37,6 +37,8 @@ fn compile(world: &mut World, client: &mut Client, step: Step) -> Result<Reply, 
 pub fn client_of(world: &mut World, workspace: &str, user: Option<&str>, step: Step) -> Client {
     let mut client = world.stranger(UNNAMED_RUN, user);
     client.open.workspace = workspace.into();
+    let existing = world.ledger.workspaces.values().find(|it| it.metadata.name == workspace);
+    client.open.owner = existing.and_then(|it| it.metadata.owner.clone());
     world.open(&mut client).unwrap();
     compile(world, &mut client, step).unwrap();
     client

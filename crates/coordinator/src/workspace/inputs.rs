@@ -34,8 +34,7 @@ impl Workspace {
         }
         // The client sends again whatever it still wants. Its earlier steps have left aborted slots, which never commit.
         self.steps.forget_barriers_of(open.session);
-        let is_stranger = open.is_by_stranger(&user, &cx.metadata(self.id).owner);
-        self.plans.open_session(open.session, user.clone(), is_stranger);
+        self.plans.open_session(open.session, user.clone());
         self.steps.open(cx, caller, open, user);
         Ok(silenced)
     }
