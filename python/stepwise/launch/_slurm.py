@@ -29,7 +29,9 @@ class Slurm(Manager):
         command += [f"--job-name=stepwise-{request.name}", "--export=ALL"]
         if "SLURM_JOB_ID" in os.environ:
             # By default a step takes all of its job's CPUs and memory on a node, and the next one waits.
-            command += ["--exact", "--mem=0"]
+            # Slurm takes only one option for memory.
+            asks_for_memory = any(re.match("--mem(-per-[cg]pu)?(=|$)", it) for it in self._options)
+            command += ["--exact"] if asks_for_memory else ["--exact", "--mem=0"]
         command += self._options
         command += [f"--nodelist={request.on}"] if request.on else []
         if request.avoid:
