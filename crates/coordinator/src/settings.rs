@@ -52,6 +52,8 @@ pub struct Settings {
     pub has_parameter_tasks: bool,
     /// How many checkpoints a workspace keeps.
     pub checkpoints_kept: usize,
+    /// For how many of a workspace's training loops the last checkpoint stays, however many have followed it.
+    pub loops_kept: usize,
     /// A save is refused if the workspace's manifest would then take more than about this much. It is half of what can be read back.
     pub manifest_bytes: u64,
     /// How many tombstones of dropped workspaces the store may have, before one range tombstone takes their place.
@@ -87,6 +89,7 @@ impl Default for Settings {
             shard_grace: Duration::from_secs(45),
             has_parameter_tasks: true,
             checkpoints_kept: 5,
+            loops_kept: 7,
             manifest_bytes: 512 << 20,
             most_tombstones: 128,
             chores_at_once: 192,

@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{Cuts, Sharding, Variable};
 use stepwise_program::{Homes, MachineId, Standbys, TaskId};
-use stepwise_protocol::client::Checkpoint;
 use stepwise_protocol::control::{Recipe, Source};
 use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::ranges::overlap;
@@ -323,10 +322,9 @@ impl SavedState {
             .get(self.names.0.get_or_init(|| self.variables.iter().map(name_and_id).collect()).get(name)?)
     }
 
-    /// The checkpoint as clients are shown it.
-    pub fn summary(&self) -> Checkpoint {
+    /// What clients know it by.
+    pub fn id(&self) -> String {
         let Serial { token, count } = self.serial;
-        let id = format!("step-{}.{token}.{count}", self.step);
-        Checkpoint { id, step: self.step, bytes: self.bytes }
+        format!("step-{}.{token}.{count}", self.step)
     }
 }

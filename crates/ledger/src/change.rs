@@ -9,6 +9,7 @@ use stepwise_graph::{Cuts, GraphError};
 use stepwise_planner::Precedent;
 use stepwise_program::{Homes, MachineId, TaskId};
 use stepwise_protocol::client::{Allowance, BegunLoop, CallId, SessionId, Subject};
+use stepwise_protocol::keeps::Fork;
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{
     ChangeCount, ClusterId, Generation, ShardId, StepNumber, StoreId, Ticket, VariableId, Version,
@@ -20,6 +21,7 @@ use super::agents::Agents;
 use super::catalog::{Declaration, Division, SavedState};
 use super::fragments::Fragment;
 use super::history::Request;
+use super::keeps::KeepEdit;
 use super::lineage::Lineage;
 use super::manifest::{Serial, Token};
 use super::packed::Packed;
@@ -175,6 +177,15 @@ pub enum Edit {
         /// How many checkpoints to keep.
         keep: usize,
     },
+    /// A change to the reasons for which checkpoints stay. One that is left with none goes, unless it is among the `newest`.
+    Keep {
+        /// The change.
+        edit: KeepEdit,
+        /// How many checkpoints stay for no other reason.
+        newest: usize,
+    },
+    /// The variables that are created next are the workspace's first, and are all those of this checkpoint.
+    Fork(Fork),
     /// The store holds the next file of history.
     /// The file takes the place of all but this many of the earlier ones.
     Archived(usize, Archive),
@@ -212,6 +223,8 @@ impl Edit {
             | Self::DropVariable(_)
             | Self::Reshard(..)
             | Self::Saved { .. }
+            | Self::Keep { .. }
+            | Self::Fork(_)
             | Self::Share(_)
             | Self::EndRun(_) => true,
             // Sessions know only the generations that began with a loss.

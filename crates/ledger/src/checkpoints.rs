@@ -183,9 +183,7 @@ impl Metadata {
             }
         }
         self.base = Some(state.serial);
-        self.checkpoints.retain(|older| !older.is_interim);
-        let keep = keep.max(1) + usize::from(state.is_interim);
         self.checkpoints.push(state);
-        self.checkpoints.drain(..self.checkpoints.len().saturating_sub(keep));
+        self.retire_checkpoints(keep);
     }
 }

@@ -72,6 +72,7 @@ fn assert_steps_are_ordered(state: &WorkspaceState) {
         metadata.checkpoints.is_sorted_by(|a, b| a.serial < b.serial),
         "the checkpoints are out of order"
     );
+    assert!(metadata.has_what_it_keeps(), "a checkpoint that was to stay has gone");
     assert!(metadata.losses.is_sorted_by(|a, b| a.generation < b.generation), "the losses are out of order");
     assert!(metadata.last_loss() <= metadata.generation(), "a loss began a generation that has not come");
 }

@@ -14,6 +14,7 @@ pub mod format;
 pub mod fragments;
 pub mod history;
 mod invariants;
+pub mod keeps;
 pub mod lagging;
 pub mod layers;
 pub mod lineage;

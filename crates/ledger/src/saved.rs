@@ -29,19 +29,13 @@ pub fn newest_manifest(names: &[String]) -> Option<&String> {
     (!newest.is_tombstone).then_some(path)
 }
 
-/// The checkpoint with this id in a manifest, or else the one last saved or restored.
+/// The checkpoint with this id or name in a manifest, or else the one last saved or restored.
 pub fn contents(manifest: &[u8], id: Option<&str>) -> Result<Contents, String> {
     let metadata = decode_manifest(manifest).map_err(|flaw| format!("its manifest is damaged: {flaw}"))?;
-    let state = match id {
-        None => metadata.base().ok_or("it has never been saved")?,
-        Some(id) => metadata.checkpoints.iter().find(|state| state.summary().id == id).ok_or_else(|| {
-            let kept: Vec<_> = metadata.checkpoints.iter().map(|state| state.summary().id).collect();
-            format!("it has no checkpoint '{id}', only {kept:?}")
-        })?,
-    };
+    let state = metadata.choose_checkpoint(id).map_err(|why| format!("it {why}"))?;
     let variables = state.variables.values().map(|saved| {
         let variable = &saved.declaration.variable;
         (variable.clone(), saved.declaration.recipe_for_rows(Some(saved), saved.rows()))
     });
-    Ok(Contents { checkpoint: state.summary(), variables: variables.collect() })
+    Ok(Contents { checkpoint: metadata.summary_of(state), variables: variables.collect() })
 }

@@ -225,6 +225,11 @@ impl Saving {
             self.under_way.take().filter(|(serial, _)| *serial == state.serial).map(|(_, cut)| cut);
         let tickets = state.variables.values().map(|saved| saved.version.ticket);
         self.restore_point = tickets.max().unwrap_or(self.restore_point);
+        self.forget_unneeded_damage(metadata);
+    }
+
+    /// Follows a change to the checkpoints that are kept.
+    pub(super) fn forget_unneeded_damage(&mut self, metadata: &Metadata) {
         let needed = self.find_needed_damage(metadata);
         self.damaged.retain(|path, _| needed.contains(path.as_str()));
     }

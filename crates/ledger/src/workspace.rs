@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stepwise_program::{Homes, MachineId};
 use stepwise_protocol::client::{BegunLoop, Loss, SessionId, UNNAMED_RUN};
+use stepwise_protocol::keeps::Fork;
 use stepwise_protocol::lost_steps::LostStretch;
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{
@@ -19,6 +20,7 @@ use super::change::{Commit, Edit, RollBack, SessionEdit};
 use super::evaluations::Evaluations;
 use super::fetches::KeptFetches;
 use super::history::{History, Request, RunId};
+use super::keeps::Keeps;
 use super::lagging::LaggingCopies;
 use super::manifest::{RESERVED_STEPS, Serial};
 use super::packed::Series;
@@ -158,6 +160,12 @@ pub struct Metadata {
     pub checkpoints: Vec<Arc<SavedState>>,
     /// The checkpoint last saved or restored: the next save's parent, and where a rollback goes.
     pub base: Option<Serial>,
+    /// The checkpoints that outlast newer ones.
+    #[serde(default)]
+    pub keeps: Keeps,
+    /// The checkpoint that it began as a copy of.
+    #[serde(default)]
+    pub fork: Option<Fork>,
     /// The drops of variables that a rollback may have to undo, or to leave standing.
     pub drops: VariableDrops,
     /// The files of history in the store, in order.
@@ -526,6 +534,15 @@ impl WorkspaceState {
                 metadata.add_checkpoint(state, *keep);
                 self.saving.note_checkpoint(state, metadata);
             }
+            Edit::Keep { edit, newest } => {
+                metadata.edit_keeps(edit);
+                // A checkpoint that has been salvaged from a backup is not among the newest, and may be all that the store has.
+                if !self.saving.is_repair_owed() {
+                    metadata.retire_checkpoints(*newest);
+                    self.saving.forget_unneeded_damage(metadata);
+                }
+            }
+            Edit::Fork(fork) => metadata.fork = Some(fork.clone()),
             Edit::Unarchived(kept) => metadata.archives.truncate(*kept),
             Edit::Archived(kept, archive) => {
                 assert!(archive.last > metadata.archived(), "files of history follow each other");

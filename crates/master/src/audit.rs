@@ -112,6 +112,8 @@ fn action_of(request: &Request) -> Option<&'static str> {
         Request::Open(_) => "open",
         Request::Share(_) => "share",
         Request::Restore(_) | Request::RestoreOnto(..) => "restore",
+        Request::NameCheckpoint { .. } => "name checkpoint",
+        Request::ReleaseCheckpoint(_) => "release checkpoint",
         Request::DropVariable(_) => "drop variable",
         Request::DropWorkspace => "drop workspace",
         Request::EndRun => "end run",

@@ -11,6 +11,7 @@ use stepwise_graph::{GraphError, Initializer, Step, TaskKind};
 use stepwise_program::Placer;
 use stepwise_tensor::{Tensor, id};
 
+use crate::keeps::{Beginning, CheckpointAddress, CheckpointContents, Keep};
 use crate::limits::{Exceeded, Limit};
 use crate::upload::{UploadId, UploadTargets};
 use crate::watch::{PlanView, SlowStep, VitalsReport, Watch};
@@ -72,7 +73,7 @@ pub enum Request {
     SaveFull,
     /// Reads back all that the kept checkpoints need. Answered by [`Reply::Scrubbed`].
     Scrub,
-    /// Goes back to a checkpoint, by its id. Answered by [`Reply::Losses`], with the one that this caused.
+    /// Goes back to a checkpoint, by its id or a name. Answered by [`Reply::Losses`], with the one that this caused.
     Restore(String),
     /// Like `Restore`, and divides each named variable into that many shards.
     RestoreOnto(String, Vec<(String, u32)>),
@@ -137,6 +138,28 @@ pub enum Request {
     BeginLoop(BegunLoop),
     /// Answered by [`Reply::LastLoop`], even if the session has a loss to hear of.
     LastLoop,
+    /// Like `Save`, or `SaveFull` if it is `full`, and the checkpoint outlasts later ones.
+    SaveKept {
+        /// What it is kept as.
+        keep: Keep,
+        /// Whether it is a full save.
+        full: bool,
+    },
+    /// Names a checkpoint, which then stays. Answered by [`Reply::Saved`], once the store has the name.
+    NameCheckpoint {
+        /// Its id, or a name that it has.
+        checkpoint: String,
+        /// The new name.
+        name: String,
+        /// Whether the name may be taken from another checkpoint.
+        replace: bool,
+    },
+    /// Takes a name away, or given an id, every reason for which that checkpoint outlasts later ones.
+    ReleaseCheckpoint(String),
+    /// Lists a checkpoint's variables. Answered by [`Reply::Contents`].
+    Contents(CheckpointAddress),
+    /// Asks whether the workspace is a fork. Answered by [`Reply::Beginning`].
+    Beginning,
 }
 
 /// A loop of a run, by which its next program can tell whether a loss that lists no steps has undone only that loop's.
@@ -162,11 +185,18 @@ pub enum Consequence<'a> {
 }
 
 impl Request {
+    /// Whether it is a save of any kind.
+    pub fn is_save(&self) -> bool {
+        matches!(self, Self::Save | Self::SaveFull | Self::SaveKept { .. })
+    }
+
     /// What it may leave behind.
     pub fn consequence(&self) -> Consequence<'_> {
         match self {
             Self::Submit(submit) => Consequence::Step(&submit.key),
-            Self::Save | Self::SaveFull => Consequence::Change("the save"),
+            Self::Save | Self::SaveFull | Self::SaveKept { .. } => Consequence::Change("the save"),
+            Self::NameCheckpoint { .. } => Consequence::Change("the naming of the checkpoint"),
+            Self::ReleaseCheckpoint(_) => Consequence::Change("the release of the checkpoint"),
             Self::Restore(_) | Self::RestoreOnto(..) => Consequence::Change("the restore"),
             Self::Reshard(_) => Consequence::Change("the reshard"),
             Self::Acknowledge(_) => Consequence::Change("the acknowledgement"),
@@ -194,6 +224,8 @@ impl Request {
             | Self::History(_)
             | Self::Losses
             | Self::Checkpoints
+            | Self::Contents(_)
+            | Self::Beginning
             | Self::Variables
             | Self::Trace(_)
             | Self::Explain(_)
@@ -395,6 +427,10 @@ pub enum Reply {
     Masters(Vec<String>),
     /// The last loop that the run is known to have begun.
     LastLoop(Option<BegunLoop>),
+    /// What a checkpoint holds.
+    Contents(CheckpointContents),
+    /// How the workspace began.
+    Beginning(Beginning),
 }
 
 /// Why a request failed. Each says whether a step happened.
@@ -507,12 +543,16 @@ pub struct Placement {
 /// A saved state of a workspace.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// Its name in the workspace.
+    /// What tells it from the workspace's others, for good.
     pub id: String,
     /// The last step in it.
     pub step: StepNumber,
     /// The bytes written for it, not counting its parents'.
     pub bytes: u64,
+    /// The names that it has, in order. It stays for as long as it has any.
+    pub names: Vec<String>,
+    /// Whether it is kept as the last of a recent training loop.
+    pub ends_loop: bool,
 }
 
 /// A file that a kept checkpoint needs, and that is missing or is not what was written.

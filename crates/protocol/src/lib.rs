@@ -4,6 +4,7 @@ pub mod client;
 pub mod control;
 pub mod coverage;
 mod ids;
+pub mod keeps;
 pub mod limits;
 pub mod lost_steps;
 mod part;

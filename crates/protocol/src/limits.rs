@@ -121,7 +121,7 @@ impl Limit {
                 "Drop a workspace. Keys that count, such as 'batch-17', take almost none of it"
             }
             Self::QueuedSteps | Self::QueuedBytes | Self::Snapshots => "Wait for earlier calls to end",
-            Self::StoreBytes => "Drop a workspace, which deletes its checkpoints",
+            Self::StoreBytes => "Release a checkpoint, or drop a workspace, which deletes all of its own",
             Self::RowBytes => {
                 "Give the variable a longer first axis and shorter others, and reshape it where it is used"
             }

@@ -15,6 +15,7 @@ from typing import Any
 
 from stepwise._fit.batches import by_index
 from stepwise._fit.display import Display
+from stepwise._fit.final_save import FinalSave
 from stepwise._fit.keys import is_own
 from stepwise._fit.loop import Loop
 from stepwise._fit.report import FitReport
@@ -41,6 +42,7 @@ def fit(
     logdir: str | os.PathLike[str] | None = None,
     name: str | None = None,
     final_save: bool = True,
+    keep: str | None = None,
     patience: float = 600.0,
     skip_nonfinite: bool = False,
 ) -> FitReport:
@@ -81,7 +83,9 @@ def fit(
         name: Sets this loop's keys, `RUN/NAME/INDEX`, apart from those of others in the run. By default a
             session's loops are numbered, and one that raised is resumed by the next. It raises `KeyConflict`
             if another run of the workspace has committed such keys.
-        final_save: Whether to save at the end.
+        final_save: Whether to save at the end. That checkpoint stays until seven more loops have ended.
+        keep: A name for that checkpoint, which then stays until it is released. If the name is taken, it
+            raises `CheckpointError` before the first step, unless this very loop took it in an earlier run.
         patience: Gives up, raising the last error, after this many seconds of nothing but failures. If
             steps commit while every save fails for so long, it raises `CheckpointError`.
         skip_nonfinite: Whether to leave out a batch whose loss or gradient is NaN or infinite, and count it
@@ -92,6 +96,8 @@ def fit(
         raise TypeError(f"fit takes a step from session.compile(fetch, updates), not {step!r}")
     if in_flight < 1:
         raise ValueError(f"in_flight must be at least 1, not {in_flight}")
+    if keep is not None and not final_save:
+        raise ValueError("keep names the final save, so it needs final_save=True")
     if not step._trains():
         raise graph_error(
             "fit",
@@ -101,13 +107,14 @@ def fit(
     # Other files are other work, even in a run of the same name.
     suffix = "".join(f"@{data._location()}" for data in step._datasets() if name is None)
     session, end = step.session, math.inf if steps is None else steps
-    source, saver = by_index(step, batches), Saver(session, save_every, final_save, patience)
+    source = by_index(step, batches)
     if isinstance(batches, numbers.Integral | range) and not source.length:
         end = 0
     names = _names.setdefault(session, _Names())
     dataset = batches if isinstance(batches, Dataset) and name is not None else None
     this = names.next(name, None if dataset is None else session._notes.restarts[dataset.name])
     prefix = f"{session.run}/{this.label}{suffix}/"
+    saver = Saver(session, save_every, FinalSave(session, prefix, keep) if final_save else None, patience)
     presence = RunningLoop(prefix, frozenset(step._variables()), functools.partial(is_own, prefix=prefix))
     with (
         running(session, presence),

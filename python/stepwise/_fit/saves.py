@@ -8,6 +8,7 @@ import math
 import numbers
 import time
 import warnings
+from collections.abc import Callable
 from concurrent.futures import Future
 
 from stepwise._session.base import Session
@@ -23,7 +24,9 @@ RETRY_SECONDS = 30.0
 class Saver:
     """Starts a save whenever one is due, one at a time."""
 
-    def __init__(self, session: Session, every: Period, at_the_end: bool, patience: float) -> None:
+    def __init__(
+        self, session: Session, every: Period, at_the_end: Callable[[], Checkpoint] | None, patience: float
+    ) -> None:
         self._session, self._at_the_end, self._patience = session, at_the_end, patience
         self._every_steps = self._every_seconds = math.inf
         if isinstance(every, numbers.Integral):
@@ -94,7 +97,7 @@ class Saver:
         """Waits for the save under way. If one was asked for at the end, makes that, or raises."""
         self.collect(wait=True)
         if self._at_the_end:
-            self._keep(self._session.save())
+            self._keep(self._at_the_end())
 
     def _keep(self, checkpoint: Checkpoint) -> None:
         self.count, self.last = self.count + 1, checkpoint

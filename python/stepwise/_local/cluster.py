@@ -19,6 +19,7 @@ from stepwise._session import control
 from stepwise._session.allowances import allow, revoke
 from stepwise._session.connection import Connection, Folder
 from stepwise._session.control import Priority
+from stepwise._session.forks import Fork
 from stepwise._session.maintenance import drain
 from stepwise._session.remote import RemoteSession, connect
 from stepwise.errors import LaunchError, Unavailable
@@ -118,12 +119,13 @@ class LocalCluster:
         *,
         user: str | None = None,
         owner: str | None = None,
+        fork: Fork | None = None,
     ) -> RemoteSession:
         """Opens a session, as a `user` of that name if the cluster is under TLS. See `sw.connect`."""
         if not self._supervisor.stop.alive:
             raise LaunchError("the cluster has stopped")
         credentials = self.credentials if user is None else self.credentials_of(user)
-        session = connect(self.address, workspace, run, owner=owner, credentials=credentials)
+        session = connect(self.address, workspace, run, owner=owner, credentials=credentials, fork=fork)
         # `sw.local(...).session(...)` must not lose its cluster to the garbage collector.
         session._cluster = self
         self._sessions.add(session)

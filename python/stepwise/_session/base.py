@@ -28,6 +28,7 @@ from stepwise._session.records import (
     DamagedPart,
     Explanation,
     Result,
+    SavedVariable,
     VariableInfo,
 )
 from stepwise._session.snapshot import Snapshot
@@ -152,7 +153,9 @@ class Session(ABC):
         self._notes.writes[name] = result.step
         return result
 
-    def save(self, *, full: bool = False, progress: bool | None = None) -> Checkpoint:
+    def save(
+        self, *, full: bool = False, keep: str | None = None, progress: bool | None = None
+    ) -> Checkpoint:
         """Saves the workspace as of the session's earlier steps, and returns once that is durable.
 
         It writes the rows that have changed since the last checkpoint, and a few others to keep restores
@@ -162,16 +165,68 @@ class Session(ABC):
 
         After a fault, or a long wait for other saves, the checkpoint may hold later steps too.
 
+        With `keep`, the checkpoint has that name, and stays until it is released. It holds no later step:
+        the save raises `CheckpointError` instead. If the name is taken it raises that too, unless by a
+        checkpoint of this very step, which it then returns.
+
         If the store is away, this raises `SaveUnfinished`, and the save may still finish when it is back.
         """
         running.check_call(self)
-        saved = self.start_save(full=True) if full else self.start_save()
+        saved = self.start_save(full=full, keep=keep)
         self._await_save(saved, progress)
         return saved.result()
 
-    @abstractmethod
-    def start_save(self, *, full: bool = False) -> Future[Checkpoint]:
+    def start_save(self, *, full: bool = False, keep: str | None = None) -> Future[Checkpoint]:
         """Like `save`, but returns at once. Later steps run while the checkpoint is written."""
+        return self._start_save(full, None if keep is None else checked_name(keep), ends_loop=False)
+
+    def _save_loop_end(self) -> Checkpoint:
+        """The final save of a loop, which stays until seven more loops have ended."""
+        saved = self._start_save(False, None, ends_loop=True)
+        self._await_save(saved, None)
+        return saved.result()
+
+    @abstractmethod
+    def _start_save(self, full: bool, name: str | None, ends_loop: bool) -> Future[Checkpoint]: ...
+
+    def keep(self, checkpoint: Checkpoint | str, name: str, *, replace: bool = False) -> Checkpoint:
+        """Gives a checkpoint a name, so that it stays until that is released. It may have several.
+
+        If another checkpoint has the name, this raises `CheckpointError`, or with `replace` takes it away.
+        """
+        return self._keep_checkpoint(_id_of(checkpoint, "keep"), checked_name(name), replace)
+
+    def release(self, checkpoint: Checkpoint | str) -> None:
+        """Takes a name away. Its checkpoint then goes as any other does, at once if it is old.
+
+        Given a checkpoint or its id, it takes away all its names, and its place among the ends of loops.
+        """
+        self._release_checkpoint(_id_of(checkpoint, "release"))
+
+    def saved_variables(
+        self,
+        checkpoint: Checkpoint | str | None = None,
+        *,
+        workspace: str | None = None,
+        owner: str | None = None,
+    ) -> list[SavedVariable]:
+        """The variables in a checkpoint, by default the one last saved or restored.
+
+        It may be of another `workspace`, whose `owner` must be named if that is another user.
+        """
+        wanted = None if checkpoint is None else _id_of(checkpoint, "saved_variables")
+        return self._contents(self.workspace if workspace is None else workspace, wanted, owner)[1]
+
+    @abstractmethod
+    def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint: ...
+
+    @abstractmethod
+    def _release_checkpoint(self, checkpoint: str) -> None: ...
+
+    @abstractmethod
+    def _contents(
+        self, workspace: str, checkpoint: str | None, owner: str | None
+    ) -> tuple[Checkpoint, list[SavedVariable]]: ...
 
     def _await_save(self, saved: Future[Checkpoint], progress: bool | None) -> None:  # noqa: B027
         """Shows the progress of a save that takes a while."""
@@ -198,12 +253,11 @@ class Session(ABC):
         After `OutcomeUnknown` it may have happened, and if so a later call gets `StepsLost`.
         A variable that the checkpoint lacks is kept, and goes back to its first value.
         """
-        if not isinstance(checkpoint, Checkpoint | str):
-            raise TypeError(f"restore takes one of session.checkpoints(), or its id, not {checkpoint!r}")
+        wanted = _id_of(checkpoint, "restore")
         counts = self._shard_counts(shards) if shards else None
         # A serial session refuses no step after a restore, so a loop must hear of it before its next.
         with self._notes.acknowledging:
-            loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id, counts)
+            loss = self._restore(wanted, counts)
             self._notes.tell_listeners([loss])
         try:
             self._accept([loss], is_asked_for=True)
@@ -450,6 +504,20 @@ def name_of(variable: Variable | str) -> str:
             f"{variable!r} is not a variable or its name. To compute a tensor, fetch it in a step"
         )
     return variable if isinstance(variable, str) else variable.name
+
+
+def checked_name(name: str) -> str:
+    """A name that a checkpoint may have."""
+    if not isinstance(name, str):
+        raise TypeError(f"a checkpoint's name must be a str, not {name!r}")
+    _core.Interpreter.check_checkpoint_name(name)
+    return name
+
+
+def _id_of(checkpoint: Checkpoint | str, call: str) -> str:
+    if not isinstance(checkpoint, Checkpoint | str):
+        raise TypeError(f"{call} takes one of session.checkpoints(), or its id or name, not {checkpoint!r}")
+    return checkpoint if isinstance(checkpoint, str) else checkpoint.id
 
 
 def _declared(variable: Variable) -> VariableInfo:

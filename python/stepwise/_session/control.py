@@ -11,8 +11,18 @@ from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
+import numpy as np
+
 from stepwise._session.connection import Connection
-from stepwise._session.records import BegunLoop, Checkpoint, Commit, DamagedPart, Explanation, VariableInfo
+from stepwise._session.records import (
+    BegunLoop,
+    Checkpoint,
+    Commit,
+    DamagedPart,
+    Explanation,
+    SavedVariable,
+    VariableInfo,
+)
 from stepwise._session.slow_steps import SlowStep
 from stepwise._session.trace import Trace
 from stepwise.errors import Loss
@@ -116,12 +126,39 @@ def start_end_upload(connection: Connection, upload: int) -> Future[object]:
     return connection.start({"EndUpload": upload})
 
 
-def start_save(connection: Connection, *, full: bool) -> Future[Checkpoint]:
-    return connection.start("SaveFull" if full else "Save", lambda fields: Checkpoint(**fields))
+def start_save(
+    connection: Connection, *, full: bool, name: str | None, ends_loop: bool
+) -> Future[Checkpoint]:
+    keep = {"Name": name} if name is not None else "LoopEnd" if ends_loop else None
+    request = {"SaveKept": {"keep": keep, "full": full}} if keep else "SaveFull" if full else "Save"
+    return connection.start(request, Checkpoint.from_wire)
+
+
+def name_checkpoint(connection: Connection, checkpoint: str, name: str, *, replace: bool) -> Checkpoint:
+    request = {"NameCheckpoint": {"checkpoint": checkpoint, "name": name, "replace": replace}}
+    return Checkpoint.from_wire(connection.call(request))
+
+
+def release_checkpoint(connection: Connection, checkpoint: str) -> None:
+    connection.call({"ReleaseCheckpoint": checkpoint})
+
+
+def contents(
+    connection: Connection, workspace: str, checkpoint: str | None, owner: str | None
+) -> tuple[Checkpoint, list[SavedVariable]]:
+    fields = connection.call({"Contents": {"workspace": workspace, "checkpoint": checkpoint, "owner": owner}})
+    return Checkpoint.from_wire(fields["checkpoint"]), [
+        SavedVariable(it["name"], np.dtype(it["dtype"]), tuple(it["shape"]), it["shards"], it["copies"])
+        for it in fields["variables"]
+    ]
+
+
+def beginning(connection: Connection) -> str | dict[str, Any]:
+    return connection.call("Beginning")
 
 
 def checkpoints(connection: Connection) -> list[Checkpoint]:
-    return [Checkpoint(**fields) for fields in connection.call("Checkpoints")]
+    return [Checkpoint.from_wire(fields) for fields in connection.call("Checkpoints")]
 
 
 def scrub(connection: Connection) -> list[DamagedPart]:

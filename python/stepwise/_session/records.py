@@ -91,11 +91,31 @@ class Checkpoint:
     """A saved state of a workspace."""
 
     id: str
-    """Its name in the workspace."""
+    """What tells it from the workspace's others, for good."""
     step: int
     """The last step in it."""
     bytes: int
     """What was written for it, not counting the earlier checkpoints that it builds on."""
+    names: tuple[str, ...] = field(default=(), compare=False)
+    """The names that it had when it was listed. It stays for as long as it has any."""
+    ends_loop: bool = field(default=False, compare=False)
+    """Whether it was then kept as the final save of a recent `sw.fit`."""
+
+    @classmethod
+    def from_wire(cls, fields: dict[str, Any]) -> Checkpoint:
+        """Makes one from the leader's reply."""
+        return cls(fields["id"], fields["step"], fields["bytes"], tuple(fields["names"]), fields["ends_loop"])
+
+
+@dataclass(frozen=True)
+class SavedVariable:
+    """A variable in a checkpoint."""
+
+    name: str
+    dtype: np.dtype
+    shape: tuple[int, ...]
+    shards: int
+    copies: int = 1
 
 
 @dataclass(frozen=True)

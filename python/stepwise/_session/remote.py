@@ -16,7 +16,7 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._graph.variable import Variable
-from stepwise._session import control, write
+from stepwise._session import control, forks, write
 from stepwise._session.base import EXCHANGES, Session, T, name_of
 from stepwise._session.budgets import staged
 from stepwise._session.built import BuiltStep
@@ -30,6 +30,7 @@ from stepwise._session.records import (
     DamagedPart,
     Explanation,
     Result,
+    SavedVariable,
     VariableInfo,
 )
 from stepwise._session.slow_steps import SlowStep
@@ -64,6 +65,7 @@ def connect(
     *,
     owner: str | None = None,
     credentials: Folder | None = None,
+    fork: forks.Fork | None = None,
 ) -> RemoteSession:
     """Opens a session on a running cluster, creating the workspace if it is new.
 
@@ -73,8 +75,20 @@ def connect(
 
     To use a workspace that another user has shared, name its `owner`, who can read and change all of it.
     Otherwise opening it raises `Denied`.
+
+    With `fork=(source, checkpoint)`, a new workspace begins with every variable of that checkpoint, and no
+    history. A third item names the source's owner, if that is another user. A workspace that is that fork
+    already is only opened, and any other that is not empty raises `InvalidRequest`.
     """
-    return RemoteSession(addresses, workspace, run, credentials, owner)
+    source = forks.source_of(fork, workspace)
+    session = RemoteSession(addresses, workspace, run, credentials, owner)
+    try:
+        if source is not None:
+            forks.make(session, session._connection, source)
+    except BaseException:
+        session.close(wait=False)
+        raise
+    return session
 
 
 class RemoteSession(Session):
@@ -144,8 +158,19 @@ class RemoteSession(Session):
                 raise InvalidRequest(f"the workspace no longer has a shard {shard} of {name!r}")
             return after[name]
 
-    def start_save(self, *, full: bool = False) -> Future[Checkpoint]:
-        return control.start_save(self._connection, full=full)
+    def _start_save(self, full: bool, name: str | None, ends_loop: bool) -> Future[Checkpoint]:
+        return control.start_save(self._connection, full=full, name=name, ends_loop=ends_loop)
+
+    def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint:
+        return control.name_checkpoint(self._connection, checkpoint, name, replace=replace)
+
+    def _release_checkpoint(self, checkpoint: str) -> None:
+        control.release_checkpoint(self._connection, checkpoint)
+
+    def _contents(
+        self, workspace: str, checkpoint: str | None, owner: str | None
+    ) -> tuple[Checkpoint, list[SavedVariable]]:
+        return control.contents(self._connection, workspace, checkpoint, owner)
 
     def scrub(self) -> list[DamagedPart]:
         return control.scrub(self._connection)

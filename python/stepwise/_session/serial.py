@@ -18,10 +18,19 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stepwise import _core
+from stepwise._session import forks
 from stepwise._session.base import NoSuchVariable, Session, T
 from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import Background, abandon, ends_within, wait_or_cancel
-from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, VariableInfo
+from stepwise._session.kept import Kept
+from stepwise._session.records import (
+    Checkpoint,
+    Commit,
+    DamagedPart,
+    Explanation,
+    SavedVariable,
+    VariableInfo,
+)
 from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed, failed
 from stepwise.errors import (
@@ -34,7 +43,6 @@ from stepwise.errors import (
 )
 
 # These keep memory bounded, as on a cluster.
-CHECKPOINTS_KEPT = 5
 KEPT_BYTES_A_STEP = 64 << 10
 KEPT_BYTES = 16 << 20
 BACKGROUND_STEPS = 512
@@ -85,9 +93,19 @@ def _close_all_in_fork() -> None:
 os.register_at_fork(after_in_child=_close_all_in_fork)
 
 
-def serial(workspace: str = "serial", run: str | None = None) -> SerialSession:
-    """A session on a new, empty workspace in this process. It defines what every graph means."""
-    return SerialSession(workspace, run)
+def serial(
+    workspace: str = "serial", run: str | None = None, *, fork: forks.Fork | None = None
+) -> SerialSession:
+    """A session on a new workspace in this process. It defines what every graph means.
+
+    The workspace is empty, or else a `fork` of a checkpoint of another serial session, as in `sw.connect`.
+    """
+    source = forks.source_of(fork, workspace)
+    saved = None if source is None else _saved_in(_sessions.get(source.workspace), *source[:2])
+    session = SerialSession(workspace, run)
+    if saved is not None:
+        session._interpreter = saved.variables.copy()
+    return session
 
 
 class SerialSession(Session):
@@ -105,29 +123,47 @@ class SerialSession(Session):
         # Step numbers are not used again after a restore.
         self._highest_undone = 0
         self._saves = itertools.count(1)
-        self._saved: dict[str, _Saved] = {}
+        self._saved: Kept[_Saved] = Kept()
         self._losses: list[Loss] = []
         # A later variable of a name has a higher id. `_identified` gives them out.
         self._ids: dict[str, int] = {}
         self._new_ids = itertools.count()
         self._used: set[str] = set()
         self._drops: list[_Drop] = []
-        self._base: str | None = None
         self._removals = 0
         self._why_closed = "the session is closed"
         _sessions[workspace] = self
         _all_sessions.add(self)
 
-    def start_save(self, *, full: bool = False) -> Future[Checkpoint]:
+    def _start_save(self, full: bool, name: str | None, ends_loop: bool) -> Future[Checkpoint]:
         size = sum(math.prod(info.shape) * info.dtype.itemsize for info in self.variables())
         with self._turn():
             checkpoint = Checkpoint(f"serial-{next(self._saves)}", self._head(), size)
-            self._saved[checkpoint.id] = _Saved(
-                checkpoint, self._open.copy(), dict(self._keys), dict(self._identified())
-            )
-            self._saved = dict(list(self._saved.items())[-CHECKPOINTS_KEPT:])
-            self._base = checkpoint.id
-        return _resolved(checkpoint)
+            saved = _Saved(checkpoint, self._open.copy(), dict(self._keys), dict(self._identified()))
+            try:
+                return _resolved(self._saved.add(checkpoint, saved, name, ends_loop))
+            except CheckpointError as error:
+                return failed(error)
+
+    def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint:
+        with self._turn():
+            self._check_open()
+            return self._saved.name(checkpoint, name, replace)
+
+    def _release_checkpoint(self, checkpoint: str) -> None:
+        with self._turn(changes=True):
+            self._check_open()
+            self._saved.release(checkpoint)
+
+    def _contents(
+        self, workspace: str, checkpoint: str | None, owner: str | None
+    ) -> tuple[Checkpoint, list[SavedVariable]]:
+        source = self if workspace == self.workspace else _sessions.get(workspace)
+        saved = _saved_in(source, workspace, checkpoint)
+        variables = [
+            SavedVariable(it.name, it.dtype, it.shape, it.shards) for it in _variables(saved.variables)
+        ]
+        return saved.checkpoint, variables
 
     def scrub(self) -> list[DamagedPart]:
         """Finds nothing: checkpoints here are copies in memory."""
@@ -152,7 +188,7 @@ class SerialSession(Session):
     def checkpoints(self) -> list[Checkpoint]:
         with self._turn():
             self._check_open()
-            return [saved.checkpoint for saved in self._saved.values()]
+            return self._saved.summaries()
 
     def variables(self) -> list[VariableInfo]:
         with self._turn():
@@ -175,7 +211,7 @@ class SerialSession(Session):
             for future in self._background[::-1]:
                 abandon(future)
         with self._lock:
-            self._interpreter, self._saved = None, {}
+            self._interpreter, self._saved = None, Kept()
 
     def _close_in_fork(self) -> None:
         """A forked process has neither the interpreter's threads nor those of the calls under way."""
@@ -183,7 +219,7 @@ class SerialSession(Session):
             self._why_closed = "the session was made before this process was forked: make another"
         # To drop an interpreter takes its threads' locks, which they may have been holding.
         _inherited.append((self._interpreter, self._saved))
-        self._lock, self._background, self._interpreter, self._saved = threading.RLock(), [], None, {}
+        self._lock, self._background, self._interpreter, self._saved = threading.RLock(), [], None, Kept()
 
     def _catch_up(self, but_for: int = 0) -> None:
         """Waits for the steps that were submitted earlier, but for so many of the last."""
@@ -357,9 +393,7 @@ class SerialSession(Session):
     def _restore(self, checkpoint_id: str, counts: dict[str, int] | None = None) -> Loss:
         with self._turn(changes=True):
             interpreter = self._open
-            if checkpoint_id not in self._saved:
-                raise CheckpointError(f"there is no checkpoint {checkpoint_id!r}, or it is no longer kept")
-            checkpoint, variables, keys, ids = self._saved[checkpoint_id]
+            checkpoint, variables, keys, ids = self._saved.find(checkpoint_id)
             resharded = _resharded(interpreter, counts or {})
             now, present = {info.name: info for info in _variables(resharded)}, self._identified()
             undone = {key: done.step for key, done in self._keys.items() if keys.get(key) is not done}
@@ -381,7 +415,7 @@ class SerialSession(Session):
             self._interpreter, self._keys = restored, dict(keys)
             self._ids, self._used = ids | {name: present[name] for name in kept}, self._used - freed
             self._used.update(returning)
-            self._base, self._removals = checkpoint_id, self._removals + 1
+            self._saved.base, self._removals = checkpoint.id, self._removals + 1
             return loss
 
     def _freed_names(self, undone: set[int], present: dict[str, int]) -> set[str]:
@@ -408,9 +442,18 @@ class SerialSession(Session):
                 self._drops.append(drop)
 
 
+def _saved_in(session: SerialSession | None, workspace: str, checkpoint: str | None) -> _Saved:
+    if session is None or session._interpreter is None:
+        raise CheckpointError(f"there is no workspace '{workspace}' to start from")
+    if (saved := session._saved.get(checkpoint)) is None:
+        lack = f"no checkpoint '{checkpoint}'" if checkpoint else "never been saved"
+        raise CheckpointError(f"the workspace '{workspace}' has {lack}")
+    return saved
+
+
 def _find_saved(workspace: str, checkpoint: str | None) -> _Saved | None:
     session = _sessions.get(workspace)
-    return None if session is None else session._saved.get(checkpoint or session._base or "")
+    return None if session is None else session._saved.get(checkpoint)
 
 
 def _source_initializers(step: _core.Step) -> dict[str, Any]:

@@ -22,6 +22,7 @@ from stepwise._local import executable, run_command
 from stepwise._session import control
 from stepwise._session.allowances import revoke
 from stepwise._session.connection import Connection
+from stepwise._session.forks import Fork
 from stepwise._session.remote import RemoteSession, connect
 from stepwise.errors import Error, LaunchError
 from stepwise.launch._manager import Manager, Place, Request, Slot
@@ -63,9 +64,11 @@ class LaunchedCluster:
             self.close()
             raise
 
-    def session(self, workspace: str = "default", run: str | None = None) -> RemoteSession:
+    def session(
+        self, workspace: str = "default", run: str | None = None, *, fork: Fork | None = None
+    ) -> RemoteSession:
         """Opens a session. See `sw.connect`."""
-        session = connect(self.address, workspace, run, credentials=self.credentials)
+        session = connect(self.address, workspace, run, credentials=self.credentials, fork=fork)
         self._sessions.add(session)
         return session
 

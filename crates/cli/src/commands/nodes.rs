@@ -115,6 +115,9 @@ pub struct Master {
     #[arg(long, value_name = "COUNT", default_value_t = Settings::default().checkpoints_kept)]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MOST_CHECKPOINTS_KEPT))]
     checkpoints_kept: usize,
+    /// For how many of each workspace's training loops to keep the last checkpoint, beside those
+    #[arg(long, value_name = "COUNT", default_value_t = Settings::default().loops_kept)]
+    loops_kept: usize,
     /// Keep variables on compute tasks while no parameter task has joined, instead of waiting for one
     #[arg(long)]
     no_parameter_tasks: bool,
@@ -133,6 +136,7 @@ impl Master {
         let mut settings = Settings { has_parameter_tasks: !self.no_parameter_tasks, ..Settings::default() };
         settings.shard_grace = self.shard_grace.unwrap_or(settings.shard_grace);
         settings.checkpoints_kept = self.checkpoints_kept;
+        settings.loops_kept = self.loops_kept;
         let are_others_stopped = self.others_are_stopped;
         let config = MasterConfig {
             listen,

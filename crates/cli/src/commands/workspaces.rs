@@ -174,13 +174,22 @@ impl ShowCheckpoints {
         let found = workspaces.iter().flat_map(|of| of.checkpoints.iter().map(move |it| (&of.status, it)));
         let found = found.map(|(of, it)| (of.name.as_str(), it, of.checkpoint.as_ref() == Some(it)));
         if self.target.json {
-            let object = |(name, it, current): (&str, &Checkpoint, bool)| json!({"workspace": name, "id": it.id, "step": it.step, "bytes": it.bytes, "current": current});
+            let object = |(name, it, current): (&str, &Checkpoint, bool)| json!({"workspace": name, "id": it.id, "step": it.step, "bytes": it.bytes, "names": it.names, "ends_loop": it.ends_loop, "current": current});
             return show(format!("{}\n", json!({"checkpoints": found.map(object).collect::<Vec<_>>()})));
         }
         let row = |(name, it, current): (&str, &Checkpoint, bool)| {
-            let note = if current { "a rollback comes here" } else { "" };
-            [name.into(), it.id.clone(), count(it.step.0), ByteSize(it.bytes).to_string(), note.into()]
+            let notes = [(it.ends_loop, "the end of a loop"), (current, "a rollback comes here")];
+            let note =
+                Vec::from_iter(notes.iter().filter(|(holds, _)| *holds).map(|(_, note)| *note)).join("; ");
+            [
+                name.into(),
+                it.id.clone(),
+                count(it.step.0),
+                ByteSize(it.bytes).to_string(),
+                it.names.join(", "),
+                note,
+            ]
         };
-        show(Table::new(["workspace", "checkpoint", "step", "written", ""], found.map(row)))
+        show(Table::new(["workspace", "checkpoint", "step", "written", "names", ""], found.map(row)))
     }
 }

@@ -186,9 +186,7 @@ impl Calls {
     /// The saves and pins that were made after some step, among the calls from `first` on.
     pub(super) fn snapshots_behind_steps(&self, first: CallId) -> impl Iterator<Item = CallId> {
         let behind = self.pending.range(first..).skip_while(|(_, call)| call.step().is_none());
-        behind
-            .filter(|(_, call)| matches!(call.request, Request::Pin | Request::Save | Request::SaveFull))
-            .map(|(&id, _)| id)
+        behind.filter(|(_, call)| call.request == Request::Pin || call.request.is_save()).map(|(&id, _)| id)
     }
 
     pub(super) fn next_id(&self) -> CallId {

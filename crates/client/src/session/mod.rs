@@ -407,7 +407,7 @@ impl Session {
             self.link.as_ref().filter(|link| link.open).map(|link| link.silent_since + sending);
         let outages = self.account.outages(silent_since, now);
         self.calls.most_charged(charges.firsts()).any(|(waiter, request)| {
-            let keeps_its_work = matches!(request, Request::Save | Request::SaveFull);
+            let keeps_its_work = request.is_save();
             let stalled = || charges.stalled_for(waiter, now).max(outages.stuck_for(waiter, now));
             now >= waiter.began + patience
                 && (stalled() >= patience.mul_f64(SHARE_FOR_STALLS)

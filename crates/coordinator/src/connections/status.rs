@@ -86,7 +86,7 @@ impl Coordinator {
                 priority: self.cx.priority(*id),
                 plans: self.cx.installs.values().filter(|owner| *owner == id).count() as u32,
                 pending: self.workspaces[id].steps().pending_steps() as u32,
-                checkpoint: metadata.base().map(|base| base.summary()),
+                checkpoint: metadata.base().map(|base| metadata.summary_of(base)),
                 lost_steps: state.lost_steps(),
                 bytes: metadata.bytes(),
                 loading_bytes: self.workspaces[id].shards().loading_bytes(&self.cx),

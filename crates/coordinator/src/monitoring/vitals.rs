@@ -59,7 +59,7 @@ impl Monitor {
             latency: self.meter.latency.clone(),
             outcomes: self.meter.outcomes.outcomes(cx.now),
             saved_seconds_ago: saved_at.map(|at| (cx.now - at).as_secs_f64()),
-            checkpoints: metadata.checkpoints.iter().map(|state| state.summary()).collect(),
+            checkpoints: metadata.summaries(),
             rollbacks: metadata.losses.len() as u32,
             last_rollback: metadata.losses.last().map(|loss| loss.reason.clone()),
             plans,

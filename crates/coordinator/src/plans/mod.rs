@@ -37,7 +37,7 @@ use stepwise_protocol::{PlanId, WorkspaceId};
 pub use self::compiled::Compiled;
 use self::compiles::{Compiling, SessionSteps};
 use self::first_values::FirstValues;
-pub use self::first_values::UploadRequest;
+pub use self::first_values::{UploadRequest, beginning_of, checkpoint_contents};
 use self::installs::PlanEntry;
 pub use self::oversize::Oversize;
 use self::planning::Planning;

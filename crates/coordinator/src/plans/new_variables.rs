@@ -81,6 +81,10 @@ impl Plans {
         if !self.first_values.take_or_import(cx, &compiled, &placed, &users) {
             return false;
         }
+        let declared = compiled.step.graph.variables();
+        if let Some(fork) = super::first_values::fork_made_by(&cx.ledger, cx.metadata(self.id), declared) {
+            cx.edit(self.id, Edit::Fork(fork));
+        }
         let mut has_changed = !new.is_empty();
         let is_for_compile = self.is_compiling(compiled.fingerprint);
         let variables = compiled.step.graph.variables().iter().zip(&bindings);

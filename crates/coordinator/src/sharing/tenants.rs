@@ -239,6 +239,13 @@ impl Context {
         Limit::StoreBytes.check(wanted, self.limit_in(id, Limit::StoreBytes))
     }
 
+    /// What a workspace may keep in the store, beside its owner's other workspaces and uploads.
+    pub fn store_room(&self, id: WorkspaceId) -> u64 {
+        let uploads = self.states_beside(id).flat_map(|state| state.uploads.values()).map(|it| it.bytes);
+        let taken = uploads.fold(self.used_elsewhere(id, |it| it.store_bytes), u64::saturating_add);
+        self.limit_in(id, Limit::StoreBytes).saturating_sub(taken)
+    }
+
     /// How many of a workspace's chores may use the store at once. Those that have begun go on, within
     /// [`Self::store_parts_a_task`].
     pub fn store_slots(&self, id: WorkspaceId) -> usize {

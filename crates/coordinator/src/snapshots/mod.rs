@@ -1,11 +1,12 @@
 //! The workspace as it was between two commits, while steps go on.
 //!
 //! `reads` and `saves` pin such a cut, and run as `chore_batches` to its shards. `scrub` reads checkpoints back, and `repairs`
-//! are the saves that nobody has asked for.
+//! are the saves that nobody has asked for. `keeps` decides which checkpoints stay.
 //!
 //! Whatever takes a new cut is given the `present`: the pins that keep every variable's last committed version.
 
 mod chore_batches;
+pub mod keeps;
 mod reads;
 mod repairs;
 mod save_orders;
@@ -26,7 +27,7 @@ pub use self::reads::describe_variables;
 use self::repairs::RepairTimer;
 pub use self::save_queue::Purpose;
 use self::save_queue::{Save, Saves, Stage};
-pub use self::saves::WrittenReshard;
+pub use self::saves::{SaveRequest, WrittenReshard};
 use self::scrub::Scrubber;
 use crate::cluster::faults::Fault;
 use crate::context::Context;

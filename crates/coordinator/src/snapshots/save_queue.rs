@@ -14,6 +14,7 @@ use stepwise_protocol::{Ticket, VariableId, Version};
 
 use super::Snapshots;
 use super::chore_batches::ChoreBatchId;
+use super::keeps::Keeping;
 use super::store_watch::StoreWatch;
 use crate::io::{StoreCallId, StoreOutput};
 use crate::outbox::Caller;
@@ -42,6 +43,8 @@ pub(super) struct Save {
     /// Whether an earlier leader began it, so that nobody knows who asked for it.
     pub is_inherited: bool,
     pub purpose: Purpose,
+    /// What its checkpoint is to be kept as, if its caller is still waiting then.
+    pub keeping: Option<Keeping>,
     pub cut: Cut,
     /// Whether shards may forget each row of the cut as soon as they have copied it.
     pub spends_its_cut: bool,
@@ -101,6 +104,7 @@ impl Save {
             is_inherited: false,
             spends_its_cut: !matches!(purpose, Purpose::Reshard(_)),
             purpose,
+            keeping: None,
             cut,
             patience: Patience::new(now),
             asked_at: now,
@@ -111,6 +115,16 @@ impl Save {
             audit: 0,
             earlier_bytes: 0,
         }
+    }
+
+    /// A save that must be of its very cut spends nothing, so that it can begin again after a fault.
+    pub fn kept_as(self, keeping: Option<Keeping>) -> Self {
+        let save = Self { keeping, ..self };
+        Self { spends_its_cut: save.spends_its_cut && !save.is_exact(), ..save }
+    }
+
+    fn is_exact(&self) -> bool {
+        self.keeping.as_ref().is_some_and(Keeping::is_exact)
     }
 }
 
@@ -172,6 +186,7 @@ impl Saves {
             return;
         }
         let count = self.queue.iter().take_while(|save| !matches!(save.purpose, Purpose::Reshard(_))).count();
+        let count = self.queue.range(..count).position(Save::is_exact).map_or(count, |at| at + 1);
         if Probe::SavesCaughtUp.hit_if(count > 1) {
             let latest = self.queue[count - 1].cut.clone();
             self.queue.range_mut(..count - 1).for_each(|save| save.cut = latest.clone());

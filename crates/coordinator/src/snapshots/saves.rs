@@ -18,6 +18,7 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Ticket, VariableId, WorkspaceId};
 
 use super::chore_batches::cancel_saves_on_tasks;
+use super::keeps::{self, Keeping};
 use super::repairs::keep_dropped_variables;
 use super::save_orders::{self, Demand, Orders};
 use super::save_queue::{Listing, Purpose, Save, Stage};
@@ -41,6 +42,14 @@ const MOST_REPAIRS: u32 = 2;
 const STAGE: Duration = Duration::from_secs(25);
 /// How many times larger than the last a stage may be.
 const MOST_GROWTH: f64 = 4.0;
+
+/// Who asks for a save, and what its checkpoint is to be kept as.
+pub struct SaveRequest<'a> {
+    pub session: SessionId,
+    pub caller: Caller,
+    pub user: Option<&'a str>,
+    pub keeping: Option<Keeping>,
+}
 
 /// A reshard whose save is in the store, and not yet in the ledger.
 #[derive(Debug)]
@@ -71,12 +80,17 @@ impl Snapshots {
     pub fn save(
         &mut self,
         cx: &mut Context,
-        session: SessionId,
-        (caller, user): (Caller, Option<&str>),
+        durability: &mut WorkspaceDurability,
+        SaveRequest { session, caller, user, keeping }: SaveRequest,
         purpose: Purpose,
         present: &[Ticket],
     ) -> Result<(), Error> {
-        cx.check_store_bytes(self.id, 0)?;
+        if let Err(exceeded) = cx.check_store_bytes(self.id, 0) {
+            let room = cx.store_room(self.id);
+            if !keeps::make_room(cx, self.id, durability, |metadata| metadata.store_bytes() < room) {
+                return Err(exceeded.into());
+            }
+        }
         if self.saves.queue.len() >= SAVES_WAITING {
             return Err(Error::Overloaded("too many saves are waiting".into()));
         }
@@ -84,7 +98,7 @@ impl Snapshots {
             self.saves.store = StoreWatch::new(cx.now);
         }
         let cut = Cut::of(cx.state(self.id), present.to_vec());
-        let save = Save::new(Some((session, caller)), purpose, cut, cx.now);
+        let save = Save::new(Some((session, caller)), purpose, cut, cx.now).kept_as(keeping);
         self.saves.queue.push_back(Save { user: user.map(Into::into), ..save });
         Ok(())
     }
@@ -93,14 +107,14 @@ impl Snapshots {
     pub fn save_in_full(
         &mut self,
         cx: &mut Context,
-        session: SessionId,
-        (caller, user): (Caller, Option<&str>),
+        durability: &mut WorkspaceDurability,
+        request: SaveRequest,
         present: &[Ticket],
     ) -> Result<(), Error> {
         let state = cx.state(self.id);
         let unfinished = state.saving.full_since();
         let since = unfinished.unwrap_or(state.metadata.serial);
-        self.save(cx, session, (caller, user), Purpose::Full(since), present)?;
+        self.save(cx, durability, request, Purpose::Full(since), present)?;
         if unfinished.is_none() {
             cx.edit(self.id, Edit::Saving(SavingEdit::Full(Some(since))));
         }
@@ -234,7 +248,9 @@ impl Snapshots {
                 }
             }
         }
-        Conclusion::Saved(self.record_checkpoint(cx, durability, Arc::new(written)))
+        let keeping = save.keeping.take().filter(|_| save.caller.is_some());
+        let checkpoint = self.record_checkpoint_as(cx, durability, Arc::new(written), keeping);
+        Conclusion::Saved(checkpoint)
     }
 
     /// Takes the first save as far as it can go. In the end it gives the checkpoint, with only its own layers.
@@ -297,7 +313,7 @@ impl Snapshots {
                     let is_last_try =
                         save.repairs == MOST_REPAIRS || matches!(save.purpose, Purpose::Reshard(_));
                     match self.find_flaw(cx, durability, &written, &paths) {
-                        None => match check_size(cx, self.id, &written) {
+                        None => match self.check_checkpoint(cx, durability, &written) {
                             Ok(()) => Stage::Checked(written),
                             Err(error) => return Some(Err(error)),
                         },
@@ -321,6 +337,19 @@ impl Snapshots {
             };
             self.saves.queue[0].stage = next;
         }
+    }
+
+    /// Checks that what the first save has written may be recorded.
+    fn check_checkpoint(
+        &self,
+        cx: &mut Context,
+        durability: &mut WorkspaceDurability,
+        written: &SavedState,
+    ) -> Result<(), Error> {
+        if let Save { keeping: Some(keeping), caller: Some(_), .. } = &self.saves.queue[0] {
+            keeping.check(cx, self.id, written)?;
+        }
+        check_size(cx, self.id, durability, written)
     }
 
     fn begin_writing(&mut self, cx: &mut Context, inherited: Option<Serial>) -> Stage {
@@ -430,7 +459,7 @@ impl Snapshots {
             Some(waiting) if speedup > MOST_GROWTH => (0, waiting.cut.clone()),
             _ => (self.saves.queue.len(), Cut::of(cx.state(self.id), present.to_vec())),
         };
-        let next = Save::new(save.caller, save.purpose, cut, cx.now);
+        let next = Save::new(save.caller, save.purpose, cut, cx.now).kept_as(save.keeping);
         self.saves
             .queue
             .insert(position, Save { user: save.user, earlier_bytes: save.earlier_bytes, ..next });
@@ -562,6 +591,16 @@ impl Snapshots {
         cx: &mut Context,
         durability: &mut WorkspaceDurability,
         written: Arc<SavedState>,
+    ) {
+        self.record_checkpoint_as(cx, durability, written, None);
+    }
+
+    fn record_checkpoint_as(
+        &mut self,
+        cx: &mut Context,
+        durability: &mut WorkspaceDurability,
+        written: Arc<SavedState>,
+        keeping: Option<Keeping>,
     ) -> Checkpoint {
         // Saving nothing new must not push older checkpoints out.
         let same = cx.metadata(self.id).base().filter(|base| {
@@ -569,7 +608,7 @@ impl Snapshots {
                 && base.variables.keys().eq(written.variables.keys())
                 && written.variables.values().all(|saved| saved.layers.is_empty())
         });
-        let summary = same.unwrap_or(&written).summary();
+        let summary = cx.metadata(self.id).summary_of(same.unwrap_or(&written));
         self.saved_at = Some(cx.now);
         self.scrubber.note_checkpoint(cx.now);
         log_in!(
@@ -582,18 +621,33 @@ impl Snapshots {
         if same.is_some() {
             cx.edit(self.id, Edit::Saving(SavingEdit::Abandoned));
         } else {
+            let handover = keeps::handover(cx, self.id, &written);
             let state = Arc::new(cx.metadata(self.id).without_first_values(&written));
-            cx.edit(self.id, Edit::Saved { state, keep: cx.settings.checkpoints_kept });
+            // A checkpoint that is about to be named pushes no other out.
+            let keep =
+                cx.settings.checkpoints_kept + usize::from(keeping.as_ref().is_some_and(Keeping::is_exact));
+            cx.edit(self.id, Edit::Saved { state, keep });
+            handover.into_iter().for_each(|edit| keeps::edit_keeps(cx, self.id, durability, edit));
             durability.note_change();
         }
-        summary
+        keeping.map_or(summary, |keeping| keeping.record(cx, self.id, durability))
     }
 }
 
 /// Rule: a save is acknowledged only if its manifest could be read back, and taken into a new log.
-fn check_size(cx: &Context, id: WorkspaceId, written: &SavedState) -> Result<(), Error> {
+fn check_size(
+    cx: &mut Context,
+    id: WorkspaceId,
+    durability: &mut WorkspaceDurability,
+    written: &SavedState,
+) -> Result<(), Error> {
     let (keep, most_bytes) = (cx.settings.checkpoints_kept, cx.settings.manifest_bytes);
     let Some(bytes) = cx.metadata(id).excess_after(written, keep, most_bytes) else { return Ok(()) };
+    if keeps::make_room(cx, id, durability, |metadata| {
+        metadata.excess_after(written, keep, most_bytes).is_none()
+    }) {
+        return Ok(());
+    }
     Err(Error::Checkpoint(format!(
         "the workspace would be too large to recover: the list of its checkpoints' variables and parts would take {bytes} bytes, and \
          may take {most_bytes}. Have the masters keep fewer checkpoints (--checkpoints-kept), or drop some variables"

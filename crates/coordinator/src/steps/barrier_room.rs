@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stepwise_protocol::client::{Error, Request};
+use stepwise_protocol::keeps::Keep;
 
 /// The most memory that a workspace's waiting requests, other than steps, may take together.
 const MOST_BYTES: usize = 8 << 20;
@@ -31,7 +32,11 @@ impl BarrierRoom {
         let sizes = |shards: &[(String, u32)]| shards.iter().map(|(name, _)| size(name)).sum::<usize>();
         let bytes = REQUEST_BYTES
             + match request {
-                Request::Restore(name) | Request::DropVariable(name) => size(name),
+                Request::Restore(name)
+                | Request::DropVariable(name)
+                | Request::ReleaseCheckpoint(name)
+                | Request::SaveKept { keep: Keep::Name(name), .. } => size(name),
+                Request::NameCheckpoint { checkpoint, name, .. } => size(checkpoint) + size(name),
                 Request::RestoreOnto(name, shards) => size(name) + sizes(shards),
                 Request::Reshard(shards) => sizes(shards),
                 Request::Share(users) => users.iter().map(size).sum(),

@@ -226,5 +226,5 @@ impl Steps {
 }
 
 fn takes_snapshot(pending: &PendingRequest) -> bool {
-    matches!(pending.barrier(), Some(Request::Pin | Request::Save | Request::SaveFull))
+    pending.barrier().is_some_and(|request| *request == Request::Pin || request.is_save())
 }

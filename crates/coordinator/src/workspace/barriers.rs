@@ -5,13 +5,16 @@ use std::collections::BTreeSet;
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_protocol::client::{Error, Reply, Request, SessionId};
 use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::keeps::Keep;
 use stepwise_protocol::{Generation, StepNumber, VariableId};
 
 use super::Workspace;
 use crate::context::Context;
 use crate::outbox::Caller;
+use crate::plans::beginning_of;
 use crate::sharing::budget::{USER_NAME_BYTES, record_bytes_of_users};
-use crate::snapshots::{Purpose, describe_variables};
+use crate::snapshots::keeps::{self, Keeping};
+use crate::snapshots::{Purpose, SaveRequest, describe_variables};
 use crate::steps::Barrier;
 
 /// The most committed steps that one answer to a request for history lists.
@@ -38,7 +41,7 @@ impl Workspace {
             Request::DropVariable(name) => {
                 !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| self.snapshots.is_saving(id))
             }
-            Request::Save | Request::SaveFull | Request::Reshard(_) => !self.is_drop_due(cx),
+            request if request.is_save() || matches!(request, Request::Reshard(_)) => !self.is_drop_due(cx),
             Request::DropWorkspace => self.durability.is_all_told(cx),
             request if is_restore(request) => self.durability.is_restore_checked(),
             _ => true,
@@ -109,19 +112,35 @@ impl Workspace {
             }
             Request::History(after) => Reply::History(self.history_page(cx, after)),
             Request::Losses => Reply::Losses(self.steps.losses_for(cx, session, Generation(0))),
-            Request::Checkpoints => {
-                Reply::Checkpoints(state.metadata.checkpoints.iter().map(|c| c.summary()).collect())
-            }
+            Request::Checkpoints => Reply::Checkpoints(state.metadata.summaries()),
+            Request::Beginning => Reply::Beginning(beginning_of(&state.metadata)),
             Request::Variables => Reply::Variables(describe_variables(cx, self.id)),
             Request::Pin => {
                 self.steps.check_losses(cx, session)?;
                 self.snapshots.pin(cx, caller, &self.steps.pins_of_present(cx))?
             }
-            Request::Save => return self.save(cx, session, caller, Purpose::Checkpoint),
-            Request::SaveFull => {
-                self.steps.check_losses(cx, session)?;
-                let user = self.steps.user_of(session);
-                self.snapshots.save_in_full(cx, session, (caller, user), &self.steps.pins_of_present(cx))?;
+            Request::Save => return self.save(cx, session, caller, false, None),
+            Request::SaveFull => return self.save(cx, session, caller, true, None),
+            Request::SaveKept { keep, full } => return self.save_kept(cx, session, caller, full, keep),
+            Request::NameCheckpoint { checkpoint, name, replace } => {
+                if self.steps.already_did(cx, session, caller)?.is_none() {
+                    keeps::name_checkpoint(cx, self.id, &mut self.durability, (&checkpoint, &name, replace))?;
+                    cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
+                }
+                let metadata = cx.metadata(self.id);
+                let released = || {
+                    Error::Unconfirmed(format!("the name '{name}' was given, and has been released since"))
+                };
+                let named = metadata.summary_of(metadata.find_checkpoint(&name).ok_or_else(released)?);
+                self.durability.reply_when_published(cx, caller, Reply::Saved(named));
+                return Ok(None);
+            }
+            Request::ReleaseCheckpoint(checkpoint) => {
+                if self.steps.already_did(cx, session, caller)?.is_none() {
+                    keeps::release_checkpoint(cx, self.id, &mut self.durability, &checkpoint)?;
+                    cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
+                }
+                self.durability.reply_when_published(cx, caller, Reply::Done);
                 return Ok(None);
             }
             Request::Scrub => {
@@ -158,10 +177,46 @@ impl Workspace {
         page
     }
 
-    fn save(&mut self, cx: &mut Context, session: SessionId, caller: Caller, purpose: Purpose) -> Outcome {
+    fn save(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        is_full: bool,
+        keeping: Option<Keeping>,
+    ) -> Outcome {
         self.steps.check_losses(cx, session)?;
-        let user = self.steps.user_of(session);
-        self.snapshots.save(cx, session, (caller, user), purpose, &self.steps.pins_of_present(cx))?;
+        let request = SaveRequest { session, caller, user: self.steps.user_of(session), keeping };
+        let (durability, present) = (&mut self.durability, self.steps.pins_of_present(cx));
+        match is_full {
+            true => self.snapshots.save_in_full(cx, durability, request, &present)?,
+            false => self.snapshots.save(cx, durability, request, Purpose::Checkpoint, &present)?,
+        }
+        Ok(None)
+    }
+
+    fn save_kept(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        is_full: bool,
+        keep: Keep,
+    ) -> Outcome {
+        self.steps.check_losses(cx, session)?;
+        let state = cx.state(self.id);
+        let keeping = Keeping::new(&state.metadata, keep.clone(), (session, caller.call));
+        let is_overtaken = state.sessions.get(session).is_some_and(|trace| trace.has_passed(caller.call));
+        let checkpoint = match (keeping.done(&state.metadata), keep) {
+            // It has been sent again, and the session's later steps have committed meanwhile.
+            (None, Keep::Name(name)) if is_overtaken => return Err(Keeping::slipped(&name)),
+            (None, _) => keeping.admit(cx, self.id)?,
+            (done, _) => done,
+        };
+        let Some(checkpoint) = checkpoint else {
+            return self.save(cx, session, caller, is_full, Some(keeping));
+        };
+        self.durability.reply_when_published(cx, caller, Reply::Saved(checkpoint));
         Ok(None)
     }
 
@@ -175,7 +230,10 @@ impl Workspace {
     ) -> Outcome {
         self.steps.check_losses(cx, session)?;
         if self.shards.check_reshard(cx, &counts)? {
-            return self.save(cx, session, caller, Purpose::Reshard(counts));
+            let request = SaveRequest { session, caller, user: self.steps.user_of(session), keeping: None };
+            let present = self.steps.pins_of_present(cx);
+            self.snapshots.save(cx, &mut self.durability, request, Purpose::Reshard(counts), &present)?;
+            return Ok(None);
         }
         self.durability.reply_when_published(cx, caller, Reply::Done);
         Ok(None)
@@ -193,13 +251,7 @@ impl Workspace {
         let generation = match self.steps.already_did(cx, session, caller)? {
             Some(generation) => generation,
             None => {
-                let Some(state) =
-                    cx.metadata(self.id).checkpoints.iter().find(|state| state.summary().id == id)
-                else {
-                    return Err(Error::Checkpoint(format!(
-                        "there is no checkpoint '{id}', or it is no longer kept"
-                    )));
-                };
+                let state = keeps::find(cx.metadata(self.id), id)?;
                 if let Some(part) = cx.state(self.id).saving.damage_in(state) {
                     let why = format!(
                         "the checkpoint '{id}' cannot be restored, so nothing has changed: {}",

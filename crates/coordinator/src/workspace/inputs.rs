@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::io::{ConnectionId, StoreCallId, StoreOutput};
 use crate::outbox::Caller;
 use crate::planner::job::Outcome;
-use crate::plans::UploadRequest;
+use crate::plans::{UploadRequest, checkpoint_contents};
 
 /// From clients.
 impl Workspace {
@@ -99,6 +99,12 @@ impl Workspace {
                 let last = self.steps.last_loop(cx, session);
                 cx.out.reply(caller, Ok(Reply::LastLoop(last)));
             }
+            Request::Contents(address) => {
+                access?;
+                let contents = checkpoint_contents(cx, &address, self.steps.user_of(session))?;
+                cx.charge_work(self.id, contents.variables.len());
+                cx.out.reply(caller, Ok(Reply::Contents(contents)));
+            }
             Request::Compile(id, step, placer) => {
                 access?;
                 self.plans.compile(cx, session, caller, id, *step, placer)?;
@@ -145,7 +151,7 @@ impl Workspace {
             }
             // A save that is sent again keeps its place and its work. Not if an earlier call is being made again too,
             // since the save would miss what that does.
-            Request::Save | Request::SaveFull | Request::Reshard(_)
+            Request::Save | Request::SaveFull | Request::SaveKept { .. } | Request::Reshard(_)
                 if access.is_ok()
                     && !self.steps.has_queued(session)
                     && self.snapshots.redirect_save(session, caller) => {}

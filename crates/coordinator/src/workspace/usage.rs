@@ -25,14 +25,16 @@ const RENEWALS_A_LEASE: u32 = 4;
 #[derive(Debug, Default)]
 pub struct StoreBytes {
     bytes: u64,
-    /// The base checkpoint then, how many variables there were, and the id of the next.
-    counted_at: (Option<Serial>, usize, VariableId),
+    /// The checkpoints then, how many variables there were, and the id of the next.
+    counted_at: (Vec<Serial>, usize, VariableId),
 }
 
 impl StoreBytes {
     fn update(&mut self, metadata: &Metadata) {
-        let now = (metadata.base, metadata.catalog.len(), metadata.next_variable);
-        if std::mem::replace(&mut self.counted_at, now) != now {
+        let checkpoints = metadata.checkpoints.iter().map(|state| state.serial).collect();
+        let now = (checkpoints, metadata.catalog.len(), metadata.next_variable);
+        if self.counted_at != now {
+            self.counted_at = now;
             self.bytes = metadata.store_bytes();
         }
     }

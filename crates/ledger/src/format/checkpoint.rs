@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use stepwise_protocol::keeps::Fork;
 use stepwise_protocol::{Part, Rewrite, StepNumber, VariableId, Version};
 
 use super::variable::{Declarations, StoredVariable};
 use super::{Flaw, decode_all};
 use crate::catalog::{Declaration, SavedState, SavedVariable};
+use crate::keeps::{Keeps, Named};
 use crate::layers::Layer;
 use crate::manifest::Serial;
 
@@ -62,6 +64,53 @@ pub(super) struct StoredPart {
     span: (usize, usize),
     bytes: u64,
     checksum: u64,
+}
+
+/// The checkpoints that outlast newer ones, by their serial numbers.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct StoredKeeps {
+    names: BTreeMap<String, String>,
+    /// In the order in which the loops ended.
+    loop_ends: Vec<String>,
+}
+
+/// The checkpoint that a workspace began as a copy of. Nothing of it is needed.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct StoredFork {
+    workspace: String,
+    checkpoint: String,
+    names: Vec<String>,
+}
+
+impl StoredKeeps {
+    /// Gives none if nothing is kept.
+    pub fn new(keeps @ Keeps { names, loop_ends }: &Keeps) -> Option<Self> {
+        (*keeps != Keeps::default()).then(|| Self {
+            names: names.iter().map(|(name, named)| (name.clone(), named.checkpoint.to_string())).collect(),
+            loop_ends: loop_ends.iter().map(Serial::to_string).collect(),
+        })
+    }
+
+    pub fn load(self) -> Result<Keeps, Flaw> {
+        let load_name =
+            |(name, serial): (_, String)| Ok((name, Named { checkpoint: serial.parse()?, by: None }));
+        let loop_ends = decode_all(self.loop_ends, |serial| serial.parse::<Serial>())?;
+        Ok(Keeps { names: decode_all(self.names, load_name)?, loop_ends })
+    }
+}
+
+impl StoredFork {
+    pub fn new(fork: &Fork) -> Self {
+        let Fork { workspace, checkpoint, names } = fork.clone();
+        Self { workspace, checkpoint, names }
+    }
+
+    pub fn load(self) -> Fork {
+        let Self { workspace, checkpoint, names } = self;
+        Fork { workspace, checkpoint, names }
+    }
 }
 
 impl StoredCheckpoint {

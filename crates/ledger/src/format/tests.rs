@@ -130,6 +130,8 @@ fn metadata() -> Metadata {
         checkpoints: vec![Arc::new(checkpoint(&catalog))],
         catalog: catalog.into(),
         base: Some(serial(2, 5)),
+        keeps: Default::default(),
+        fork: None,
         drops: VariableDrops { kept: [drop].into(), forgotten: StepNumber(2) },
         archives: vec![
             Archive { serial: serial(1, 3), last: StepNumber(4) },

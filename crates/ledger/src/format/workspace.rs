@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_protocol::client::BegunLoop;
 use stepwise_protocol::{Generation, StepNumber, VariableId, Version};
 
-use super::checkpoint::{LayerTable, StoredCheckpoint, StoredLayer};
+use super::checkpoint::{LayerTable, StoredCheckpoint, StoredFork, StoredKeeps, StoredLayer};
 use super::variable::{Declarations, StoredDeclaration, StoredVariable};
 use super::{Flaw, decode, decode_all, encode};
 use crate::catalog::Entry;
@@ -45,6 +45,11 @@ struct StoredManifest {
     checkpoints: Vec<StoredCheckpoint>,
     /// The serial number of the checkpoint that was last saved or restored.
     base: Option<String>,
+    /// Versions 3 and 4 have neither of these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    keeps: Option<StoredKeeps>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    fork: Option<StoredFork>,
     /// Version 3 has none.
     #[serde(default)]
     drops: Option<StoredDrops>,
@@ -191,6 +196,8 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         layers: layers.finish(),
         checkpoints,
         base: metadata.base.map(|serial| serial.to_string()),
+        keeps: StoredKeeps::new(&metadata.keeps),
+        fork: metadata.fork.as_ref().map(StoredFork::new),
         drops: Some(StoredDrops { kept: kept.iter().map(store_drop).collect(), forgotten: forgotten.0 }),
         standing_drops: Vec::new(),
     };
@@ -238,6 +245,8 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
         losses: stored.losses.into_iter().map(load_loss).collect(),
         checkpoints: decode_all(stored.checkpoints, |checkpoint| checkpoint.load(&declarations, &layers))?,
         base: stored.base.map(|serial| serial.parse()).transpose()?,
+        keeps: stored.keeps.map(StoredKeeps::load).transpose()?.unwrap_or_default(),
+        fork: stored.fork.map(StoredFork::load),
         archives: decode_all(stored.history, load_archive)?,
         drops: VariableDrops::default(),
     };
@@ -280,6 +289,7 @@ fn is_consistent(metadata: &Metadata) -> bool {
         && metadata.head.max(metadata.archived()) <= metadata.committed
         && metadata.archives.is_sorted_by_key(|archive| archive.last)
         && metadata.base.is_some() == metadata.base().is_some()
+        && metadata.has_what_it_keeps()
         && metadata.checkpoints.iter().all(|state| state.step <= metadata.archived())
         && metadata.catalog.values().all(|entry| entry.copies > 0)
         && names.len() == metadata.catalog.len()

@@ -125,6 +125,13 @@ impl PyInterpreter {
         self.0.drop_variable(name)
     }
 
+    /// Refuses a name that a cluster would not give to a checkpoint.
+    #[staticmethod]
+    fn check_checkpoint_name(py: Python<'_>, name: &str) -> PyResult<()> {
+        stepwise_protocol::keeps::check_checkpoint_name(name)
+            .map_err(|why| exception(py, Error::Invalid(why)))
+    }
+
     /// Tells one piece of work from another, whichever of the user's lines built it.
     #[staticmethod]
     fn fingerprint(step: &PyStep, feeds: &Feeds) -> u64 {

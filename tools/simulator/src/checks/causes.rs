@@ -558,7 +558,7 @@ mod tests {
         world.run_for(at(10)).unwrap();
         let ledger = world.env.log.ledger();
         let state = ledger.workspaces.values().find(|it| it.metadata.name == workspace.name).unwrap();
-        let kept = state.metadata.checkpoints.last().unwrap().summary();
+        let kept = state.metadata.summaries().pop().unwrap();
         let restore = Call { began: at(29), ..refused(workspace, &Ask::Save, "", 30) };
         let is_explained = |checkpoint: &str, listed: &[Checkpoint], fault, struck| {
             let strikes = [Strike { fault, injuries: Vec::new(), time: at(struck)..at(struck + 1) }];

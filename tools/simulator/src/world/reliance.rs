@@ -68,7 +68,7 @@ impl Reliance {
         note_change(&mut self.members, now, members.collect());
         for state in ledger.workspaces.values() {
             let metadata = &state.metadata;
-            let kept = metadata.checkpoints.iter().map(|it| it.summary().id).collect();
+            let kept = metadata.checkpoints.iter().map(|it| it.id()).collect();
             note_change(self.checkpoints.entry(metadata.name.clone()).or_default(), now, kept);
             let witnesses = state.witnesses.iter().filter(|_| state.is_doubted);
             let names: Vec<_> = witnesses

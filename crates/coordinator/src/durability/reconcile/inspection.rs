@@ -496,7 +496,8 @@ impl Inspector {
     fn answer_saves(&self, cx: &mut Context, manifest: Serial, flaw: Option<&str>) {
         for (caller, reply) in cx.gate.take_inspected(self.id, manifest) {
             let WorkspaceState { metadata, saving, .. } = cx.state(self.id);
-            let is_own = |state: &&Arc<SavedState>| matches!(&reply, Reply::Saved(own) if own.id == state.summary().id);
+            let is_own =
+                |state: &&Arc<SavedState>| matches!(&reply, Reply::Saved(own) if own.id == state.id());
             let damaged = metadata.checkpoints.iter().find(is_own).and_then(|state| saving.damage_in(state));
             let flaw = flaw.or(damaged.map(|part| part.reason.as_str()));
             let outcome = flaw.map_or(Ok(reply), |flaw| Err(Error::SaveUnfinished(flaw.into())));

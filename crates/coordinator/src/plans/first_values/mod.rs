@@ -5,6 +5,7 @@
 //! copied by tasks (`imports`, from its `sources`). Whichever way it came, the variable then has an initializer and some
 //! parts to lay over it, and nothing else knows the difference. If the store loses those, a graph's array can serve for `rewrites`.
 
+mod forks;
 mod imports;
 mod inline;
 mod rewrites;
@@ -24,6 +25,8 @@ use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{ChoreId, Piece, WorkspaceId};
 use stepwise_tensor::Tensor;
 
+pub(super) use self::forks::fork_made_by;
+pub use self::forks::{beginning_of, checkpoint_contents};
 use self::imports::Imports;
 use self::inline::{InlineValues, LOGGED_BYTES};
 use self::rewrites::Rewrites;

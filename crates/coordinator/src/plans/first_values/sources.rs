@@ -33,7 +33,7 @@ pub(super) fn await_source(cx: &Context, variable: &Variable) -> Result<(), Wait
     check_known(cx, workspace).map_err(|why| Wait::Trouble(cx.now, why))
 }
 
-fn check_known(cx: &Context, workspace: &str) -> Result<(), String> {
+pub(super) fn check_known(cx: &Context, workspace: &str) -> Result<(), String> {
     cx.ledger.check_recovered(workspace)?;
     if !cx.fence.is_checked() && cx.ledger.workspace_named(workspace).is_none() {
         return Err(format!(
@@ -56,7 +56,11 @@ pub fn source_initializer<'a>(
 
 /// Rule: values come from another user's workspace only if that user was named, since anyone can make a workspace with a
 /// tempting name and share it.
-fn check_access(source: &Metadata, meant: Option<&str>, users: &[Option<String>]) -> Result<(), String> {
+pub(super) fn check_access(
+    source: &Metadata,
+    meant: Option<&str>,
+    users: &[Option<String>],
+) -> Result<(), String> {
     if !users.iter().any(|user| source.admits(user.as_deref())) {
         return Err("is not shared with you".into());
     }
@@ -65,7 +69,7 @@ fn check_access(source: &Metadata, meant: Option<&str>, users: &[Option<String>]
             Err(format!("does not belong to the user '{meant}'"))
         }
         (Some(owner), None) if !users.iter().all(|user| source.is_owner(user.as_deref())) => Err(format!(
-            "belongs to the user '{owner}'. Give from_checkpoint owner='{owner}' if you mean that"
+            "belongs to the user '{owner}'. If you mean that, give owner='{owner}', or for a fork a third item"
         )),
         _ => Ok(()),
     }
@@ -86,19 +90,14 @@ pub(super) fn find_saved<'a>(
     let metadata = &ledger.workspaces
         [&id.ok_or_else(|| format!("there is no workspace '{workspace}' to start from"))?]
         .metadata;
-    let state = match checkpoint {
-        None => metadata.base().ok_or_else(|| format!("the workspace '{workspace}' has never been saved"))?,
-        Some(id) => metadata.checkpoints.iter().find(|state| state.summary().id == *id).ok_or_else(|| {
-            let kept: Vec<_> = metadata.checkpoints.iter().map(|state| state.summary().id).collect();
-            format!("the workspace '{workspace}' has no checkpoint '{id}', only {kept:?}")
-        })?,
-    };
+    let state = metadata.choose_checkpoint(checkpoint.as_deref());
+    let state = state.map_err(|why| format!("the workspace '{workspace}' {why}"))?;
     if import.is_optional && state.variable(variable).is_none() {
         return Ok(None);
     }
     let name_of = |saved: &'a SavedVariable| &saved.declaration.variable.name;
     let saved = state.variable(variable).ok_or_else(|| {
-        let (id, count) = (state.summary().id, state.variables.len());
+        let (id, count) = (state.id(), state.variables.len());
         let shown: Vec<_> = state.variables.values().map(name_of).take(NAMES_SHOWN).collect();
         format!("the checkpoint '{id}' of '{workspace}' has no variable '{variable}'. Among its {count} are {shown:?}")
     })?;

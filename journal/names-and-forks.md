@@ -1,0 +1,37 @@
+# Checkpoints that stay, and forks
+
+**Problem.** With every default, last night's checkpoint was retired 153 s into tonight: five are kept, and `fit` saves every 30 s.
+A day of bad labels could not be undone.
+
+## Where a name lives
+
+| Option | Verdict |
+|---|---|
+| A label on the checkpoint (`SavedState`) | A checkpoint that is salvaged from a backup would bring back a name that has moved or been released, and two could have one name |
+| A map in `Metadata`, in the same manifest | **Chosen.** A name is unique by construction, and is exactly as durable as the checkpoint. Collection, scrubs and `store_bytes` all follow from the list of checkpoints, so none of them changed |
+| Each named checkpoint's part list in a record of its own | Keeps manifests small. But recovery, inspection, salvage and collection would each gain a kind of object that can be missing, and the ledger would hold the lists all the same. Not built |
+
+The price of the choice is that every manifest lists every kept checkpoint's parts, which was estimated at 6 MB a name for a model of 1.2 TB (not measured here).
+It is bounded twice: 100 names, and half of the manifest's room. The second matters more. Without it, names could fill the manifest, after which every
+ordinary save would be refused.
+
+The ends of loops are kept without being asked for, so they must never cost a save. When a quota or the manifest's size would refuse one, they go first. The first idea was to drop
+one and let the save through. That evades the quota for ever, since each loop makes another to drop. Now the store's use is worked out without them, and none goes unless that is enough.
+
+## Exactly the step
+
+An ordinary save moves to a later cut in three places: after a fault that has spent its cut, after a long wait in the queue, and between the stages of a full save. A named save
+does not spend its cut, and `catch_up` stops at it. One check, when it has been written, covers whatever is left. A save that is sent to a new leader after later steps have committed finds
+its own name by its session and call, which the log keeps; if it had not been recorded, it fails.
+
+`fit` does not need exactness, since only other sessions' steps can get in. If its named save fails, it saves in the ordinary way and names that.
+
+## Forks
+
+A fork is one compiled step that imports every variable. A step's variables are made in one record, which gives all or nothing for free, as imports give leases and the checks of access.
+The leader notices that an empty workspace is about to get all of one checkpoint, and notes that in the same record. The alternative, a request that marks the workspace first, cannot tell
+a finished fork from a failed one in which somebody then made other variables.
+
+Sharing the source's parts would cost no copy, but a variable would then need files outside its workspace, and a drop or a revocation would have to know of every fork.
+
+In `sw.serial()` a fork by imports lost the initializers, so compiling the model warned that they had changed. It copies the interpreter instead.

@@ -1,0 +1,86 @@
+"""Making a workspace a copy of a checkpoint."""
+
+from __future__ import annotations
+
+import contextlib
+from typing import NamedTuple
+
+import numpy as np
+
+from stepwise._graph.graph import Graph
+from stepwise._session import control
+from stepwise._session.base import Session
+from stepwise._session.connection import Connection
+from stepwise._session.records import Checkpoint
+from stepwise.errors import CheckpointError, Denied, InvalidRequest
+from stepwise.init import from_checkpoint
+
+Fork = tuple[str, Checkpoint | str] | tuple[str, Checkpoint | str, str]
+"""A workspace, one of its checkpoints, and its owner if that is another user."""
+
+
+class Source(NamedTuple):
+    """The checkpoint that a fork is to be of."""
+
+    workspace: str
+    checkpoint: str
+    owner: str | None = None
+
+
+def source_of(fork: Fork | None, workspace: str) -> Source | None:
+    """Checks the argument, before anything is opened."""
+    if fork is None:
+        return None
+    given = (
+        [it.id if isinstance(it, Checkpoint) else it for it in fork] if isinstance(fork, tuple | list) else []
+    )
+    if len(given) not in (2, 3) or not all(isinstance(it, str) for it in given):
+        raise TypeError(f"fork takes (workspace, checkpoint) or (workspace, checkpoint, owner), not {fork!r}")
+    if given[0] == workspace:
+        raise InvalidRequest(f"the workspace {workspace!r} cannot be a fork of itself: use session.restore")
+    return Source(*given)
+
+
+def make(session: Session, connection: Connection, source: Source) -> None:
+    """Makes the session's workspace that fork, unless it is already."""
+    if control.beginning(connection) == "Empty":
+        source = _create(session, source)
+    # Another program may have come first.
+    _check_is_fork(session, connection, source)
+
+
+def _create(session: Session, source: Source) -> Source:
+    """Makes the variables in one step, so all of them or none. Gives the source by its id."""
+    checkpoint, variables = session._contents(*source)
+    if not variables:
+        raise CheckpointError(f"the checkpoint {source.checkpoint!r} has no variable to fork")
+    # A name may move meanwhile.
+    source = source._replace(checkpoint=checkpoint.id)
+    graph = Graph()
+    first = from_checkpoint(source.workspace, checkpoint=source.checkpoint, owner=source.owner, state=False)
+    for it in variables:
+        # An optimizer's state is named after its variable, and lives with it.
+        parent = graph.variables.get(it.name.rpartition("/")[0])
+        with graph.place(near=parent if parent is not None and it.shards in (1, parent.shards) else None):
+            graph.variable(it.name, it.shape, it.dtype, first, it.shards, copies=it.copies)
+    session.compile([it[np.zeros(0, np.int64)] if it.shape else it for it in graph.variables.values()])
+    session._await_loads(None)
+    return source
+
+
+def _check_is_fork(session: Session, connection: Connection, source: Source) -> None:
+    beginning = control.beginning(connection)
+    wanted = f"a fork of {source.checkpoint!r} in {source.workspace!r}"
+    if not isinstance(beginning, dict):
+        raise InvalidRequest(f"the workspace {session.workspace!r} exists, and is not {wanted}")
+    fork = beginning["Fork"]
+    is_same = source.checkpoint in (fork["checkpoint"], *fork["names"])
+    if source.workspace == fork["workspace"] and source.checkpoint != fork["checkpoint"]:
+        # A fork outlasts its source. But while that has the name, the name means what it does there.
+        with contextlib.suppress(CheckpointError, Denied):
+            is_same = session._contents(*source)[0].id == fork["checkpoint"]
+    if source.workspace != fork["workspace"] or not is_same:
+        raise InvalidRequest(
+            f"the workspace {session.workspace!r} is a fork of {fork['checkpoint']!r} in "
+            f"{fork['workspace']!r}, and not {wanted}"
+        )
