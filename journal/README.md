@@ -110,6 +110,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Checking the round](checking-the-round.md), and [the soak's rare failures, hung files and tiny variables](rare-failures.md)
 - [Checks that could not fail](checks-that-could-not-fail.md), and [tests that failed by chance](tests-that-failed-by-chance.md)
 - [Replaying a run on 1.2 TB in one process](replaying-terabytes.md)
+- [Files and columns from night to night](files-from-night-to-night.md)
 - [Chaos](chaos.md), and [one harness for every judge](one-harness.md)
 - [Rehearsing upgrades, the image and the units](rehearsing-a-release.md)
 - [A failure that did not come back](a-failure-unseen.md)

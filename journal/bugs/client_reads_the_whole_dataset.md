@@ -1,11 +1,11 @@
 # The client reads the whole dataset
 
-**How it showed.** Release 0.2 promised of `sw.data.parquet` that nothing passes through the client, which read only footers. Now each call reads every byte of every file there.
+**How it showed.** Release 0.2 promised of `sw.data.parquet` that nothing passes through the client, which read only footers. Then each call read every byte of every file there.
 That takes as long as copying the dataset, and from S3 it is billed as a download. Batches still go straight to the tasks, and no result is wrong.
 
 **Cause.** It came with [the fix for new files that look like unfinished ones](new_files_that_differ_outside_the_sample_are_begun_in_the_middle.md), which tells them from copies by a hash of all their bytes.
 
-**Still open.** The reading cannot be kept for the rare night on which footers agree. The hash that is needed then is the earlier files', and those may be gone or overwritten.
+**What was tried first.** The reading cannot be kept for the rare night on which footers agree. The hash that is needed then is the earlier files', and those may be gone or overwritten.
 Nor can a loop hash its files only if it is left unfinished, since a crash gives no notice. We tried two ways of doing without that hash, against `tests/client/test_fit_recovery.py`:
 
 - Going by footers and the sample. New files were begun in the middle again, in all 16 cases of `test_new_files_begin_at_their_first_batch_wherever_they_differ`.
@@ -14,6 +14,6 @@ Nor can a loop hash its files only if it is left unfinished, since a crash gives
 To refuse in place of guessing would stop every loop whose files were only copied, and would miss that last case too. The tasks could do the hashing, but that needs a new operation, and was not tried.
 The fix stays, because rows that are skipped in silence are worse than a slow start.
 
-`compare_data=False` reads only footers and a sample of at most 16 files. The program must then call `data.restart(session)` when it replaces unfinished files.
+**Fix.** The client now knows a large file by its footer and its time or ETag, and refuses where those cannot tell a copy from a new file. See [files from night to night](../files-from-night-to-night.md).
 
-**Test.** `test_the_client_reads_little_of_a_dataset`, in `tests/client/test_fit_recovery.py`, is expected to fail.
+**Test.** `test_the_client_reads_little_of_a_dataset`, in `tests/client/test_fit_recovery.py`.

@@ -9,14 +9,15 @@ import numpy as np
 __all__ = [
     "Connection",
     "Feeds",
+    "Files",
     "Graph",
     "Interpreter",
     "Step",
     "Stop",
     "UploadLink",
     "__version__",
-    "buckets_of",
-    "survey",
+    "hashes_of",
+    "keys_of",
 ]
 __version__: str
 
@@ -171,5 +172,13 @@ class Interpreter:
     @staticmethod
     def fingerprint(step: Step, feeds: Feeds) -> int: ...
 
-def survey(location: str, reads_all: bool) -> tuple[str, str, int, list[int]]: ...
-def buckets_of(values: Sequence[bytes], buckets: int) -> list[int]: ...
+def hashes_of(values: Sequence[bytes]) -> list[int]: ...
+def keys_of(texts: Sequence[bytes]) -> list[int]: ...
+
+@final
+class Files:
+    def __new__(cls, buckets: Sequence[str]) -> Files: ...
+    @staticmethod
+    def remember(urls: Sequence[str]) -> None: ...
+    def list(self, place: str, most: int) -> list[str] | None: ...
+    def survey(self, folder: str, names: Sequence[str], columns: str) -> str: ...

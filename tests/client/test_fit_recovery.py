@@ -14,7 +14,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 from waiting import eventually
 
 import stepwise as sw
@@ -192,22 +191,33 @@ def test_it_does_not_carry_on_from_weights_that_the_program_has_written_again(cl
         program(None)
 
 
+def begin_on_lookalikes(step, data, is_refused, **options):
+    """Files that only their data tells from unfinished ones are new if they are small and elsewhere."""
+    if not is_refused:
+        with pytest.warns(RuntimeWarning, match="left at batch 15"):
+            return sw.fit(step, data, **options)
+    position = step.session.read(data.position)
+    with pytest.raises(sw.InvalidRequest, match=r"with the footers of files that have been read.*restart"):
+        sw.fit(step, data, **options)
+    assert step.session.read(data.position) == position > 0
+    data.restart(step.session)
+    return sw.fit(step, data, **options)
+
+
 @pytest.mark.parametrize("rows", [ROWS, 400_000])
 def test_new_files_with_the_footers_of_unfinished_ones_begin_at_their_first_batch(session, folder, rows):
-    def night(name, clicked, **options):
+    def night(name, clicked):
         write(folder / name, id=np.arange(rows), clicked=np.arange(rows) % 2 == clicked)
-        step, data = counting(session, folder / name, name, rows)
-        sw.fit(step, data, **options)
-        return data._files[0]["footer"]
+        return counting(session, folder / name, name, rows)
 
-    monday = night("monday", 0, steps=15)
-    with pytest.warns(RuntimeWarning, match="left at batch 15"):
-        assert night("tuesday", 1) == monday
-    assert (session.read("tuesday") == 1).all()
+    (step, monday), (next_step, tuesday) = night("monday", 0), night("tuesday", 1)
+    sw.fit(step, monday, steps=15)
+    begin_on_lookalikes(next_step, tuesday, is_refused=rows > ROWS)
+    assert (session.read("tuesday") == 1).all() and monday._pass().order == tuesday._pass().order
 
 
 def write_many(folder, clicked):
-    """Of these 20 files every second is sampled, and only the others change."""
+    """Of these 20 files, only every second changes."""
     folder.mkdir(parents=True)
     for at, ids in enumerate(np.split(np.arange(ROWS), 20)):
         table = pa.table({"id": ids, "clicked": ids % 2 == clicked * at % 2})
@@ -230,20 +240,22 @@ def write_large(folder, clicked):
 def test_new_files_begin_at_their_first_batch_wherever_they_differ(
     session, folder, write_files, is_in_place, has_defaults
 ):
-    def night(name, clicked, **options):
+    def night(name, clicked):
         shutil.rmtree(folder, ignore_errors=True)
         place = folder if is_in_place else folder / name
-        step, data = counting(session, place, name, write_files(place, clicked), compare_times=has_defaults)
-        sw.fit(step, data, name=None if has_defaults else name, **options)
-        return data._footers(), data._sample
+        return counting(session, place, name, write_files(place, clicked), compare_times=has_defaults)
 
-    monday = night("monday", 0, steps=15)
-    with pytest.warns(RuntimeWarning, match="left at batch 15"):
-        assert night("tuesday", 1) == monday
-    assert (session.read("tuesday") == 1).all()
+    step, monday = night("monday", 0)
+    sw.fit(step, monday, steps=15, name=None if has_defaults else "monday")
+    step, tuesday = night("tuesday", 1)
+    with pytest.raises(sw.InvalidRequest, match=r"have been read.*restart|already read.*restart"):
+        sw.fit(step, tuesday, name=None if has_defaults else "tuesday")
+    assert session.read(tuesday.position) == 15
+    tuesday.restart(session)
+    sw.fit(step, tuesday, name=None if has_defaults else "tuesday")
+    assert (session.read("tuesday") == 1).all() and monday._pass().order == tuesday._pass().order
 
 
-@pytest.mark.filterwarnings("ignore:.*have moved")
 @pytest.mark.parametrize("name", [None, "train"])
 @pytest.mark.parametrize(("first", "second"), [(True, True), (False, True), (True, False)])
 def test_the_same_files_are_read_on_whether_or_not_all_was_hashed(cluster, folder, name, first, second):
@@ -272,15 +284,12 @@ for options in [{"compare_data": False}, {"compare_data": False}, {}]:
 """
 
 
-@known_issue("client_reads_the_whole_dataset")
 def test_the_client_reads_little_of_a_dataset(folder):
     write_large(folder, 0)
     size = (folder / "part.parquet").stat().st_size
     # In a process of its own, where nothing else reads. Its first call takes in the imports.
     totals = subprocess.check_output([sys.executable, "-c", COUNT_READS, folder])
-    sampled, by_default = np.diff([int(total) for total in totals.split()])
-    assert 0 < sampled < size / 10
-    expect_fixed(by_default < size / 10, f"it read {by_default} bytes of a file of {size}")
+    assert all(0 < read < size / 100 for read in np.diff([int(total) for total in totals.split()]))
 
 
 def test_a_plain_step_refuses_a_position_in_other_files_that_a_restore_has_brought_back(session, folder):
@@ -333,7 +342,6 @@ def meet_damage(session, folder, name=None, **options):
     return step, data
 
 
-@pytest.mark.filterwarnings("ignore:.*have moved")
 @pytest.mark.parametrize("compare_times", [True, False])
 @pytest.mark.parametrize(("first", "second"), [(True, True), (False, True), (True, False), (False, False)])
 def test_a_loop_that_met_a_corrupt_page_reads_on_once_it_is_mended(
@@ -343,22 +351,23 @@ def test_a_loop_that_met_a_corrupt_page_reads_on_once_it_is_mended(
         meet_damage(session, folder, compare_times=compare_times, compare_data=first)
     write_damaged(folder, is_damaged=False)
     with cluster.session(folder.name, run="night") as session:
-        with pytest.warns(RuntimeWarning, match=r"could not read .*3\.parquet"):
-            step, data = counting(
-                session, folder, window=10, compare_times=compare_times, compare_data=second
-            )
+        step, data = counting(session, folder, window=10, compare_times=compare_times, compare_data=second)
+        with pytest.raises((sw.InvalidRequest, sw.KeyConflict), match=r"mended, call its resume"):
+            sw.fit(step, data)
+        data.resume(session)
         sw.fit(step, data)
         assert (session.read("seen") == 1).all() and data._last_pass(session) == data._pass()
 
 
-@pytest.mark.filterwarnings("ignore:.*have moved", "ignore:a step could not read")
 def test_a_file_can_still_be_mended_after_a_retry_and_a_rollback(session, folder):
     step, data = meet_damage(session, folder, "train")
     with pytest.raises(sw.StepFailed, match="column 'id'"):
         sw.fit(step, data, name="train")
-    session.restore(max(session.checkpoints(), key=lambda it: it.step))
+    session.restore(session.save())
     write_damaged(folder, is_damaged=False)
-    sw.fit(*counting(session, folder, window=10))
+    step, data = counting(session, folder, window=10)
+    data.resume(session)
+    sw.fit(step, data)
     assert (session.read("seen") == 1).all()
 
 
@@ -367,9 +376,11 @@ def test_a_corrupt_page_does_not_make_new_files_pass_for_mended_ones(session, fo
     _, old = meet_damage(session, folder / "monday")
     write_damaged(folder / place, clicked, is_damaged=False)
     step, data = counting(session, folder / place, "tuesday", window=10)
-    with pytest.warns(RuntimeWarning, match="has new files"):
+    with pytest.raises(sw.InvalidRequest, match="restart"):
         sw.fit(step, data)
-    assert (session.read("tuesday") == 1).all() and data._footers() == old._footers()
+    data.restart(session)
+    sw.fit(step, data)
+    assert (session.read("tuesday") == 1).all() and data._pass().order == old._pass().order
 
 
 def test_a_position_can_be_kept_by_hand_in_files_that_seem_new(session, folder):
@@ -384,18 +395,17 @@ def test_a_position_can_be_kept_by_hand_in_files_that_seem_new(session, folder):
     assert (session.read("seen") == 1).all()
 
 
-def test_an_endless_dataset_warns_too_if_its_files_seem_new(session, folder):
+def test_an_endless_dataset_is_refused_too_if_its_files_seem_new(session, folder):
     write_damaged(folder)
     counting(session, folder, window=10, epochs=None)[0].run()
     write_damaged(folder, is_damaged=False)
-    with pytest.warns(RuntimeWarning, match="left at batch 1;"):
+    with pytest.raises(sw.InvalidRequest, match="with the footers of files that have been read"):
         sw.fit(*counting(session, folder, window=10, epochs=None), steps=1)
 
 
-def test_files_that_have_been_copied_are_read_on_with_a_warning(session, folder):
+def test_files_that_have_been_copied_are_read_on(session, folder):
     sw.fit(*counting(session, write(folder / "old", id=np.arange(ROWS))), steps=15)
-    with pytest.warns(RuntimeWarning, match="read on from batch 15"):
-        sw.fit(*counting(session, shutil.copytree(folder / "old", folder / "new")))
+    sw.fit(*counting(session, shutil.copytree(folder / "old", folder / "new")))
     assert (session.read("seen") == 1).all()
 
 
@@ -654,7 +664,8 @@ def test_a_loop_notices_a_restart_that_lands_just_before_its_claim(half_restarte
 
     def move_first(*arguments, **options):
         found = f"5-{twins_data._pass().order % 2**64:x}"
-        twins_data._record(twin, 0, f"night/{twins_data._move_label()}-{found}-0")
+        plan, state = twins_data._plan(twin, lambda *found: sw.data.passes.afresh(*found, 0))
+        twins_data._record(twin, plan, state, f"night/{twins_data._move_label()}-{found}-0")
         claim(*arguments, **options)
 
     monkeypatch.setattr(data, "_claim", move_first)

@@ -36,7 +36,7 @@ def test_pages_with_no_values_are_passed_over(tmp_path, window):
             assert all(np.array_equal(step.run().value, bag) for bag in bags)
 
 
-@pytest.mark.parametrize("compression", ["none", "snappy", "gzip", "zstd", "lz4"])
+@pytest.mark.parametrize("compression", ["none", "snappy", "gzip", "zstd", "lz4", "brotli"])
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
 @pytest.mark.parametrize("encoding", [None, "PLAIN", "DELTA_LENGTH_BYTE_ARRAY", "DELTA_BYTE_ARRAY"])
 def test_every_kind_of_page_gives_the_same_values(tmp_path, compression, version, encoding):

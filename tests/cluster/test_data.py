@@ -146,19 +146,24 @@ def test_nulls_types_and_structs(session, folder):
         "user.age": [3, 4, 5],
     }
     wrong = [
-        ("absent", "int64", "no such column, only maybe, lists"),
-        ("maybe", "float32", "row 1 holds a null"),
-        ("maybe", "int64", "holds a float"),
-        ("maybe", sw.data.bag("float32"), "not lists"),
-        ("lists", "int64", "holds lists"),
-        ("lists", sw.data.vector(2, sw.data.column("int64", default=0)), "row 1 holds 0 values, not 2"),
-        ("unsigned", "int32", "4294967295, which does not fit"),
-        ("huge", "int64", "too large"),
-        ("user", "int64", "several fields"),
-        ("user.name", "int64", "holds a string"),
+        ("absent", "int64", sw.GraphError, "no such column, only maybe, lists"),
+        ("maybe", "float32", sw.StepFailed, "row 1 holds a null"),
+        ("maybe", "int64", sw.StepFailed, "holds a float"),
+        ("maybe", sw.data.bag("float32"), sw.GraphError, "not lists"),
+        ("lists", "int64", sw.GraphError, "holds lists"),
+        (
+            "lists",
+            sw.data.vector(2, sw.data.column("int64", default=0)),
+            sw.StepFailed,
+            "row 2 holds 0 values, not 2",
+        ),
+        ("unsigned", "int32", sw.StepFailed, "4294967295, which does not fit"),
+        ("huge", "int64", sw.StepFailed, "too large"),
+        ("user", "int64", sw.GraphError, "several fields"),
+        ("user.name", "int64", sw.GraphError, "holds a string"),
     ]
-    for name, kind, reason in wrong:
-        with pytest.raises(sw.StepFailed, match=f"a.parquet, column '{name}': .*{reason}"):
+    for name, kind, error, reason in wrong:
+        with pytest.raises(error, match=f"a.parquet, column '{name}': .*{reason}"):
             reading(session, folder, {name: kind}, epochs=2)[1].run()
     assert session.read("data/position") == 1
 
@@ -385,7 +390,9 @@ def test_s3_is_read_with_the_operators_credentials_and_a_frozen_server_holds_up_
             signals.send(server.process.pid, signal.SIGCONT)
 
             sw.fit(counter.step, counter.data)
-            assert state(session) == calm_state(server.url("open/data")) == calm_state(local)
+            assert state(session) == calm_state(server.url("open/data"))
+            # Only the record of where the files were differs from that of local ones.
+            assert state(session) | {"data/files0": None} == calm_state(local) | {"data/files0": None}
     finally:
         server.stop()
 

@@ -8,6 +8,7 @@ use crate::thrift::Input;
 pub(crate) enum Codec {
     Snappy,
     Gzip,
+    Brotli,
     /// Writers have meant three layouts by this.
     Lz4,
     Zstandard,
@@ -23,7 +24,7 @@ impl Codec {
             1 => Self::Snappy,
             2 => Self::Gzip,
             3 => return Err(unreadable("LZO")),
-            4 => return Err(unreadable("brotli")),
+            4 => Self::Brotli,
             5 => Self::Lz4,
             6 => Self::Zstandard,
             7 => Self::RawLz4,
@@ -36,6 +37,9 @@ impl Codec {
         let length = match self {
             Self::Snappy => snap::raw::Decoder::new().decompress(packed, out)?,
             Self::Gzip => return fill(flate2::bufread::MultiGzDecoder::new(packed), out),
+            // This header announces a window of up to 1 GiB, which is not standard, and which the decoder would allocate.
+            Self::Brotli if packed.first() == Some(&0x11) => return Err(crate::thrift::corrupt()),
+            Self::Brotli => return fill(brotli_decompressor::Decompressor::new(packed, 1 << 16), out),
             Self::Lz4 => {
                 return hadoop_lz4(packed, out)
                     .or_else(|_| fill(lz4_flex::frame::FrameDecoder::new(packed), out))

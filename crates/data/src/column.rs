@@ -8,9 +8,10 @@ use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::schema::types::ColumnDescriptor;
 use stepwise_graph::ops::{Cell, Column, Padding};
-use stepwise_tensor::DType;
 use stepwise_tensor::account::Reservation;
-use twox_hash::XxHash3_64;
+
+use crate::source::time_unit;
+use crate::value::{self, Raw, decimal, decimal_of_bytes};
 
 /// Rows decoded at once, which bounds what is held twice.
 pub(crate) const ROWS_AT_ONCE: usize = 1024;
@@ -28,50 +29,22 @@ pub(crate) struct Values {
     memory: Reservation,
 }
 
-/// One value as the file has it.
-enum Raw<'a> {
-    Integer(i64),
-    Float(f64),
-    Text(&'a [u8]),
-}
-
-/// The id of a string's UTF-8 bytes, or of an integer's eight little-endian ones: their XXH3 hash, modulo `buckets`.
-pub fn bucket_of(bytes: &[u8], buckets: u64) -> u64 {
-    XxHash3_64::oneshot(bytes) % buckets
-}
-
-/// A decimal with `scale` digits after the point. One with none is an integer, as many databases' ids are.
-fn decimal(digits: i128, scale: i32) -> Raw<'static> {
-    match i64::try_from(digits) {
-        Ok(integer) if scale == 0 => Raw::Integer(integer),
-        _ => Raw::Float(digits as f64 / power_of_ten(scale)),
-    }
-}
-
-/// A decimal whose digits are a big-endian integer in two's complement, of any length.
-fn decimal_of_bytes(bytes: &[u8], scale: i32) -> Raw<'static> {
-    let is_negative = bytes.first().is_some_and(|&first| first >= 0x80);
-    let exact = bytes
-        .iter()
-        .try_fold(-i128::from(is_negative), |x, &byte| Some(x.checked_mul(256)? + i128::from(byte)));
-    let Some(digits) = exact else {
-        let digits = bytes.iter().fold(-f64::from(is_negative), |x, &byte| x * 256.0 + f64::from(byte));
-        return Raw::Float(digits / power_of_ten(scale));
-    };
-    decimal(digits, scale)
-}
-
-/// By multiplication, since `powi` need not give the same bits on every machine.
-fn power_of_ten(exponent: i32) -> f64 {
-    (0..exponent.min(f64::MAX_10_EXP)).fold(1.0, |power, _| power * 10.0)
-}
-
 /// What is being read, and from which rows of the file.
-struct Source<'a> {
+struct Stretch<'a> {
     column: &'a Column,
     descriptor: &'a ColumnDescriptor,
     skipped: usize,
     rows: Range<u64>,
+}
+
+/// Checks that values which lie in so many lists suit the column.
+pub(crate) fn check_cell(column: &Column, lists: i16) -> io::Result<()> {
+    match (lists, column.cell) {
+        (0, Cell::Scalar) | (1, Cell::Vector(_) | Cell::Bag | Cell::Padded(_)) => Ok(()),
+        (0, _) => Err(Error::other("it holds single values, not lists")),
+        (1, _) => Err(Error::other("it holds lists; read it as `sw.data.bag`, `padded` or `vector`")),
+        _ => Err(Error::other("it holds lists of lists, which cannot be read")),
+    }
 }
 
 impl Values {
@@ -97,15 +70,10 @@ impl Values {
         skipped: usize,
         rows: Range<u64>,
     ) -> io::Result<()> {
-        match (descriptor.max_rep_level(), column.cell) {
-            (0, Cell::Scalar) | (1, Cell::Vector(_) | Cell::Bag | Cell::Padded(_)) => {}
-            (0, _) => return Err(Error::other("it holds single values, not lists")),
-            (1, _) => {
-                return Err(Error::other("it holds lists; read it as `sw.data.bag`, `padded` or `vector`"));
-            }
-            _ => return Err(Error::other("it holds lists of lists, which cannot be read")),
-        }
-        let (source, converted) = (Source { column, descriptor, skipped, rows }, descriptor.converted_type());
+        check_cell(column, descriptor.max_rep_level())?;
+        let (source, converted) =
+            (Stretch { column, descriptor, skipped, rows }, descriptor.converted_type());
+        let nanoseconds = time_unit(descriptor).map(|(_, nanoseconds)| nanoseconds);
         match reader {
             _ if converted == ConvertedType::DECIMAL => self.take_decimals(source, reader),
             ColumnReader::FixedLenByteArrayColumnReader(reader)
@@ -113,8 +81,20 @@ impl Values {
                     && descriptor.type_length() == 2 =>
             {
                 self.take(source, reader, |x| {
-                    Raw::Float(half::f16::from_le_bytes([x.data()[0], x.data()[1]]).into())
+                    Raw::Float(
+                        half::f16::from_le_bytes([x.data()[0], x.data()[1]]).into(),
+                        half::f16::MANTISSA_DIGITS,
+                    )
                 })
+            }
+            ColumnReader::Int32ColumnReader(reader) if let Some(unit) = nanoseconds => {
+                self.take(source, reader, |&x| Raw::Time(x.into(), unit))
+            }
+            ColumnReader::Int64ColumnReader(reader) if let Some(unit) = nanoseconds => {
+                self.take(source, reader, |&x| Raw::Time(x, unit))
+            }
+            ColumnReader::Int64ColumnReader(reader) if converted == ConvertedType::UINT_64 => {
+                self.take(source, reader, |&x| Raw::unsigned(x as u64))
             }
             ColumnReader::BoolColumnReader(reader) => self.take(source, reader, |&x| Raw::Integer(x.into())),
             ColumnReader::Int32ColumnReader(reader) if converted == ConvertedType::UINT_32 => {
@@ -122,19 +102,41 @@ impl Values {
             }
             ColumnReader::Int32ColumnReader(reader) => self.take(source, reader, |&x| Raw::Integer(x.into())),
             ColumnReader::Int64ColumnReader(reader) => self.take(source, reader, |&x| Raw::Integer(x)),
-            ColumnReader::FloatColumnReader(reader) => self.take(source, reader, |&x| Raw::Float(x.into())),
-            ColumnReader::DoubleColumnReader(reader) => self.take(source, reader, |&x| Raw::Float(x)),
+            ColumnReader::FloatColumnReader(reader) => {
+                self.take(source, reader, |&x| Raw::Float(x.into(), f32::MANTISSA_DIGITS))
+            }
+            ColumnReader::DoubleColumnReader(reader) => {
+                self.take(source, reader, |&x| Raw::Float(x, f64::MANTISSA_DIGITS))
+            }
             ColumnReader::ByteArrayColumnReader(reader) => self.take(source, reader, |x| Raw::Text(x.data())),
             ColumnReader::FixedLenByteArrayColumnReader(reader) => {
                 self.take(source, reader, |x| Raw::Text(x.data()))
             }
-            ColumnReader::Int96ColumnReader(_) => {
-                Err(Error::other("it holds 96-bit times, which cannot be read"))
-            }
+            ColumnReader::Int96ColumnReader(reader) => self.take(source, reader, value::instant),
         }
     }
 
-    fn take_decimals(&mut self, source: Source, reader: ColumnReader) -> io::Result<()> {
+    /// Appends rows that all hold what a folder's name says, or are all null.
+    pub fn repeat(&mut self, column: &Column, text: Option<&str>, rows: Range<u64>) -> io::Result<()> {
+        if text.is_some() {
+            check_cell(column, 0)?;
+        }
+        let raw = text.map(|text| Raw::of_folder(text, column.reading));
+        for row in rows {
+            stepwise_tensor::cancel::check();
+            let start = self.bytes.len();
+            let pushed = match raw {
+                Some(raw) => value::push(&mut self.bytes, column, raw),
+                None => self.push_null_row(column),
+            };
+            pushed
+                .and_then(|()| self.end_row(column, start))
+                .map_err(|why| Error::other(format!("row {row} {why}")))?;
+        }
+        Ok(())
+    }
+
+    fn take_decimals(&mut self, source: Stretch, reader: ColumnReader) -> io::Result<()> {
         let scale = source.descriptor.type_scale();
         match reader {
             ColumnReader::Int32ColumnReader(reader) => {
@@ -155,7 +157,7 @@ impl Values {
 
     fn take<T: DataType>(
         &mut self,
-        Source { column, descriptor, skipped, rows }: Source,
+        Stretch { column, descriptor, skipped, rows }: Stretch,
         mut reader: ColumnReaderImpl<T>,
         raw: impl Fn(&T::T) -> Raw,
     ) -> io::Result<()> {
@@ -163,9 +165,8 @@ impl Values {
         if reader.skip_records(skipped)? != skipped {
             return Err(too_few());
         }
-        // A level below `listed` marks a list that is empty or null, and any other below `present` a null value.
+        // A level below `listed` marks a list that is empty, or null if it is two below, and any other below `present` a null value.
         let (listed, present) = (descriptor.repeated_ancestor_def_level(), descriptor.max_def_level());
-        let is_unsigned = descriptor.converted_type() == ConvertedType::UINT_64;
         let (mut definitions, mut repetitions, mut decoded) = (Vec::new(), Vec::new(), Vec::new());
         let mut row = rows.start;
         while row < rows.end {
@@ -183,9 +184,10 @@ impl Values {
                 }
                 let pushed = match definitions.get(level).copied().unwrap_or(present) {
                     defined if defined >= present => {
-                        self.push(column, raw(values.next().ok_or_else(too_few)?), is_unsigned)
+                        value::push(&mut self.bytes, column, raw(values.next().ok_or_else(too_few)?))
                     }
-                    defined if defined >= listed => self.push_default(column),
+                    defined if defined >= listed => value::push_default(&mut self.bytes, column),
+                    defined if defined + 1 < listed => self.push_null_row(column),
                     _ => Ok(()),
                 };
                 pushed.map_err(|why| Error::other(format!("row {row} {why}")))?;
@@ -201,39 +203,19 @@ impl Values {
         Ok(())
     }
 
-    #[inline(always)]
-    fn push(&mut self, column: &Column, raw: Raw, is_unsigned: bool) -> Result<(), String> {
-        let raw = match (raw, column.buckets) {
-            (Raw::Text(text), Some(buckets)) => Raw::Integer(bucket_of(text, buckets) as i64),
-            (Raw::Integer(x), Some(buckets)) => Raw::Integer(bucket_of(&x.to_le_bytes(), buckets) as i64),
-            (Raw::Integer(x @ ..0), None) if is_unsigned => {
-                return Err(format!("holds {}, which is too large; read it as `sw.data.hashed`", x as u64));
-            }
-            (raw, _) => raw,
+    /// A null vector is one of nulls, and any other null list is empty.
+    fn push_null_row(&mut self, column: &Column) -> Result<(), String> {
+        let count = match column.cell {
+            Cell::Scalar => 1,
+            Cell::Vector(length) => length as usize,
+            Cell::Bag | Cell::Padded(_) => 0,
         };
-        match (raw, column.dtype) {
-            (Raw::Integer(x @ 0..=1), DType::Bool) => self.bytes.push(x as u8),
-            (Raw::Integer(x), DType::I32) if let Ok(x) = i32::try_from(x) => {
-                self.bytes.extend(x.to_le_bytes())
-            }
-            (Raw::Integer(x), DType::I64) => self.bytes.extend(x.to_le_bytes()),
-            (Raw::Integer(x), DType::F32) => self.bytes.extend((x as f32).to_le_bytes()),
-            (Raw::Integer(x), DType::F64) => self.bytes.extend((x as f64).to_le_bytes()),
-            (Raw::Float(x), DType::F32) => self.bytes.extend((x as f32).to_le_bytes()),
-            (Raw::Float(x), DType::F64) => self.bytes.extend(x.to_le_bytes()),
-            (Raw::Integer(x), dtype) => return Err(format!("holds {x}, which does not fit {dtype}")),
-            (Raw::Float(_), dtype) => return Err(format!("holds a float, not {dtype}")),
-            (Raw::Text(_), dtype) => {
-                return Err(format!("holds a string, not {dtype}; read it as `sw.data.hashed`"));
-            }
+        let end = self.bytes.len() + count * column.dtype.size();
+        if end > MOST_COLUMN_BYTES {
+            return Err("takes the window past 1 GiB; use a smaller one".into());
         }
-        Ok(())
-    }
-
-    fn push_default(&mut self, column: &Column) -> Result<(), String> {
-        let default = column.default.ok_or("holds a null, and the column was given no default")?;
-        self.bytes.extend(&default.to_le_bytes()[..column.dtype.size()]);
-        Ok(())
+        self.reserve(end)?;
+        (0..count).try_for_each(|_| value::push_default(&mut self.bytes, column))
     }
 
     #[inline]

@@ -75,7 +75,11 @@ fn chunk(input: &mut Input) -> Result<Chunk> {
         }),
         _ => input.skip(wire),
     })?;
-    let start = dictionary_start.or(data_start).and_then(|start| u64::try_from(start).ok());
+    // Some writers give 0 for the place of what a chunk does not have.
+    let start = dictionary_start
+        .filter(|&start| start != 0)
+        .or(data_start)
+        .and_then(|start| u64::try_from(start).ok());
     let bytes = start.zip(length).map(|(start, length)| start..start + length);
     bytes.zip(codec).map(|(bytes, codec)| Chunk { bytes, codec }).ok_or_else(corrupt)
 }

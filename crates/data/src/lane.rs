@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
-use stepwise_graph::ops::{Dataset, Outputs};
+use stepwise_graph::ops::{BatchAddress, Dataset, Outputs};
 use stepwise_tensor::account::{self, Account, charging};
 use stepwise_tensor::cancel::CancelToken;
 
@@ -63,6 +63,8 @@ fn room_beside(loads: &[Loading]) -> usize {
 struct Lane {
     /// Weak, so that a lane ends with the last graph or plan that reads it.
     dataset: Weak<Dataset>,
+    /// The bits that chose its files, and the dataset of only those.
+    part: Option<(Vec<i64>, Arc<Dataset>)>,
     account: Option<Arc<dyn Account>>,
     order: Order,
     windows: BTreeMap<WindowId, Held>,
@@ -111,17 +113,21 @@ impl Lanes {
     pub fn batch(
         &mut self,
         dataset: &Arc<Dataset>,
-        (position, lane): (u64, u32),
+        BatchAddress { position, lane, chosen }: BatchAddress,
         asker: u64,
         roots: &Arc<Roots>,
         waker: &Waker,
     ) -> std::result::Result<Result<Outputs>, Loading> {
-        let lane = self.lanes.entry((Arc::as_ptr(dataset).addr(), lane)).or_insert_with(|| Lane {
-            dataset: Arc::downgrade(dataset),
-            account: account::current(),
-            order: Order::new(dataset, lane),
-            windows: BTreeMap::new(),
-        });
+        let key = (Arc::as_ptr(dataset).addr(), lane);
+        if self.lanes.get(&key).is_none_or(|it| it.part.as_ref().map(|(bits, _)| &bits[..]) != chosen) {
+            match Lane::new(dataset, lane, chosen) {
+                Ok(lane) => self.lanes.insert(key, lane),
+                Err(error) => return Ok(Err(error)),
+            };
+        }
+        let lane = self.lanes.get_mut(&key).expect("it has just been made");
+        let part = lane.part.as_ref().map(|(_, part)| part.clone());
+        let dataset = part.as_ref().unwrap_or(dataset);
         let loads = self.loads.entry(lane.account.as_ref().map(|it| Arc::as_ptr(it).addr())).or_default();
         loads.retain(Loading::is_running);
         let batch = lane.order.batch(position);
@@ -167,6 +173,18 @@ impl Lanes {
 }
 
 impl Lane {
+    fn new(dataset: &Arc<Dataset>, lane: u32, chosen: Option<&[i64]>) -> Result<Self> {
+        let part =
+            chosen.map(|bits| dataset.only(bits).map(|part| (bits.to_vec(), Arc::new(part)))).transpose()?;
+        Ok(Self {
+            dataset: Arc::downgrade(dataset),
+            account: account::current(),
+            order: Order::new(part.as_ref().map_or(dataset, |(_, part)| part), lane),
+            part,
+            windows: BTreeMap::new(),
+        })
+    }
+
     /// Lets go of all but these windows and the one after, and starts loading any that it lacks, as far as `load` agrees to.
     fn hold(
         &mut self,

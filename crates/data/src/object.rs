@@ -1,7 +1,7 @@
 //! A file or an S3 object, read by ranges. Everything here blocks.
 
+use std::error::Error;
 use std::fs::{self, File};
-use std::future::ready;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -10,8 +10,9 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
+use object_store::client::HttpError;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, RetryError};
 use stepwise_checkpoint::Bucket;
 use tokio::runtime::{Builder, Runtime};
 use twox_hash::XxHash3_64;
@@ -77,7 +78,20 @@ fn wait<T>(requests: impl Future<Output = io::Result<T>>) -> io::Result<T> {
 
 /// An error is `TimedOut` if the server gave no answer, or none but errors of its own.
 fn classify(error: object_store::Error) -> io::Error {
+    let causes = || std::iter::successors(Some(&error as &(dyn Error + 'static)), |&it| it.source());
+    let is_refusal = match causes().find_map(|it| it.downcast_ref::<RetryError>()).map(RetryError::status) {
+        Some(Some(status)) => matches!(status.as_u16(), 300..500) && !matches!(status.as_u16(), 408 | 429),
+        // A request that got through, and has no status, was sent on to another region.
+        Some(None) => !causes().any(|it| it.is::<HttpError>()),
+        None => false,
+    };
     match error {
+        object_store::Error::Generic { .. } if is_refusal => io::Error::new(
+            io::ErrorKind::PermissionDenied,
+            format!(
+                "the server refuses it; see that the region is right and the credentials have not expired: {error}"
+            ),
+        ),
         object_store::Error::Generic { .. } => io::Error::new(io::ErrorKind::TimedOut, error),
         refusal => refusal.into(),
     }
@@ -95,18 +109,12 @@ async fn gather<T>(
     Ok(())
 }
 
-async fn fetch(
-    bucket: &Bucket,
-    name: &Path,
-    range: Range<u64>,
-    tag: Option<String>,
-    is_stopped: impl Fn() -> bool + Sync,
-) -> io::Result<Bytes> {
+async fn fetch(bucket: &Bucket, name: &Path, range: Range<u64>, tag: Option<String>) -> io::Result<Bytes> {
     let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
     let options = GetOptions { range: Some(range.into()), if_match: tag, ..Default::default() };
     let request = || async { bucket.client()?.get_opts(name, options.clone()).await.map_err(classify) };
-    let answer = bucket.ask(request).await?.into_stream().take_while(|_| ready(!is_stopped()));
-    gather(answer.boxed(), |piece| bytes.extend_from_slice(&piece)).await?;
+    let answer = bucket.ask(request).await?.into_stream();
+    gather(answer, |piece| bytes.extend_from_slice(&piece)).await?;
     Ok(bytes.into())
 }
 
@@ -128,17 +136,6 @@ impl Object {
     }
 
     pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        self.read_in_calls(range, CALL_BYTES, || false)
-    }
-
-    /// A bucket is asked once, whatever `call_bytes` is, since each piece of its answer counts as headway.
-    /// Once `is_stopped` holds it returns early, with bytes that mean nothing.
-    pub fn read_in_calls(
-        &self,
-        range: Range<u64>,
-        call_bytes: usize,
-        is_stopped: impl Fn() -> bool + Sync,
-    ) -> io::Result<Bytes> {
         if range.start > range.end || range.end > self.bytes || range.end - range.start > MOST_READ_BYTES {
             return Err(io::Error::other(format!("it refers to bytes {range:?} of its {}", self.bytes)));
         }
@@ -146,20 +143,18 @@ impl Object {
             _ if range.is_empty() => Ok(Bytes::new()),
             Backend::File(file) => {
                 let mut bytes = vec![0; (range.end - range.start) as usize];
-                let offsets = range.step_by(call_bytes).take_while(|_| !is_stopped());
-                for (chunk, offset) in bytes.chunks_mut(call_bytes).zip(offsets) {
+                for (chunk, offset) in bytes.chunks_mut(CALL_BYTES).zip(range.step_by(CALL_BYTES)) {
                     blocking(|| file.read_exact_at(chunk, offset))?;
                 }
                 Ok(bytes.into())
             }
             Backend::Closed => unreachable!("nothing reads an object that is being dropped"),
-            Backend::Bucket { bucket, name, tag } => {
-                wait(fetch(bucket, name, range, tag.clone(), is_stopped)).inspect_err(|error| {
+            Backend::Bucket { bucket, name, tag } => wait(fetch(bucket, name, range, tag.clone()))
+                .inspect_err(|error| {
                     if error.kind() == io::ErrorKind::TimedOut {
                         self.outage.get_or_init(|| error.to_string());
                     }
-                })
-            }
+                }),
         }
     }
 
@@ -183,31 +178,33 @@ fn size_and_stamp(file: &File) -> io::Result<(u64, u64)> {
     Ok((metadata.len(), seconds.wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec() as u64)))
 }
 
-/// Whether a name is one that writers give to what is not data, such as `_SUCCESS` or `.part.crc`.
-fn is_hidden(name: &str) -> bool {
-    name.split('/').any(|segment| segment.starts_with(['_', '.']))
-}
-
-/// The names of the objects under a bucket's root.
-pub(crate) fn list_bucket(bucket: &Bucket) -> io::Result<Vec<String>> {
+/// The names of the objects under a prefix, from there, up to `most` of them.
+pub(crate) fn list_bucket(bucket: &Bucket, prefix: &Path, most: usize) -> io::Result<Vec<String>> {
     let mut found = Vec::new();
-    wait(gather(bucket.client()?.list(None), |object| found.push(object)))?;
-    // An empty object stands for a folder.
-    let names = found.into_iter().filter(|object| object.size > 0).map(|object| object.location.to_string());
-    Ok(names.filter(|name| !is_hidden(name)).collect())
+    wait(gather(bucket.client()?.list(Some(prefix)).take(most).boxed(), |object| found.push(object)))?;
+    let name = |object: &object_store::ObjectMeta| {
+        let parts = Vec::from_iter(object.location.prefix_match(prefix)?);
+        let name = Vec::from_iter(parts.iter().map(AsRef::as_ref)).join("/");
+        // An empty object stands for a folder.
+        Some(if object.size > 0 { name } else { name + "/" })
+    };
+    Ok(found.iter().filter_map(name).collect())
 }
 
-/// The paths of the files under a folder, from there.
-pub(crate) fn list_folder(root: &str) -> io::Result<Vec<String>> {
+/// The paths of the files under a folder, from there, up to about `most` of them. A folder whose name says that it holds no data,
+/// such as `_temporary`, is given with a `/` after it and is not entered.
+pub(crate) fn list_folder(root: &str, most: usize) -> io::Result<Vec<String>> {
     let (mut names, mut folders) = (Vec::new(), vec![String::new()]);
-    while let Some(folder) = folders.pop() {
+    while let Some(folder) = folders.pop().filter(|_| names.len() < most) {
         let mut entries = blocking(|| fs::read_dir(format!("{root}/{folder}")))?;
-        while let Some(entry) = blocking(|| entries.next()) {
+        while let Some(entry) = blocking(|| entries.next()).filter(|_| names.len() < most) {
             let entry = entry?;
-            let name = format!("{folder}{}", entry.file_name().to_string_lossy());
-            if is_hidden(&name) {
-            } else if !blocking(|| entry.path().is_dir()) {
+            let own = entry.file_name().to_string_lossy().into_owned();
+            let name = format!("{folder}{own}");
+            if !blocking(|| entry.path().is_dir()) {
                 names.push(name);
+            } else if own.starts_with('.') || own.starts_with('_') && !own.contains('=') {
+                names.push(name + "/");
             } else if name.matches('/').count() < DEEPEST {
                 folders.push(name + "/");
             } else {
@@ -217,42 +214,4 @@ pub(crate) fn list_folder(root: &str) -> io::Result<Vec<String>> {
         blocking(|| drop(entries));
     }
     Ok(names)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::{BufRead, BufReader, Write};
-    use std::net::{TcpListener, TcpStream};
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-    use super::*;
-
-    /// Far more than one piece of an answer can hold.
-    const BYTES: usize = 8 << 20;
-
-    fn send_whole_object(mut stream: TcpStream) -> io::Result<()> {
-        BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-        let range = format!("content-range: bytes 0-{}/{BYTES}", BYTES - 1);
-        write!(stream, "HTTP/1.1 206 \r\nconnection: close\r\ncontent-length: {BYTES}\r\n{range}\r\n\r\n")?;
-        stream.write_all(&vec![7; BYTES])
-    }
-
-    #[test]
-    fn a_read_from_a_bucket_that_is_stopped_takes_no_further_piece() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let url = format!("s3://data?skip_signature=true&endpoint=http://{}", listener.local_addr().unwrap());
-        std::thread::spawn(move || {
-            for stream in listener.incoming().flatten() {
-                std::thread::spawn(|| send_whole_object(stream));
-            }
-        });
-        let bucket = Arc::new(Bucket::new(&url.parse().unwrap()).unwrap());
-        let backend = Backend::Bucket { bucket, name: "file".into(), tag: None };
-        let object = Object { backend, bytes: BYTES as u64, stamp: 0, outage: OnceLock::new() };
-        let pieces = AtomicUsize::new(0);
-        let start = object.read_in_calls(0..object.bytes, CALL_BYTES, || pieces.fetch_add(1, Relaxed) > 0);
-        assert!((1..BYTES).contains(&start.unwrap().len()));
-        assert_eq!(pieces.into_inner(), 2);
-        assert!(object.read(0..object.bytes).unwrap() == vec![7; BYTES]);
-    }
 }

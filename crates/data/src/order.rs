@@ -3,10 +3,12 @@
 //! An epoch lays the files end to end, in shuffled order, and gives each lane one stretch of the rows. A lane cuts
 //! its stretch into windows, goes through them in shuffled order, and shuffles the rows in each. So every row
 //! comes once, and a lane reads only its own.
+//!
+//! In time order nothing but each window's rows is shuffled, and the lanes take the windows in turn.
 
 use std::ops::Range;
 
-use stepwise_graph::ops::Dataset;
+use stepwise_graph::ops::{Dataset, Sequence};
 use stepwise_tensor::Result;
 use stepwise_tensor::account::Reservation;
 use stepwise_tensor::cancel::Cancellable;
@@ -22,7 +24,7 @@ pub(crate) struct WindowId {
 /// One lane's order.
 #[derive(Clone)]
 pub(crate) struct Order {
-    seed: Option<u64>,
+    sequence: Sequence,
     lane: u64,
     /// Its rows among the epoch's, and how many of them it gives.
     stretch: Range<u64>,
@@ -32,6 +34,7 @@ pub(crate) struct Order {
 }
 
 /// Keeps the streams of the three shuffles apart.
+#[derive(Clone, Copy)]
 enum Shuffle {
     Files,
     Windows,
@@ -51,7 +54,14 @@ impl Order {
         } else {
             stretch.end - stretch.start
         };
-        Self { seed: dataset.seed, lane, stretch, given, batches, window_rows: dataset.window_rows.into() }
+        Self {
+            sequence: dataset.sequence,
+            lane,
+            stretch,
+            given,
+            batches,
+            window_rows: dataset.window_rows.into(),
+        }
     }
 
     /// A batch, as places in the shuffled order of one or two windows. If the rows do not fill the batches, the
@@ -85,8 +95,16 @@ impl Order {
         let _memory = Reservation::of((whole + dataset.files.len()).saturating_mul(size_of::<u32>()))?;
         let windows = self.shuffled(whole, Shuffle::Windows, &[window.epoch, self.lane]);
         let index = windows.get(window.index as usize).map_or(window.index, |&index| index.into());
-        let start = self.stretch.start + index * self.window_rows;
-        let end = self.stretch.end.min(start + self.window_rows);
+        let (start, end) = if let Sequence::Time(_) = self.sequence {
+            // The lanes share a round of windows equally, and so also the last, short round.
+            let (lanes, rows) = (u64::from(dataset.lanes), dataset.rows());
+            let before = (index * lanes).saturating_mul(self.window_rows).min(rows);
+            let round = (rows - before).min(lanes * self.window_rows);
+            (before + share(round, self.lane, lanes), before + share(round, self.lane + 1, lanes))
+        } else {
+            let start = self.stretch.start + index * self.window_rows;
+            (start, self.stretch.end.min(start + self.window_rows))
+        };
         let (mut first, mut ranges) = (0, Vec::new());
         for file in self.shuffled(dataset.files.len(), Shuffle::Files, &[window.epoch]) {
             let next = first + dataset.files[file as usize].rows;
@@ -105,7 +123,9 @@ impl Order {
 
     fn shuffled(&self, count: usize, shuffle: Shuffle, keys: &[u64]) -> Vec<u32> {
         let mut order = Vec::from_iter(0..count as u32);
-        if let Some(seed) = self.seed {
+        if let (Sequence::Shuffled(seed), _) | (Sequence::Time(Some(seed)), Shuffle::Rows) =
+            (self.sequence, shuffle)
+        {
             let stream =
                 keys.iter().fold(hash(hash(seed) ^ shuffle as u64), |stream, key| hash(stream ^ key));
             for last in (1..count).cancellable() {
@@ -129,12 +149,13 @@ mod tests {
         fn an_epoch_gives_each_row_once(
             sizes in prop::collection::vec(0..40u64, 1..6),
             (lanes, batch_rows, slack, epoch) in (1..7u32, 1..9u32, 0..20u32, 0..3u64),
-            (drop_remainder, seed) in any::<(bool, Option<u64>)>(),
+            (drop_remainder, seed, in_time) in any::<(bool, Option<u64>, bool)>(),
         ) {
+            let sequence = if in_time { Sequence::Time(seed) } else { seed.map_or(Sequence::Stretches, Sequence::Shuffled) };
             let file = |&rows: &u64| DataFile { name: String::new(), rows, footer: 0, stamp: None };
             let (folder, columns, files) = (String::new(), Vec::new(), sizes.iter().map(file).collect());
             let window_rows = batch_rows + slack;
-            let dataset = Dataset { folder, files, columns, lanes, batch_rows, drop_remainder, window_rows, seed };
+            let dataset = Dataset { folder, files, columns, lanes, batch_rows, drop_remainder, window_rows, sequence };
             let (batches, mut seen) = (dataset.batches(), Vec::new());
             for (lane, batch) in (0..lanes).flat_map(|lane| (0..batches).map(move |batch| (lane, batch))) {
                 let (order, before) = (Order::new(&dataset, lane), seen.len());

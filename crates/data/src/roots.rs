@@ -29,7 +29,9 @@ impl Roots {
         for root in roots {
             if root.starts_with("s3://") {
                 let public = public(root);
-                let url = Url::parse(root).map_err(|error| DataError::file(public, error))?;
+                let mut url = Url::parse(root).map_err(|error| DataError::file(public, error))?;
+                // Names are taken as S3 shows them, with nothing decoded.
+                url.set_path("");
                 let bucket = Bucket::new(&url).map_err(|why| DataError::file(public, why))?;
                 self.buckets.insert(0, (format!("{public}/"), Arc::new(bucket)));
             } else {
@@ -71,11 +73,12 @@ impl Roots {
         Object::of_file(blocking(|| self.open_file(place))?).map_err(|error| DataError::file(place, error))
     }
 
-    /// The bucket, and the name under its root.
+    /// The bucket, and the name in it.
     pub(crate) fn bucket_of(&self, place: &str) -> Result<(Arc<Bucket>, object_store::path::Path)> {
         let under = |(root, bucket): &(String, Arc<Bucket>)| {
             // This refuses any name with `.` or `..` in it.
-            Some((bucket.clone(), object_store::path::Path::parse(place.strip_prefix(root)?).ok()?))
+            let name = place.splitn(4, '/').nth(3).filter(|_| place.starts_with(root))?;
+            Some((bucket.clone(), object_store::path::Path::parse(name).ok()?))
         };
         self.buckets.iter().find_map(under).ok_or_else(|| DataError::Forbidden(place.into()))
     }

@@ -46,12 +46,6 @@ pub(crate) fn note_headway() {
     CALLS.with_borrow(|calls| calls.fetch_add(2, Relaxed));
 }
 
-/// How many [`blocking`] calls of this thread have returned.
-#[cfg(test)]
-pub(crate) fn calls_made() -> u64 {
-    CALLS.with_borrow(|calls| calls.load(Relaxed) / 2)
-}
-
 pub(crate) struct Watchdog {
     silence: Duration,
     folders: Mutex<BTreeMap<String, Stuck>>,

@@ -66,16 +66,16 @@ impl DataReader {
             if *spent >= BATCH_TURN {
                 return true;
             }
-            let outcome = match read.arguments(inputs) {
+            let outcome = match read.address(inputs) {
                 Err(error) => Err(error.into()),
-                Ok(arguments @ (_, lane)) => {
-                    let lane = (Arc::as_ptr(&read.dataset), lane);
+                Ok(address) => {
+                    let lane = (Arc::as_ptr(&read.dataset), address.lane);
                     if held_up.contains(&lane) {
                         return true;
                     }
                     let began = Instant::now();
                     let outcome =
-                        self.lanes.batch(&read.dataset, arguments, id.launch(), &self.roots, &self.waker);
+                        self.lanes.batch(&read.dataset, address, id.launch(), &self.roots, &self.waker);
                     *spent += began.elapsed();
                     let Ok(outcome) = outcome else {
                         held_up.insert(lane);

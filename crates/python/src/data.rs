@@ -1,12 +1,12 @@
 //! Finding a dataset's files, and reading them for the serial interpreter.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
-use pyo3::exceptions::PyOSError;
+use pyo3::exceptions::{PyOSError, PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
-use stepwise_data::{Lanes, Roots, TensorRead, Waker};
+use stepwise_data::{DataError, Lanes, Roots, TensorRead, Waker};
 use stepwise_graph::Variable;
 use stepwise_graph::serial::BatchReader;
 use stepwise_tensor::Tensor;
@@ -22,31 +22,54 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add_function(wrap_pyfunction!(survey, module)?)?;
-    module.add_function(wrap_pyfunction!(buckets_of, module)?)
+    module.add_class::<Files>()?;
+    module.add_function(wrap_pyfunction!(hashes_of, module)?)?;
+    module.add_function(wrap_pyfunction!(keys_of, module)?)
 }
 
-/// The folder, its files as JSON, a hash of some of their data, and one of the whole of each if those are wanted.
-/// See [`stepwise_data::survey`].
-#[pyfunction]
-fn survey(py: Python<'_>, location: String, reads_all: bool) -> PyResult<(String, String, u64, Vec<u64>)> {
-    let stop = Arc::new(AtomicBool::new(false));
-    let stopped = stop.clone();
-    let survey = move || {
-        let location = location.as_str();
-        let (folder, files) = stepwise_data::survey(location)?;
-        if location.starts_with("s3://") {
-            let mut roots = lock(&ROOTS);
-            *roots = Arc::new(Roots::clone(&roots).allow(&[location.into()])?);
-        }
-        let sample = stepwise_data::sample(location, &folder, &files)?;
-        let digests =
-            if reads_all { stepwise_data::digest(location, &folder, &files, &stopped)? } else { Vec::new() };
-        Ok((folder, serde_json::to_string(&files).expect("it is plain data"), sample, digests))
-    };
-    interruptibly(py, survey)
-        .inspect_err(|_| stop.store(true, Ordering::Relaxed))?
-        .map_err(|error: stepwise_data::DataError| PyOSError::new_err(error.to_string()))
+/// The local files, and those of some buckets. A call raises `TimeoutError` if their server or file system does not answer.
+#[pyclass(frozen, module = "stepwise._core")]
+struct Files(Arc<Roots>);
+
+fn os_error(error: DataError) -> PyErr {
+    if error.is_transient() {
+        PyTimeoutError::new_err(error.to_string())
+    } else {
+        PyOSError::new_err(error.to_string())
+    }
+}
+
+#[pymethods]
+impl Files {
+    #[new]
+    fn new(buckets: Vec<String>) -> PyResult<Self> {
+        let roots = Roots::default().allow(&["/".into()]).and_then(|roots| roots.allow(&buckets));
+        Ok(Self(Arc::new(roots.map_err(os_error)?)))
+    }
+
+    /// Lets the serial interpreter read under these URLs.
+    #[staticmethod]
+    fn remember(urls: Vec<String>) -> PyResult<()> {
+        let mut roots = lock(&ROOTS);
+        *roots = Arc::new(Roots::clone(&roots).allow(&urls).map_err(os_error)?);
+        Ok(())
+    }
+
+    /// See [`stepwise_data::list`].
+    fn list(&self, py: Python<'_>, place: String, most: usize) -> PyResult<Option<Vec<String>>> {
+        let roots = self.0.clone();
+        interruptibly(py, move || stepwise_data::list(&roots, &place, most))?.map_err(os_error)
+    }
+
+    /// See [`stepwise_data::survey`]. The columns and the answer are JSON.
+    fn survey(&self, py: Python<'_>, folder: String, names: Vec<String>, columns: &str) -> PyResult<String> {
+        let columns: Vec<_> =
+            serde_json::from_str(columns).map_err(|error| PyValueError::new_err(error.to_string()))?;
+        let roots = self.0.clone();
+        let found =
+            interruptibly(py, move || stepwise_data::survey(&roots, &folder, &names, &columns.into()))?;
+        Ok(serde_json::to_string(&found.map_err(os_error)?).expect("it is plain data"))
+    }
 }
 
 /// Waits for work on a thread of its own, which is left behind at Ctrl-C.
@@ -66,10 +89,16 @@ fn interruptibly<T: Send + 'static>(
     }
 }
 
-/// See [`stepwise_data::bucket_of`].
+/// See [`stepwise_data::hash_of`].
 #[pyfunction]
-fn buckets_of(values: Vec<Vec<u8>>, buckets: std::num::NonZeroU64) -> Vec<u64> {
-    values.iter().map(|bytes| stepwise_data::bucket_of(bytes, buckets.get())).collect()
+fn hashes_of(values: Vec<Vec<u8>>) -> Vec<u64> {
+    values.iter().map(|bytes| stepwise_data::hash_of(bytes)).collect()
+}
+
+/// See [`stepwise_data::key_of`].
+#[pyfunction]
+fn keys_of(texts: Vec<Vec<u8>>) -> Vec<i64> {
+    texts.iter().map(|text| stepwise_data::key_of(text)).collect()
 }
 
 /// The whole of a tensor in a file, which must fit in the variable. `None` if it has no rows to give.
@@ -98,12 +127,12 @@ pub(crate) fn reader() -> Arc<BatchReader> {
     let askers = AtomicU64::new(0);
     Arc::new(move |read, inputs| {
         let asker = askers.fetch_add(1, Ordering::Relaxed);
-        let (arguments, roots) = (read.arguments(inputs)?, lock(&ROOTS).clone());
-        if arguments.1 == 0 {
+        let (address, roots) = (read.address(inputs)?, lock(&ROOTS).clone());
+        if address.lane == 0 {
             lock(&lanes).tidy();
         }
         loop {
-            let batch = lock(&lanes).batch(&read.dataset, arguments, asker, &roots, &waker);
+            let batch = lock(&lanes).batch(&read.dataset, address, asker, &roots, &waker);
             match batch {
                 Ok(outcome) => return Ok(outcome?),
                 Err(window) => window.wait(),

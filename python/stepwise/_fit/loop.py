@@ -6,7 +6,6 @@ history says where the loop stands: at the start, and after every rollback.
 
 from __future__ import annotations
 
-import contextlib
 import math
 import time
 import warnings
@@ -307,7 +306,6 @@ class Loop:
         """Deals with the failure of the oldest step in the window."""
         if (advice := self.skips.refusal(error, self.done)) is not None:
             _name_batch(error, self.done, advice)
-            self._allow_mending(error)
             raise error
         if self.skips.reads_datasets:
             # The position has not moved, so the steps behind this one have met the same batch.
@@ -323,15 +321,6 @@ class Loop:
         self.display.say(f"Skipping batch {self.done}: {error}")
         if self.window:
             self.window[0] = self._submit(self.skips.work(), self.done)
-
-    def _allow_mending(self, error: StepFailed) -> None:
-        """If a file could not be read, sees to it that the file will not seem new once it is mended."""
-        self._drain()
-        # The step's own error matters more. Without the mark, the next loop warns of new files.
-        with contextlib.suppress(Error):
-            for dataset in self.step._datasets():
-                if step := dataset._mark_damage(self.step.session, error, self.prefix):
-                    self.saver.save_first(step, {step})
 
     def _await(self, future: Future[Result]) -> Result | None:
         """None if the step committed, but its fetches have expired."""

@@ -217,10 +217,10 @@ class Start:
             if dataset._is_lookalike(self._session):
                 raise KeyConflict(
                     f"the loop '{self._prefix}' has read files like those of {dataset!r}, but with other "
-                    "contents: give this loop, or its run, a name of its own",
+                    "contents or times. If they are copies or have been mended, call its resume(session). If "
+                    "they are new, give this loop, or its run, a name of its own",
                     f"{self._prefix}0",
                 )
-            dataset._clear_mark(self._session, self._prefix)
 
     def position_datasets(self, history: list[Commit]) -> None:
         """Puts each dataset where the loop's next batch is. It is repeated after a rollback."""

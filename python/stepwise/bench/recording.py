@@ -15,7 +15,7 @@ import stepwise as sw
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.options import Options
 from stepwise.bench.training import Record, parse_key
-from stepwise.bench.verify import chunks, order_differences, replay, sample_stride
+from stepwise.bench.verify import chunks, order_differences, repeatable_variables, replay, sample_stride
 
 PRIVATE_OPTIONS = {"connect", "credentials", "data", "store", "input_folder", "record", "trace"}
 
@@ -83,7 +83,7 @@ def _fetches_hash(result: sw.Result) -> str:
 def _variable_hashes(session: sw.Session, most_mb: float) -> dict[str, dict[str, Any]]:
     """Reads pass through the leader, so of a variable larger than `most_mb` only every nth row is hashed."""
     hashes = {}
-    for variable in session.variables():
+    for variable in repeatable_variables(session):
         name, shape = variable.name, variable.shape
         stride = sample_stride(variable.dtype, shape, most_mb)
         digest = hashlib.sha256(f"{variable.dtype} {shape}".encode())

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import math
+import re
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -50,10 +51,15 @@ def replay(
         yield steps[client].run(make and make(index))
 
 
+def repeatable_variables(session: sw.Session) -> list[sw.VariableInfo]:
+    """All but those that say where and when a dataset's files were written, which each run does anew."""
+    return [it for it in session.variables() if not re.fullmatch(r"clicks\d+/(order|files\d+)", it.name)]
+
+
 def final_hash(session: sw.Session, sample_mb: float) -> str:
     """Covers every bit of the rows that are checked, so that runs of as many steps can be compared."""
     digest = hashlib.sha256()
-    for variable in sorted(session.variables(), key=lambda variable: variable.name):
+    for variable in sorted(repeatable_variables(session), key=lambda variable: variable.name):
         for rows in _checked_chunks(variable.dtype, variable.shape, sample_mb):
             digest.update(session.read(variable.name, rows).tobytes())
     return digest.hexdigest()[:32]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stepwise_graph::ops::{Cell, Column, DataFile, Dataset, ReadBatch};
+use stepwise_graph::ops::{Cell, Column, DataFile, Dataset, ReadBatch, Reading, Sequence};
 use stepwise_graph::{NodeId, Op, Pure, Step};
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CompiledId, Error, Move, Reply, Request};
@@ -112,8 +112,13 @@ fn a_step_that_takes_long_to_kill_its_task_is_still_found() {
 /// Reads a batch, and adds to "v".
 fn reading_data() -> Step {
     let file = DataFile { name: "0.parquet".into(), rows: 1, footer: 0, stamp: None };
-    let column =
-        Column { name: "x".into(), dtype: DType::I64, cell: Cell::Scalar, buckets: None, default: None };
+    let column = Column {
+        name: "x".into(),
+        dtype: DType::I64,
+        cell: Cell::Scalar,
+        reading: Reading::Number,
+        default: None,
+    };
     let dataset = Arc::new(Dataset {
         folder: "/data".into(),
         files: vec![file],
@@ -122,7 +127,7 @@ fn reading_data() -> Step {
         batch_rows: 1,
         drop_remainder: false,
         window_rows: 1,
-        seed: None,
+        sequence: Sequence::Stretches,
     });
     let Step { mut graph, fetches, .. } = adding("v", Tensor::scalar(0i64), 4);
     let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();

@@ -16,6 +16,8 @@ use crate::{Dim, TensorType};
 const FILES_AN_OPERATION: usize = 16;
 
 /// `(position, lane)` to each column's values, and after a bag's values its int64 lengths.
+///
+/// A third input, if there is one, chooses the files that the position is counted in. It has a bit for each, in int64 words.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReadBatch {
     /// What to read.
@@ -23,7 +25,7 @@ pub struct ReadBatch {
 }
 
 /// Some columns of some Parquet files, and the order to go through them in.
-#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Dataset {
     /// An absolute path or an `s3://` URL, with no credentials.
     pub folder: String,
@@ -39,8 +41,20 @@ pub struct Dataset {
     pub drop_remainder: bool,
     /// How many consecutive rows a lane reads, holds and shuffles together.
     pub window_rows: u32,
-    /// With none, every epoch is in the files' order.
-    pub seed: Option<u64>,
+    /// How an epoch goes through the rows.
+    pub sequence: Sequence,
+}
+
+/// The order of an epoch's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Sequence {
+    /// Each lane goes through its own stretch of the files, in order.
+    Stretches,
+    /// The same, with the files, the windows and each window's rows shuffled by this seed.
+    Shuffled(u64),
+    /// The lanes take windows in turn, so that they go through the files together. A seed shuffles only each window's rows.
+    Time(Option<u64>),
 }
 
 /// A file as it was when the graph was built. One that no longer matches is not read.
@@ -59,16 +73,61 @@ pub struct DataFile {
 /// One column, and what it becomes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Column {
-    /// Its name in the files. A field of a struct is `outer.inner`.
+    /// Its name in the files. A field of a struct is `outer.inner`. One that ends in `=` is sought only among the folders' names.
     pub name: String,
     /// The type of the tensor.
     pub dtype: DType,
     /// What each row holds.
     pub cell: Cell,
-    /// If there are any, each string or integer is hashed to an id below this.
-    pub buckets: Option<u64>,
+    /// What each value becomes.
+    pub reading: Reading,
     /// What stands for a null, as the little-endian bits of a `dtype`. With none, a null is an error.
+    /// A file that lacks the column has only nulls in it.
     pub default: Option<u64>,
+}
+
+/// What a value becomes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reading {
+    /// The number that it is.
+    Number,
+    /// Its hash, modulo this.
+    Hashed(u64),
+    /// `first` plus its hash modulo `count`.
+    Ids {
+        /// The least id.
+        first: u64,
+        /// How many ids there are.
+        count: u64,
+        /// What it is hashed as. With none, that is whatever the file has.
+        form: Option<IdForm>,
+    },
+    /// An integer's 64 bits, or else a hash of the text.
+    Key,
+    /// A time, in units of so many nanoseconds, rounded down.
+    Time(u64),
+}
+
+/// One of the two ways to write an id, which hash differently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum IdForm {
+    /// Text that spells an integer is hashed as that integer.
+    Integer,
+    /// An integer is hashed as its decimal digits.
+    Text,
+}
+
+/// Which batch a step asks for.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchAddress<'a> {
+    /// How many batches come before it.
+    pub position: u64,
+    /// Whose share it is.
+    pub lane: u32,
+    /// A bit for each file that counts, unless all do.
+    pub chosen: Option<&'a [i64]>,
 }
 
 /// What one row of a column holds.
@@ -118,6 +177,14 @@ impl Dataset {
         self.drop_remainder || self.rows().is_multiple_of(self.whole_batch())
     }
 
+    /// The same with only the files whose bits are set.
+    pub fn only(&self, chosen: &[i64]) -> Result<Self> {
+        let is_chosen = |at: usize| chosen.get(at / 64).is_some_and(|word| word >> (at % 64) & 1 == 1);
+        let files = self.files.iter().enumerate().filter(|&(at, _)| is_chosen(at));
+        let part = Self { files: files.map(|(_, file)| file.clone()).collect(), ..self.clone() };
+        part.check().map(|()| part)
+    }
+
     /// The memory that this description takes. Each replica's instruction has a copy.
     pub(super) fn bytes(&self) -> u64 {
         let names = self.files.iter().map(|file| &file.name).chain(self.columns.iter().map(|it| &it.name));
@@ -139,10 +206,18 @@ impl Dataset {
         ensure!(self.window_rows >= self.batch_rows, "a window must hold a lane's batch");
         ensure!(self.rows() < 1 << 62 && self.batches() > 0, "{} rows make no batch", self.rows());
         ensure!(!self.columns.is_empty(), "it needs at least one column");
-        for Column { name, dtype, cell, buckets, default } in &self.columns {
+        for Column { name, dtype, cell, reading, default } in &self.columns {
             let most = if *dtype == DType::I32 { 1 << 31 } else { 1 << 63 };
-            let fits = |buckets| dtype.is_integer() && (1..=most).contains(&buckets);
-            ensure!(buckets.is_none_or(fits), "the ids of column '{name}' do not fit {dtype}");
+            let fits =
+                |first: u64, count| dtype.is_integer() && count > 0 && first.saturating_add(count) <= most;
+            let is_sound = match *reading {
+                Reading::Number => true,
+                Reading::Hashed(count) => fits(0, count),
+                Reading::Ids { first, count, .. } => fits(first, count),
+                Reading::Key => *dtype == DType::I64,
+                Reading::Time(unit) => *dtype == DType::I64 && unit > 0,
+            };
+            ensure!(is_sound, "the values of column '{name}' do not fit {dtype}");
             ensure!(*dtype != DType::Bool || *default <= Some(1), "column '{name}' has a bad default");
             let fill = if let Cell::Padded(padding) = cell { padding.fill } else { 0 };
             ensure!(*dtype != DType::Bool || fill <= 1, "column '{name}' has a bad fill");
@@ -152,23 +227,29 @@ impl Dataset {
 }
 
 impl ReadBatch {
-    /// The position and the lane that the operation's inputs name.
-    pub fn arguments(&self, inputs: &[Tensor]) -> Result<(u64, u32)> {
-        let ([position, lane], _) = leading(inputs)?;
+    /// The batch that the operation's inputs name.
+    pub fn address<'a>(&self, inputs: &'a [Tensor]) -> Result<BatchAddress<'a>> {
+        let ([position, lane], rest) = leading(inputs)?;
         let (position, lane) = (kernels::integer_scalar(position)?, kernels::integer_scalar(lane)?);
         ensure!(position >= 0, "a position cannot be {position}");
         ensure!((0..i64::from(self.dataset.lanes)).contains(&lane), "there is no lane {lane}");
-        Ok((position as u64, lane as u32))
+        ensure!(rest.iter().all(|chosen| chosen.dtype() == DType::I64), "files are chosen by int64 words");
+        let chosen = rest.first().map(|chosen| chosen.values::<i64>());
+        Ok(BatchAddress { position: position as u64, lane: lane as u32, chosen })
     }
 }
 
 impl Operation for ReadBatch {
     fn infer(&self, mut inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
-        inputs.exactly::<2>()?;
+        let chooses = inputs.exactly::<3>().is_ok_and(|[.., chosen]| chosen.dtype == DType::I64);
+        if !chooses {
+            inputs.exactly::<2>()?;
+        }
         inputs.take_shape(&[None, None])?;
         let dataset = &self.dataset;
         dataset.check()?;
-        let rows = if dataset.is_even() { Dim::Known(dataset.batch_rows as usize) } else { Dim::Unknown };
+        let is_even = if chooses { dataset.drop_remainder } else { dataset.is_even() };
+        let rows = if is_even { Dim::Known(dataset.batch_rows as usize) } else { Dim::Unknown };
         let types = dataset.columns.iter().flat_map(|&Column { dtype, cell, .. }| match cell {
             Cell::Scalar => vec![TensorType { dtype, dims: vec![rows] }],
             Cell::Vector(length) | Cell::Padded(Padding { length, .. }) => {

@@ -38,7 +38,9 @@ pub use self::backward::{Builder, Call};
 pub use self::basic::{Cast, Check, Identity, NoGradient, Select, StopGradient};
 pub use self::binary::Binary;
 pub use self::control::{Body, Cond, Execution, Progress, Rehearsal, Scan, While};
-pub use self::data::{Cell, Column, DataFile, Dataset, Padding, ReadBatch};
+pub use self::data::{
+    BatchAddress, Cell, Column, DataFile, Dataset, IdForm, Padding, ReadBatch, Reading, Sequence,
+};
 pub use self::finite::CheckFinite;
 pub use self::index::{Gather, OneHot, Scatter, TakeAlongAxis};
 pub use self::layout::{Concat, Pad, Slice, Transpose, Unslice};

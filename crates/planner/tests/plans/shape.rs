@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stepwise_graph::ops::{BinaryOp, Cast, Cell, Column, DataFile, Dataset, ReadBatch, ReduceOp};
+use stepwise_graph::ops::{
+    BinaryOp, Cast, Cell, Column, DataFile, Dataset, ReadBatch, Reading, ReduceOp, Sequence,
+};
 use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Pure, Step, TaskKind, UpdateKind};
 use stepwise_planner::{Cluster, Costs, Plan, Request};
@@ -88,8 +90,13 @@ fn a_machines_standbys_are_on_the_next_and_are_sent_only_ids_and_gradients() {
 /// A standby's machine may lack the files, or the right to read them.
 #[test]
 fn a_standby_is_sent_the_data_and_does_not_read_it() {
-    let column =
-        Column { name: "x".into(), dtype: DType::F32, cell: Cell::Vector(64), buckets: None, default: None };
+    let column = Column {
+        name: "x".into(),
+        dtype: DType::F32,
+        cell: Cell::Vector(64),
+        reading: Reading::Number,
+        default: None,
+    };
     let dataset = Dataset {
         folder: "/data".into(),
         files: vec![DataFile { name: "a.parquet".into(), rows: 1 << 20, footer: 0, stamp: None }],
@@ -98,7 +105,7 @@ fn a_standby_is_sent_the_data_and_does_not_read_it() {
         batch_rows: 4096,
         drop_remainder: true,
         window_rows: 4096,
-        seed: None,
+        sequence: Sequence::Stretches,
     };
     let mut sketch = Sketch::default();
     sketch.is_copied = true;

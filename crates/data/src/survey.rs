@@ -1,0 +1,118 @@
+//! What the client learns of a dataset before any step runs: the names in a folder, and what each file's footer says.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use serde::Serialize;
+use stepwise_graph::ops::{Column, DataFile};
+
+use crate::column::check_cell;
+use crate::file::{MAGIC, ParquetFile};
+use crate::source::{Catalog, Source, kind_of};
+use crate::value::{self, Raw, hash_of};
+use crate::watchdog::blocking;
+use crate::{DataError, Result, Roots, object};
+
+/// How many of a dataset's files are opened at once, to read their footers.
+const SURVEY_THREADS: usize = 16;
+/// A data file up to this size is known by all its bytes, which cost no more to fetch than its footer. A larger one is known by
+/// its ETag or its time of modification.
+const WHOLLY_HASHED_BYTES: u64 = 64 << 10;
+
+/// A Parquet file, and what it has for each column that is wanted.
+#[derive(Serialize)]
+pub struct Surveyed {
+    file: DataFile,
+    /// A hash of all its bytes, if it is small.
+    digest: Option<u64>,
+    /// The names of all its columns.
+    names: Vec<String>,
+    /// The kind of each wanted column's values or else `absent`, and the name that it has in the file.
+    columns: Vec<(&'static str, Option<String>)>,
+}
+
+/// About the first `most` names under a folder or an S3 prefix, from there. There is no list if it is a file.
+/// A name that ends in `/` is of a folder that was not entered, or of an empty object.
+pub fn list(roots: &Arc<Roots>, place: &str, most: usize) -> Result<Option<Vec<String>>> {
+    let own = place.to_string();
+    roots.watch(place, move |roots| {
+        let failed = |error: io::Error| match error.kind() {
+            ErrorKind::TimedOut => DataError::unreachable(&own, error),
+            _ => DataError::file(&own, error),
+        };
+        if !own.starts_with("s3://") {
+            let is_file = blocking(|| std::path::Path::new(&own).is_file());
+            return (!is_file).then(|| object::list_folder(&own, most).map_err(failed)).transpose();
+        }
+        let (bucket, prefix) = roots.bucket_of(&format!("{own}/"))?;
+        object::list_bucket(&bucket, &prefix, most).map(Some).map_err(failed)
+    })
+}
+
+/// Reads the footers of these files. A file gives nothing if it does not begin as Parquet does, unless its name says that it is.
+pub fn survey(
+    roots: &Arc<Roots>,
+    folder: &str,
+    names: &[String],
+    columns: &Arc<[Column]>,
+) -> Result<Vec<Option<Surveyed>>> {
+    let next = AtomicUsize::new(0);
+    let work = || {
+        let mut found = Vec::new();
+        while let at = next.fetch_add(1, Relaxed)
+            && let Some(name) = names.get(at)
+        {
+            let (place, name, columns) = (format!("{folder}/{name}"), name.clone(), columns.clone());
+            let outcome = roots.watch(folder, move |roots| describe(roots, place, name, &columns));
+            found.push((at, outcome.inspect_err(|_| next.store(names.len(), Relaxed))));
+        }
+        found
+    };
+    let mut found: Vec<_> = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..SURVEY_THREADS.min(names.len())).map(|_| scope.spawn(work)));
+        threads.into_iter().flat_map(|thread| thread.join().expect("decoding is guarded")).collect()
+    });
+    found.sort_by_key(|(at, _)| *at);
+    found.into_iter().map(|(_, outcome)| outcome).collect()
+}
+
+fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> Result<Option<Surveyed>> {
+    let object = roots.open(&place)?;
+    let start =
+        |bytes: u64| object.read(0..object.bytes.min(bytes)).map_err(|error| DataError::file(&place, error));
+    if !name.ends_with(".parquet") && ![MAGIC, b"PARE"].contains(&&start(MAGIC.len() as u64)?[..]) {
+        return Ok(None);
+    }
+    let digest = (object.bytes <= WHOLLY_HASHED_BYTES).then(|| start(object.bytes)).transpose()?;
+    let file = ParquetFile::new(object, place)?;
+    let catalog = Catalog::new(&file.footer.schema, &file.place);
+    let describe = |column: &Column| -> io::Result<_> {
+        Ok(match catalog.find(&column.name)? {
+            Source::Leaf(leaf) => {
+                let descriptor = file.footer.schema.column(leaf);
+                check_cell(column, descriptor.max_rep_level())?;
+                (kind_of(&descriptor), Some(catalog.names[leaf].clone()))
+            }
+            Source::Partition(Some(text)) => {
+                check_cell(column, 0)?;
+                let raw = Raw::of_folder(&text, column.reading);
+                value::push(&mut Vec::new(), column, raw)
+                    .map_err(|why| io::Error::other(format!("its folder's name {why}")))?;
+                (if matches!(raw, Raw::Text(_)) { "text" } else { "number" }, None)
+            }
+            Source::Partition(None) | Source::Nulls => ("null", None),
+            Source::Absent => ("absent", None),
+        })
+    };
+    // Writers give an empty file whatever schema they like.
+    let columns = columns.iter().filter(|_| file.rows > 0);
+    let columns =
+        columns.map(|it| describe(it).map_err(|error| file.blame(it, &error))).collect::<Result<_>>()?;
+    Ok(Some(Surveyed {
+        file: DataFile { name, rows: file.rows, footer: file.footer.hash, stamp: Some(file.object.stamp) },
+        digest: digest.map(|bytes| hash_of(&bytes)),
+        names: catalog.names,
+        columns,
+    }))
+}

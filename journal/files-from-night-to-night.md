@@ -1,0 +1,43 @@
+# Files and columns from night to night
+
+**Problem.** A dataset was one hash of all its files. So one late file made every file new, and a finished night was trained again in silence. To tell copies from
+look-alikes the client read every byte, and a mended file needed a mark that was found by parsing an error's text. Nothing compared the files' schemas: times changed
+unit, an id changed its row when it became text, and a Delta table's deleted rows were trained on.
+
+## What a workspace remembers
+
+A ledger has four words for each file that was begun: hashes of its path, of its footer and partitions, and of its bytes or time, and a status. Only the step that takes the
+position to other files writes it. Whether the last files are finished follows from the position, so that commits with the weights and a training step does no more work.
+
+| Option | Why not |
+|---|---|
+| The last batch's step writes the finished files, as first proposed | Every step would carry the update and its condition, and an unfinished pass would still need a record |
+| One variable of fixed size | 200 files a day fill 65,536 rows in a year, and to forget a file is to train on it again. Pages of 8 KB are added as needed |
+| Make `only_new` the default | The graph is built before there is a session, so every batch's length and `data.steps` would be unknown. The default raises instead, and names both ways on |
+| Choose the files when the graph is built | That needs a session, and a restore would leave the graph wrong |
+
+So with `only_new` the operation takes a third input, a bit for each file. There are two sets of bits, for the unfinished pass and for the new files, so that one `fit` does both.
+Two are enough: a second pass that has not begun can take more files, and once it has begun the first is finished.
+
+`restart` is refused with `only_new`. A program that is run again puts each loop's position back from a key, which does not say which files were chosen.
+
+## Copies and look-alikes
+
+Equal footers almost always mean a copy, but labels that flip in an uncompressed file leave the footer as it was. Hashing in the tasks would decide it, but needs the old
+files' hashes before anyone knows that they are wanted, and so a second reading of every file. A sample tells some new files, but takes a page that was mended inside it for new data.
+We refuse: a large file with a known footer and another time or ETag stops `fit` until the program calls `resume` or `restart`. The cost falls on copies that do not keep times, which used to be read on.
+The sample, the digests and the marks of damage are gone. So the look-alike and mended-file tests now show the refusal, and then the same outcome as before.
+
+## Ids as text
+
+Hashing `"42"` as `42` needs no state, but would scramble every model that was trained on numeric strings. So `hashed` is unchanged, mixed files are refused, and `ids=` says which form to
+use. `key` is new and has no such models, so it takes the integer. The ledger holds each column's kind for the next night.
+
+## Tables with a log
+
+Reading them through `deltalake` or `pyiceberg` gives a list of files, but deletion vectors, delete files and renamed columns still make those files wrong. All are refused by name.
+
+## Fingerprints
+
+An operation's bytes are in its keys' fingerprints. `Reading` and `Sequence` replace two `Option<u64>` fields and begin with the same two variants, so an unchanged dataset's step is the same work.
+A workspace of the last release has no ledger, so on its first night a late file cannot be told from a new set.

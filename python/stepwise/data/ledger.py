@@ -1,0 +1,114 @@
+"""What a workspace remembers of the files that it has read under one dataset's name.
+
+It is kept in the variables `NAME/files0`, `NAME/files1` and so on, and is written only by the step that takes
+the position to other files. How far the last files were read follows from the position, which commits with
+the weights.
+"""
+
+from __future__ import annotations
+
+import collections
+import enum
+import hashlib
+import json
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from stepwise.data.survey import File
+
+PAGE = 1024
+"""The int64 words in each of the variables. A file takes four."""
+_FORMAT = 1
+_HEADER = 8
+
+
+def hash_of(value: Any) -> int:
+    return int.from_bytes(hashlib.sha256(json.dumps(value).encode()).digest()[:8], "little", signed=True)
+
+
+class Status(enum.IntEnum):
+    FINISHED = 0
+    FIRST = 1
+    """In the pass that the position counts from 0."""
+    SECOND = 2
+    """In the pass that follows that one."""
+    LEFT = 3
+    """In a pass that was given up part of the way through."""
+
+
+class Entry(NamedTuple):
+    """One file, as hashes."""
+
+    path: int
+    footer: int
+    """With the partitions in its path, which are part of its rows."""
+    contents: int
+    """Of its bytes if it is small, or else of its time or ETag."""
+    status: int
+
+    @staticmethod
+    def of(folder: str, file: File, status: Status) -> Entry:
+        path = f"{folder}/{file.name}"
+        partitions = [part for part in path.split("/")[:-1] if "=" in part]
+        contents = file.stamp if file.digest is None else file.digest
+        return Entry(hash_of(path), hash_of([partitions, file.footer]), hash_of(contents), status)
+
+
+class Ledger(NamedTuple):
+    order: int
+    contents: int
+    """These two are as in `NAME/order`, unless that was made or written without the ledger."""
+    layout: int
+    """A hash of the batch size, the seed and all else that orders the rows of a pass."""
+    switch: int
+    """The position at which the second pass begins, or -1 if there is only one."""
+    meanings: dict[int, int]
+    """From a hash of each column's name and role to its kind, as up to eight letters."""
+    entries: list[Entry]
+    """The files of each pass are in their order."""
+
+    @staticmethod
+    def pages_in(first_page: np.ndarray) -> int:
+        return -(-int(first_page[1]) // PAGE)
+
+    def encode(self) -> np.ndarray:
+        """A row for each page. The files come last, and new ones after old, so that few pages change."""
+        body = [word for row in (*self.meanings.items(), *self.entries) for word in row]
+        words = [_FORMAT, _HEADER + len(body), *self[:4], len(self.meanings), 0, *body]
+        return np.array(words + [0] * (-len(words) % PAGE), np.int64).reshape(-1, PAGE)
+
+    @staticmethod
+    def decode(pages: np.ndarray) -> Ledger | None:
+        words = pages.ravel()
+        version, length, order, contents, layout, switch, count, _ = words[:_HEADER].tolist()
+        if version != _FORMAT:
+            return None
+        meanings, entries = np.split(words[_HEADER:length], [2 * count])
+        rows = [Entry(*row) for row in entries.reshape(-1, 4).tolist()]
+        return Ledger(order, contents, layout, switch, dict(meanings.reshape(-1, 2).tolist()), rows)
+
+
+def match(known: list[Entry], wanted: list[Entry], are_small: list[bool]) -> list[int | None]:
+    """For each wanted file, the index of the known one that it is, or that only its data could tell it from.
+
+    Files may have been moved or renamed. A small one with other bytes, at another path, is another file.
+    """
+    found: list[int | None] = [None] * len(wanted)
+    taken: set[int | None] = set()
+
+    def pair(first: int, end: int, candidates: Iterable[int]) -> None:
+        free: dict[tuple[int, ...], collections.deque[int]] = collections.defaultdict(collections.deque)
+        for index, entry in enumerate(known):
+            if index not in taken:
+                free[entry[first:end]].append(index)
+        for at in candidates:
+            if found[at] is None and (same := free.get(wanted[at][first:end])):
+                found[at] = same.popleft()
+                taken.add(found[at])
+
+    pair(0, 2, range(len(wanted)))
+    pair(1, 3, range(len(wanted)))
+    pair(1, 2, (at for at, is_small in enumerate(are_small) if not is_small))
+    return found

@@ -1,0 +1,122 @@
+"""Which files a location stands for."""
+
+from __future__ import annotations
+
+import fnmatch
+import os
+import posixpath
+import re
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple
+
+from stepwise import _core
+from stepwise.data import tables
+
+_ALL = 2**62
+_THREADS = 16
+_URL = re.compile(r"(s3://[^/?]+)([^?]*)(\?.*)?", re.DOTALL)
+_WILDCARD = re.compile(r"[*?\[]")
+_LEFTOVER = re.compile(r"(\.(bak|old|orig|tmp|temp|part|partial|inprogress|_COPYING_|swp)|~)$")
+"""How the name ends of a backup, or of a file that is still being written."""
+
+
+class BadFiles(Exception):
+    """The files cannot be a dataset. It becomes a `GraphError`."""
+
+
+class Listing(NamedTuple):
+    reader: _core.Files
+    folder: str
+    """An absolute path or a URL with no query, and with no `/` at its end."""
+    names: list[str]
+    """In order. Some may turn out not to be Parquet."""
+    named: set[str]
+    """Those that the user gave one by one."""
+
+
+def find(location: Any) -> Listing:
+    """The files of a path, a URL or a pattern, or of several. Raises `OSError` or `BadFiles`."""
+    is_single = isinstance(location, str | bytes | os.PathLike) or not isinstance(location, Iterable)
+    parts = [_split(it) for it in ([location] if is_single else location)]
+    if not parts:
+        raise BadFiles("the list of locations is empty")
+    buckets, queries = {it[0] for it in parts}, {it[2] for it in parts} - {""}
+    if len(buckets) > 1 or len(queries) > 1:
+        raise BadFiles("its locations must all be local, or all in one bucket with the same settings")
+    (bucket,), query = buckets, "".join(queries)
+    reader = _core.Files([bucket + query] if bucket else [])
+    paths = list(dict.fromkeys(path for _, path, _ in parts))
+    if len(paths) == 1:
+        # Here Ctrl-C stops it.
+        found = [_expand(reader, bucket, paths[0])]
+    else:
+        with ThreadPoolExecutor(_THREADS) as pool:
+            found = list(pool.map(lambda path: _expand(reader, bucket, path), paths))
+    files = {path for it in found for path in it.files}
+    listed = {path for it in found for path in it.listed}
+    if table := tables.find(reader, bucket, files, listed, {it.folder for it in found if it.listed}):
+        raise BadFiles(table)
+    folder = posixpath.commonpath([it.folder or "/" for it in found]).rstrip("/")
+    _core.Files.remember([bucket + folder + query] if bucket else [])
+    named = {path[len(folder) + 1 :] for it in found if not it.listed for path in it.files}
+    return Listing(reader, bucket + folder, sorted(path[len(folder) + 1 :] for path in files), named)
+
+
+def _split(location: Any) -> tuple[str, str, str]:
+    """The bucket's URL if there is one, the path, and the query."""
+    if not isinstance(location, str | bytes | os.PathLike):
+        raise BadFiles(f"a location is a path, a URL or a list of those, not {type(location).__name__}")
+    text = os.fsdecode(location)
+    if url := _URL.fullmatch(text):
+        return url[1], url[2].rstrip("/"), url[3] or ""
+    if scheme := re.match(r"([A-Za-z][\w+.-]*)://|(dbfs|s3):/", text):
+        raise BadFiles(
+            f"{scheme[0]} addresses cannot be read. Give a path, or s3://bucket/prefix; for another store "
+            "that speaks S3, add ?endpoint=URL"
+        )
+    return "", os.path.abspath(text).rstrip("/"), ""
+
+
+class _Expanded(NamedTuple):
+    folder: str
+    files: list[str]
+    listed: list[str]
+    """All that is in the folder, unless only one file was asked for."""
+
+
+def _expand(reader: _core.Files, bucket: str, path: str) -> _Expanded:
+    folder, pattern, wildcard = path, [], _WILDCARD.search(path)
+    try:
+        names = reader.list(bucket + path or "/", _ALL)
+    except OSError as error:
+        if bucket or not wildcard or isinstance(error, TimeoutError):
+            raise
+        names = []
+    # A name that exists is taken as it is, whatever signs are in it.
+    if names == [] and wildcard:
+        folder = path[: wildcard.start()].rpartition("/")[0]
+        pattern, names = path[len(folder) + 1 :].split("/"), reader.list(bucket + folder or "/", _ALL) or []
+    elif names is None or (names == [] and bucket and path):
+        return _Expanded(posixpath.dirname(path).rstrip("/"), [path], [])
+    files = [name for name in names if _is_data(name) and _matches(name.split("/"), pattern)]
+    if not files:
+        raise BadFiles(f"{bucket}{path}: " + ("no files match it" if pattern else "there are no files in it"))
+    return _Expanded(folder, [f"{folder}/{it}" for it in files], [f"{folder}/{it}" for it in names])
+
+
+def _is_data(name: str) -> bool:
+    """Writers give what is not data names like `_SUCCESS` or `.part.crc`, but `_hour=3` is a partition."""
+    *folders, own = name.split("/")
+    is_hidden = any(it.startswith(".") or (it.startswith("_") and "=" not in it) for it in folders)
+    return not (is_hidden or own[:1] in ("", "_", ".") or _LEFTOVER.search(own))
+
+
+def _matches(parts: list[str], pattern: list[str]) -> bool:
+    """Whether the pattern fits a file or a folder that it is in. `**` stands for any number of folders."""
+    if not pattern or not parts:
+        return not pattern
+    if pattern[0] == "**":
+        return any(_matches(parts[at:], pattern[1:]) for at in range(len(parts)))
+    is_same = parts[0] == pattern[0] or fnmatch.fnmatchcase(parts[0], pattern[0])
+    return is_same and _matches(parts[1:], pattern[1:])

@@ -1,0 +1,88 @@
+"""`sw.data.parquet`: its arguments, and what is refused before any step."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterable, Mapping
+from typing import Any, Literal
+
+from stepwise._graph.arguments import as_int, as_seed
+from stepwise._graph.graph import Graph
+from stepwise._graph.origin import graph_error
+from stepwise.data import passes, survey
+from stepwise.data.columns import Column, column
+from stepwise.data.dataset import Dataset, Options, Order
+from stepwise.data.listing import BadFiles
+
+
+def parquet(
+    graph: Graph,
+    name: str,
+    location: str | os.PathLike[str] | Iterable[str | os.PathLike[str]],
+    columns: Mapping[str, Column | Any],
+    batch_size: int,
+    *,
+    seed: int | None = None,
+    epochs: int | None = 1,
+    drop_remainder: bool = False,
+    window: int = 32_768,
+    order: Literal["time"] | None = None,
+    only_new: bool = False,
+    compare_times: bool = True,
+    compare_data: bool = True,
+) -> Dataset:
+    """The examples in some Parquet files. Only their footers are read here; the tasks read the rest.
+
+    Args:
+        graph: The graph whose steps will read it.
+        name: Its variables' names begin with `NAME/`.
+        location: A file, a folder, an `s3://bucket/prefix`, a pattern such as `logs/day=1[0-6]`, or a list
+            of those. This process and every compute task must be able to read it, under one of the
+            cluster's read roots. The files that are there now are the dataset.
+        columns: For each column to read, a dtype or a `column`, `hashed`, `key`, `time`, `partition`,
+            `vector`, `padded` or `bag`.
+        batch_size: The examples in a step, over all its replicas. If the rows may not fill a whole number of
+            batches, some batches are a little smaller, and the length of their first axis is None.
+        seed: Shuffles each epoch differently. With None, each replica reads its stretch in order.
+        epochs: How many times to go through it, or None for ever. A step past the end fails.
+        drop_remainder: Gives every batch the full size, by leaving out under one batch's worth an epoch.
+        window: How many consecutive rows a replica shuffles together. It holds two or three such windows.
+        order: With `"time"` the replicas go through the files together, in order of name, with `day=9`
+            before `day=10`. A seed then shuffles only inside each window.
+        only_new: Reads only the files that the workspace has not finished under this `name`.
+        compare_times: Whether a step fails on a file whose time of modification has changed. Turn it off if
+            each machine has its own copy. Sizes and footers are always compared.
+        compare_data: A large file that has an earlier one's footer and another time or ETag may hold other
+            data, so it is refused until you call `resume` or `restart`. With False it is taken for a copy.
+    """
+    operation = f"dataset {name!r}"
+    if not isinstance(columns, Mapping) or not columns or not all(isinstance(key, str) for key in columns):
+        raise graph_error(operation, "columns must be a dict from each column's name to its dtype")
+    if order not in (None, "time"):
+        raise graph_error(operation, f"order is 'time' or None, not {order!r}")
+    if only_new and epochs is None:
+        raise graph_error(operation, "only_new needs a number of epochs, or no file would ever be finished")
+    sequence = Order(
+        as_int(batch_size, operation, "batch_size", range(1, 2**32)),
+        bool(drop_remainder),
+        as_int(window, operation, "the window", range(1, 2**32)),
+        None if seed is None else as_seed(seed, operation),
+        order == "time",
+    )
+    epochs = None if epochs is None else as_int(epochs, operation, "epochs", range(1, 2**32))
+    options = Options(epochs, bool(only_new), bool(compare_times), bool(compare_data))
+    wanted = {key: kind if isinstance(kind, Column) else column(kind) for key, kind in columns.items()}
+    try:
+        found = survey.take(location, wanted, sequence.is_by_time)
+        for other in (data for data in graph._datasets if data.name != name):
+            survey.compare(found, other._survey, other.name)
+    except (OSError, BadFiles) as error:
+        raise graph_error(operation, str(error)) from None
+    if only_new and len(found.files) > passes.MOST_CHOSEN_FILES:
+        limit = passes.MOST_CHOSEN_FILES
+        raise graph_error(operation, f"only_new takes at most {limit:,} files; name only the latest days")
+    for same in (data for data in graph._datasets if data.name == name):
+        # A notebook's cell may be run twice.
+        if (same._survey, same.columns, same._order, same._options) == (found, wanted, sequence, options):
+            return same
+    return Dataset(graph, name, found, wanted, sequence, options)

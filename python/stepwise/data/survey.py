@@ -1,0 +1,156 @@
+"""Settles a dataset's files, and one meaning for each column, from all the footers."""
+
+from __future__ import annotations
+
+import json
+import re
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+from stepwise.data import listing
+from stepwise.data.columns import Column
+from stepwise.data.listing import BadFiles
+
+_OTHER_DATA = re.compile(
+    r"(\.(csv|tsv|jsonl|ndjson|orc|avro|arrow|feather|tfrecords?|parq|pq|gz|gzip|bz2|zst|snappy|deflate)"
+    r"|(^|/)(\d+_\d+|part-[^./]*)|(^|/)part-[^/]*\.json)$",
+    re.IGNORECASE,
+)
+"""The names of files that hold rows. Any other file that is not Parquet is a note, such as a README."""
+_UNITS = {"D": "dates", "ms": "times in ms", "us": "times in us", "ns": "times in ns"}
+_KINDS = {"number": "numbers", "text": "text", "uuid": "binary UUIDs", "key": "numbers or text"}
+
+
+class File(NamedTuple):
+    name: str
+    rows: int
+    footer: int
+    """A hash of its size and its footer."""
+    stamp: int
+    """Its time of modification, or a hash of its ETag."""
+    digest: int | None
+    """A hash of all its bytes, if it is small."""
+
+
+class Meaning(NamedTuple):
+    """What a column's values were taken for. The same value gives another tensor under another meaning."""
+
+    kind: str
+    is_stated: bool
+    """Whether the user chose it, and not the files."""
+
+
+class Survey(NamedTuple):
+    folder: str
+    files: list[File]
+    meanings: dict[tuple[str, str], Meaning]
+    """By the column's name and its role, which is `hashed`, `key` or `number`."""
+
+
+def take(location: Any, columns: Mapping[str, Column], is_by_time: bool) -> Survey:
+    """Reads the footers. Raises `OSError` or `BadFiles`."""
+    reader, folder, names, named = listing.find(location)
+    names = sorted(names, key=_naturally) if is_by_time else names
+    wanted = json.dumps([kind._encode(name) for name, kind in columns.items()])
+    found = dict(zip(names, json.loads(reader.survey(folder, names, wanted)), strict=True))
+    for name in (name for name, it in found.items() if it is None):
+        is_converted = f"{re.sub(r'[.][^./]*([.](gz|bz2|zst))?$', '', name)}.parquet" in found
+        if name in named or (_OTHER_DATA.search(name) and not is_converted):
+            raise BadFiles(
+                f"{folder}/{name}: it is not a Parquet file, so its rows would be left out. Convert it, as "
+                "`stepwise convert` does for CSV, or name the others with a pattern such as '**/*.parquet'"
+            )
+    files = [File(**it["file"], digest=it["digest"]) for it in found.values() if it]
+    if not files:
+        raise BadFiles(f"{folder}: there are no Parquet files in it")
+    filled = {f"{folder}/{name}": it for name, it in found.items() if it and it["file"]["rows"]}
+    meanings: dict[tuple[str, str], Meaning] = {}
+    for at, (name, column) in enumerate(columns.items() if filled else ()):
+        source = column.source or name
+        _check_presence(source, column, at, filled)
+        _check_spellings(source, at, filled)
+        role = "hashed" if column.buckets else "key" if column.is_key else "number"
+        kinds = {it["columns"][at][0]: place for place, it in reversed(filled.items())}
+        if meaning := _settle(source, column, role, kinds):
+            meanings.setdefault((source.lower(), role), meaning)
+    return Survey(folder, files, meanings)
+
+
+def compare(new: Survey, other: Survey, name: str) -> None:
+    """Refuses ids or times that another dataset of the graph, such as a held-out one, has otherwise."""
+    for (source, role), (kind, is_stated) in new.meanings.items():
+        theirs = other.meanings.get((source, role), Meaning(kind, False)).kind
+        if not is_stated and theirs != kind and (role == "hashed" or {kind, theirs} <= _UNITS.keys()):
+            raise BadFiles(mismatch(source, role, (theirs, f"dataset {name!r}"), (kind, new.folder)))
+
+
+def mismatch(source: str, role: str, one: tuple[str, str], other: tuple[str, str]) -> str:
+    """Says that a column has two kinds of value, each in some place, and what to do."""
+    kinds = {one[0], other[0]}
+    if role == "hashed" and kinds == {"number", "text"}:
+        ids = "integer" if one[0] == "number" else "text"
+        advice = f"42 and '42' would get different ids. Pass ids={ids!r} to `hashed` to keep the first's"
+    elif kinds.isdisjoint(_KINDS):
+        advice = "Read it as `sw.data.time(unit)`, which gives one unit for all"
+    else:
+        advice = "Write it with one type"
+    words = [f"{(_UNITS | _KINDS).get(kind, f'times in {kind}')} in {place}" for kind, place in (one, other)]
+    return f"column {source!r} holds {words[0]}, but {words[1]}. {advice}"
+
+
+def _naturally(name: str) -> list[str | int]:
+    return [int(part) if at % 2 else part for at, part in enumerate(re.split(r"([0-9]+)", name))]
+
+
+def _check_presence(source: str, column: Column, at: int, files: dict[str, Any]) -> None:
+    """A name that no file has is more likely a mistake than a new feature, so that takes `optional`."""
+    lacking = [place for place, it in files.items() if it["columns"][at][0] == "absent"]
+    has_default = column.default is not None and not column._may_vary()
+    if column.optional and not has_default and not column._may_vary():
+        raise BadFiles(f"column {source!r} is optional, so it needs a default")
+    if lacking and not column.optional and (not has_default or len(lacking) == len(files)):
+        names = ", ".join(dict.fromkeys(name for name in files[lacking[0]]["names"]))
+        absent = f"no folder is named {source}=VALUE" if column.is_partition else "there is no such column"
+        remedy = "pass optional=True" if has_default or column._may_vary() else "give it a default"
+        raise BadFiles(
+            f"{lacking[0]}, column {source!r}: {absent}, only {names:.1000}. "
+            f"If {'some' if len(lacking) < len(files) else 'the'} files are meant to lack it, {remedy}"
+        )
+    for place, it in () if has_default or column._may_vary() else files.items():
+        if it["columns"][at][0] == "null":
+            raise BadFiles(f"{place}, column {source!r}: it holds only nulls, and was given no default")
+
+
+def _check_spellings(source: str, at: int, files: dict[str, Any]) -> None:
+    """A file's name for the column may differ only in case, and only if no file has both names."""
+    spellings = {it["columns"][at][1]: place for place, it in files.items() if it["columns"][at][1]}
+    if len(spellings) > 1 and (
+        len({name.lower() for name in spellings}) > 1
+        or any(len(spellings.keys() & it["names"]) > 1 for it in files.values())
+    ):
+        found = ", and ".join(f"{name!r} in {place}" for name, place in spellings.items())
+        raise BadFiles(f"column {source!r} would be read from different columns: {found}")
+
+
+def _settle(source: str, column: Column, role: str, kinds: dict[str, str]) -> Meaning | None:
+    """`kinds` has the first file with each kind of value."""
+    kinds = {
+        kind: place
+        for kind, place in sorted(kinds.items(), key=lambda it: it[1])
+        if kind not in ("absent", "null")
+    }
+    for kind, place in kinds.items():
+        if column.unit and kind in ("number", "uuid"):
+            raise BadFiles(f"{place}, column {source!r}: it holds {_KINDS[kind]}, which have no unit of time")
+        if role == "number" and not column.unit and kind in ("text", "uuid"):
+            raise BadFiles(
+                f"{place}, column {source!r}: it holds a string, not {column.dtype}; read it as "
+                "`sw.data.hashed`, `key` or `time`"
+            )
+    if column.unit:
+        return Meaning(column.unit, True)
+    unified = "key" if column.is_key else {"integer": "number", "text": "text", None: None}[column.ids]
+    kinds = {unified if unified and kind in ("number", "text") else kind: it for kind, it in kinds.items()}
+    if len(kinds) > 1:
+        raise BadFiles(mismatch(source, role, *list(kinds.items())[:2]))
+    return next((Meaning(kind, column.ids is not None) for kind in kinds), None)

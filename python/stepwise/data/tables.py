@@ -1,0 +1,95 @@
+"""Recognizes table formats that keep a log of their own.
+
+Such a table's folder also holds rows that were deleted, replaced or never committed, and only the log says
+which. So no file in one is read, however it was named.
+"""
+
+from __future__ import annotations
+
+import collections
+import os
+import posixpath
+import re
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from stepwise import _core
+
+_LOGS = {
+    "_delta_log": ("a Delta Lake table", ""),
+    ".hoodie": ("a Hudi table", ""),
+    "_spark_metadata": ("the output of a Spark stream", ""),
+    "metadata": ("an Iceberg table", r"[^/]*(metadata\.json(\.gz)?|-m\d+\.avro)$|version-hint\.text$"),
+    "schema": ("a Paimon table", r"schema-\d+$"),
+}
+"""The folder that each format keeps at its root, and how a name in that begins."""
+_LOG = re.compile("|".join(f"/({re.escape(name)})/(?:{inside})" for name, (_, inside) in _LOGS.items()))
+_OWN_NAMES = {
+    "a transactional Hive table": re.compile(r"/(base_\d{7,}|(delete_)?delta_\d{7,}_\d{7,})(_v?\d+)*/"),
+    "a DuckLake table": re.compile(r"/ducklake-[0-9a-f-]{36}[^/]*$"),
+}
+"""Formats whose log is in a database."""
+_COMMIT = re.compile(r"(.*)/_(started|committed)_(\d+)")
+_PROBED_NAMES = 200
+"""How many names are enough to tell what a folder is for."""
+_THREADS = 16
+
+
+def find(reader: _core.Files, bucket: str, files: set[str], listed: set[str], whole: set[str]) -> str | None:
+    """Why these files cannot be read, if any is in a table. `listed` is all that the `whole` folders hold."""
+    real = files if bucket else files | {os.path.realpath(path) for path in files}
+    for kind, pattern in _OWN_NAMES.items():
+        for path in filter(pattern.search, sorted(real)):
+            return _refusal(bucket + path, kind)
+    folders = {above for folder in set(map(posixpath.dirname, real)) for above in _upwards(folder)}
+    unseen = [it for it in sorted(folders) if whole.isdisjoint(_upwards(it))]
+    probes = [f"{folder}/{name}" for folder in unseen for name in _LOGS]
+    with ThreadPoolExecutor(_THREADS) as pool:
+        probed = [path for found in pool.map(lambda it: _probe(reader, bucket, it), probes) for path in found]
+    for path in sorted({*listed, *probed}):
+        if (log := _LOG.search(path)) and path[: log.start()] in folders:
+            return _refusal(bucket + path[: log.start()], _LOGS[log[0].split("/")[1]][0])
+    for folder in _unsettled(listed, folders):
+        return _refusal(bucket + folder, "a folder with an unfinished or superseded Databricks commit")
+    return None
+
+
+def _upwards(folder: str) -> Iterator[str]:
+    """The folder and those above it. The root is the empty string."""
+    parts = folder.rstrip("/").split("/")
+    return ("/".join(parts[:count]) for count in range(len(parts), 0, -1))
+
+
+def _probe(reader: _core.Files, bucket: str, folder: str) -> list[str]:
+    try:
+        return [f"{folder}/{name}" for name in reader.list(bucket + folder, _PROBED_NAMES) or []]
+    except TimeoutError:
+        raise
+    except OSError:
+        # It is not there, or it is not this user's to see.
+        return []
+
+
+def _unsettled(listed: Iterable[str], folders: set[str]) -> list[str]:
+    """The folders with a file that a write began and never committed, or with the files of several writes."""
+    marks = collections.defaultdict(set)
+    for mark in filter(None, map(_COMMIT.fullmatch, listed)):
+        marks[mark[1], mark[3]].add(mark[2])
+    writes = collections.defaultdict(set)
+    for path in listed if marks else ():
+        if (write := re.search(r"-tid-(\d+)-", path)) and posixpath.dirname(path) in folders:
+            writes[posixpath.dirname(path)].add(write[1])
+    marked = {folder for folder, _ in marks}
+    return sorted(
+        folder
+        for folder, ids in writes.items()
+        if folder in marked and (len(ids) > 1 or marks[folder, min(ids)] == {"started"})
+    )
+
+
+def _refusal(place: str, kind: str) -> str:
+    return (
+        f"{place} belongs to {kind}, whose files may hold rows that were deleted, replaced or never "
+        "committed. Read it with a library for that format, and write the rows that you want to a plain "
+        "folder of Parquet files"
+    )

@@ -1,0 +1,231 @@
+"""From night to night no file is trained on twice, or left out, unless the program says so."""
+
+import os
+import shutil
+import signal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from probes import send
+
+import stepwise as sw
+
+ROWS, MOST_FILES = 50, 8
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    return tmp_path_factory.mktemp("allowed")
+
+
+@pytest.fixture(scope="module")
+def cluster(root):
+    with sw.local(1, 2, read_roots=root) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["serial", "cluster"])
+def session(request, cluster):
+    with sw.serial() if request.param == "serial" else cluster.session(request.node.name) as opened:
+        yield opened
+
+
+@pytest.fixture
+def folder(root, request):
+    return root / request.node.name
+
+
+def add(folder, *numbers, ballast=0):
+    """Each row of each file has an id of its own."""
+    folder.mkdir(parents=True, exist_ok=True)
+    for number in numbers:
+        table = {"id": np.arange(ROWS) + number * ROWS, "ballast": [b"x" * ballast] * ROWS}
+        pq.write_table(
+            pa.table(table), folder / f"{number}.parquet", compression="none", use_dictionary=False
+        )
+    return folder
+
+
+def night(session, location, batch_size=8, **options):
+    g = sw.Graph()
+    data = sw.data.parquet(g, "train", location, {"id": "int64"}, batch_size, seed=1, window=16, **options)
+    ids = sw.replicate(data.batch, 2)()["id"]
+    return session.compile(updates=g.variable("seen", MOST_FILES * ROWS, "int64").scatter_add(ids, 1)), data
+
+
+def passes(session):
+    """How often each file has been trained on."""
+    return np.trim_zeros(session.read("seen").reshape(MOST_FILES, ROWS).mean(axis=1), "b").tolist()
+
+
+def is_even(session):
+    return not session.read("seen").reshape(MOST_FILES, ROWS).std(axis=1).any()
+
+
+@pytest.mark.parametrize("how", ["fit", "plain steps"])
+def test_a_late_file_does_not_have_a_finished_night_trained_again(session, folder, how):
+    step, data = night(session, add(folder, 0, 1))
+    sw.fit(step, data) if how == "fit" else [step.run() for _ in range(data.steps)]
+    step, data = night(session, add(folder, 2))
+    with pytest.raises(
+        sw.InvalidRequest, match=r"2 file\(s\) that this workspace has already read.*only_new"
+    ):
+        sw.fit(step, data)
+    assert passes(session) == [1, 1]
+    sw.fit(*night(session, folder, only_new=True))
+    assert passes(session) == [1, 1, 1] and is_even(session)
+    data.restart(session)
+    sw.fit(step, data)
+    assert passes(session) == [2, 2, 2]
+
+
+@pytest.mark.parametrize("ballast", [0, 2000], ids=["small", "large"])
+@pytest.mark.parametrize("change", ["rewritten", "copied", "moved", "renamed", "a night later"])
+def test_nor_do_the_same_files_in_another_guise(session, folder, change, ballast):
+    sw.fit(*night(session, location := add(folder / "monday", 0, ballast=ballast)))
+    if change == "rewritten":
+        os.utime(location / "0.parquet", (1, 1))
+    elif change in ("copied", "moved"):
+        location = shutil.copytree(
+            location,
+            folder / "copy",
+            copy_function=getattr(shutil, "copy" if change == "copied" else "copy2"),
+        )
+    elif change == "renamed":
+        (location / "0.parquet").rename(location / "first.parquet")
+    else:
+        sw.fit(*night(session, add(folder / "tuesday", 1)))
+    with pytest.raises(sw.InvalidRequest, match="restart"):
+        sw.fit(*night(session, location))
+    assert set(passes(session)) == {1}
+
+
+@pytest.mark.parametrize("how", ["resume", "compare_data"])
+@pytest.mark.parametrize("only_new", [False, True])
+def test_copies_of_large_unfinished_files_are_read_on_once_they_are_vouched_for(
+    session, folder, how, only_new
+):
+    sw.fit(*night(session, add(folder / "old", 0, 1, ballast=2000), only_new=only_new), steps=5)
+    copy = shutil.copytree(folder / "old", folder / "new", copy_function=shutil.copy)
+    step, data = night(session, copy, only_new=only_new)
+    with pytest.raises(sw.InvalidRequest, match="If they are copies"):
+        sw.fit(step, data)
+    if how == "resume":
+        data.resume(session)
+    else:
+        step, data = night(session, copy, only_new=only_new, compare_data=False)
+    sw.fit(step, data)
+    assert passes(session) == [1, 1] and is_even(session)
+
+
+@pytest.mark.parametrize("epochs", [1, 2])
+@pytest.mark.parametrize("order", [None, "time"])
+def test_only_new_ends_an_unfinished_pass_first_and_reads_each_row_once(session, folder, epochs, order):
+    for numbers, steps in [([2, 5], 3), ([0], 4), ([6], 9 * epochs), ([1, 3], 1), ([4], None)]:
+        step, data = night(session, add(folder, *numbers), only_new=True, epochs=epochs, order=order)
+        sw.fit(step, data, steps=steps)
+    assert passes(session) == [epochs] * 7 and is_even(session)
+    with pytest.raises(sw.InvalidRequest, match="no new files"):
+        sw.fit(step, data)
+    with pytest.raises(sw.StepFailed, match="has ended"):
+        step.run()
+    sw.fit(*night(session, [add(folder, 7) / "7.parquet", folder / "6.parquet"], 10, only_new=True))
+    assert passes(session) == [epochs] * 7 + [1]
+
+
+def test_what_is_finished_goes_back_with_the_weights(session, folder):
+    monday = sw.fit(*night(session, add(folder, 0), only_new=True)).checkpoint
+    sw.fit(*night(session, add(folder, 1), only_new=True))
+    session.restore(monday)
+    assert passes(session) == [1]
+    sw.fit(*night(session, add(folder, 2), only_new=True))
+    assert passes(session) == [1, 1, 1] and is_even(session)
+
+
+def test_only_new_through_kills_and_a_program_that_is_run_again(tmp_path):
+    with sw.local(2, 2, 2, read_roots=tmp_path) as cluster:
+        with cluster.session("prod", run="monday") as session:
+            sw.fit(*night(session, add(tmp_path, 0, 1), only_new=True), steps=4)
+        victims = {2: "parameter-0", 11: "parameter-1", 14: "compute-0"}
+
+        def disturb(index, _):
+            if victim := victims.pop(index, None):
+                send(cluster, victim, signal.SIGKILL)
+
+        add(tmp_path, 2, 3)
+        for steps in (17, None, None):
+            with cluster.session("prod", run="tuesday") as session:
+                sw.fit(*night(session, tmp_path, only_new=True), 2, 100, steps=steps, on_result=disturb)
+                assert steps or (passes(session) == [1] * 4 and is_even(session) and not victims)
+
+
+def test_a_program_of_two_nights_can_be_run_again(cluster, folder):
+    add(folder, 0, 1)
+    for steps in (3, None):
+        with cluster.session(folder.name, run="week") as session:
+            sw.fit(*night(session, folder / "0.parquet", only_new=True))
+            sw.fit(*night(session, folder, only_new=True), steps=steps)
+            assert steps or (passes(session) == [1, 1] and is_even(session))
+
+
+def test_only_new_refuses_what_it_cannot_read_exactly_once(session, folder):
+    step, data = night(session, add(folder, 0, 1), only_new=True)
+    sw.fit(step, data, steps=3)
+    before = session.read("seen")
+    with pytest.raises(sw.GraphError, match="no file is read again"):
+        data.restart(session)
+    for location, batch_size in [(folder, 10), (folder / "0.parquet", 8)]:
+        with pytest.raises(sw.InvalidRequest, match="must first end the pass"):
+            sw.fit(*night(session, location, batch_size, only_new=True))
+    with pytest.raises(sw.InvalidRequest, match=r"1.parquet, that has been rewritten"):
+        sw.fit(*night(session, add(folder, 1, ballast=1), only_new=True))
+    assert (session.read("seen") == before).all() and session.read("train/position") == 3
+
+
+def test_files_that_make_no_whole_batch_wait_for_more(session, folder):
+    options = {"batch_size": 2 * ROWS, "only_new": True, "drop_remainder": True}
+    sw.fit(*night(session, add(folder, 0, 1), **options))
+    with pytest.raises(sw.InvalidRequest, match="too few rows"):
+        sw.fit(*night(session, add(folder, 2), **options))
+    sw.fit(*night(session, add(folder, 3), **options))
+    assert passes(session) == [1] * 4
+
+
+def test_many_files_are_remembered_and_equal_ones_of_other_days_are_new(session, folder):
+    for first, count in [(0, 300), (300, 300), (600, 1)]:
+        for day in range(first, first + count):
+            (folder / f"day={day}").mkdir(parents=True)
+            pq.write_table(pa.table({"id": [0]}), folder / f"day={day}" / "part.parquet")
+        sw.fit(*night(session, folder, 100, only_new=True))
+        assert session.read("seen")[0] == first + count
+
+
+@pytest.mark.parametrize(
+    ("values", "kind", "mended"),
+    [
+        ([[42], ["42"]], sw.data.hashed(10**6), sw.data.hashed(10**6, ids="integer")),
+        (
+            [pa.array([7], pa.timestamp("ms")), pa.array([7000], pa.timestamp("us"))],
+            "int64",
+            sw.data.time("ms"),
+        ),
+    ],
+    ids=["ids", "times"],
+)
+def test_a_column_keeps_its_meaning_from_night_to_night(session, folder, values, kind, mended):
+    def reading(day, kind):
+        g = sw.Graph()
+        data = sw.data.parquet(g, "train", folder / f"{day}.parquet", {"x": kind}, 1)
+        return session.compile(updates=g.variable("last", 1, "int64").assign(data.batch()["x"])), data
+
+    folder.mkdir()
+    for day, column in enumerate(values):
+        pq.write_table(pa.table({"x": column}), folder / f"{day}.parquet")
+    sw.fit(*reading(0, kind))
+    monday, (step, data) = session.read("last"), reading(1, kind)
+    for attempt in (lambda: sw.fit(step, data), lambda: data.restart(session)):
+        with pytest.raises(sw.InvalidRequest, match=r"column 'x' holds .* in the files before"):
+            attempt()
+    assert sw.fit(*reading(1, mended)).steps == 1 and session.read("last") == monday
