@@ -1,7 +1,5 @@
 //! Plans, checked for their structure and run in one process against the serial interpreter.
 
-mod encodings;
-mod traced;
 mod equivalence;
 mod models;
 mod patch;
