@@ -187,7 +187,7 @@ def test_a_local_cluster_says_what_to_do_about_another_releases_log(tmp_path, di
     if differs_in == "version":
         messages[0] = bytes([8])
     else:
-        messages[-1] = messages[-1][:2] + b"\xff" * (len(messages[-1]) - 2)
+        messages[-1] = messages[-1][:4] + b"\xff" * (len(messages[-1]) - 4)
     snapshot.write_bytes(b"".join(map(frame, messages)))
     with pytest.raises(sw.LaunchError, match="Move every master's data folder aside"):
         sw.local(1, 1, data=tmp_path)

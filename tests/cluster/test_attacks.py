@@ -19,7 +19,7 @@ from waiting import eventually
 import stepwise as sw
 
 MIB = 1 << 20
-HELLO = Path(__file__).parents[2] / "crates/transport/src/hello.rs"
+VERSIONS = Path(__file__).parents[2] / "crates/encoding/src/versions.rs"
 
 
 @pytest.fixture(scope="module")
@@ -66,7 +66,7 @@ def test_initializers_nested_a_million_deep_only_lose_their_connection(cluster):
     context.load_verify_locations(folder / "ca.pem")
     context.load_cert_chain(folder / "cert.pem", folder / "key.pem")
     host, _, port = cluster.address.rpartition(":")
-    version = int(re.search(r"PROTOCOL_VERSION: u16 = (\d+)", HELLO.read_text())[1])
+    version = int(re.search(r"OURS: .* own: (\d+)", VERSIONS.read_text())[1])
     # A `Compile` of one variable, whose initializer is an import, whose `rest` is an import, and so on.
     body = b"\1\2\1\0\1\1v\0\0\1\0\1" + b"\3\2\0" * 1_000_000
     header, leader = struct.pack("<II", len(body), zlib.crc32(body)), cluster.leader().pid

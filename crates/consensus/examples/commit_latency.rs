@@ -34,6 +34,7 @@ fn main() {
             folder,
             security: Security::Plain,
             compact_bytes: 8 << 20,
+            newest_version: stepwise_encoding::FIRST_TAGGED_LOG_VERSION,
         };
         std::thread::spawn(move || member(config, done));
     }
@@ -73,7 +74,7 @@ async fn measure(leadership: &mut Leadership<Total>, in_flight: usize) {
                 waits.extend(proposed.into_iter().map(|proposed| began.elapsed() - proposed));
             }
             Event::Ended => return println!("the leadership ended"),
-            Event::Confirmed | Event::Members(_) => {}
+            Event::Confirmed | Event::Members(_) | Event::Readable(_) => {}
         }
     }
     waits.sort();

@@ -12,6 +12,7 @@ use openraft::storage::RaftStateMachine;
 use stepwise_transport::Security;
 
 use crate::disk::{Change, Writer};
+use crate::format::Format;
 use crate::raft::{self, Group, IncarnationId, Log, Metrics, Network, Raft, Replica, Types, Vote};
 use crate::rpc::{Bootstrap, Running};
 use crate::{Machine, failover};
@@ -52,9 +53,10 @@ impl<M: Machine> Incarnation<M> {
         join_mode: JoinMode,
         writer: Writer,
         security: Security,
+        format: Format,
     ) -> io::Result<Self> {
         let group = join_mode.group();
-        let mut replica = Replica::new(writer.clone());
+        let mut replica = Replica::new(writer.clone(), format);
         let log = match join_mode {
             JoinMode::Admitted(_) => Log::new(writer.clone(), None, None),
             JoinMode::Bootstrapped(Bootstrap { base, term, .. }, state) => {
@@ -97,6 +99,7 @@ impl<M: Machine> Incarnation<M> {
                 .collect(),
             voters: membership.get_joint_config().clone(),
             last_index: metrics.last_log_index,
+            version: self.replica.version(),
         }
     }
 }

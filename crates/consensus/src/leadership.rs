@@ -8,12 +8,15 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, ForwardReason};
 use openraft::impls::ProgressResponder;
 use openraft::vote::leader_id_std::CommittedLeaderId;
+use stepwise_transport::Security;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
 use crate::Machine;
+use crate::format::append_record;
 use crate::incarnation::{Incarnation, leads};
-use crate::raft::Batch;
+use crate::raft::{Batch, addresses};
+use crate::rejoin::{Discovery, Until};
 
 /// The pause before the leader tries again to begin its term, to confirm it, or to write after its lease has run out.
 const RETRY: Duration = Duration::from_millis(5);
@@ -22,6 +25,8 @@ const CHECK: Duration = Duration::from_millis(100);
 /// A leader steps down after this many checks in a row without a quorum. Counting checks and not time means
 /// that one which was itself paused first hears what arrived meanwhile.
 const CHECKS_WITHOUT_QUORUM: u32 = 12;
+/// How often a leader that reads a later version of the log than is in use asks whether the other masters do too.
+const VERSION_CHECK: Duration = Duration::from_secs(1);
 /// An entry takes no more records once it is this large.
 const BATCH_BYTES: usize = 1 << 20;
 
@@ -34,6 +39,8 @@ pub enum Event<Output> {
     Confirmed,
     /// The members' addresses are now these.
     Members(Vec<String>),
+    /// Every member reads this version of the log, so a record may raise the state's [version](Machine::version) to it.
+    Readable(u16),
     /// The leadership is over. Of the records not yet applied, some prefix may still commit.
     Ended,
 }
@@ -73,7 +80,7 @@ impl<M: Machine> Leadership<M> {
     }
 
     /// `None` if the incarnation ends first.
-    pub(crate) async fn await_in(incarnation: Arc<Incarnation<M>>) -> Option<Self> {
+    pub(crate) async fn await_in(incarnation: Arc<Incarnation<M>>, security: &Security) -> Option<Self> {
         let mut changes = incarnation.raft.metrics();
         loop {
             let term = {
@@ -82,7 +89,7 @@ impl<M: Machine> Leadership<M> {
                 leads(&metrics).then_some(metrics.current_term)
             };
             match term {
-                Some(term) => match Self::begin(incarnation.clone(), term).await {
+                Some(term) => match Self::begin(incarnation.clone(), term, security.clone()).await {
                     Some(leadership) => return Some(leadership),
                     None => tokio::time::sleep(RETRY).await,
                 },
@@ -91,7 +98,7 @@ impl<M: Machine> Leadership<M> {
         }
     }
 
-    async fn begin(incarnation: Arc<Incarnation<M>>, term: u64) -> Option<Self> {
+    async fn begin(incarnation: Arc<Incarnation<M>>, term: u64, security: Security) -> Option<Self> {
         // An empty entry flushes out whatever an earlier leadership in this same term had proposed.
         tokio::select! {
             written = write(&incarnation, term, Batch { count: 0, records: bytes::Bytes::new() }) => written?,
@@ -108,6 +115,7 @@ impl<M: Machine> Leadership<M> {
             tokio::select! {
                 _ = write_all(&incarnation, term, proposed) => {}
                 () = confirm_all(&incarnation, term, &asked, &tell) => {}
+                never = compare_versions(&incarnation, &security, &tell) => match never {},
                 () = lose_quorum(&incarnation, term) => {}
             }
             let _ = tell.send(Event::Ended);
@@ -127,7 +135,7 @@ async fn write_all<M: Machine>(
         let (mut count, mut records) = (0, Vec::new());
         let mut next = Some(proposed.recv().await?);
         while let Some(record) = next {
-            postcard::to_io(&record, &mut records).ok()?;
+            append_record::<M>(&record, &mut records).ok()?;
             count += 1;
             next = if records.len() < BATCH_BYTES { proposed.try_recv().ok() } else { None };
         }
@@ -171,6 +179,26 @@ async fn confirm_all<M: Machine>(
             return;
         }
     }
+}
+
+/// Rule: the log's version rises only to one that every member has said it reads. One that does not answer may come back as it was.
+async fn compare_versions<M: Machine>(
+    incarnation: &Incarnation<M>,
+    security: &Security,
+    tell: &mpsc::UnboundedSender<Event<M::Output>>,
+) -> std::convert::Infallible {
+    while incarnation.replica.version() < incarnation.replica.format.newest {
+        let members = Vec::from_iter(addresses(incarnation.metrics().membership_config.membership()));
+        let discovery = Discovery::take(None, &members, security, Until::AllAnswer).await;
+        let newest = members.iter().map(|address| discovery.at(address).map(|member| member.newest_version));
+        if let Some(version) =
+            newest.min().flatten().filter(|&version| version > incarnation.replica.version())
+        {
+            let _ = tell.send(Event::Readable(version));
+        }
+        tokio::time::sleep(VERSION_CHECK).await;
+    }
+    std::future::pending().await
 }
 
 /// Returns when the term is over, or its quorum has been silent for too long.

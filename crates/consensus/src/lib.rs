@@ -17,6 +17,7 @@ pub mod admin;
 mod disk;
 mod error;
 mod failover;
+mod format;
 mod incarnation;
 mod leadership;
 mod member_slots;
@@ -28,6 +29,7 @@ mod server;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use stepwise_encoding::layout::Layouts;
 
 pub use error::{Error, Result};
 pub use leadership::{Event, Leadership};
@@ -42,4 +44,14 @@ pub trait Machine: Clone + Default + Serialize + DeserializeOwned + Send + Sync 
 
     /// Applies the next record. It must give the same state on every member.
     fn apply(&mut self, record: &Self::Record) -> Self::Output;
+
+    /// The version of the log that a member must read to have this state. A record raises it after an [`Event::Readable`].
+    fn version(&self) -> u16 {
+        stepwise_encoding::FIRST_TAGGED_LOG_VERSION
+    }
+
+    /// Its `state` and its `record` as they were before the log was tagged, if it had a log then.
+    fn compact_layouts() -> Option<Layouts> {
+        None
+    }
 }

@@ -7,6 +7,7 @@ use stepwise_transport::{Connection, Security};
 use tokio::sync::{Mutex, watch};
 
 use crate::disk::{Disk, Label, OldLog, off_thread};
+use crate::format::Format;
 use crate::incarnation::{Incarnation, JoinMode, leads};
 use crate::raft::{IncarnationId, random_id};
 use crate::rpc::{PeerStatus, Stage};
@@ -30,6 +31,14 @@ pub struct Config {
     pub security: Security,
     /// The log is compacted when it outgrows both this and the last snapshot.
     pub compact_bytes: usize,
+    /// The newest version of the log that it reads.
+    pub newest_version: u16,
+}
+
+impl Config {
+    pub(crate) fn format(&self) -> Format {
+        Format { newest: self.newest_version }
+    }
 }
 
 /// One member. It does nothing unless [`run`](Self::run) is polled, and its listener's Raft and admin
@@ -59,16 +68,17 @@ impl<M: Machine> Node<M> {
         if config.peers.is_empty() {
             config.peers.push(config.address.clone());
         }
-        let folder = config.folder.clone();
+        let (folder, format) = (config.folder.clone(), config.format());
         let opened =
-            off_thread(move || Disk::open(&folder).and_then(|disk| Ok((disk.old_log()?, disk)))).await;
+            off_thread(move || Disk::open(&folder, format).and_then(|disk| Ok((disk.old_log()?, disk))))
+                .await;
         let (old_log, disk) =
             opened.map_err(|source| Error::Folder { folder: config.folder.clone(), source })?;
         let old_log = old_log.map(Arc::new);
         // Otherwise every bootstrap would fail, for as long as the process runs.
         if let Some(old_log) = old_log.clone()
-            && let Err(source) = off_thread(move || old_log.state::<M>().map(drop)).await
-            && source.kind() == io::ErrorKind::InvalidData
+            && let Err(source) = off_thread(move || old_log.state::<M>(format).map(drop)).await
+            && matches!(source.kind(), io::ErrorKind::InvalidData | io::ErrorKind::Unsupported)
         {
             return Err(Error::Folder { folder: config.folder, source });
         }
@@ -121,7 +131,7 @@ impl<M: Machine> Node<M> {
         loop {
             let phase = phases.borrow_and_update().clone();
             if let Phase::Running(incarnation) = phase
-                && let Some(leadership) = Leadership::await_in(incarnation).await
+                && let Some(leadership) = Leadership::await_in(incarnation, &self.config.security).await
             {
                 return leadership;
             }
@@ -184,7 +194,12 @@ impl<M: Machine> Node<M> {
             Phase::Waiting(id, old_log) => (id, Stage::Waiting(old_log.map(|found| found.summary.clone()))),
             Phase::Running(incarnation) => (incarnation.id, Stage::Running(incarnation.peer_status())),
         };
-        PeerStatus { address: self.config.address.clone(), incarnation, stage }
+        PeerStatus {
+            address: self.config.address.clone(),
+            incarnation,
+            stage,
+            newest_version: self.config.newest_version,
+        }
     }
 
     /// Starts the incarnation `id`, if that is the one waiting.
@@ -197,7 +212,8 @@ impl<M: Machine> Node<M> {
             Label { history_id: join_mode.group().history_id, member_slot: self.config.address.clone() };
         let disk = self.disk.clone();
         let writer = off_thread(move || disk.begin(id, label)).await.map_err(|e| self.folder_error(e))?;
-        match Incarnation::start(id, join_mode, writer.clone(), self.config.security.clone()).await {
+        let (security, format) = (self.config.security.clone(), self.config.format());
+        match Incarnation::start(id, join_mode, writer.clone(), security, format).await {
             Ok(incarnation) => {
                 self.phase.send_replace(Phase::Running(Arc::new(incarnation)));
                 Ok(())

@@ -86,6 +86,8 @@ pub(crate) struct PeerStatus {
     pub address: String,
     pub incarnation: IncarnationId,
     pub stage: Stage,
+    /// The newest version of the log that it reads.
+    pub newest_version: u16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -105,6 +107,8 @@ pub(crate) struct Running {
     /// The incarnations that vote: two sets while that is changing.
     pub voters: Vec<BTreeSet<IncarnationId>>,
     pub last_index: Option<u64>,
+    /// The version that its log has reached.
+    pub version: u16,
 }
 
 impl PeerStatus {
@@ -233,8 +237,16 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use stepwise_encoding::{Encoding, Versions, golden};
 
     use super::*;
+
+    #[test]
+    fn golden_files_hold_every_message() {
+        let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("golden");
+        golden::check::<Request>(&folder, "request", Versions::OURS.range());
+        golden::check::<Result<Reply, String>>(&folder, "reply", Versions::OURS.range());
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(20_000))]
@@ -247,8 +259,8 @@ mod tests {
         ) {
             let rest = runs.into_iter().flat_map(|(byte, count)| std::iter::repeat_n(byte, count));
             let bytes: Vec<u8> = <[u8; 5]>::from(start).into_iter().chain(rest).collect();
-            let _ = postcard::from_bytes::<Request>(&bytes);
-            let _ = postcard::from_bytes::<Reply>(&bytes);
+            let _ = Encoding::Compact.take::<Request>(&bytes);
+            let _ = Encoding::Compact.take::<Reply>(&bytes);
         }
     }
 }

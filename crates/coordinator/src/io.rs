@@ -52,6 +52,8 @@ pub enum Input {
     Stored(StoreCallId, Result<StoreOutput, String>),
     /// The masters' addresses changed.
     Masters(Vec<String>),
+    /// Every master reads this version of the log.
+    LogVersion(u16),
     /// The last leader stopped while it was working for this user or workspace. The number names that occasion. This comes before any client.
     Strike(Subject, u64),
     /// The occasions of the strikes whose masters are still stuck.

@@ -167,6 +167,7 @@ impl Coordinator {
             }
             Input::Stored(call, outcome) => self.stored(call, outcome),
             Input::Masters(masters) => self.announce_masters(masters),
+            Input::LogVersion(version) => self.raise_log_version(version),
             Input::Strike(subject, occasion) => self.cx.note_strike(subject, occasion),
             Input::StillStuck(occasions) => self.cx.still_stuck = occasions,
             Input::Tick => self.tick(),

@@ -5,9 +5,12 @@
 //! release to read, such as the masters' log.
 
 mod compact;
+pub mod golden;
 pub mod layout;
 mod samples;
 mod tagged;
+#[cfg(test)]
+mod tests;
 mod versions;
 
 use std::io::Write;
@@ -17,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use samples::samples;
 pub use tagged::unknown_variant;
-pub use versions::{Incompatible, Versions};
+pub use versions::{FIRST_TAGGED_LOG_VERSION, Incompatible, Versions};
 
 /// A way to turn values into bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

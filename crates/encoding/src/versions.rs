@@ -4,6 +4,9 @@ use std::fmt;
 
 use crate::Encoding;
 
+/// The masters' log has versions of its own. Every log starts at this one.
+pub const FIRST_TAGGED_LOG_VERSION: u16 = 11;
+
 /// The protocol versions that a process can talk to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Versions {
@@ -27,6 +30,11 @@ impl Versions {
     /// This build's. `own` rises once in each release that changes any message. `oldest` stays at or below the `own` of the release
     /// before, unless an upgrade is to need a stop.
     pub const OURS: Self = Self { oldest: 11, own: 11 };
+
+    /// From the oldest to its own.
+    pub fn range(self) -> std::ops::RangeInclusive<u16> {
+        self.oldest.into()..=self.own.into()
+    }
 
     /// As a hello has them: the process's own version in the low byte, and in the high byte how far back it goes.
     pub fn to_word(self) -> u16 {

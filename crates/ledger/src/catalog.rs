@@ -45,11 +45,10 @@ pub struct Declaration {
 
 /// A workspace's variables by id, with an index of their names. Requests name thousands of variables at once, and a search for
 /// each would hold up the leader.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(from = "BTreeMap<VariableId, Entry>")]
 pub struct Catalog {
     entries: BTreeMap<VariableId, Entry>,
-    #[serde(skip)]
     ids: BTreeMap<Arc<str>, VariableId>,
 }
 
@@ -91,6 +90,12 @@ impl Deref for Catalog {
 
     fn deref(&self) -> &Self::Target {
         &self.entries
+    }
+}
+
+impl Serialize for Catalog {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.entries.serialize(serializer)
     }
 }
 

@@ -116,6 +116,8 @@ pub enum Change {
     Strike(Subject, u64),
     /// The strikes against a user or a workspace no longer count.
     Pardon(Subject),
+    /// Every master reads this version of the log, and one that does not must stop here.
+    LogVersion(u16),
     /// A decision about one workspace.
     In(WorkspaceId, Edit),
     /// The store has gone back, and holds this outline's checkpoint whole. That takes the incoming fragments, and is kept again.

@@ -47,9 +47,16 @@ use self::lineage::Lineage;
 use self::manifest::{Serial, Token, stem_of_name};
 use self::workspace::WorkspaceState;
 
+/// The newest version of the masters' log that this build reads. It rises once in each release that changes the ledger or its
+/// changes. What a version adds may be recorded only once [`Ledger::log_version`] has reached it.
+pub const LOG_VERSION: u16 = 11;
+
 /// The state that the masters' log builds. A snapshot is its serde form; a clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
+    /// See [`Self::log_version`].
+    #[serde(default)]
+    raised_log_version: Option<u16>,
     /// The last record that was accepted.
     pub log_position: LogPosition,
     /// The cluster's identity, which tells its workers' state from that of any earlier cluster.
@@ -192,6 +199,11 @@ pub struct ShardCopies<'a> {
 }
 
 impl Ledger {
+    /// The version of the log that every master is known to read. It never falls.
+    pub fn log_version(&self) -> u16 {
+        self.raised_log_version.unwrap_or(stepwise_encoding::FIRST_TAGGED_LOG_VERSION)
+    }
+
     /// The workspace that has this name now.
     pub fn workspace_named(&self, name: &str) -> Option<WorkspaceId> {
         self.workspaces.iter().find(|(_, state)| state.metadata.name == name).map(|(&id, _)| id)
@@ -276,6 +288,7 @@ impl Ledger {
     fn found(&mut self, cluster: ClusterId) {
         let old = std::mem::take(self);
         *self = Self {
+            raised_log_version: old.raised_log_version,
             log_position: old.log_position,
             log: old.log.or(Some(cluster)),
             cluster,
@@ -302,6 +315,7 @@ impl Ledger {
     pub fn change(&mut self, change: &Change) {
         match change {
             Change::Found(cluster) => self.found(*cluster),
+            Change::LogVersion(version) => self.raised_log_version = Some(self.log_version().max(*version)),
             Change::Store(store) => self.store = Some(*store),
             Change::Recovered(recovered) => self.recovered = *recovered,
             Change::Term => {

@@ -184,6 +184,7 @@ impl LeaderTerm {
             Event::Applied(all) => all.into_iter().for_each(|applied| self.handle(Input::Applied(applied))),
             Event::Confirmed => self.handle(Input::Confirmed),
             Event::Members(masters) => self.handle(Input::Masters(masters)),
+            Event::Readable(version) => self.handle(Input::LogVersion(version)),
             Event::Ended => return Break("the term ended, or its quorum was lost"),
         }
         Continue(())

@@ -15,10 +15,13 @@ mod acceptor;
 mod audit;
 mod config;
 mod coordinator_thread;
+#[cfg(test)]
+mod golden;
 mod leader_term;
 mod link;
 mod planners;
 mod predecessor;
+mod replicated;
 mod shares;
 mod store;
 mod strikes;
@@ -35,12 +38,12 @@ use acceptor::Acceptor;
 pub use config::MasterConfig;
 use coordinator_thread::CoordinatorThread;
 use planners::Planners;
-use serde::{Deserialize, Serialize};
+use replicated::Replicated;
 use stepwise_checkpoint::{Store, StoreError};
+use stepwise_consensus::Node;
 pub use stepwise_consensus::admin;
-use stepwise_consensus::{Machine, Node};
 use stepwise_coordinator::Settings;
-use stepwise_ledger::{Applied, Ledger, Record};
+use stepwise_ledger::LOG_VERSION;
 use stepwise_transport::{Listener, Service};
 
 /// The log is compacted at this size, or at the ledger's if that is larger.
@@ -84,19 +87,6 @@ fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().thread_stack_size(STACK_BYTES).build()
 }
 
-/// The ledger, as the log's state machine.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Replicated(Ledger);
-
-impl Machine for Replicated {
-    type Record = Record;
-    type Output = Applied;
-
-    fn apply(&mut self, record: &Record) -> Applied {
-        self.0.apply(record)
-    }
-}
-
 /// What outlasts any one term.
 struct Master {
     node: Arc<Node<Replicated>>,
@@ -125,6 +115,7 @@ async fn open(config: MasterConfig, listener: &mut Listener) -> Result<Arc<Maste
         folder: data.clone(),
         security: security.clone(),
         compact_bytes: COMPACT_BYTES,
+        newest_version: LOG_VERSION,
     };
     let node = Node::open(member).await?;
     aborts::recall(&node, &data);

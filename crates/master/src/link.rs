@@ -247,7 +247,8 @@ async fn read_requests(
                 let request = receiver.recv_large(most / STRUCTURE_WEIGHT, LARGE_MESSAGE_STALL, note_read);
                 match share.paced(request).await? {
                     Ok((call, request)) => Input::Request(id, call, request),
-                    Err(call) => {
+                    Err((call, Error::Unreadable(reason))) => Input::Refused(id, call, unreadable(&reason)),
+                    Err((call, _)) => {
                         let (wanted, most) = ((bytes * STRUCTURE_WEIGHT) as u64, most as u64);
                         Input::Refused(id, call, Exceeded { limit: Limit::MessageBytes, wanted, most }.into())
                     }
@@ -255,8 +256,15 @@ async fn read_requests(
             }
             _ => {
                 receiver.await_rest(Duration::MAX, note_read).await?;
-                let (call, request) = receiver.recv().await?;
-                Input::Request(id, call, request)
+                match receiver.recv().await {
+                    Ok((call, request)) => Input::Request(id, call, request),
+                    Err(Error::Unreadable(reason)) => {
+                        let call = receiver.peek().await?;
+                        receiver.skip().await?;
+                        Input::Refused(id, call, unreadable(&reason))
+                    }
+                    Err(error) => return Err(error),
+                }
             }
         };
         // Any other request may take the coordinator a long time, which is known only afterwards.
@@ -268,6 +276,12 @@ async fn read_requests(
         let arrival = Arrival { input, share: Some(share.clone()), permits: [large, waiting] };
         inputs.send(arrival).await.map_err(|_| Error::Closed)?;
     }
+}
+
+fn unreadable(reason: &str) -> client::Error {
+    client::Error::Invalid(format!(
+        "the cluster runs another release than this client, and cannot read the request. Upgrade the older of them ({reason})"
+    ))
 }
 
 /// `note_backlog` is told how much waits to be written, and may give up on the peer. `is_taking` says whether the peer has had more of

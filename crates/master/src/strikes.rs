@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use stepwise_consensus::Node;
 use stepwise_coordinator::Input;
+use stepwise_encoding::Encoding;
 use stepwise_protocol::client::Subject;
 
 use crate::Replicated;
@@ -74,7 +75,7 @@ pub(crate) fn name(node: &Node<Replicated>, subject: &Subject) {
 }
 
 fn leave_note(node: &Node<Replicated>, subject: &Subject, occasion: u64) {
-    node.set_note(postcard::to_stdvec(&(subject, occasion)).unwrap_or_default());
+    node.set_note(Encoding::Tagged.to_vec(&(subject, occasion)));
 }
 
 fn new_occasion() -> u64 {
@@ -87,7 +88,7 @@ pub(crate) fn withdraw(node: &Node<Replicated>) {
 
 /// The strike that the last leader has left, if it has.
 pub(crate) fn inherited(node: &Node<Replicated>) -> Option<Input> {
-    let (subject, occasion) = postcard::from_bytes(&node.note()).ok()?;
+    let (subject, occasion) = Encoding::Tagged.read(&node.note()).ok()?;
     Some(Input::Strike(subject, occasion))
 }
 

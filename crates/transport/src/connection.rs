@@ -15,7 +15,7 @@ use crate::frame::Fragment;
 use crate::handshake_limiter::{AGENT, HandshakeLimiter};
 use crate::hello::{self, Verdict};
 use crate::web::{self, Visitor};
-use crate::{Delivery, EarlyArrivals, Error, Peer, Result, Security, Service, Tls, frame};
+use crate::{Delivery, EarlyArrivals, Encoding, Error, Peer, Result, Security, Service, Tls, frame};
 
 /// Generous, for a loaded machine. A caller with other addresses to try should set a shorter limit.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,6 +48,8 @@ pub struct Connection {
     /// The [`next_connection_number`] as of before its handshake, and so before the other end had sent any message.
     pub number: u64,
     stream: Stream,
+    /// It follows from the two ends' versions.
+    encoding: Encoding,
 }
 
 /// A number that is higher than that of any connection which this process has begun to make or to answer.
@@ -91,14 +93,23 @@ impl Connection {
     /// The two directions. Dropping both closes the connection.
     pub fn split<Out, In>(self) -> (Sender<Out>, Receiver<In>) {
         let early = Some((EarlyArrivals::of(self.socket()), 0));
+        let encoding = self.encoding;
         let (reader, writer) = match self.stream {
             Stream::Plain(socket) => plain_halves(socket),
             Stream::Tls(stream) => tls_halves(*stream),
         };
         (
-            Sender { writer, buffer: Vec::new(), written: 0, ever_written: 0, message: PhantomData },
+            Sender {
+                writer,
+                encoding,
+                buffer: Vec::new(),
+                written: 0,
+                ever_written: 0,
+                message: PhantomData,
+            },
             Receiver {
                 reader,
+                encoding,
                 buffer: Vec::new(),
                 consumed: 0,
                 ever_read: 0,
@@ -140,11 +151,8 @@ impl Connection {
 
     async fn dial(mut socket: TcpStream, service: Service, security: &Security) -> Result<Self> {
         let (address, number) = (tune(&socket)?, next_connection_number());
-        let stream = match security.tls() {
-            None => {
-                hello::ask(&mut socket, service).await?;
-                Stream::Plain(socket)
-            }
+        let (encoding, stream) = match security.tls() {
+            None => (hello::ask(&mut socket, service).await?, Stream::Plain(socket)),
             Some(tls) => {
                 tls.refresh().await;
                 if service == Service::Agent {
@@ -152,11 +160,10 @@ impl Connection {
                 }
                 let connector = tokio_rustls::TlsConnector::from(tls.client.clone());
                 let mut stream = connector.connect(Tls::server_name(), socket).await.map_err(dial_error)?;
-                hello::ask(&mut stream, service).await?;
-                Stream::Tls(Box::new(stream.into()))
+                (hello::ask(&mut stream, service).await?, Stream::Tls(Box::new(stream.into())))
             }
         };
-        Ok(Self { service, peer: Peer::Node, address, time_left: None, number, stream })
+        Ok(Self { service, peer: Peer::Node, address, time_left: None, number, stream, encoding })
     }
 
     pub(crate) async fn answer(
@@ -177,7 +184,7 @@ impl Connection {
             }));
         }
         let Some(tls) = security.tls() else {
-            let service = hello::answer(&mut socket, &Peer::Node).await?;
+            let (service, encoding) = hello::answer(&mut socket, &Peer::Node).await?;
             return Ok(Arrival::Member(Self {
                 service,
                 peer: Peer::Node,
@@ -185,6 +192,7 @@ impl Connection {
                 time_left: None,
                 number,
                 stream: Stream::Plain(socket),
+                encoding,
             }));
         };
         if first == [AGENT] {
@@ -210,9 +218,9 @@ impl Connection {
             let stream = Box::new(web::unread(first, stream));
             return Ok(Arrival::Visitor(Visitor { peer: Some(peer), address, time_left, stream }));
         }
-        let service = hello::answer(&mut web::unread(first, &mut stream), &peer).await?;
+        let (service, encoding) = hello::answer(&mut web::unread(first, &mut stream), &peer).await?;
         let stream = Stream::Tls(Box::new(stream.into()));
-        Ok(Arrival::Member(Self { service, peer, address, time_left, number, stream }))
+        Ok(Arrival::Member(Self { service, peer, address, time_left, number, stream, encoding }))
     }
 }
 
@@ -256,6 +264,7 @@ fn recycle(buffer: &mut Vec<u8>) {
 /// The sending half of a connection.
 pub struct Sender<T> {
     writer: Writer,
+    pub(crate) encoding: Encoding,
     buffer: Vec<u8>,
     written: usize,
     ever_written: u64,
@@ -266,12 +275,12 @@ impl<T: Serialize> Sender<T> {
     /// Adds a message to the next [`flush`](Self::flush), so that several share one write.
     /// After an error nothing was added, and the connection is still good.
     pub fn queue(&mut self, message: &T) -> Result<()> {
-        frame::encode(message, self.open_buffer())
+        frame::encode_within(self.encoding, message, self.open_buffer(), usize::MAX)
     }
 
     /// Queues a message, unless its frame would be over `most_bytes`. Says whether it did.
     pub(crate) fn queue_within(&mut self, message: &T, most_bytes: usize) -> bool {
-        frame::encode_within(message, self.open_buffer(), most_bytes).is_ok()
+        frame::encode_within(self.encoding, message, self.open_buffer(), most_bytes).is_ok()
     }
 
     pub(crate) fn queue_fragment(&mut self, fragment: &Fragment) {
@@ -291,7 +300,7 @@ impl<T: Serialize> Sender<T> {
         &mut self.buffer
     }
 
-    /// Like [`queue`](Self::queue), for whole frames that [`frame::encode`] made from `T`s.
+    /// Like [`queue`](Self::queue), for whole frames that [`frame::encode`] made from `T`s. The peer must be of this version.
     pub fn queue_frames(&mut self, mut frames: Vec<u8>) {
         if self.buffer.is_empty() {
             self.buffer = frames;
@@ -328,9 +337,11 @@ impl<T: Serialize> Sender<T> {
     }
 }
 
-/// The receiving half of a connection. After any error it is of no further use.
+/// The receiving half of a connection. After any error it is of no further use, except that an [unreadable](Error::Unreadable)
+/// message can be [skipped](Self::skip).
 pub struct Receiver<T> {
     reader: Reader,
+    pub(crate) encoding: Encoding,
     buffer: Vec<u8>,
     consumed: usize,
     ever_read: u64,
@@ -345,10 +356,11 @@ impl<T: DeserializeOwned> Receiver<T> {
     /// The next message, or [`Error::Closed`]. Nothing is lost if this is cancelled.
     pub async fn recv(&mut self) -> Result<T> {
         loop {
-            if let Some(message) = self.try_recv()? {
+            if !self.has_whole_frame()? {
+                self.fill().await?;
+            } else if let Some(message) = self.try_recv()? {
                 return Ok(message);
             }
-            self.fill().await?;
         }
     }
 
@@ -362,13 +374,11 @@ impl<T: DeserializeOwned> Receiver<T> {
     /// Waits for the next frame to have all arrived, but gives false now and then while a long one is arriving.
     pub(crate) async fn await_frame(&mut self) -> Result<bool> {
         loop {
-            let unread = &self.buffer[self.consumed..];
-            let is_whole = frame::message_bytes(unread)?
-                .is_some_and(|bytes| frame::HEADER_BYTES + bytes <= unread.len());
-            if is_whole {
+            if self.has_whole_frame()? {
                 self.progress = None;
                 return Ok(true);
             }
+            let unread = &self.buffer[self.consumed..];
             if !unread.is_empty() {
                 let now = Instant::now();
                 let (shown_at, before) =
@@ -384,6 +394,11 @@ impl<T: DeserializeOwned> Receiver<T> {
                 return Ok(false);
             }
         }
+    }
+
+    fn has_whole_frame(&self) -> Result<bool> {
+        let unread = &self.buffer[self.consumed..];
+        Ok(frame::message_bytes(unread)?.is_some_and(|bytes| frame::HEADER_BYTES + bytes <= unread.len()))
     }
 
     /// The next frame, if it is a fragment that an earlier read already brought in.
@@ -405,15 +420,15 @@ impl<T: DeserializeOwned> Receiver<T> {
         }
     }
 
-    /// The `P` that the next message starts with, as soon as that has come. Nothing is lost if this is cancelled.
+    /// The first of the pair that is the next message, as soon as that has come. Nothing is lost if this is cancelled.
     pub async fn peek<P: DeserializeOwned>(&mut self) -> Result<P> {
         const PREFIX_BYTES: usize = 32;
         let bytes = frame::HEADER_BYTES + self.next_size().await?;
         while self.buffer.len() - self.consumed < bytes.min(frame::HEADER_BYTES + PREFIX_BYTES) {
             self.fill().await?;
         }
-        let prefix = postcard::take_from_bytes(&self.buffer[self.consumed + frame::HEADER_BYTES..]);
-        prefix.map(|(prefix, _)| prefix).map_err(|error| Error::Malformed(error.to_string()))
+        let prefix = self.encoding.read_first(&self.buffer[self.consumed + frame::HEADER_BYTES..]);
+        prefix.map_err(|error| Error::Malformed(error.to_string()))
     }
 
     /// Throws the next message away as it arrives. It must not be cancelled.
@@ -448,14 +463,15 @@ impl<T: DeserializeOwned> Receiver<T> {
 
     /// Like [`recv`](Self::recv), but checks and decodes the message on another thread. It must not be cancelled.
     ///
-    /// If over `most_structure` of its bytes are outside arrays and text, it gives only the `P` that it starts with.
+    /// If over `most_structure` of its bytes are outside arrays and text, or it is [unreadable](Error::Unreadable), it gives
+    /// only the first of the pair that the message is, and the error.
     /// It waits as [`await_rest`](Self::await_rest) does.
     pub async fn recv_large<P: DeserializeOwned + Send + 'static>(
         &mut self,
         most_structure: usize,
         stall: Duration,
         note_read: impl FnMut(u64, Duration),
-    ) -> Result<std::result::Result<T, P>>
+    ) -> Result<std::result::Result<T, (P, Error)>>
     where
         T: Send + 'static,
     {
@@ -465,23 +481,34 @@ impl<T: DeserializeOwned> Receiver<T> {
         self.await_rest(stall, note_read).await?;
         let later = self.buffer.split_off(bytes);
         let whole = std::mem::replace(&mut self.buffer, later);
-        let decoded = tokio::task::spawn_blocking(move || frame::decode_within(&whole, most_structure)).await;
-        decoded.map_err(|error| Error::Malformed(error.to_string()))?
+        let encoding = self.encoding;
+        let decoded = tokio::task::spawn_blocking(move || {
+            let body = frame::checked_body(&whole)?.expect("the whole frame has arrived");
+            let undecoded = |error| frame::undecoded(encoding, error);
+            match encoding.read_within(body, most_structure).map_err(undecoded) {
+                Err(error @ (Error::TooIntricate | Error::Unreadable(_))) => {
+                    Ok(Err((encoding.read_first(body).map_err(undecoded)?, error)))
+                }
+                decoded => decoded.map(Ok),
+            }
+        });
+        decoded.await.map_err(|error| Error::Malformed(error.to_string()))?
     }
 
-    /// The next message if an earlier read already brought it in. Makes no system call.
+    /// The next message if an earlier read already brought it in, unless it is of a kind that a later version has added, and is
+    /// skipped. Makes no system call.
     pub fn try_recv(&mut self) -> Result<Option<T>> {
+        let Some(body) = frame::checked_body(&self.buffer[self.consumed..])? else { return Ok(None) };
         // A message that finds a bug in decoding must cost only its own connection.
-        let decoded = catch_unwind(AssertUnwindSafe(|| frame::decode(&self.buffer[self.consumed..])));
-        let decoded =
-            decoded.map_err(|_| Error::Malformed("its decoding panicked, which is a bug".into()))?;
-        let Some((message, bytes)) = decoded? else { return Ok(None) };
-        self.consumed += bytes;
+        let decoded = catch_unwind(AssertUnwindSafe(|| frame::read_or_skip(self.encoding, body)));
+        let message =
+            decoded.map_err(|_| Error::Malformed("its decoding panicked, which is a bug".into()))??;
+        self.consumed += frame::HEADER_BYTES + body.len();
         if self.consumed == self.buffer.len() {
             self.consumed = 0;
             recycle(&mut self.buffer);
         }
-        Ok(Some(message))
+        Ok(message)
     }
 
     /// It grows with all that arrives. What comes beyond a lost packet may count twice.
@@ -548,8 +575,16 @@ mod tests {
             }
         });
         let (buffer, consumed, ever_read, progress, early, message) = Default::default();
-        let receiver =
-            Receiver { reader: Box::new(far), buffer, consumed, ever_read, progress, early, message };
+        let receiver = Receiver {
+            reader: Box::new(far),
+            encoding: Encoding::Compact,
+            buffer,
+            consumed,
+            ever_read,
+            progress,
+            early,
+            message,
+        };
         let mut receiver = LaneReceiver::<String>::new(receiver, |_| None);
         let (mut gaps, mut heard_at) = (Vec::new(), Instant::now());
         loop {
@@ -587,8 +622,10 @@ mod tests {
             .map(|(code, skip, value)| socket2::SockFilter::new(code as u16, skip, 0, value));
         socket2::SockRef::from(&far).attach_filter(&filter).unwrap();
         let (service, peer, stream) = (Service::Agent, Peer::Node, Stream::Plain(far));
+        let encoding = Encoding::Compact;
         let (_sender, mut receiver) =
-            Connection { service, peer, address, time_left: None, number: 0, stream }.split::<(), String>();
+            Connection { service, peer, address, time_left: None, number: 0, stream, encoding }
+                .split::<(), String>();
         let mut bytes = Vec::new();
         frame::encode(&"x".repeat(100_000), &mut bytes).unwrap();
         for piece in [0..12_000, 12_000..12_100, 12_100..bytes.len()] {

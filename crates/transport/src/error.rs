@@ -23,13 +23,14 @@ pub enum Error {
     #[error("a message of {0} bytes is over the limit of 1 GiB")]
     TooLarge(usize),
     /// The peer runs a release that this one cannot talk to.
-    #[error("the peer speaks protocol version {theirs}, and this process speaks {ours}")]
-    Version {
-        /// This process's version.
-        ours: u16,
-        /// The peer's.
-        theirs: u16,
-    },
+    #[error(transparent)]
+    Version(#[from] stepwise_encoding::Incompatible),
+    /// The peer runs another release, and has sent a sound frame whose message this one does not understand.
+    #[error("a message from another release cannot be read: {0}")]
+    Unreadable(String),
+    /// Too much of the message is outside arrays and text.
+    #[error("the message has too many parts")]
+    TooIntricate,
     /// One side does not accept the other's credentials, or its lack of them.
     #[error("{0}")]
     Denied(String),
@@ -49,7 +50,7 @@ pub enum Error {
 impl Error {
     /// Whether the same attempt will fail again until a person changes something.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, Self::Version { .. } | Self::Denied(_) | Self::Credentials { .. } | Self::Exposed(_))
+        matches!(self, Self::Version(_) | Self::Denied(_) | Self::Credentials { .. } | Self::Exposed(_))
     }
 }
 

@@ -1,17 +1,16 @@
 //! The frame format, without I/O.
 //!
-//! A frame is three little-endian words and then a postcard message: the message's length, its CRC-32, and
+//! A frame is three little-endian words and then an encoded message: the message's length, its CRC-32, and
 //! the CRC-32 of those two words. The header has a checksum of its own because a damaged length would
 //! otherwise leave the reader waiting for bytes that never come.
 //!
 //! If the length's top bit is set, the frame holds a fragment of a larger frame, and not a message.
 
-use std::cell::Cell;
 use std::io::{self, Write};
 
-use postcard::de_flavors::{Flavor, Slice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use stepwise_encoding::{Encoding, unknown_variant};
 
 use crate::{Error, Result};
 
@@ -21,6 +20,8 @@ pub const MAX_MESSAGE_BYTES: usize = 1 << 30;
 pub const HEADER_BYTES: usize = 12;
 /// The bit of a frame's length that marks the frame as a fragment of a larger message.
 const FRAGMENT_FLAG: u32 = 1 << 31;
+/// The reason why a message is unreadable quotes the message, and is cut to this length.
+const REASON_CHARS: usize = 200;
 
 /// A piece of a frame that is too large to send at once.
 pub(crate) struct Fragment<'a> {
@@ -78,21 +79,22 @@ impl Write for Bounded<'_> {
     }
 }
 
-/// Appends one frame to `out`, which is left as it was on failure.
+/// Appends one compact frame to `out`, which is left as it was on failure.
 pub fn encode<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) -> Result<()> {
-    encode_within(message, out, usize::MAX)
+    encode_within(Encoding::Compact, message, out, usize::MAX)
 }
 
-/// The same, but it gives up as soon as the frame would be over `most_bytes`.
+/// The same in any encoding, but it gives up as soon as the frame would be over `most_bytes`.
 pub(crate) fn encode_within<T: Serialize + ?Sized>(
+    encoding: Encoding,
     message: &T,
     out: &mut Vec<u8>,
     most_bytes: usize,
 ) -> Result<()> {
     let start = out.len();
     out.extend_from_slice(&[0; HEADER_BYTES]);
-    let result = match postcard::to_io(message, Bounded(out, start.saturating_add(most_bytes))) {
-        Ok(_) => seal(&mut out[start..], 0),
+    let result = match encoding.write(message, Bounded(out, start.saturating_add(most_bytes))) {
+        Ok(()) => seal(&mut out[start..], 0),
         Err(error) => Err(Error::Malformed(error.to_string())),
     };
     if result.is_err() {
@@ -129,69 +131,40 @@ pub fn message_bytes(bytes: &[u8]) -> Result<Option<usize>> {
     }
 }
 
-/// The first message in `bytes` and the size of its frame, or `None` if it has not all arrived.
+/// The first message in `bytes`, which is compact, and the size of its frame; or `None` if it has not all arrived.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>> {
     let Some(body) = checked_body(bytes)? else { return Ok(None) };
-    Ok(Some((whole(postcard::take_from_bytes(body))?, HEADER_BYTES + body.len())))
+    let message = Encoding::Compact.read(body).map_err(|error| undecoded(Encoding::Compact, error))?;
+    Ok(Some((message, HEADER_BYTES + body.len())))
 }
 
-/// Decodes a whole frame, unless over `most_structure` of its bytes are outside arrays and text. In that case it gives
-/// only the `P` that the message starts with. Each such byte can stand for dozens in memory.
-pub(crate) fn decode_within<T: DeserializeOwned, P: DeserializeOwned>(
-    frame: &[u8],
-    most_structure: usize,
-) -> Result<std::result::Result<T, P>> {
-    let body = checked_body(frame)?.expect("the whole frame has arrived");
-    let left = Cell::new(most_structure.saturating_add(1));
-    let mut decoder = postcard::Deserializer::from_flavor(Metered { bytes: Slice::new(body), left: &left });
-    let decoded = T::deserialize(&mut decoder);
-    if left.get() == 0 {
-        return postcard::from_bytes(body).map(Err).map_err(|error| Error::Malformed(error.to_string()));
+/// The message in a frame's body, or `None` if it is of a kind that a later version has added, and so is to be skipped.
+pub(crate) fn read_or_skip<T: DeserializeOwned>(encoding: Encoding, body: &[u8]) -> Result<Option<T>> {
+    encoding.read(body).map(Some).or_else(|error| {
+        let unknown = (encoding == Encoding::Tagged).then(|| unknown_variant::<T>(body)).flatten();
+        let kind = unknown.ok_or_else(|| undecoded(encoding, error))?;
+        tracing::debug!(kind, "skipped a message of a later version");
+        Ok(None)
+    })
+}
+
+/// Between equal versions, a message that cannot be decoded is never innocent.
+pub(crate) fn undecoded(encoding: Encoding, error: stepwise_encoding::Error) -> Error {
+    match (encoding, error) {
+        (_, stepwise_encoding::Error::TooIntricate) => Error::TooIntricate,
+        (Encoding::Compact, error) => Error::Malformed(error.to_string()),
+        (Encoding::Tagged, error) => {
+            Error::Unreadable(error.to_string().chars().take(REASON_CHARS).collect())
+        }
     }
-    whole(decoded.and_then(|message| Ok((message, decoder.finalize()?)))).map(Ok)
 }
 
-fn checked_body(bytes: &[u8]) -> Result<Option<&[u8]>> {
+/// The body of the first frame in `bytes`, or `None` if it has not all arrived.
+pub(crate) fn checked_body(bytes: &[u8]) -> Result<Option<&[u8]>> {
     let Some(length) = message_bytes(bytes)? else { return Ok(None) };
     let Some(body) = bytes[HEADER_BYTES..].get(..length) else { return Ok(None) };
     if crc32fast::hash(body) != word(bytes, 4) {
         return Err(Error::Malformed("a frame fails its checksum".into()));
     }
     Ok(Some(body))
-}
-
-fn whole<T>(decoded: postcard::Result<(T, &[u8])>) -> Result<T> {
-    match decoded {
-        Ok((message, [])) => Ok(message),
-        Ok(_) => Err(Error::Malformed("a frame is longer than its message".into())),
-        Err(error) => Err(Error::Malformed(error.to_string())),
-    }
-}
-
-/// Counts the bytes that postcard takes singly, which are those of tags, lengths and integers.
-struct Metered<'de> {
-    bytes: Slice<'de>,
-    left: &'de Cell<usize>,
-}
-
-impl<'de> Flavor<'de> for Metered<'de> {
-    type Remainder = &'de [u8];
-    type Source = &'de [u8];
-
-    fn pop(&mut self) -> postcard::Result<u8> {
-        self.left.set(self.left.get().saturating_sub(1));
-        if self.left.get() == 0 { Err(postcard::Error::DeserializeUnexpectedEnd) } else { self.bytes.pop() }
-    }
-
-    fn size_hint(&self) -> Option<usize> {
-        self.bytes.size_hint()
-    }
-
-    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'de [u8]> {
-        self.bytes.try_take_n(count)
-    }
-
-    fn finalize(self) -> postcard::Result<&'de [u8]> {
-        self.bytes.finalize()
-    }
 }

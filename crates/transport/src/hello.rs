@@ -1,11 +1,9 @@
 //! The first bytes each way. Their layout must never change: it is how two releases tell each other apart.
 
+use stepwise_encoding::{Encoding, Versions};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::{Error, Peer, Result};
-
-/// Changes whenever any message does. Processes talk only to their own version.
-pub const PROTOCOL_VERSION: u16 = 10;
 
 const MAGIC: [u8; 5] = *b"STPWS";
 
@@ -39,28 +37,27 @@ pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
 pub(crate) async fn write(stream: &mut impl Stream, code: u8) -> Result<()> {
-    stream.write_all(&[&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &[code]].concat()).await?;
+    stream.write_all(&[&MAGIC[..], &Versions::OURS.to_word().to_le_bytes(), &[code]].concat()).await?;
     Ok(stream.flush().await?)
 }
 
-pub(crate) async fn read(stream: &mut impl Stream) -> Result<u8> {
+/// The peer's code, and the encoding to use with it.
+pub(crate) async fn read(stream: &mut impl Stream) -> Result<(u8, Encoding)> {
     let mut hello = [0; 8];
     stream.read_exact(&mut hello).await?;
     let [magic @ .., low, high, code] = hello;
     if magic != MAGIC {
         return Err(Error::Malformed("the peer is not a Stepwise process".into()));
     }
-    match u16::from_le_bytes([low, high]) {
-        PROTOCOL_VERSION => Ok(code),
-        theirs => Err(Error::Version { ours: PROTOCOL_VERSION, theirs }),
-    }
+    Ok((code, Versions::OURS.agree_with(Versions::from_word(u16::from_le_bytes([low, high])))?))
 }
 
 /// The caller's half.
-pub(crate) async fn ask(stream: &mut impl Stream, service: Service) -> Result<()> {
+pub(crate) async fn ask(stream: &mut impl Stream, service: Service) -> Result<Encoding> {
     write(stream, service as u8).await?;
-    let reason = match read(stream).await? {
-        code if code == Verdict::Accepted as u8 => return Ok(()),
+    let (code, encoding) = read(stream).await?;
+    let reason = match code {
+        code if code == Verdict::Accepted as u8 => return Ok(encoding),
         code if code == Verdict::NodesOnly as u8 => "this takes a node's credentials, not a user's",
         code if code == Verdict::NeedsTls as u8 => "the cluster uses TLS, and no credentials were given",
         _ => "the peer does not offer this service",
@@ -69,18 +66,20 @@ pub(crate) async fn ask(stream: &mut impl Stream, service: Service) -> Result<()
 }
 
 /// The listener's half.
-pub(crate) async fn answer(stream: &mut impl Stream, peer: &Peer) -> Result<Service> {
-    let asked = read(stream).await.map(|code| Service::ALL.into_iter().find(|s| *s as u8 == code));
+pub(crate) async fn answer(stream: &mut impl Stream, peer: &Peer) -> Result<(Service, Encoding)> {
+    let asked = read(stream)
+        .await
+        .map(|(code, encoding)| (Service::ALL.into_iter().find(|s| *s as u8 == code), encoding));
     let (verdict, result) = match asked {
-        Ok(Some(service)) if service == Service::Client || *peer == Peer::Node => {
-            (Verdict::Accepted, Ok(service))
+        Ok((Some(service), encoding)) if service == Service::Client || *peer == Peer::Node => {
+            (Verdict::Accepted, Ok((service, encoding)))
         }
-        Ok(Some(service)) => {
+        Ok((Some(service), _)) => {
             (Verdict::NodesOnly, Err(Error::Denied(format!("{peer} asked for {service:?}"))))
         }
-        Ok(None) => (Verdict::Unsupported, Err(Error::Malformed("an unknown service".into()))),
+        Ok((None, _)) => (Verdict::Unsupported, Err(Error::Malformed("an unknown service".into()))),
         Err(error) => (Verdict::Unsupported, Err(error)),
     };
     let answered = write(stream, verdict as u8).await;
-    result.and_then(|service| answered.map(|()| service))
+    result.and_then(|agreed| answered.map(|()| agreed))
 }

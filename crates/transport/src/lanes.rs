@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tokio::task::{JoinError, JoinSet};
 
 use crate::frame::{self, Fragment};
-use crate::{Error, Receiver, Result, Sender};
+use crate::{Encoding, Error, Receiver, Result, Sender};
 
 /// Tells one lane from the others on its connection.
 pub type Lane = u64;
@@ -123,8 +123,8 @@ impl<T: Serialize + Send + 'static> LaneSender<T> {
             && !self.sender.queue_within(&message, LARGEST_WHOLE_BYTES)
         {
             tracing::debug!(target: "coverage", "reached MessageSentInFragments 1 times");
-            let excuse = self.rules.excuse;
-            self.encoding.spawn_blocking(move || (lane, encode_or_excuse(message, excuse)));
+            let (encoding, excuse) = (self.sender.encoding, self.rules.excuse);
+            self.encoding.spawn_blocking(move || (lane, encode_or_excuse(encoding, message, excuse)));
             return;
         }
         if outgoing.large.is_none() && outgoing.waiting.is_empty() {
@@ -135,11 +135,15 @@ impl<T: Serialize + Send + 'static> LaneSender<T> {
     }
 }
 
-fn encode_or_excuse<T: Serialize>(message: T, excuse: fn(T, &Error) -> Option<T>) -> Result<Vec<u8>> {
+fn encode_or_excuse<T: Serialize>(
+    encoding: Encoding,
+    message: T,
+    excuse: fn(T, &Error) -> Option<T>,
+) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    if let Err(error) = frame::encode(&message, &mut bytes) {
+    if let Err(error) = frame::encode_within(encoding, &message, &mut bytes, usize::MAX) {
         let Some(excuse) = excuse(message, &error) else { return Err(error) };
-        frame::encode(&excuse, &mut bytes)?;
+        frame::encode_within(encoding, &excuse, &mut bytes, usize::MAX)?;
     }
     Ok(bytes)
 }
@@ -154,7 +158,7 @@ pub struct LaneReceiver<T> {
     lane_of: fn(&T) -> Option<Lane>,
     /// The fragments so far of each lane's large message.
     partial: HashMap<Lane, Vec<u8>>,
-    decoding: JoinSet<(Lane, Result<T>)>,
+    decoding: JoinSet<(Lane, Result<Option<T>>)>,
     /// For each lane whose first message is being decoded, those that have come after it.
     held: HashMap<Lane, VecDeque<Incoming<T>>>,
     ready: VecDeque<T>,
@@ -227,23 +231,25 @@ impl<T: DeserializeOwned + Send + 'static> LaneReceiver<T> {
             (Entry::Vacant(_), Incoming::Decoded(message)) => self.ready.push_back(message),
             (Entry::Vacant(held), Incoming::Encoded(bytes)) => {
                 held.insert(VecDeque::new());
-                self.decoding.spawn_blocking(move || (lane, decode_whole(&bytes)));
+                let encoding = self.receiver.encoding;
+                self.decoding.spawn_blocking(move || (lane, decode_whole(encoding, &bytes)));
             }
         }
     }
 
-    fn release(&mut self, (lane, message): (Lane, Result<T>)) -> Result<()> {
-        self.ready.push_back(message?);
+    fn release(&mut self, (lane, message): (Lane, Result<Option<T>>)) -> Result<()> {
+        self.ready.extend(message?);
         self.held.remove(&lane).into_iter().flatten().for_each(|incoming| self.accept(lane, incoming));
         Ok(())
     }
 }
 
-fn decode_whole<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let decoded = frame::decode(bytes)?.filter(|(_, size)| *size == bytes.len());
-    decoded
-        .map(|(message, _)| message)
-        .ok_or_else(|| Error::Malformed("fragments do not make one frame".into()))
+fn decode_whole<T: DeserializeOwned>(encoding: Encoding, bytes: &[u8]) -> Result<Option<T>> {
+    let body = frame::checked_body(bytes)?.filter(|body| frame::HEADER_BYTES + body.len() == bytes.len());
+    frame::read_or_skip(
+        encoding,
+        body.ok_or_else(|| Error::Malformed("fragments do not make one frame".into()))?,
+    )
 }
 
 #[cfg(test)]

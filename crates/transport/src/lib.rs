@@ -24,8 +24,9 @@ pub use connection::{
 pub use delivery::{Backlog, Delivery, EarlyArrivals};
 pub use error::{Error, Result};
 pub use expiry::WARNING_PERIOD;
-pub use hello::{PROTOCOL_VERSION, Service};
+pub use hello::Service;
 pub use lanes::{Lane, LaneReceiver, LaneRules, LaneSender};
 pub use listener::Listener;
 pub use security::{Peer, Security, Tls};
+pub use stepwise_encoding::{Encoding, Versions};
 pub use tuning::tune_for_bursts;

@@ -3,7 +3,9 @@
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
-use stepwise_transport::{Error, Listener, Peer, Security, Service, connect, credentials, frame};
+use stepwise_transport::{
+    Encoding, Error, Listener, Peer, Security, Service, Versions, connect, credentials, frame,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -191,4 +193,42 @@ async fn a_message_whose_decoding_panics_costs_only_its_connection() {
     let (mut sender, mut receiver) = connection.split::<String, Undecodable>();
     sender.send(&String::new()).await.unwrap();
     assert!(matches!(receiver.recv().await, Err(Error::Malformed(_))));
+}
+
+/// A peer of the next version, played by hand, whose messages have a field and a variant more.
+#[tokio::test]
+async fn a_later_version_is_spoken_to_with_tags_and_its_new_messages_are_skipped() {
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    enum Old {
+        Beat { load: u32 },
+    }
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    enum New {
+        Notice(String),
+        Beat {
+            #[serde(default)]
+            heat: u8,
+            load: i64,
+        },
+    }
+    let framed = |message: &New| {
+        let body = Encoding::Tagged.to_vec(message);
+        let header = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes).concat();
+        [&header[..], &crc32fast::hash(&header).to_le_bytes(), &body].concat()
+    };
+    let mut listener = Listener::bind("127.0.0.1:0", Security::Plain, false).await.unwrap();
+    let mut later = TcpStream::connect(listener.local_addr()).await.unwrap();
+    let versions = Versions { own: Versions::OURS.own + 1, ..Versions::OURS };
+    let sent = [New::Notice("x".into()), New::Beat { heat: 9, load: 1 }, New::Beat { heat: 9, load: -1 }];
+    let hello = [&b"STPWS"[..], &versions.to_word().to_le_bytes(), &[1]].concat();
+    later.write_all(&[hello, sent.iter().flat_map(framed).collect()].concat()).await.unwrap();
+
+    let (mut sender, mut receiver) = listener.accept().await.split::<Old, Old>();
+    assert_eq!(receiver.recv().await.unwrap(), Old::Beat { load: 1 });
+    assert!(matches!(receiver.recv().await, Err(Error::Unreadable(_))));
+    sender.send(&Old::Beat { load: 2 }).await.unwrap();
+    drop((sender, receiver));
+    let mut answer = Vec::new();
+    later.read_to_end(&mut answer).await.unwrap();
+    assert_eq!(Encoding::Tagged.read(&answer[8 + frame::HEADER_BYTES..]), Ok(New::Beat { heat: 0, load: 2 }));
 }

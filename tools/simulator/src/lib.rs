@@ -19,12 +19,14 @@ mod sweep;
 mod workloads;
 mod world;
 
+use stepwise_encoding::Encoding;
+
 pub use checks::Violation;
 pub use run::{Case, Outcome};
 pub use scenario::Family;
 pub use sweep::{Summary, replay, sweep, sweep_with_hashes};
 
-/// A value as the other end of a connection, or a reader of the disk, would have it.
+/// A value as another release, or a reader of the disk, would have it.
 fn over_the_wire<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {
-    postcard::from_bytes(&postcard::to_stdvec(value).expect("it can be encoded")).expect("it can be decoded")
+    Encoding::Tagged.read(&Encoding::Tagged.to_vec(value)).expect("it can be decoded")
 }

@@ -21,26 +21,25 @@ pub(crate) use old_log::{OldLog, Summary};
 pub(crate) use snapshot::Label;
 pub(crate) use writer::{Change, Writer};
 
+use crate::format::Format;
 use crate::raft::IncarnationId;
 
 const INCARNATION_PREFIX: &str = "incarnation-";
-/// What to do about a log that another release wrote.
-const UPGRADE_ADVICE: &str = "Move every master's data folder aside, and all that was saved comes back from the store. \
-                              See Upgrading in the runbook";
 
 pub(crate) struct Disk {
     folder: PathBuf,
+    format: Format,
     _lock: File,
 }
 
 impl Disk {
-    pub fn open(folder: &Path) -> io::Result<Self> {
+    pub fn open(folder: &Path, format: Format) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         let folder = folder.canonicalize()?;
         folder.parent().map_or(Ok(()), sync_folder)?;
         let lock = File::create(folder.join("lock"))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { folder, _lock: lock }),
+            Ok(()) => Ok(Self { folder, format, _lock: lock }),
             Err(TryLockError::WouldBlock) => Err(io::Error::other("another master is using it")),
             Err(TryLockError::Error(error)) => Err(error),
         }
@@ -50,7 +49,7 @@ impl Disk {
     pub fn old_log(&self) -> io::Result<Option<OldLog>> {
         let mut found = Vec::new();
         for (incarnation, folder) in numbered(&self.folder, INCARNATION_PREFIX)? {
-            match OldLog::read(&folder) {
+            match OldLog::read(&folder, self.format) {
                 Ok(Some(old_log)) => found.push((incarnation, old_log)),
                 Ok(None) => fs::remove_dir_all(folder)?,
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {

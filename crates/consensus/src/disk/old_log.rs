@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use stepwise_transport::frame;
 
 use super::writer::SEGMENT_PREFIX;
-use super::{Change, Label, UPGRADE_ADVICE, damaged, numbered, snapshot};
+use super::{Change, Label, damaged, numbered, snapshot};
 use crate::Machine;
+use crate::format::{COMPACT_VERSION, Format, GIVE_UP_ADVICE, replay_compact};
 use crate::raft::{Entry, LogId, Membership, addresses, term_of};
 
 /// What members show each other of their logs.
@@ -36,14 +37,16 @@ impl Summary {
 
 pub(crate) struct OldLog {
     pub summary: Summary,
+    /// That of its snapshot.
+    version: u16,
     snapshot: Bytes,
     entries: Vec<Entry>,
 }
 
 impl OldLog {
     /// `None` if the incarnation ended before it had a snapshot, which is the first thing that any gets.
-    pub(super) fn read(folder: &Path) -> io::Result<Option<Self>> {
-        let Some((label, snapshot)) = snapshot::read(folder)? else { return Ok(None) };
+    pub(super) fn read(folder: &Path, format: Format) -> io::Result<Option<Self>> {
+        let Some((version, label, snapshot)) = snapshot::read(folder, format)? else { return Ok(None) };
         let base = snapshot.meta.last_log_id.ok_or_else(|| damaged("the snapshot has no position"))?;
         let (term, mut entries) = replay(folder)?;
         entries.retain(|entry| entry.log_id.index > base.index);
@@ -62,25 +65,31 @@ impl OldLog {
         let last = entries.last().map_or(base, |entry| entry.log_id);
         let (voters, member_slots) = (voters(membership), addresses(membership));
         let summary = Summary { label, last, term: term.max(term_of(&last)), voters, member_slots };
-        Ok(Some(Self { summary, snapshot: snapshot.snapshot, entries }))
+        Ok(Some(Self { summary, version, snapshot: snapshot.snapshot, entries }))
     }
 
     /// The state after every entry. Like a new leader, a bootstrapper cannot tell which of the last ones
     /// committed, and so commits them all.
-    pub fn state<M: Machine>(&self) -> io::Result<M> {
-        let mut state = postcard::from_bytes(&self.snapshot).map_err(foreign)?;
-        for entry in &self.entries {
-            if let EntryPayload::Normal(batch) = &entry.payload {
-                batch.apply_to(&mut state).map_err(foreign)?;
-            }
+    pub fn state<M: Machine>(&self, format: Format) -> io::Result<M> {
+        let mut batches = self.entries.iter().filter_map(|entry| match &entry.payload {
+            EntryPayload::Normal(batch) => Some(batch),
+            _ => None,
+        });
+        if self.version == COMPACT_VERSION {
+            return replay_compact(&self.snapshot, batches).map_err(foreign);
         }
+        let mut state = format.decode_state(&self.snapshot).map_err(foreign)?;
+        batches.try_for_each(|batch| format.apply(batch, &mut state).map(drop)).map_err(foreign)?;
         Ok(state)
     }
 }
 
-/// For bytes that passed their checksum, and still make no sense.
-fn foreign(error: impl std::fmt::Display) -> io::Error {
-    damaged(format!("another release seems to have written its log ({error}). {UPGRADE_ADVICE}"))
+/// For bytes that passed their checksum, and still make no sense. One that is of a later version has its own advice.
+fn foreign(error: io::Error) -> io::Error {
+    if error.kind() == io::ErrorKind::Unsupported {
+        return error;
+    }
+    damaged(format!("another release seems to have written its log ({error}). {GIVE_UP_ADVICE}"))
 }
 
 fn voters(membership: &Membership) -> Vec<BTreeSet<String>> {

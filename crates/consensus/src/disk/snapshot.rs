@@ -1,4 +1,4 @@
-//! The snapshot file: a header frame, then the state in frames of bounded size.
+//! The snapshot file: the log's version, a header frame, then the state in frames of bounded size.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -7,9 +7,10 @@ use std::path::Path;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stepwise_transport::{PROTOCOL_VERSION, frame};
+use stepwise_transport::frame;
 
-use super::{UPGRADE_ADVICE, damaged, sync_folder};
+use super::{damaged, sync_folder};
+use crate::format::{Format, version_of};
 use crate::raft::{Snapshot, SnapshotMeta};
 
 pub(super) const FILE: &str = "snapshot";
@@ -28,7 +29,7 @@ pub(crate) struct Label {
 pub(super) fn write(folder: &Path, label: &Label, snapshot: &Snapshot) -> io::Result<()> {
     let draft = folder.join("snapshot.draft");
     let mut file = File::create(&draft)?;
-    put(&mut file, &PROTOCOL_VERSION)?;
+    put(&mut file, &version_of(&snapshot.snapshot)?)?;
     put(&mut file, &(label, &snapshot.meta, snapshot.snapshot.len()))?;
     for chunk in snapshot.snapshot.chunks(CHUNK_BYTES) {
         put(&mut file, &snapshot.snapshot.slice_ref(chunk))?;
@@ -40,25 +41,21 @@ pub(super) fn write(folder: &Path, label: &Label, snapshot: &Snapshot) -> io::Re
     sync_folder(folder)
 }
 
-pub(super) fn read(folder: &Path) -> io::Result<Option<(Label, Snapshot)>> {
+/// The version that it was written in comes first.
+pub(super) fn read(folder: &Path, format: Format) -> io::Result<Option<(u16, Label, Snapshot)>> {
     let contents = match fs::read(folder.join(FILE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         other => other?,
     };
     let rest = &mut &contents[..];
     let version: u16 = take(rest)?;
-    if version != PROTOCOL_VERSION {
-        let reason = format!(
-            "its log is of version {version}, and this master reads {PROTOCOL_VERSION}. {UPGRADE_ADVICE}"
-        );
-        return Err(io::Error::new(io::ErrorKind::Unsupported, reason));
-    }
+    format.check(version)?;
     let (label, meta, length): (Label, SnapshotMeta, usize) = take(rest)?;
     let mut state = Vec::with_capacity(rest.len());
     while state.len() < length {
         state.extend_from_slice(&take::<Bytes>(rest)?);
     }
-    Ok(Some((label, Snapshot { meta, snapshot: state.into() })))
+    Ok(Some((version, label, Snapshot { meta, snapshot: state.into() })))
 }
 
 fn put(file: &mut File, value: &impl Serialize) -> io::Result<()> {

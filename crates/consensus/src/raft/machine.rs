@@ -12,12 +12,14 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::{Entry, LogId, Snapshot, SnapshotMeta, Types, addresses, entry_bytes, term_of};
 use crate::disk::{Writer, off_thread};
+use crate::format::{Format, encode_state};
 use crate::{Event, Machine};
 
 #[derive(Clone)]
 pub(crate) struct Replica<M: Machine> {
     held: Arc<Mutex<Held<M>>>,
     writer: Writer,
+    pub format: Format,
 }
 
 struct Held<M: Machine> {
@@ -30,12 +32,12 @@ struct Held<M: Machine> {
 }
 
 impl<M: Machine> Held<M> {
-    fn apply(&mut self, entry: Entry) -> io::Result<()> {
+    fn apply(&mut self, entry: Entry, format: Format) -> io::Result<()> {
         self.applied.last_log_id = Some(entry.log_id);
         self.bytes_since_snapshot += entry_bytes(&entry);
         let event = match entry.payload {
             EntryPayload::Blank => return Ok(()),
-            EntryPayload::Normal(batch) => Event::Applied(batch.apply_to(&mut self.state)?),
+            EntryPayload::Normal(batch) => Event::Applied(format.apply(&batch, &mut self.state)?),
             EntryPayload::Membership(membership) => {
                 let members = Event::Members(addresses(&membership).into_iter().collect());
                 self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
@@ -52,7 +54,7 @@ impl<M: Machine> Held<M> {
 }
 
 impl<M: Machine> Replica<M> {
-    pub fn new(writer: Writer) -> Self {
+    pub fn new(writer: Writer, format: Format) -> Self {
         let held = Held {
             state: M::default(),
             applied: SnapshotMeta::default(),
@@ -60,11 +62,16 @@ impl<M: Machine> Replica<M> {
             bytes_since_snapshot: 0,
             listener: None,
         };
-        Self { held: Arc::new(Mutex::new(held)), writer }
+        Self { held: Arc::new(Mutex::new(held)), writer, format }
     }
 
     fn held(&self) -> MutexGuard<'_, Held<M>> {
         self.held.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The version of the log, as of the last entry applied.
+    pub fn version(&self) -> u16 {
+        self.held().state.version()
     }
 
     /// The state and the members now, with every later change in `term` going to `listener`.
@@ -107,8 +114,8 @@ impl<M: Machine> RaftSnapshotBuilder<Types> for Replica<M> {
             let held = self.held();
             (held.state.clone(), held.applied.clone())
         };
-        let bytes = off_thread(move || postcard::to_stdvec(&state).map_err(io::Error::other)).await?;
-        let snapshot = Snapshot { meta, snapshot: bytes.into() };
+        let bytes = off_thread(move || encode_state(&state)).await?;
+        let snapshot = Snapshot { meta, snapshot: bytes };
         self.keep(snapshot.clone()).await?;
         Ok(snapshot)
     }
@@ -128,7 +135,7 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            self.held().apply(entry)?;
+            self.held().apply(entry, self.format)?;
             if let Some(responder) = responder {
                 responder.send(());
             }
@@ -141,8 +148,8 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
-        let bytes = snapshot.clone();
-        let state = off_thread(move || postcard::from_bytes(&bytes).map_err(io::Error::other)).await?;
+        let (bytes, format) = (snapshot.clone(), self.format);
+        let state = off_thread(move || format.decode_state(&bytes)).await?;
         self.keep(Snapshot { meta: meta.clone(), snapshot }).await?;
         let mut held = self.held();
         (held.state, held.applied) = (state, meta.clone());

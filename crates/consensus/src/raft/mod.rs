@@ -16,8 +16,6 @@ pub(crate) use log::Log;
 pub(crate) use machine::Replica;
 pub(crate) use network::Network;
 
-use crate::Machine;
-
 openraft::declare_raft_types!(
     pub(crate) Types:
         D = Batch,
@@ -68,23 +66,11 @@ pub(crate) struct Group {
     pub bootstrap: u64,
 }
 
-/// The records of one log entry, each in postcard's form, end to end.
+/// The records of one log entry, end to end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Batch {
     pub count: u32,
     pub records: Bytes,
-}
-
-impl Batch {
-    pub fn apply_to<M: Machine>(&self, state: &mut M) -> std::io::Result<Vec<M::Output>> {
-        let mut rest = &self.records[..];
-        let apply = |_| {
-            let record;
-            (record, rest) = postcard::take_from_bytes(rest).map_err(std::io::Error::other)?;
-            Ok(state.apply(&record))
-        };
-        (0..self.count).map(apply).collect()
-    }
 }
 
 impl fmt::Display for Batch {

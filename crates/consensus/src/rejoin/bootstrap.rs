@@ -1,7 +1,6 @@
 //! Carrying out a bootstrap.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -12,6 +11,7 @@ use openraft::vote::leader_id_std::CommittedLeaderId;
 use super::rules::{self, Plan};
 use super::{Discovery, Until, discovery};
 use crate::disk::off_thread;
+use crate::format::encode_state;
 use crate::incarnation::JoinMode;
 use crate::node::Phase;
 use crate::raft::{Group, LogId, MemberSlot, Membership, SnapshotMeta, random_id};
@@ -30,9 +30,10 @@ pub(super) async fn found<M: Machine>(node: &Node<M>, discovery: &Discovery, pla
         }
         _ => return Err(Error::refused("another bootstrap came first")),
     };
+    let format = node.config.format();
     let state = off_thread(move || {
-        let state = old_log.map_or_else(|| Ok(M::default()), |old_log| old_log.state())?;
-        postcard::to_stdvec(&state).map(Bytes::from).map_err(io::Error::other)
+        let state = old_log.map_or_else(|| Ok(M::default()), |old_log| old_log.state(format))?;
+        encode_state(&state)
     });
     let state = state.await.map_err(|error| node.folder_error(error))?;
     let bootstrap = describe(discovery, plan)?;

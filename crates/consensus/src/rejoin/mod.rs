@@ -81,7 +81,8 @@ async fn enter<M: Machine>(node: &Node<M>, id: IncarnationId) {
 async fn try_to_enter<M: Machine>(node: &Node<M>, id: IncarnationId) -> Result<()> {
     let discovery = discovery(node, Until::LeaderAnswers).await;
     node.found_leader.send_replace(discovery.leader().map(|(leader, _)| leader.address.clone()));
-    if let Some((leader, _)) = discovery.leader() {
+    if let Some((leader, running)) = discovery.leader() {
+        node.config.format().check(running.version).map_err(Error::refused)?;
         let mut link = Link::new(&leader.address, &node.config.security);
         return match link.call(Request::Join(id, node.config.address.clone())).await? {
             Reply::Admitted(group) => node.start_incarnation(id, JoinMode::Admitted(group)).await,

@@ -13,10 +13,11 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use stepwise_consensus::admin::{Admin, Role};
 use stepwise_consensus::{Config, Event, Machine, Node};
+pub use stepwise_encoding::FIRST_TAGGED_LOG_VERSION as FIRST_VERSION;
 use stepwise_transport::{Listener, Security};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Numbers(Vec<u64>);
+struct Numbers(Vec<u64>, Option<u16>);
 
 impl Machine for Numbers {
     type Record = u64;
@@ -24,7 +25,13 @@ impl Machine for Numbers {
 
     fn apply(&mut self, number: &u64) -> (usize, u64) {
         self.0.push(*number);
+        self.1 = self.1.max(u16::try_from(*number).ok());
         (self.0.len() - 1, *number)
+    }
+
+    /// A small number raises it. The others are random, and have their top bit set.
+    fn version(&self) -> u16 {
+        self.1.unwrap_or(FIRST_VERSION)
     }
 }
 
@@ -58,6 +65,8 @@ pub struct Cluster {
     pub book: Arc<Mutex<Book>>,
     /// What members are told when they start.
     pub peers: Vec<String>,
+    /// The version of the log that members read when they start.
+    pub newest_version: u16,
     /// The start of every member's address: a loopback network to itself, so that ports can be fixed.
     network: String,
     folder: tempfile::TempDir,
@@ -76,8 +85,14 @@ impl Cluster {
         let _ = tracing_subscriber::fmt().with_env_filter("stepwise=info").with_test_writer().try_init();
         let [a, b, c, ..] = random().to_le_bytes();
         let (network, folder) = (format!("127.{}.{b}.{}", a | 1, c / 2 + 1), tempfile::tempdir().unwrap());
-        let mut cluster =
-            Self { book: Arc::default(), peers: Vec::new(), network, folder, processes: [].into() };
+        let mut cluster = Self {
+            book: Arc::default(),
+            peers: Vec::new(),
+            newest_version: FIRST_VERSION,
+            network,
+            folder,
+            processes: [].into(),
+        };
         cluster.peers = (0..size).map(|member| cluster.address(member)).collect();
         cluster
     }
@@ -93,7 +108,16 @@ impl Cluster {
     pub fn run(&mut self, member: usize) {
         let (address, peers, folder) = (self.address(member), self.peers.clone(), self.disk(member));
         let (security, compact_bytes) = (Security::Plain, 16 << 10);
-        let config = Config { address, peers, are_others_stopped: false, folder, security, compact_bytes };
+        let newest_version = self.newest_version;
+        let config = Config {
+            address,
+            peers,
+            are_others_stopped: false,
+            folder,
+            security,
+            compact_bytes,
+            newest_version,
+        };
         let (control, mut orders) = tokio::sync::mpsc::unbounded_channel::<mpsc::Receiver<()>>();
         let book = self.book.clone();
         let thread = std::thread::spawn(move || {
@@ -154,6 +178,32 @@ impl Cluster {
     /// What the member itself says.
     pub fn is_voter(&self, member: usize) -> bool {
         self.book.lock().unwrap().nodes[&member].upgrade().is_some_and(|node| node.is_voter())
+    }
+
+    /// The version that acknowledged entries have raised the log to.
+    pub fn version(&self) -> u16 {
+        let book = self.book.lock().unwrap();
+        book.acknowledged
+            .values()
+            .filter_map(|number| u16::try_from(*number).ok())
+            .max()
+            .unwrap_or(FIRST_VERSION)
+    }
+
+    /// Why a member that reads only this version cannot open a stopped member's disk.
+    pub fn refusal_of_disk(&self, member: usize, newest_version: u16) -> String {
+        let (address, peers, folder) = (self.address(member), self.peers.clone(), self.disk(member));
+        let (security, compact_bytes) = (Security::Plain, 16 << 10);
+        let config = Config {
+            address,
+            peers,
+            are_others_stopped: false,
+            folder,
+            security,
+            compact_bytes,
+            newest_version,
+        };
+        block_on(Node::<Numbers>::open(config)).err().expect("it is refused").to_string()
     }
 
     pub fn leader(&self) -> usize {
@@ -249,6 +299,7 @@ async fn append(member: usize, node: &Node<Numbers>, book: &Mutex<Book>) {
                     leadership.propose(random());
                 }
             }
+            Event::Readable(version) => leadership.propose(version.into()),
             Event::Confirmed | Event::Members(_) => {}
             Event::Ended => return book.lock().unwrap().leading.retain(|leader| *leader != member),
         }
@@ -256,7 +307,7 @@ async fn append(member: usize, node: &Node<Numbers>, book: &Mutex<Book>) {
 }
 
 fn random() -> u64 {
-    RandomState::new().hash_one(0)
+    RandomState::new().hash_one(0) | 1 << 63
 }
 
 pub fn block_on<T>(work: impl Future<Output = T>) -> T {

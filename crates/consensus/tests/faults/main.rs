@@ -4,7 +4,7 @@ mod cluster;
 
 use std::path::PathBuf;
 
-use cluster::{Cluster, await_some, block_on, copy};
+use cluster::{Cluster, FIRST_VERSION, await_some, block_on, copy};
 use stepwise_consensus::admin::Role;
 
 fn others(member: usize) -> [usize; 2] {
@@ -167,6 +167,45 @@ fn the_operators_word_starts_a_new_history_id_which_the_missing_then_join() {
     cluster.kill(0);
     (0..3).for_each(|member| cluster.run(member));
     cluster.await_health(3);
+}
+
+#[test]
+fn the_logs_version_rises_only_once_every_member_reads_it_and_then_keeps_older_members_out() {
+    let mut cluster = Cluster::start(3);
+    cluster.newest_version += 1;
+    for member in [0, 1] {
+        cluster.kill(member);
+        cluster.run(member);
+        cluster.await_health(3);
+    }
+    // The third still reads only the old version, first in silence and then running, while an upgraded member leads.
+    cluster.kill(2);
+    for is_running in [false, true] {
+        if is_running {
+            cluster.newest_version = FIRST_VERSION;
+            cluster.run(2);
+            cluster.await_health(3);
+        }
+        cluster.await_progress();
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        assert_eq!(cluster.version(), FIRST_VERSION);
+    }
+
+    cluster.newest_version = FIRST_VERSION + 1;
+    cluster.kill(2);
+    cluster.run(2);
+    await_some("the version to rise", || (cluster.version() > FIRST_VERSION).then_some(()));
+    cluster.await_health(3);
+    cluster.await_progress();
+
+    cluster.kill(2);
+    assert!(cluster.refusal_of_disk(2, FIRST_VERSION).contains("Run the later release"));
+    cluster.wipe(2);
+    cluster.newest_version = FIRST_VERSION;
+    cluster.run(2);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(cluster.roles()[2], Role::Waiting);
+    cluster.await_progress();
 }
 
 #[test]

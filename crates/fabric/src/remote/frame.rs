@@ -1,16 +1,19 @@
 //! A frame is three 32-bit words (the head's length, its checksum, the body's checksum), a head (the message
-//! and its tensors' types and shapes) and a body (the tensors' raw bytes).
+//! and its tensors' types and shapes) and a body (the tensors' raw bytes). The length's top bit says that the head is tagged.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 
 use smallvec::SmallVec;
 use stepwise_tensor::{DType, Shape, Tensor};
+use stepwise_transport::Encoding;
 
 use crate::{Payload, load, malformed, unload};
 
 /// The size of the three words that begin a frame: its head's length, and the checksums of its head and its body.
 const PREFIX_BYTES: usize = 12;
+/// The bit of a head's length that marks the head as tagged.
+const TAGGED_FLAG: u32 = 1 << 31;
 /// The room that a new buffer for frames' heads starts with.
 const USUAL_HEAD_BYTES: usize = 128;
 /// The longest head that a frame may have, once its sender has said who it is.
@@ -45,16 +48,16 @@ impl Chunk {
 
 impl Outbox {
     /// Without `checksum` the body goes unchecked, which is right under TLS.
-    pub(super) fn push(&mut self, mut message: impl Payload, checksum: bool) {
+    pub(super) fn push(&mut self, mut message: impl Payload, encoding: Encoding, checksum: bool) {
         let tensors = unload(&mut message);
         let types: Types<_> = tensors.iter().map(|tensor| (tensor.dtype(), tensor.shape())).collect();
         let out = self.open_chunk();
         let start = out.len();
         out.extend([0; PREFIX_BYTES]);
-        postcard::to_io(&(message, types), &mut *out).expect("writing to memory cannot fail");
+        encoding.write(&(message, types), &mut *out).expect("writing to memory cannot fail");
         let (prefix, head) = out[start..].split_at_mut(PREFIX_BYTES);
-        let words =
-            [head.len() as u32, crc32fast::hash(head), if checksum { body_checksum(&tensors) } else { 0 }];
+        let length = head.len() as u32 | if encoding == Encoding::Tagged { TAGGED_FLAG } else { 0 };
+        let words = [length, crc32fast::hash(head), if checksum { body_checksum(&tensors) } else { 0 }];
         prefix.copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
         for tensor in tensors {
             match tensor.bytes() {
@@ -170,6 +173,8 @@ impl<M: Payload> Decoder<M> {
         let Some(prefix) = self.head.get(..PREFIX_BYTES) else { return Ok(None) };
         let [length, head_checksum, checksum] =
             std::array::from_fn(|i| u32::from_le_bytes(prefix.as_chunks().0[i]));
+        let encoding = if length & TAGGED_FLAG == 0 { Encoding::Compact } else { Encoding::Tagged };
+        let length = length & !TAGGED_FLAG;
         if length as usize > if self.trusting { MOST_HEAD_BYTES } else { 1024 } {
             return Err(malformed("a frame's head is too long"));
         }
@@ -179,7 +184,7 @@ impl<M: Payload> Decoder<M> {
         if crc32fast::hash(head) != head_checksum {
             return Err(malformed("a frame's head is damaged"));
         }
-        let (message, types): (M, Types) = postcard::from_bytes(head).map_err(malformed)?;
+        let (message, types): (M, Types) = encoding.read(head).map_err(malformed)?;
         if !self.trusting && !types.is_empty() {
             return Err(malformed("tensors came before the greeting"));
         }
@@ -204,7 +209,8 @@ mod tests {
         let sent: Vec<_> =
             (0..).zip(lengths).map(|(label, lengths)| Parcel::of_lengths(label, lengths)).collect();
         let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
-        sent.iter().for_each(|parcel| outbox.push(parcel.clone(), true));
+        let encodings = [Encoding::Compact, Encoding::Tagged].into_iter().cycle();
+        sent.iter().zip(encodings).for_each(|(parcel, encoding)| outbox.push(parcel.clone(), encoding, true));
         while !outbox.is_empty() {
             let before = stream.len();
             stream.extend(outbox.slices().iter().flat_map(|slice| slice.iter()).take(777));

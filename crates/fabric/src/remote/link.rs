@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_tensor::Tensor;
 use stepwise_trace::downtime::LinkSilences;
 use stepwise_trace::lateness::{Lateness, Stamp};
-use stepwise_transport::{Backlog, Delivery, EarlyArrivals, LEAST_PROGRESS_BYTES};
+use stepwise_transport::{Backlog, Delivery, EarlyArrivals, Encoding, LEAST_PROGRESS_BYTES};
 
 use super::PeerId;
 use super::frame::{Decoder, Outbox};
@@ -29,7 +29,8 @@ pub(super) enum Packet<M> {
 /// Its layout must never change: it is how two releases tell each other apart.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Hello {
-    pub(super) protocol: u16,
+    /// See [`stepwise_transport::Versions::to_word`].
+    pub(super) versions: u16,
     pub(super) cluster: u64,
     pub(super) from: PeerId,
     pub(super) to: PeerId,
@@ -51,6 +52,8 @@ pub(super) struct Link<M> {
     /// Unknown on an accepted connection until its hello.
     pub(super) peer: Option<PeerId>,
     pub(super) greeted: bool,
+    /// What to send in, once it is greeted.
+    pub(super) encoding: Encoding,
     /// Since it last brought anything, or took more of a backlog.
     pub(super) ticks_since_read: u32,
     /// Since it last brought anything, even beyond a lost packet.
@@ -80,6 +83,7 @@ impl<M: Payload> Link<M> {
             outbox,
             peer,
             greeted: false,
+            encoding: Encoding::Tagged,
             ticks_since_read: 0,
             ticks_since_arrival: 0,
             ticks_since_ping: 0,

@@ -12,7 +12,7 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
 use stepwise_trace::lateness::{self, Stamp};
-use stepwise_transport::{PROTOCOL_VERSION, Security};
+use stepwise_transport::{Encoding, Security, Versions};
 
 use super::frame::Outbox;
 use super::link::{Hello, Link, Packet};
@@ -219,13 +219,14 @@ impl<M: Payload> Mesh<M> {
                 if link.outbox.is_empty() {
                     self.unflushed.push(token);
                 }
-                link.outbox.push(packet, checksum);
+                link.outbox.push(packet, link.encoding, checksum);
             }
             None => {
                 if peer.waiting.is_empty() {
                     peer.waiting_since = Some(Instant::now());
                 }
-                peer.waiting.push(packet, checksum)
+                // The peer's version is not known yet, and any can read this.
+                peer.waiting.push(packet, Encoding::Tagged, checksum)
             }
         }
     }
@@ -306,7 +307,7 @@ impl<M: Payload> Mesh<M> {
                 && link.outbox.is_empty()
             {
                 link.ticks_since_ping = 0;
-                link.outbox.push(Packet::<M>::Ping(stamp), checksum);
+                link.outbox.push(Packet::<M>::Ping(stamp), link.encoding, checksum);
                 self.write(token);
             }
         }
@@ -346,7 +347,7 @@ impl<M: Payload> Mesh<M> {
     }
 
     fn hello(&self, to: PeerId) -> Option<Hello> {
-        self.identity.map(|(cluster, from)| Hello { protocol: PROTOCOL_VERSION, cluster, from, to })
+        self.identity.map(|(cluster, from)| Hello { versions: Versions::OURS.to_word(), cluster, from, to })
     }
 
     fn dial(&mut self, id: PeerId) {
@@ -355,11 +356,11 @@ impl<M: Payload> Mesh<M> {
         match TcpStream::connect(*address).and_then(|socket| self.add(socket, Some(id))) {
             Ok(token) => {
                 let checksum = self.checksums();
-                self.links
-                    .get_mut(&token)
-                    .expect("just added")
-                    .outbox
-                    .push(Packet::<M>::Hello(hello), checksum);
+                self.links.get_mut(&token).expect("just added").outbox.push(
+                    Packet::<M>::Hello(hello),
+                    Encoding::Compact,
+                    checksum,
+                );
                 self.peers.entry(id).or_default().link = Some(token);
             }
             Err(error) => tracing::debug!(peer = id, %error, "could not dial"),
@@ -448,13 +449,11 @@ impl<M: Payload> Mesh<M> {
     /// Checks a peer's hello, answers it if the peer dialled, and makes this the peer's link.
     fn greet(&mut self, token: Token, theirs: Hello) -> io::Result<PeerId> {
         let (id, link) = (theirs.from, &self.links[&token]);
-        if theirs.protocol != PROTOCOL_VERSION {
-            let error =
-                stepwise_transport::Error::Version { ours: PROTOCOL_VERSION, theirs: theirs.protocol };
+        let encoding = Versions::OURS.agree_with(Versions::from_word(theirs.versions)).map_err(|error| {
             tracing::warn!(peer = id, %error, "refused another agent");
-            return Err(malformed(error));
-        }
-        let expected = Hello { from: theirs.to, to: id, ..theirs };
+            malformed(error)
+        })?;
+        let expected = Hello { versions: Versions::OURS.to_word(), from: theirs.to, to: id, ..theirs };
         if self.hello(id) != Some(expected) || link.peer.is_some_and(|dialled| dialled != id) {
             return Err(malformed("the peer belongs to another cluster, or wants another machine"));
         }
@@ -464,12 +463,12 @@ impl<M: Payload> Mesh<M> {
         let (checksum, peer) = (self.checksums(), self.peers.entry(id).or_default());
         let link = self.links.get_mut(&token).expect("looked up above");
         if link.peer.replace(id).is_none() {
-            link.outbox.push(Packet::<M>::Hello(expected), checksum);
+            link.outbox.push(Packet::<M>::Hello(expected), Encoding::Compact, checksum);
         }
         let waited = peer.waiting_since.take().filter(|_| !peer.waiting.is_empty());
         self.delays.extend(waited.map(|since| LinkDelay::SendQueue(id, since.elapsed())));
         link.outbox.extend(std::mem::take(&mut peer.waiting));
-        (link.greeted, link.decoder.trusting) = (true, true);
+        (link.greeted, link.decoder.trusting, link.encoding) = (true, true, encoding);
         (link.ticks_since_read, link.ticks_since_arrival) = (0, 0);
         (peer.link, peer.silent_ticks) = (Some(token), 0);
         Ok(id)

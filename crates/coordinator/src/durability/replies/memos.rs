@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use stepwise_encoding::Encoding;
 use stepwise_ledger::change::Change;
 use stepwise_ledger::drops::PastDrops;
 use stepwise_ledger::lineage::Lineage;
@@ -45,7 +46,7 @@ impl Memos {
         let memos = self.brought.iter().filter(|memo| Some(memo.store) == store);
         let mut highest = Token::default();
         for memo in memos {
-            let Ok((drops, lineage)) = postcard::from_bytes::<(PastDrops, Lineage)>(&memo.drops_and_lineage)
+            let Ok((drops, lineage)) = Encoding::Tagged.read::<(PastDrops, Lineage)>(&memo.drops_and_lineage)
             else {
                 continue;
             };
@@ -83,8 +84,7 @@ impl Memos {
             cx.members.by_connection.iter().filter(|(connection, _)| self.told.insert(**connection));
         for machine in Vec::from_iter(machines.map(|(_, &machine)| machine)) {
             let revoked = cx.revoked_users().map(Into::into).collect();
-            let drops_and_lineage = postcard::to_stdvec(&(&cx.ledger.past_drops, &cx.ledger.lineage))
-                .expect("the ledger always serializes");
+            let drops_and_lineage = Encoding::Tagged.to_vec(&(&cx.ledger.past_drops, &cx.ledger.lineage));
             cx.command(machine, Command::Remember(Box::new(Memo { store, revoked, drops_and_lineage })));
         }
     }
