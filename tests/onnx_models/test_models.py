@@ -216,3 +216,16 @@ def test_bad_files_and_calls_are_graph_errors():
     ):
         with pytest.raises(sw.GraphError):
             mistake()
+
+
+def test_truncating_division_is_right_at_the_ends_of_int64():
+    model = parse("""ends (int64[N] a, int64[N] b) => (int64[N] quotient, int64[N] rest) {
+        quotient = Div(a, b)
+        rest = Mod<fmod = 1>(a, b)
+    }""")
+    ends = [-(2**63), 1 - 2**63, -1000, -7, 7, 1000, 2**63 - 1]
+    pairs = [(a, b) for a in ends for b in ends]
+    g = sw.Graph()
+    quotients, rests = run(list(sw.onnx.load(model, g)(*map(g.constant, np.array(pairs).T))), {})
+    assert quotients.tolist() == [abs(a) // abs(b) * (1 if (a < 0) == (b < 0) else -1) for a, b in pairs]
+    assert rests.tolist() == [abs(a) % abs(b) * (1 if a > 0 else -1) for a, b in pairs]

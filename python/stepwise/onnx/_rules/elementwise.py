@@ -9,6 +9,7 @@ from collections.abc import Callable
 import numpy as np
 
 import stepwise as sw
+from stepwise._ops import truncation
 from stepwise.onnx._rules.table import Scalar, Tensor, rule
 from stepwise.onnx._values import Value, as_tensor, dtype_of
 
@@ -69,15 +70,12 @@ def cast_like(x: Value, like: Value, *, saturate: int = 1, round_mode: str = "up
 
 @rule("Div")
 def divide(a: Tensor, b: Tensor) -> Tensor:
-    return a / b if a.dtype.kind == "f" else (a - modulo(a, b, fmod=1)) // b
+    return a / b if a.dtype.kind == "f" else truncation.truncated_quotient(a, b)
 
 
 @rule("Mod")
 def modulo(a: Tensor, b: Tensor, *, fmod: int = 0) -> Tensor:
-    if fmod and a.dtype.kind == "f":
-        return sw.where(a < 0, -(-a % abs(b)), a % abs(b))
-    floored = a % b
-    return sw.where((floored != 0) & ((a < 0) != (b < 0)), floored - b, floored) if fmod else floored
+    return truncation.fmod(a, b) if fmod else a % b
 
 
 @rule("Mean")

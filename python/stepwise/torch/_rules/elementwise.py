@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 import stepwise as sw
+from stepwise._ops.truncation import fmod, truncated_quotient
 from stepwise.torch._rules.table import Call, Tensor, as_tensor, is_number, rule, with_gradient_of
 
 
@@ -62,11 +63,9 @@ def _atan2(y: Tensor, x: Tensor) -> Tensor:
 
 def _power(a: Tensor, b: Tensor) -> Tensor:
     """An integer to a negative power is rounded towards 0."""
-    return a**b if a.dtype.kind == "f" else sw.where((b < 0) & (abs(a) != 1), 0, a ** abs(b))
-
-
-def _fmod(a: Tensor, b: Tensor) -> Tensor:
-    return sw.where(a < 0, -(-a % abs(b)), a % abs(b))
+    return (
+        a**b if a.dtype.kind == "f" else sw.where((b < 0) & (abs(a) != 1), 0, a ** sw.where(b < 0, b % 2, b))
+    )
 
 
 def _extreme(function: Callable[[Tensor, Tensor], Tensor]) -> Callable[[Tensor, Tensor], Tensor]:
@@ -105,7 +104,7 @@ _in_result_type("mul.Tensor mul.Scalar", sw.multiply, 2)
 _in_result_type("div.Tensor div.Scalar", sw.divide, 2)
 _in_result_type("floor_divide floor_divide.Scalar", sw.floor_divide, 2)
 _in_result_type("remainder.Tensor remainder.Scalar remainder.Scalar_Tensor", sw.remainder, 2)
-_in_result_type("fmod.Tensor fmod.Scalar", _fmod, 2)
+_in_result_type("fmod.Tensor fmod.Scalar", fmod, 2)
 _in_result_type("pow.Tensor_Tensor pow.Scalar", _power, 2)
 _in_result_type("maximum", _extreme(sw.maximum), 2)
 _in_result_type("minimum", _extreme(sw.minimum), 2)
@@ -171,7 +170,7 @@ def subtract(a: Any, b: Any, alpha: Any, *, call: Call) -> Tensor:
 def divide(a: Any, b: Any, rounding: str | None, *, call: Call) -> Tensor:
     a, b = call.cast(a, b)
     if rounding == "trunc":
-        return _trunc(a / b) if a.dtype.kind == "f" else (a - _fmod(a, b)) // b
+        return _trunc(a / b) if a.dtype.kind == "f" else truncated_quotient(a, b)
     return a / b if rounding is None else a // b
 
 

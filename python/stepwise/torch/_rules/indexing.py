@@ -128,7 +128,9 @@ def scatter_reduce(x: Tensor, dim: int, ids: Tensor, source: Tensor, how: str, i
         places, values = sw.concatenate([sw.arange(count), places]), sw.concatenate([flat, values])
     members = sw.segment_sum(sw.ones_like(values), places, count)
     if how in ("amax", "amin"):
-        best = sw.pad(values, [(0, 1)])[first_greatest(values if how == "amax" else -values, places, count)]
+        # The least integer has no negative, but it has a complement.
+        order = values if how == "amax" else -values if x.dtype.kind == "f" else ~values
+        best = sw.pad(values, [(0, 1)])[first_greatest(order, places, count)]
         if x.dtype.kind == "f":
             # Equal values share the gradient, which their mean does.
             ties = values == best[places]
