@@ -94,7 +94,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A third attack on a shared cluster](a-third-attack.md)
 - [Keeping bulk data out of the neighbours' way](bulk-data-and-neighbours.md)
 - [An owner for the last shared resources](an-owner-for-everything.md)
-- [Loading PyTorch models through torch.export](pytorch-front-end.md)
+- [Loading PyTorch models through torch.export](pytorch-front-end.md), and [tracing PyTorch's own path, or refusing](tracing-pytorchs-own-path.md)
 - [Training that goes wrong in silence](training-guards.md)
 - [A first use, from the README alone](first-use.md), and [a newcomer's walk through the code](a-newcomers-walk.md)
 

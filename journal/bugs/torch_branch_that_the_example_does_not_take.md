@@ -23,7 +23,7 @@ differ even in a part of the output that the loss ignores, or in a buffer that o
 while PyTorch's changed. If it is not persistent and the example changes it, the module is now refused at `load`, as it was for a persistent one.
 Two kinds of path fail a step although they are equivalent, which is [a bug of its own](torch_equivalent_path_fails_a_step.md).
 
-**Still open.** No step checks a path that cannot be traced or translated. `float(x)` and `np.asarray(x)` must give a real number or array, which cannot carry a trace. Paths
+**What was left open.** No step checks a path that cannot be traced or translated. `float(x)` and `np.asarray(x)` must give a real number or array, which cannot carry a trace. Paths
 beyond the first 16, or with over 8 questions, are left out: their number doubles with each question, and a graph's branches nest only 16 deep. Nor is a path checked whose random numbers
 cannot be paired with the usual ones, and a path that changes values and gradients is judged by its values. Failing every step that leaves the known paths would stop models that have a shortcut in each layer.
 With an example on the meta device, all of these are refused.
@@ -33,3 +33,5 @@ decide the choice, as in `x + 1e-5 > 0`. The values cannot tell the two apart, a
 
 **Test.** `test_but_not_if_it_hides_a_branch_that_the_example_does_not_take`, in `tests/with_torch/test_questions.py`, and `tests/with_torch/test_other_paths.py`. For what is open,
 `test_a_branch_on_a_python_float_is_right_or_fails` and `test_a_small_change_that_is_meant_to_decide_a_choice_is_right_or_fails`.
+
+**In the end.** It is gone with [the four rules](../tracing-pytorchs-own-path.md). A read of values is refused, and what is done only when not compiled is traced. See `tests/with_torch/test_other_paths.py`.

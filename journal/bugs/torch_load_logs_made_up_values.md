@@ -19,6 +19,8 @@ that threads share. Those are not put back after the call, so a logger would go 
 **Cost.** One search of the heap for open files, and one more trace for each function that is skipped. A counting module that queries a database directly is refused, as is one that
 needs a result from a thread that it starts.
 
-**Still open.** The guard does not reach native code that writes by itself, nor a thread that runs: one that polls the module's attributes, or a worker that is handed values as it starts.
+**What was left open.** The guard does not reach native code that writes by itself, nor a thread that runs: one that polls the module's attributes, or a worker that is handed values as it starts.
 Guarding every thread would drop the program's real writes. Only another process could contain those, and a program with PyTorch's threads cannot be forked safely.
 `test_native_code_writes_no_made_up_values` shows it.
+
+**In the end.** It is gone with [the four rules](../tracing-pytorchs-own-path.md). No count is made up, and a value prints as dots. See `tests/with_torch/test_logging.py`, which replaces the tests named here.

@@ -19,8 +19,10 @@ refuse equivalent paths, and a module usually asks in order to read values, whic
 **Cost.** Two forward passes on the CPU for each program, with up to 33 million made-up weights. Up to 16 more traces for a module that asks. On the meta device, a module of the user's is now refused if PyTorch's branch is equivalent but cannot
 be shown to be: a shortcut that depends on values, an `autograd.Function`, or a log that keeps `float(x)` or `x.numpy()` in an attribute.
 
-**Still open.** A run judges only the values that it is given, here as with a real example. A module that asks `is_fake(x)` and then clamps rare values trains without the clamp, and
+**What was left open.** A run judges only the values that it is given, here as with a real example. A module that asks `is_fake(x)` and then clamps rare values trains without the clamp, and
 no trace can show that path to a step. Without real values, gradients are not compared, nor is a module that is too large to run or that rejects the made-up inputs.
 
 **Test.** `test_a_module_that_asks_whether_it_is_traced_trains_on_pytorchs_branch` and `test_a_parameters_gradient_may_be_logged_but_not_used`, in
 `tests/with_torch/test_questions.py`, and `tests/with_torch/test_trial.py`. For what is open, `test_one_that_then_differs_only_on_other_values_is_right_or_refused`.
+
+**In the end.** It is gone with [the four rules](../tracing-pytorchs-own-path.md). `is_fake` is false, and any other way to find out shows as another call in the untraced run, whatever the values. See `tests/with_torch/test_untraced_run.py`.

@@ -12,7 +12,7 @@ It is refused if it assigns to an attribute, keeps a list or dict, or squeezes a
 At first any module that could reach the result of `torch.jit.freeze`, which has no mode, failed with an `AttributeError`. And a part that was reached through a closure or a list kept its plans, and
 could squeeze a selection of one row to another result than PyTorch's, in silence, as could a call of `torch.ops.aten.squeeze`. Such a part now runs unoptimized too, and both squeezes are refused.
 
-**Still open.** Two of those refusals are wider than need be. With a fixed batch size, 0.2 trained a part from `torch.jit.load` that only reads a list. It also computed a squeezed selection correctly unless that had one row,
+**What was left open.** Two of those refusals are wider than need be. With a fixed batch size, 0.2 trained a part from `torch.jit.load` that only reads a list. It also computed a squeezed selection correctly unless that had one row,
 if the part had run a few times before. The check that fails only such a step cannot be added to a part's trace, and telling a list that is read from one that is changed was not tried.
 
 **Test.** `tests/with_torch/test_script_parts.py`.
@@ -20,3 +20,5 @@ if the part had run a few times before. The check that fails only such a step ca
 **Cost.** TorchScript optimizes the part again when PyTorch next runs it. As in 0.2, a part that reads a length fixes it, so that a step with another fails, and these are refused: a traced convolution, `EmbeddingBag`
 or `numel`, a traced BatchNorm that is registered twice, the result of `torch.jit.script`, a part with parameters from `torch.jit.load`, and a module that is TorchScript as a whole.
 A registered part from `torch.jit.freeze` fails too, as it has no mode.
+
+**In the end.** This is a clear refusal, and so a limit. It is among the known gaps, and `test_one_that_only_reads_a_list_or_squeezes_a_selection_is_refused_too` shows it.

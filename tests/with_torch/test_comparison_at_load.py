@@ -12,6 +12,7 @@ from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint
 
 import stepwise as sw
+from stepwise.torch import _comparison as comparison
 from stepwise.torch._rules import RULES
 
 
@@ -21,6 +22,20 @@ def load(module, example=None):
 
 def differs_when_traced(_, h):
     return h + torch.compiler.is_compiling()
+
+
+@pytest.fixture
+def wrong_rule(monkeypatch):
+    monkeypatch.setitem(RULES, "aten.tanh.default", lambda call, args: args[0] + 1)
+
+
+def by_a_wrong_rule(_, h):
+    return h.tanh()
+
+
+def updates_by_a_wrong_rule(self, h):
+    self.state += h.detach().tanh().mean(0)
+    return h
 
 
 def changes_what_autograd_saved(self, h):
@@ -47,12 +62,13 @@ def updates_only_when_run(self, h):
 @pytest.mark.parametrize(
     ("middle", "named"),
     [
-        (differs_when_traced, "output 0 differs"),
+        (by_a_wrong_rule, "output 0 differs"),
         (changes_what_autograd_saved, "the gradient of 'gate' differs"),
         (counts_from_nothing, "output 0 of a second call differs"),
-        (updates_only_when_run, "the buffer 'state' differs"),
+        (updates_by_a_wrong_rule, "the buffer 'state' differs"),
     ],
 )
+@pytest.mark.usefixtures("wrong_rule")
 def test_a_difference_is_refused_by_name(middle, named, noise):
     g = sw.Graph()
     with pytest.raises(sw.torch.UnsupportedModel, match=named):
@@ -71,13 +87,14 @@ def test_a_checkpoint_that_pytorch_would_not_train_is_refused():
         load(Around(lambda self, h: h + checkpoint(lambda x: x * self.gate, h.detach(), use_reentrant=True)))
 
 
+@pytest.mark.usefixtures("wrong_rule")
 def test_the_other_mode_is_compared_when_it_is_first_called():
-    model = load(Around(lambda self, h: h if self.training else differs_when_traced(self, h)))
+    model = load(Around(lambda self, h: h if self.training else h.tanh()))
     with pytest.raises(sw.torch.UnsupportedModel, match="output 0 differs"):
         model(model.graph.input("x", (7, 4)), training=False)
 
 
-@pytest.mark.parametrize("middle", [running_mean, *STOPS])
+@pytest.mark.parametrize("middle", [running_mean, differs_when_traced, updates_only_when_run, *STOPS])
 def test_what_is_translated_rightly_is_not_refused(middle):
     assert_trains_as_in_pytorch(lambda: Around(middle), torch.randn(5, 4))
 
@@ -90,6 +107,44 @@ def test_an_example_that_is_all_ties_and_rounding_is_not_refused(rows, value):
     layers = [layer for block in blocks for layer in block]
     load(nn.Sequential(*layers), torch.full((rows, 8), float(value)))
     load(nn.Sequential(nn.EmbeddingBag(9, 8, padding_idx=0), *layers), torch.full((rows, 3), value))
+
+
+def test_an_example_that_pytorch_fails_on_is_refused():
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"PyTorch itself fails on the example.*IndexError"):
+        load(nn.Embedding(9, 4), torch.tensor([1, 99]))
+
+
+def test_so_is_a_module_that_it_cannot_differentiate():
+    with pytest.raises(sw.torch.UnsupportedModel, match="cannot differentiate"):
+        load(Around(lambda _, h: h.sigmoid().mul_(2)))
+
+
+def test_so_is_a_translation_that_fails_on_the_example(monkeypatch):
+    monkeypatch.setitem(RULES, "aten.sin.default", lambda _, args: sw.check(args[0] > 99, "no", args[0]))
+    with pytest.raises(sw.torch.UnsupportedModel, match="a step fails on the example"):
+        load(Around(running_mean))
+
+
+def test_an_error_in_the_comparison_itself_is_raised(monkeypatch):
+    monkeypatch.setattr(comparison, "_copy", None)
+    with pytest.raises(TypeError):
+        load(Around(running_mean))
+
+
+@pytest.mark.usefixtures("wrong_rule")
+@pytest.mark.parametrize(
+    "other",
+    [
+        lambda h: F.batch_norm(h, None, None, training=True) / 9 + h,
+        lambda h: h + torch.empty_like(h).exponential_(),
+        lambda h: h + torch.normal(h, 1.0),
+    ],
+    ids=["batch norm", "exponential", "normal"],
+)
+def test_one_row_is_compared_whatever_else_the_module_does(other):
+    load(Around(lambda _, h: other(h)), torch.rand(1, 4))
+    with pytest.raises(sw.torch.UnsupportedModel, match="output 0 differs"):
+        load(Around(lambda _, h: other(h).tanh()), torch.rand(1, 4))
 
 
 def test_draws_that_cannot_be_repeated_are_not_taken_for_a_difference():

@@ -1,6 +1,7 @@
 """A module means what it means in PyTorch, or is refused."""
 
 import copy
+import importlib
 import os
 import resource
 import signal
@@ -12,9 +13,9 @@ import numpy as np
 import pytest
 import torch
 import torchrec
-from known_issues import expect_fixed, known_issue
 from modules import MODULES, trained_in_pytorch
 from safetensors.torch import load_file
+from test_idioms import Function
 from torch import nn
 
 import stepwise as sw
@@ -114,40 +115,48 @@ def test_a_branch_on_a_length_is_taken_afresh_or_fails_the_step():
         run(y, {"x": np.zeros((3, 2))})
 
 
-@known_issue("torch_slice_of_length_one_fails_a_step")
-def test_a_slice_of_a_varying_axis_may_have_one_element():
-    class Shifted(nn.Module):
-        def forward(self, x):
-            return x[1:] * x[:-1]
-
+@pytest.mark.parametrize(
+    ("function", "refused"),
+    [
+        (lambda x: x[1:] * x[:-1], set()),
+        (lambda x: x[::2].sin(), set()),
+        (lambda x: x[: len(x) // 2].sin(), set()),
+        (lambda x: x[1:].squeeze().softmax(0).sum(), {2}),
+        (lambda x: x.clamp(max=5) if len(x[1:]) == 1 else x, {2}),
+    ],
+)
+def test_a_slice_of_a_varying_axis_may_have_one_element_unless_that_matters(function, refused):
     g = sw.Graph()
-    y = sw.torch.load(Shifted(), torch.ones(5, 2), g)(g.input("x", (None, 2)))
-    assert run(y, {"x": np.ones((3, 2))}).shape == (2, 2)
-    try:
-        result = run(y, {"x": [[1, 2], [3, 4]]}).tolist()
-    except sw.StepFailed as error:
-        assert "was not traced for inputs of these lengths" in str(error)
-        result = None
-    expect_fixed(result is not None, "the step failed")
-    assert result == [[3, 8]]
+    y = sw.torch.load(Function(function), torch.ones(8, 2), g)(g.input("x", (None, 2)))
+    for x in (10 * torch.rand(length, 2) for length in (2, 3, 4)):
+        if len(x) in refused:
+            with pytest.raises(sw.StepFailed, match="was not traced for inputs of these lengths"):
+                run(y, {"x": x})
+        else:
+            np.testing.assert_allclose(run(y, {"x": x}), function(x), atol=1e-5)
 
 
-@known_issue("torch_linspace_fixes_a_length")
-def test_linspace_may_have_a_length_that_varies():
-    class Ramp(nn.Module):
-        def forward(self, x):
-            return x * torch.linspace(1, 2, len(x))
-
+@pytest.mark.parametrize(
+    "ramp",
+    [
+        lambda n: torch.linspace(1, 2, n),
+        lambda n: torch.linspace(0.3, -2, steps=n, device="cpu"),
+        lambda n: torch.logspace(0, 1, n, 2),
+    ],
+)
+def test_linspace_may_have_a_length_that_varies(ramp):
     g = sw.Graph()
-    y = sw.torch.load(Ramp(), torch.ones(5), g)(g.input("x", (None,)))
-    assert run(y, {"x": np.ones(5)}).tolist() == [1, 1.25, 1.5, 1.75, 2]
-    try:
-        results = [run(y, {"x": np.ones(length)}).tolist() for length in (3, 1)]
-    except sw.StepFailed as error:
-        assert "needs a fixed length" in str(error)
-        results = None
-    expect_fixed(results is not None, "the step failed")
-    assert results == [[1, 1.5, 2], [1]]
+    y = sw.torch.load(Function(lambda x: x * ramp(len(x))), torch.ones(5), g)(g.input("x", (None,)))
+    for length in (5, 3, 2, 1, 0):
+        np.testing.assert_allclose(run(y, {"x": np.ones(length)}), ramp(length), atol=1e-6)
+
+
+def test_a_loop_over_a_varying_axis_fails_a_step_with_another_length():
+    g = sw.Graph()
+    y = sw.torch.load(Function(lambda x: sum(row for row in x)), torch.ones(5), g)(g.input("x", (None,)))
+    assert run(y, {"x": np.ones(5)}) == 5
+    with pytest.raises(sw.StepFailed, match="needs a fixed length"):
+        run(y, {"x": np.ones(3)})
 
 
 def test_a_modules_validation_of_its_input_fails_the_step():
@@ -472,11 +481,64 @@ def test_a_seed_decides_what_a_module_on_the_meta_device_starts_as():
     np.testing.assert_array_equal(seeded(), seeded())
 
 
-@known_issue("torch_load_of_a_meta_module_advances_the_generator")
-def test_such_a_load_leaves_pytorchs_generator_as_it_was():
+def test_such_a_load_draws_what_building_the_module_on_the_cpu_does():
+    module, x = nn.Linear(3, 3, bias=False, device="meta"), torch.ones(2, 3)
     before = torch.get_rng_state()
-    sw.torch.load(nn.Linear(3, 3, device="meta"), torch.ones(2, 3), sw.Graph())
-    expect_fixed(torch.get_rng_state().equal(before), "it drew from the global generator")
+    sw.torch.load(module, x, sw.Graph())
+    after = torch.get_rng_state()
+    torch.set_rng_state(before)
+    nn.Linear(3, 3, bias=False)
+    assert torch.get_rng_state().equal(after)
+
+
+class Counted(nn.Module):
+    def __init__(self, device="meta"):
+        super().__init__()
+        self.table = nn.Embedding(600_000, 4, device=device)
+        self.initialize()
+
+    def initialize(self):
+        nn.init.normal_(self.table.weight, std=0.01)
+
+    def forward(self, ids):
+        return self.table(ids)
+
+
+class ThroughData(Counted):
+    def initialize(self):
+        self.table.weight.data.normal_(std=0.01)
+
+
+def initialized_from_outside():
+    table = nn.Sequential()
+    table.table = nn.Embedding(600_000, 4, device="meta")
+    nn.init.normal_(table.table.weight, std=0.01)
+    return table
+
+
+@pytest.mark.parametrize(
+    "make", [Counted, ThroughData, lambda: Counted("cpu").to("meta"), initialized_from_outside]
+)
+def test_a_table_that_other_code_has_initialized_does_not_start_as_its_layers_default(make):
+    ids = torch.arange(500)
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"'table.weight' is on the meta device.*init="):
+        sw.torch.load(make(), ids, sw.Graph())
+    model = sw.torch.load(make(), ids, sw.Graph(), init={"table.weight": sw.init.normal(std=0.01)})
+    assert 0.009 < run(model(ids)).std() < 0.011
+
+
+@pytest.mark.filterwarnings("ignore:.*deprecated")
+@pytest.mark.parametrize("home", ["torchrec.optim", "torch.distributed.optim"])
+def test_an_optimizer_in_the_backward_pass_is_refused_by_name(home):
+    found = vars(importlib.import_module(f"{home}.apply_optimizer_in_backward"))
+    module = nn.EmbeddingBag(9, 4)
+    apply = found.get("apply_optimizer_in_backward") or found["_apply_optimizer_in_backward"]
+    apply(torch.optim.SGD, module.parameters(), {"lr": 0.1})
+    with pytest.raises(
+        sw.torch.UnsupportedModel, match=r"apply_optimizer_in_backward.*leave that call out"
+    ) as refusal:
+        sw.torch.load(module, torch.ones(2, 3, dtype=torch.long), sw.Graph())
+    assert len(refusal.value.missing) == 1
 
 
 def test_a_night_of_failures_ends_with_the_same_bits_dropout_and_batch_norm_included():

@@ -1,12 +1,14 @@
-"""A module whose results depend on state in plain Python is refused. Logs and caches go on working."""
+"""A module whose results depend on state in plain Python is refused. Records and caches go on working."""
 
 import collections
 import dataclasses
+import datetime
 import functools
 import itertools
 import queue
 import random
 import threading
+import time
 import types
 from unittest import mock
 
@@ -99,6 +101,11 @@ def warm_up_by_a_tensor(kept, h):
     return torch.where(kept[0] < 50, h, h.relu())
 
 
+def warm_up_from_nothing(kept, h):
+    kept[0] = kept[0] + 1 if torch.is_tensor(kept[0]) else torch.zeros(())
+    return h * (kept[0] < 50)
+
+
 def delay(kept, h):
     oldest, kept[0], kept[1] = kept[0], kept[1], h.detach().mean(0)
     return h + oldest
@@ -173,13 +180,30 @@ STATEFUL = {
     "branch after a warm-up": (lambda: [0], by_value_once_warm),
     "memoized noise": (list, lambda _, h: h @ projection(4)),
     "fresh generator": (list, lambda _, h: h * np.random.default_rng().random()),
+    "rare draw": (list, lambda _, h: h.relu() if random.random() < 1e-9 else h),
+    "rare draw of a fresh generator": (
+        list,
+        lambda _, h: -h if np.random.default_rng().random() < 1e-9 else h,
+    ),
+    "rare draw of Python's": (list, lambda _, h: -h if random.Random().random() < 1e-9 else h),
+    "rare draw of its own": (random.Random, lambda it, h: -h if it.random() < 1e-9 else h),
+    "warm-up by an iterator": (itertools.count, lambda it, h: h if next(it) < 5000 else -h),
+    "warm-up under a lock": (
+        lambda: types.SimpleNamespace(n=[0], lock=threading.Lock()),
+        lambda it, h: warm_up(it.n, h),
+    ),
+    "warm-up by the clock": (time.time, lambda start, h: h if time.time() < start + 3600 else -h),
+    "warm-up by the date": (list, lambda _, h: h if datetime.datetime.now().year < 3000 else -h),
+    "warm-up by a tensor that it makes": (lambda: [None], warm_up_from_nothing),
     "in place": (lambda: [torch.zeros(4)], write_in_place),
 }
 
 
 @pytest.mark.parametrize("name", STATEFUL)
 def test_state_that_changes_a_result_is_refused(name):
-    assert_refused(keeping(*STATEFUL[name]), "later calls differ|use torch.rand|register it as buffer")
+    assert_refused(
+        keeping(*STATEFUL[name]), "keep .* in a buffer|use torch.rand|register it as buffer|no step would"
+    )
 
 
 @pytest.mark.parametrize(
@@ -237,7 +261,7 @@ def warm_up_by_rows(kept, h):
 @pytest.mark.parametrize("middle", [divide_by_the_longest, divide_by_the_first, warm_up_by_rows])
 def test_so_is_state_that_follows_from_a_varying_length(middle):
     g = sw.Graph()
-    with pytest.raises(sw.torch.UnsupportedModel, match="later calls differ"):
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"its later calls (may )?differ"):
         sw.torch.load(keeping(lambda: [0], middle), EXAMPLE, g)(g.input("x", (None, 4)))
 
 
@@ -268,7 +292,7 @@ def cache_while_evaluating(self, h):
 )
 def test_state_that_training_changes_and_only_evaluation_reads_is_refused(middle, first):
     module = Around(middle, lambda self: setattr(self, "kept", first))
-    assert_refused(module, r"training changes \['kept'\]")
+    assert_refused(module, r"changes \['kept'\]")
     assert module.kept is first and all(part.training for part in module.modules())
     sw.torch.load(module.eval(), EXAMPLE, sw.Graph())
 
@@ -289,6 +313,21 @@ def test_a_seed_that_the_forward_pass_sets_is_refused_if_anything_is_drawn():
     assert torch.initial_seed() == 0
 
 
+def test_so_is_a_generator_that_it_seeds_or_puts_back():
+    def forked(_, h):
+        with torch.random.fork_rng(devices=[]):
+            return h + torch.randn(4)
+
+    assert_refused(Around(forked), "sets a generator's state")
+    assert_refused(
+        Around(lambda _, h: h + torch.randn(4, generator=torch.Generator().manual_seed(7))), "generator"
+    )
+
+
+def test_a_generator_of_numpys_with_a_fixed_seed_gives_a_constant():
+    assert_trains_as_in_pytorch(lambda: Around(lambda _, h: h * np.random.default_rng(7).random()))
+
+
 def test_so_it_is_if_only_attention_draws():
     def middle(_, h):
         torch.manual_seed(7)
@@ -306,15 +345,14 @@ def test_or_a_recurrent_layer():
     assert_refused(Around(middle, lambda self: setattr(self, "rnn", rnn)), "calls torch.manual_seed")
 
 
-def test_an_occasional_log_of_a_value_is_accepted():
+def test_an_occasional_log_of_a_value_is_refused():
     def log(kept, h):
         kept[0] += 1
         if kept[0] == 30 or kept[0] % 100 == 0:
             print(f"{float(h.mean()):.3f}")
         return h
 
-    with pytest.warns(UserWarning, match="kept"):
-        assert_trains_as_in_pytorch(lambda: keeping(lambda: [0], log))
+    assert_refused(keeping(lambda: [0], log), "return what is to be logged")
 
 
 @pytest.mark.parametrize("first", [-1, 0])
@@ -332,20 +370,19 @@ def test_a_checkpoint_that_the_module_writes_now_and_then_is_left_alone(tmp_path
     files = [tmp_path / name for name in ("weights", "count", "older")]
     for file in files:
         file.write_bytes(b"last night's")
-    with pytest.warns(UserWarning, match="calls"):
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"calls torch.save|changes \['calls'\]"):
         sw.torch.load(Around(save, lambda self: setattr(self, "calls", first)), torch.ones(5, 4), sw.Graph())
     assert {file.read_bytes() for file in files} == {b"last night's"}
     assert set(tmp_path.iterdir()) == set(files)
 
 
-def test_a_count_that_changes_no_result_gets_a_warning():
+def test_a_count_that_changes_no_result_is_refused_since_it_would_not_advance():
     def log(kept, h):
         kept["calls"] += 1
         kept["means"].append(h.detach().mean())
         return h
 
-    with pytest.warns(UserWarning, match=r"kept\['calls'\].*kept\['means'\]"):
-        assert_trains_as_in_pytorch(lambda: keeping(lambda: {"calls": 0, "means": []}, log))
+    assert_refused(keeping(lambda: {"calls": 0, "means": []}, log), r"kept\['calls'\].*kept\['means'\]")
 
 
 def cache_a_table(self, h):
@@ -378,13 +415,11 @@ def grow_a_buffer(self, h):
     return h * self.table
 
 
-@pytest.mark.filterwarnings("error:torch.load")
 @pytest.mark.parametrize("middle", [cache_a_table, memoize_a_table, keep_a_record, grow_a_buffer])
 def test_a_cache_or_a_record_trains_as_in_pytorch(middle):
     assert_trains_as_in_pytorch(lambda: Around(middle))
 
 
-@pytest.mark.filterwarnings("error:torch.load")
 @pytest.mark.parametrize("normalize", [nn.utils.weight_norm, nn.utils.spectral_norm])
 def test_a_weight_may_be_computed_by_a_hook(normalize):
     assert_trains_as_in_pytorch(lambda: Around(lambda _, h: h, lambda self: normalize(self.above)))
@@ -401,20 +436,20 @@ def test_a_record_beside_dropout_and_running_statistics_is_accepted():
 
 def test_what_another_thread_does_meanwhile_is_not_undone():
     loader = types.SimpleNamespace(lock=threading.Lock(), batches=[])
-    threads = itertools.count()
+    started = queue.SimpleQueue()
+
+    def load_one():
+        loader.batches.append(started.qsize())
+        started.put(None)
 
     def middle(self, h):
-        # A thread that has a queue is taken for a worker, and runs in every call.
-        thread = threading.Thread(
-            target=lambda n, _: loader.batches.append(n), args=[next(threads), queue.Queue()]
-        )
+        thread = threading.Thread(target=load_one)
         thread.start()
         thread.join()
         return h
 
-    with pytest.warns(UserWarning, match="batches"):
-        sw.torch.load(Around(middle), EXAMPLE, sw.Graph())
-    assert loader.batches == list(range(next(threads)))
+    sw.torch.load(Around(middle), EXAMPLE, sw.Graph())
+    assert loader.batches == list(range(started.qsize())) != []
 
 
 class Doubled(torch.autograd.Function):

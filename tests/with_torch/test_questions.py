@@ -1,9 +1,12 @@
-"""A module may ask what the tracer cannot answer as PyTorch would, if that changes no result."""
+"""A module gets PyTorch's answers, and is refused if it asks what only values can tell."""
 
 import contextlib
 import functools
+import importlib
 import json
 import logging
+import operator
+import queue
 import sys
 import threading
 
@@ -16,8 +19,8 @@ from torch.compiler import is_exporting
 from transformers.utils import is_torchdynamo_compiling
 
 import stepwise as sw
+from stepwise.torch._answers import _REVIEWED
 
-pytestmark = pytest.mark.filterwarnings("ignore:torch.load")
 log = logging.getLogger(__name__).debug
 
 
@@ -53,14 +56,14 @@ def test_type_is_otherwise_as_it_was():
 
 def test_another_thread_is_not_told_that_it_is_compiled():
     def middle(_, h):
-        thread = threading.Thread(target=lambda: seen.append(torch.compiler.is_compiling()))
+        thread = threading.Thread(target=lambda: seen.put(torch.compiler.is_compiling()))
         thread.start()
         thread.join()
         return h
 
-    seen, code = [], torch.compiler.is_compiling.__code__
+    seen, code = queue.SimpleQueue(), torch.compiler.is_compiling.__code__
     sw.torch.load(Around(middle), EXAMPLE, sw.Graph())
-    assert not any(seen) and torch.compiler.is_compiling.__code__ is code
+    assert not seen.get_nowait() and torch.compiler.is_compiling.__code__ is code
 
 
 def warn_of_extremes(_, h):
@@ -200,16 +203,17 @@ def guarded(guard, middle):
 GUARDS = [in_a_try, unless_compiled, once_warm]
 
 
-@pytest.mark.parametrize("guard", GUARDS)
-@pytest.mark.parametrize("middle", [warn_of_extremes, log_numbers, validate, check_each_feature])
-def test_values_may_be_read_only_to_be_logged_or_checked(guard, middle):
-    assert_trains_as_in_pytorch(lambda: guarded(guard, middle))
+READS_OR_COUNTS = "may not depend on a tensor's values|each call of the forward pass changes"
 
 
 @pytest.mark.parametrize("guard", GUARDS)
 @pytest.mark.parametrize(
     "middle",
     [
+        warn_of_extremes,
+        log_numbers,
+        validate,
+        check_each_feature,
         branch,
         branch_on_equality,
         scale_by_numpy,
@@ -225,9 +229,9 @@ def test_values_may_be_read_only_to_be_logged_or_checked(guard, middle):
         exit_on_nan,
     ],
 )
-def test_values_that_may_change_a_result_are_refused(guard, middle):
+def test_a_read_of_values_is_refused(guard, middle):
     module = guarded(guard, middle)
-    assert_refused(module, "catches an error|being compiled|later calls differ|DataDependent")
+    assert_refused(module, READS_OR_COUNTS)
     assert (module.calls, module.strikes, module.means) == (0, 0, [])
 
 
@@ -235,20 +239,20 @@ def test_values_that_may_change_a_result_are_refused(guard, middle):
     ("outer", "inner"), [(once_warm, in_a_try), (once_warm, unless_compiled), (unless_compiled, once_warm)]
 )
 def test_so_are_those_that_are_read_only_later_and_under_a_guard(outer, inner):
-    assert_refused(guarded(outer, functools.partial(inner, branch)), "later calls differ|being compiled")
+    assert_refused(guarded(outer, functools.partial(inner, branch)), "each call of the forward pass changes")
 
 
-def test_a_comparison_of_tensors_may_be_logged():
+def test_so_is_a_comparison_of_tensors_that_is_only_logged():
     def compare(_, h):
         if not torch.allclose(h, h.relu()):
             log("negative")
         return h
 
-    sw.torch.load(guarded(unless_compiled, compare), EXAMPLE, sw.Graph())
+    assert_refused(guarded(unless_compiled, compare), READS_OR_COUNTS)
 
 
-def test_a_log_that_is_both_late_and_in_a_try_is_accepted():
-    sw.torch.load(guarded(once_warm, functools.partial(in_a_try, log_numbers)), EXAMPLE, sw.Graph())
+def test_or_a_log_that_is_both_late_and_in_a_try():
+    assert_refused(guarded(once_warm, functools.partial(in_a_try, log_numbers)), READS_OR_COUNTS)
 
 
 def test_so_is_a_branch_that_only_an_occasional_call_takes():
@@ -256,41 +260,34 @@ def test_so_is_a_branch_that_only_an_occasional_call_takes():
         kept[0] += 1
         return h if kept[0] % 100 else branch(None, h)
 
-    assert_refused(keeping(lambda: [0], middle), "later calls differ")
+    assert_refused(keeping(lambda: [0], middle), READS_OR_COUNTS)
 
 
-def test_a_caught_error_is_left_to_the_comparison_if_there_are_values():
+def test_a_caught_error_is_refused_even_if_the_example_shows_no_difference():
     def middle(_, h):
         return h if np.isfinite(h.detach().numpy()).all() else h.nan_to_num()
 
     assert_refused(guarded(in_a_try, middle), "catches an error")
-    assert_trains_as_in_pytorch(lambda: guarded(in_a_try, middle), torch.ones(5, 4))
-
-
-def test_but_not_if_it_hides_a_branch_that_the_example_does_not_take():
-    def middle(_, h):
-        return h.clamp(max=100) if h.max() > 100 else h
-
-    with pytest.raises(sw.torch.UnsupportedModel, match="something else in a try"):
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"values at \S*test_questions.py:\d+, and catches"):
         sw.torch.load(guarded(in_a_try, middle), torch.ones(5, 4), sw.Graph())
 
 
-def test_a_parameters_gradient_may_be_logged_but_not_used():
+def test_a_parameters_gradient_may_not_be_read():
     def log_norms(self, h):
         log([f"{it.grad.norm():.3f}" for it in self.parameters() if it.grad is not None])
         return h
 
-    assert_trains_as_in_pytorch(lambda: Around(log_norms))
+    assert_refused(Around(log_norms), r"\.grad")
     assert_refused(Around(lambda self, h: h if self.gate.grad is None else h + self.gate.grad), r"\.grad")
 
 
-def test_a_path_that_is_only_guessed_writes_no_file(tmp_path):
+def test_no_path_is_guessed_so_none_writes_a_file(tmp_path):
     def dump(_, h):
         if h.isnan().any():
             (tmp_path / "dump").write_text("NaN")
         return h
 
-    sw.torch.load(guarded(unless_compiled, dump), EXAMPLE, sw.Graph())
+    assert_refused(guarded(unless_compiled, dump), READS_OR_COUNTS)
     assert not (tmp_path / "dump").exists()
 
 
@@ -376,25 +373,31 @@ FALLBACKS = [functools.partial(falling_back, it) for it in CHECKS]
     "middle", [*FALLBACKS, skip_if_invalid, forgive_in_training, fall_back_if_several_fail]
 )
 def test_a_later_call_that_catches_its_own_failed_check_is_refused(middle):
-    assert_refused(guarded(once_warm, middle), "later calls differ")
-
-
-@pytest.mark.parametrize("middle", [FALLBACKS[1], functools.partial(in_a_try, branch)])
-def test_so_is_one_that_only_a_flag_tells_from_the_first(middle):
+    assert_refused(guarded(once_warm, middle), READS_OR_COUNTS)
     assert_refused(guarded(after_the_first, middle), "later calls differ")
+
+
+def test_so_is_a_branch_that_only_a_flag_keeps_from_the_first():
+    assert_refused(guarded(after_the_first, functools.partial(in_a_try, branch)), "later calls differ")
 
 
 @pytest.mark.parametrize("example", [EXAMPLE, torch.ones(5, 4)], ids=["meta", "real"])
 @pytest.mark.parametrize("middle", [FALLBACKS[0], functools.partial(once_warm, branch)])
 def test_so_is_what_no_comparison_would_show_and_is_left_out_when_compiled(middle, example):
-    with pytest.raises(sw.torch.UnsupportedModel, match=r"being compiled|a check of|later calls differ"):
+    with pytest.raises(sw.torch.UnsupportedModel, match=READS_OR_COUNTS):
         sw.torch.load(guarded(unless_compiled, middle), example, sw.Graph())
 
 
 @pytest.mark.parametrize("handler", [warning, explaining])
 @pytest.mark.parametrize("check", CHECKS)
-def test_a_failed_check_may_be_caught_to_be_logged_or_explained(handler, check):
-    sw.torch.load(guarded(once_warm, functools.partial(handler, check)).eval(), EXAMPLE, sw.Graph())
+def test_a_check_that_only_later_calls_make_is_refused_whatever_handles_it(handler, check):
+    assert_refused(guarded(after_the_first, functools.partial(handler, check)).eval(), "later calls differ")
+
+
+@pytest.mark.parametrize("handler", [warning, explaining])
+@pytest.mark.parametrize("check", CHECKS[1:])
+def test_one_that_every_call_makes_may_be_caught_to_be_logged_or_explained(handler, check):
+    assert_trains_as_in_pytorch(lambda: Around(functools.partial(handler, check)))
 
 
 def test_a_caught_check_that_every_call_makes_fails_the_step():
@@ -423,7 +426,7 @@ def log_json(_, h):
     return h
 
 
-@pytest.mark.parametrize("middle", [branch_on_an_item, look_an_item_up, log_and_go_on])
+@pytest.mark.parametrize("middle", [branch_on_an_item, look_an_item_up, log_and_go_on, log_json])
 def test_an_error_that_is_caught_from_the_use_of_an_item_is_noticed(middle):
     assert_refused(guarded(in_a_try, middle), "catches an error")
 
@@ -445,11 +448,24 @@ def clip_gradient(_, h):
 
 @pytest.mark.parametrize("middle", [log_and_go_on, assign_data, freeze_after_use, clip_gradient])
 def test_a_later_call_that_cannot_be_traced_is_not_taken_to_be_the_same(middle):
-    assert_refused(guarded(once_warm, middle), "later calls differ")
+    assert_refused(guarded(once_warm, middle), READS_OR_COUNTS)
+    assert_refused(guarded(after_the_first, middle), "later calls differ")
 
 
-def test_an_item_may_be_logged_as_json():
-    sw.torch.load(guarded(once_warm, log_json), EXAMPLE, sw.Graph())
+def test_an_item_is_a_float():
+    assert_trains_as_in_pytorch(lambda: Around(lambda _, h: h if isinstance(h.sum().item(), float) else -h))
+
+
+def test_a_librarys_function_that_is_not_reviewed_is_not_told_that_it_is_compiled():
+    scope = {"__name__": "transformers.masking_utils", "torch": torch}
+    exec("def flip(_, h): return -h if torch.compiler.is_compiling() else h", scope)
+    assert_trains_as_in_pytorch(lambda: Around(scope["flip"]))
+
+
+def test_each_reviewed_function_exists():
+    for module, names in _REVIEWED.items():
+        for name in names.split():
+            assert callable(operator.attrgetter(name)(importlib.import_module(module)))
 
 
 def test_an_item_may_be_rounded():

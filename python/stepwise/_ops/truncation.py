@@ -1,4 +1,4 @@
-"""Division that rounds towards zero, for the importers. It negates no integer, as the least would overflow."""
+"""Division that rounds towards zero, for the importers. It negates no integer, as the least overflows."""
 
 from __future__ import annotations
 

@@ -189,6 +189,12 @@ def rebuild(structure: Any, tensors: Sequence[Any]) -> Any:
     return structure
 
 
+def call_module(module: torch.nn.Module, arguments: Any, tensors: Sequence[torch.Tensor]) -> Any:
+    """Calls it with those tensors in the slots of its named arguments."""
+    bound = inspect.BoundArguments(inspect.signature(module.forward), rebuild(arguments, tensors))
+    return module(*bound.args, **bound.kwargs)
+
+
 def bags_in(structure: Any) -> list[tuple[Slot, ...]]:
     """The bags of all its jagged tensors."""
     if isinstance(structure, Jagged):

@@ -9,16 +9,14 @@ import functools
 import gc
 import io
 import itertools
-import logging
-import math
 import operator
-import os
 import pickle
 import random
+import re
 import sys
 import threading
 import types
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -35,37 +33,17 @@ _NAMESPACES = ("argparse.Namespace", "types.SimpleNamespace", "collections.UserD
 _WEIGHTS = ("_parameters", "_buffers", "_flat_weights", "_flat_weight_refs")
 # An object that has anything from these packages is probably shared with another thread.
 _CONCURRENT = ("_queue", "_thread", "asyncio", "concurrent", "multiprocessing", "queue", "threading")
-# Code that mentions one of these may get another answer in each call, from state that is no object's.
-_UNREPEATABLE = ("Random", "RandomState", "SystemRandom", "default_rng", "now", "time", "urandom")
 _SCALARS = (bool, int, float, complex, str, bytes, type(None))
 _LEAVES = frozenset({*_SCALARS, *np.sctypeDict.values()})
 # A larger array or tensor is taken for a fixed table, and is not copied.
 _MOST_COPIED_BYTES = 16 << 20
-# The length of a full memory.
-_FAR_LENGTH = 1024
 # What a longer container holds is watched as a whole.
 _MOST_WATCHED_APART = 256
-# How deep and how wide the search for a file goes, and where it ends.
-_MOST_WRAPPERS, _MOST_SEARCHED = 10, 4096
-_HOLD_NO_FILE = (
-    *_SCALARS, type, types.FunctionType, types.ModuleType, logging.Logger, threading.Thread, torch.Tensor,
-    torch.nn.Module,
-)  # fmt: skip
 
 _chain = itertools.chain.from_iterable
 
 Changes = Mapping[str, tuple[Any, Any]]
 """The old and the new value of all that has changed, by name. For a container, those are its lengths."""
-
-
-class Ahead(NamedTuple):
-    """How to make plain state look as it might after many more calls."""
-
-    changes: Changes
-    number: int
-    """What each number that rises is set to. One that falls gets the negative."""
-    bounds: set[int]
-    """Receives what those that are integers are then compared with."""
 
 
 class _Contents(NamedTuple):
@@ -170,7 +148,8 @@ class Attributes:
         """The tensors that are neither parameters nor buffers."""
         self.scripts: list[torch.nn.Module] = []
         """The TorchScript modules that it may call, including those that it does not register."""
-        self._has_iterators = False
+        self._iterators: list[str] = []
+        self._shared_names: list[str] = []
         self._seen: dict[Any, Any] = {id(it): it for it in (*module.parameters(), *module.buffers())}
         self._pending = collections.deque[tuple[str, Any]](module.named_modules())
         self._used_names = {"forward", "train", "eval"}
@@ -185,7 +164,11 @@ class Attributes:
             self._visit_object(*self._shared.pop())
             self._walk()
 
-    def changes(self) -> Changes:
+    def changes(self, mentioned: Collection[str]) -> Changes:
+        """What a call has changed, given the names that its code has `mentioned`.
+
+        An attribute of an object that threads share is another thread's affair, unless it is among them.
+        """
         changed: dict[str, tuple[Any, Any]] = {}
         for holder, before in [*self._before, *_changed_parts(self._tables)]:
             now = holder.read()
@@ -199,46 +182,42 @@ class Attributes:
             for key in old | {key: x for key, x in new.items() if type(x) is not torch.ScriptMethod}:
                 if not _is_same(old.get(key, self), new.get(key, self)) and key not in _WEIGHTS:
                     changed[holder.name_of(key)] = (old.get(key), new.get(key))
-        return changed
+        return {name: it for name, it in changed.items() if not self._is_another_threads(name, mentioned)}
 
-    def has_hidden_state(self) -> bool:
-        """Whether it has an iterator, a clock, a fresh generator, or a memoized result that was traced."""
-        is_unrepeatable = self._has_iterators or not self._used_names.isdisjoint(_UNREPEATABLE)
-        return is_unrepeatable or any(map(_has_traced_result, self._memoized))
+    def _is_another_threads(self, name: str, mentioned: Collection[str]) -> bool:
+        paths = [name.removeprefix(f"{it}.") for it in self._shared_names if name.startswith(f"{it}.")]
+        return bool(paths) and all(re.split(r"\W", path)[0] not in mentioned for path in paths)
 
-    def advance(self, ahead: Ahead) -> None:
-        changes = ahead.changes
-        tables = [it for it in self._own_tables if any(name.startswith(it.name) for name in changes)]
-        for holder, (keys, values) in [*self._own, *_chain(map(_Table.holders, tables))]:
-            if not any(name.startswith(holder.name) for name in changes):
-                continue
-            if isinstance(keys, range) and _has_grown(*changes.get(holder.name, (0, 0))):
-                padded = values + values[-1:] * (_FAR_LENGTH - len(values))
-                holder.write(_listed(padded))
-                continue
-            later = [
-                _much_later(x, *changes[name], ahead) if (name := holder.name_of(key)) in changes else x
-                for key, x in zip(keys, values, strict=True)
-            ]
-            if not all(map(_is_same, later, values)):
-                holder.write(_Contents(keys, later))
+    def iterators(self, mentioned: Collection[str]) -> list[str]:
+        """Those that such a call may have advanced, which cannot be seen or undone."""
+        return [it for it in self._iterators if it.partition("[")[0].rpartition(".")[2] in mentioned]
+
+    def has_memoized_a_tensor(self) -> bool:
+        """Whether a memoized function holds a result that was traced."""
+        return any(map(_has_traced_result, self._memoized))
+
+    def replace(self, names: Collection[str], replacement: Callable[[str, Any], Any]) -> None:
+        """Puts in each of those places what `replacement` makes of its name and its value."""
+        tables = [it for it in self._tables if any(name.startswith(it.name) for name in names)]
+        for holder, (keys, values) in [*self._before, *_chain(map(_Table.holders, tables))]:
+            if any(name.startswith(holder.name) for name in names):
+                named = zip(map(holder.name_of, keys), values, strict=True)
+                new = [replacement(name, x) if name in names else x for name, x in named]
+                if not all(map(operator.is_, new, values)):
+                    holder.write(_Contents(keys, new))
 
     def restore(self) -> None:
         """Takes out what tracing has left behind, such as the last attention scores that a layer keeps."""
         for holder, before in [*self._own, *_changed_parts(self._own_tables)]:
             if not _are_same(before, holder.read()):
                 holder.write(before)
-        # A traced result would spoil every later call, and so would a log that a made-up call has opened.
-        for holder, before in self._before[len(self._own) :]:
-            _drop_null_files(holder, before)
-        for function in self._memoized:
-            _forget_null_files(function)
-            if _has_traced_result(function) or _has_null_file(function):
-                function.cache_clear()
+        # A traced result would spoil every later call.
+        for function in filter(_has_traced_result, self._memoized):
+            function.cache_clear()
 
     @contextlib.contextmanager
     def forgetting(self) -> Iterator[None]:
-        """Clears each memoized function that computes a tensor in the block, whose values are made up."""
+        """Clears each memoized function that computes a tensor in the block, perhaps from stand-ins."""
         misses = [function.cache_info().misses for function in self._memoized]
         try:
             yield
@@ -275,7 +254,8 @@ class Attributes:
                 self._follow((name, part) for part in _fixed_parts(value))
             if (container := _container(name, value)) is not None:
                 self._hold(container)
-            self._has_iterators |= issubclass(kind, Iterator) and not issubclass(kind, io.IOBase)
+            if issubclass(kind, Iterator) and not issubclass(kind, io.IOBase):
+                self._iterators.append(name)
             is_namespace = f"{kind.__module__}.{kind.__name__}" in _NAMESPACES
             if issubclass(kind, torch.jit.ScriptModule):
                 self.scripts.append(value)
@@ -285,6 +265,7 @@ class Attributes:
                 self._visit_object(name, value)
             elif (_is_users(kind) or is_namespace) and _is_shared(value):
                 self._shared.append((name, value))
+                self._shared_names.append(name)
             elif _is_users(kind) or is_namespace:
                 self._visit_object(name, value)
 
@@ -328,7 +309,7 @@ class Attributes:
             self._hold_once((id(cell), name), _cell(name, cell))
         self._hold(_dict(code.co_name, vars(function)))
         self._follow((code.co_name, it) for it in (function.__defaults__, function.__kwdefaults__))
-        names = sorted(_names_in(code))
+        names = sorted(names_in(code))
         self._used_names.update(names)
         self._follow((name, method) for name in names for method in self._unused_methods.pop(name, ()))
         scopes = [
@@ -381,90 +362,14 @@ def _changed_parts(tables: Iterable[_Table]) -> Iterator[tuple[_Holder, _Content
     return _chain(table.holders() for table in tables if table.has_changed())
 
 
-def _has_grown(old: Any, new: Any) -> bool:
-    """Whether a container has, given its two lengths, or itself and the list that has replaced it."""
-    old, new = (len(x) if type(x) is list else x for x in (old, new))
-    return type(old) is type(new) is int and new > old
-
-
 def _has_traced_result(memoized: Any) -> bool:
     """Its results can be seen in no other way."""
     return any(map(is_fake, filter(torch.is_tensor, tree_leaves(gc.get_referents(memoized)))))
 
 
-def _has_null_file(value: Any) -> bool:
-    """Whether it is the null device or wraps that, as a compressed file or a CSV writer may."""
-    level = [value]
-    for _ in range(_MOST_WRAPPERS):
-        if any(type(it) is io.FileIO and getattr(it, "name", None) == os.devnull for it in level):
-            return True
-        holders = (it for it in level if not issubclass(type(it), _HOLD_NO_FILE))
-        level = gc.get_referents(*itertools.islice(holders, _MOST_SEARCHED))
-    return False
-
-
-def _forget_null_files(memoized: Any) -> None:
-    """Leaves its other results, since a file that was opened again might be emptied."""
-    for results in gc.get_referents(memoized):
-        if type(results) is dict and results is not vars(memoized) and _has_null_file(results):
-            for key in [key for key, it in results.items() if _has_null_file(it)]:
-                del results[key]
-
-
-def _drop_null_files(holder: _Holder, before: _Contents) -> None:
-    """Undoes that much and no more, as other threads may be changing the rest."""
-    now = holder.read()
-    if isinstance(now.keys, range) or _are_same(before, now):
-        return
-    old, new = dict(zip(*before, strict=True)), dict(zip(*now, strict=True))
-    if opened := [key for key, it in new.items() if it is not old.get(key) and _has_null_file(it)]:
-        kept = {
-            key: old[key] if key in opened else it
-            for key, it in new.items()
-            if key in old or key not in opened
-        }
-        holder.write(_Contents(list(kept), list(kept.values())))
-
-
-def _much_later(value: Any, old: Any, new: Any, ahead: Ahead) -> Any:
-    """A tensor becomes one that the exporter cannot compute with in advance, so that any use of it shows."""
-    if torch.is_tensor(value):
-        return value + torch.rand(()).to(value.dtype)
-    if torch.is_tensor(new):
-        return torch.rand(())
-    now, old, new = (x.node.hint if is_length(x) else x for x in (value, old, new))
-    if not all(isinstance(x, int | float | np.number) and not isinstance(x, bool) for x in (now, old, new)):
-        return value
-    if is_length(value) and new == old:
-        # The earlier call may have had a batch of another size.
-        return now + 1
-    if type(now) is int and new > old:
-        return _watched_count(ahead.number, ahead.bounds)
-    return type(now)(ahead.number if new > old else -ahead.number)
-
-
 def is_length(value: Any) -> bool:
     """Whether it is a number that follows from lengths which vary."""
     return isinstance(value, torch.SymInt | torch.SymFloat)
-
-
-def _watched_count(count: int, bounds: set[int]) -> int:
-    """An integer that adds to `bounds` what it is compared with, even after it has been counted up."""
-
-    def comparing(name: str) -> Callable[[int, Any], Any]:
-        def compare(self: int, other: Any) -> Any:
-            if type(other) in (int, float) and math.isfinite(other):
-                bounds.add(int(other))
-            return getattr(int, name)(self, other)
-
-        return compare
-
-    def add(self: int, other: Any) -> Any:
-        return kind(int(self) + other) if type(other) is int else int(self) + other
-
-    methods = {f"__{name}__": comparing(f"__{name}__") for name in ("eq", "ne", "lt", "le", "gt", "ge")}
-    kind = type("int", (int,), {**methods, "__add__": add, "__hash__": int.__hash__})
-    return kind(count)
 
 
 def _are_same(a: _Contents, b: _Contents) -> bool:
@@ -491,9 +396,9 @@ def _is_users_file(value: Any) -> bool:
     return type(value) is types.ModuleType and value.__name__.partition(".")[0] not in _OPAQUE
 
 
-def _names_in(code: types.CodeType) -> set[str]:
+def names_in(code: types.CodeType) -> set[str]:
     inner = (it for it in code.co_consts if isinstance(it, types.CodeType))
-    return {name for name in code.co_names if not name.endswith("__")}.union(*map(_names_in, inner))
+    return {name for name in code.co_names if not name.endswith("__")}.union(*map(names_in, inner))
 
 
 def _fixed_parts(value: Any) -> Iterable[Any]:

@@ -8,34 +8,31 @@ from __future__ import annotations
 
 import contextlib
 import contextvars
-import inspect
-import random
+import math
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import tree_leaves
 
 import stepwise as sw
 from stepwise._graph.nodes import ambient, setting
-from stepwise.torch._arguments import flatten_results, rebuild
-from stepwise.torch._attributes import Attributes
-from stepwise.torch._idioms import plain_attention
-from stepwise.torch._patches import sparing_files
+from stepwise.torch._arguments import call_module, flatten_results
+from stepwise.torch._convert import described
 from stepwise.torch._program import Program, Ref
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.random import STEADY_DRAW
-from stepwise.torch._script import unoptimized
-from stepwise.torch._translate import TOLERANCE, translate
-from stepwise.torch._weights import Weight, storage_of, to_array, written_by
+from stepwise.torch._sandbox import Undoing, Withholding, sandbox
+from stepwise.torch._translate import translate
+from stepwise.torch._weights import Weight, to_array
 
 aten = torch.ops.aten
 
 # A comparison takes several times the memory of the weights, so a module with more elements is not compared.
 _MOST_ELEMENTS = 1 << 27
+# How far a result may be from PyTorch's, as a share of its largest element.
+_TOLERANCE = 1e-3
 # A nudge of this relative size stands for rounding, and a result may differ by many times its effect.
 _NUDGE, _MARGIN = 1e-6, 30
 # A shake of this size takes values off the ties and kinks at which either of two answers is right.
@@ -53,8 +50,12 @@ class _Point(NamedTuple):
     inputs: list[np.ndarray]
 
 
-class Incomparable(Exception):
-    """One side fails on the example, or draws random numbers that the other cannot repeat."""
+class _Raised(Exception):
+    """One side fails on the values that it is given. The message is a refusal."""
+
+
+class _DrawsIntegers(Exception):
+    """The program draws what PyTorch cannot be made to repeat."""
 
 
 def can_compare(weights: Mapping[str, Weight], inputs: Sequence[Any]) -> bool:
@@ -69,16 +70,19 @@ def differences(
     weights: Mapping[str, Weight],
     program: Program,
     arguments: Mapping[str, Any],
-    inputs: Sequence[torch.Tensor],
+    inputs: Sequence[np.ndarray],
 ) -> list[str]:
     """How the program differs from the module on these inputs. The module is left as it was."""
     comparison = _Comparison(module, weights, program, arguments)
+    # The scratch graphs are no part of any `sw.when` or `sw.replicate` that the call is in.
+    if not contextvars.Context().run(comparison.has_steady_draws, inputs):
+        return []
     try:
         with warnings.catch_warnings(), np.errstate(all="ignore"):
             warnings.simplefilter("ignore")
             found = contextvars.Context().run(comparison.run, inputs)
-    except Incomparable:
-        return []
+    except _Raised as refusal:
+        return [str(refusal)]
     advice = (
         "so its forward pass does something that tracing does not see. Look for state outside its buffers, "
         "for a tensor that is changed behind autograd's back, or for ties in the example"
@@ -86,10 +90,10 @@ def differences(
     return [f"on the example, {'; '.join(found[:_MOST_LISTED])}, {advice}"] if found else []
 
 
-def beyond_rounding(ours: Results, theirs: Results, nudged: Callable[[float], Results]) -> list[str]:
+def _beyond_rounding(ours: Results, theirs: Results, nudged: Callable[[float], Results]) -> list[str]:
     """The differences from PyTorch's results. `nudged` gives those again, for values that are moved a bit."""
     gaps = {key: _gap(ours.get(key), value) for key, value in theirs.items()}
-    excess = {key: gap for key, gap in gaps.items() if gap > TOLERANCE * _size(theirs[key])}
+    excess = {key: gap for key, gap in gaps.items() if gap > _TOLERANCE * _size(theirs[key])}
     for _ in range(3 if excess else 0):
         moved = nudged(_NUDGE)
         rounding = {key: _MARGIN * _gap(moved.get(key), theirs[key]) for key in excess}
@@ -117,15 +121,41 @@ class _Comparison:
         ]
         """The positions of the outputs that are not lengths, which PyTorch gives as plain numbers."""
 
-    def run(self, inputs: Sequence[torch.Tensor]) -> list[str]:
-        point = _Point({name: to_array(x) for name, x in self._tensors.items()}, list(map(to_array, inputs)))
-        # An example of zeroes or ones is full of ties, so a difference counts only if it outlasts a shake.
-        return self._differences_at(point) and self._differences_at(self._moved(point, _SHAKE))
+    def has_steady_draws(self, inputs: Sequence[np.ndarray]) -> bool:
+        """Whether both sides can hold the program's random numbers fixed. The module has no say in this."""
+        if not any(node.draws for node in self._program.nodes):
+            return True
+        g, weights, tensors = _scratch(self._point(inputs))
+        try:
+            with setting(ambient, g._nodes):
+                translate(self._program, tensors, weights, Context(0, _no_draws, is_steady=True))
+        except _DrawsIntegers:
+            return False
+        return True
+
+    def run(self, inputs: Sequence[np.ndarray]) -> list[str]:
+        point = self._point(inputs)
+        if not (found := self._differences_at(point)):
+            return []
+        try:
+            # An example of zeroes or ones is full of ties, so a difference must outlast a shake.
+            return self._differences_at(self._moved(point, _SHAKE))
+        except _Raised:
+            return found
+
+    def _point(self, inputs: Sequence[np.ndarray]) -> _Point:
+        return _Point({name: to_array(x) for name, x in self._tensors.items()}, list(inputs))
 
     def _differences_at(self, point: _Point) -> list[str]:
+        def nudged(size: float) -> Results:
+            try:
+                return self._in_pytorch(self._moved(point, size))[0]
+            except _Raised:
+                # Rounding then explains nothing.
+                return theirs
+
         theirs, tracked = self._in_pytorch(point)
-        ours = self._in_stepwise(point, tracked)
-        return beyond_rounding(ours, theirs, lambda size: self._in_pytorch(self._moved(point, size))[0])
+        return _beyond_rounding(self._in_stepwise(point, tracked), theirs, nudged)
 
     def _moved(self, point: _Point, size: float) -> _Point:
         """Nearby values. Inputs only grow, since one may hold ids, or have to be positive."""
@@ -144,25 +174,19 @@ class _Comparison:
     def _in_pytorch(self, point: _Point) -> tuple[Results, list[tuple[int, ...] | None]]:
         """The results, and the shape of each output that is a tensor of floats."""
         results: Results = {}
-        attributes = Attributes(self._module)
-        try:
-            with sandbox(self._module, attributes), torch.inference_mode(False), plain_attention():
-                for name, tensor in self._tensors.items():
-                    tensor.data = torch.from_numpy(point.weights[name].copy())
-                steady = Steady()
-                with sparing_files(is_made_up=False), steady.undoing(), steady:
-                    shapes = self._pass_in_pytorch(point, results, 0)
-                    self._pass_in_pytorch(point, results, 1)
-        except Exception as error:
-            # An example has always been allowed values that the module cannot take, such as unknown ids.
-            raise Incomparable from error
+        with sandbox(self._module):
+            for name, tensor in self._tensors.items():
+                tensor.data = torch.from_numpy(point.weights[name].copy())
+            with _Steady().undoing(), Withholding():
+                shapes = self._pass_in_pytorch(point, results, 0)
+                self._pass_in_pytorch(point, results, 1)
         return results, shapes
 
     def _pass_in_pytorch(self, point: _Point, results: Results, turn: int) -> list[tuple[int, ...] | None]:
         module, inputs = self._module, [torch.from_numpy(x.copy()) for x in point.inputs]
-        bound = inspect.BoundArguments(inspect.signature(module.forward), rebuild(self._arguments, inputs))
         outputs: list[Any] = []
-        flatten_results(module(*bound.args, **bound.kwargs), outputs)
+        with _refusing("PyTorch itself fails on the example", "pass a real batch as the example"):
+            flatten_results(call_module(module, self._arguments, inputs), outputs)
         buffers = dict(module.named_buffers(remove_duplicate=False))
         results |= {_output(at, turn): _copy(x) for at, x in enumerate(outputs)}
         results |= {_buffer(name, turn): _copy(buffers[name]) for name in self._buffers if name in buffers}
@@ -170,7 +194,10 @@ class _Comparison:
             if terms := [
                 (x * torch.from_numpy(_direction(x.shape))).sum() for x in outputs if x.requires_grad
             ]:
-                torch.autograd.backward(terms)
+                with _refusing(
+                    "PyTorch itself cannot differentiate it", "mend that, or freeze its parameters"
+                ):
+                    torch.autograd.backward(terms)
             for name in self._trained:
                 tensor = self._tensors[name]
                 gradient = torch.zeros_like(tensor) if tensor.grad is None else tensor.grad.to_dense()
@@ -178,17 +205,14 @@ class _Comparison:
         return [tuple(x.shape) if x.is_floating_point() else None for x in outputs]
 
     def _in_stepwise(self, point: _Point, shapes: Sequence[tuple[int, ...] | None]) -> Results:
-        g = sw.Graph()
-        weights = {name: g.input(f"weight {name}", x.shape, x.dtype) for name, x in point.weights.items()}
-        inputs = [g.input(str(at), x.shape, x.dtype) for at, x in enumerate(point.inputs)]
+        g, weights, inputs = _scratch(point)
         feeds = dict(zip([*weights.values(), *inputs], [*point.weights.values(), *point.inputs], strict=True))
         try:
             with setting(ambient, g._nodes), sw.serial("a comparison with PyTorch") as session:
                 fetches = self._fetches(weights, inputs, shapes)
                 return session.compile(fetches).run(feeds).value if fetches else {}
         except sw.Error as error:
-            # A step of the user's would raise this too, so nothing is wrong in silence.
-            raise Incomparable from error
+            raise _Raised(f"a step fails on the example, although PyTorch does not: {error}") from error
 
     def _fetches(
         self, weights: dict[str, sw.Tensor], inputs: list[sw.Tensor], shapes: Sequence[tuple[int, ...] | None]
@@ -217,8 +241,23 @@ class _Comparison:
         return sw.grad(sum(terms[1:], terms[0]), {_gradient(name): weights[name] for name in self._trained})
 
 
+def _scratch(point: _Point) -> tuple[sw.Graph, dict[str, sw.Tensor], list[sw.Tensor]]:
+    """A graph with an input for each weight and for each of the module's inputs."""
+    g = sw.Graph()
+    weights = {name: g.input(f"weight {name}", x.shape, x.dtype) for name, x in point.weights.items()}
+    return g, weights, [g.input(str(at), x.shape, x.dtype) for at, x in enumerate(point.inputs)]
+
+
+@contextlib.contextmanager
+def _refusing(what: str, advice: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        raise _Raised(f"{what}{described(error)}. To have it compared, {advice}") from error
+
+
 def _no_draws() -> list[Any]:
-    raise Incomparable
+    raise _DrawsIntegers
 
 
 def _output(position: int, turn: int) -> str:
@@ -260,65 +299,24 @@ def _gap(actual: np.ndarray | None, expected: np.ndarray) -> float:
     return float(np.nan_to_num(gaps, nan=np.inf).max(initial=0))
 
 
-@contextlib.contextmanager
-def sandbox(module: torch.nn.Module, attributes: Attributes) -> Iterator[None]:
-    """Puts back the module's attributes and weights, and every global random state."""
-    weights = [(x, x.data, x.requires_grad) for x in (*module.parameters(), *module.buffers())]
-    python, numpy, pytorch = random.getstate(), np.random.get_state(), torch.get_rng_state()
-    try:
-        with unoptimized(attributes.scripts):
-            yield
-        if random.getstate() != python or not all(map(np.array_equal, np.random.get_state(), numpy)):
-            raise Incomparable
-    finally:
-        random.setstate(python)
-        np.random.set_state(numpy)
-        torch.set_rng_state(pytorch)
-        attributes.restore()
-        for tensor, data, requires_grad in weights:
-            tensor.data = data
-            if tensor.requires_grad != requires_grad:
-                tensor.requires_grad_(requires_grad)
+class _Steady(Undoing):
+    """Draws as a steady `Context` does."""
 
-
-class Steady(TorchDispatchMode):
-    """Draws as a steady `Context` does, and notes what is done to tensors that existed before."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self._known: set[int] = set()
-        """The storages that were made in the block, or whose old contents are noted."""
-        self._contents: list[tuple[torch.UntypedStorage, torch.UntypedStorage]] = []
-        self._gradients: dict[int, tuple[torch.Tensor, torch.Tensor | None]] = {}
-
-    @contextlib.contextmanager
-    def undoing(self) -> Iterator[None]:
-        """Gives those tensors their old values and gradients back, wherever the module keeps them."""
-        try:
-            yield
-        finally:
-            for tensor, gradient in self._gradients.values():
-                tensor.grad = gradient
-            for storage, old in self._contents:
-                storage.copy_(old)
-
-    def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        kwargs = kwargs or {}
-        for x in tree_leaves((args, kwargs)):
-            if torch.is_tensor(x) and x.requires_grad and x.is_leaf and id(x) not in self._gradients:
-                self._gradients[id(x)] = (x, x.grad)
-                x.grad = None
-        # BatchNorm's schema does not admit that it writes to its running statistics.
-        statistics = args[3:5] if op.overloadpacket is aten.native_batch_norm else ()
-        for x in [*written_by(op, args, kwargs), *statistics]:
-            if x is not None and x.layout == torch.strided and storage_of(x) not in self._known:
-                self._known.add(storage_of(x))
-                self._contents.append((x.untyped_storage(), x.untyped_storage().clone()))
-        draws = torch.Tag.nondeterministic_seeded in op.tags
-        result = _steady(op, args, kwargs) if draws else _STABLE.get(op, op)(*args, **kwargs)
-        if not any(it.alias_info for it in op._schema.returns):
-            given = {storage_of(x) for x in tree_leaves(args) if torch.is_tensor(x)}
-            self._known |= {storage_of(x) for x in tree_leaves(result) if torch.is_tensor(x)} - given
+    def compute(self, op: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
+        result = super().compute(_STABLE.get(op, op), args, kwargs)
+        kind = op.overloadpacket
+        if kind in (aten.bernoulli, aten.bernoulli_):
+            return result.fill_(1)
+        if kind in (aten.rand, aten.rand_like, aten.randn, aten.randn_like):
+            return result.fill_(STEADY_DRAW)
+        if kind in (aten.uniform_, aten.normal_):
+            first, second = (args[1] if len(args) > 1 else 0), (args[2] if len(args) > 2 else 1)
+            return result.fill_(first + STEADY_DRAW * (second - first if kind is aten.uniform_ else second))
+        if kind is aten.exponential_:
+            return result.fill_(-math.log1p(-STEADY_DRAW) / (args[1] if len(args) > 1 else 1))
+        if kind is aten.normal:
+            mean, deviation = args[0], args[1] if len(args) > 1 else 1
+            return result.zero_().add_(mean + STEADY_DRAW * deviation)
         return result
 
 
@@ -336,19 +334,3 @@ _STABLE: dict[Any, Any] = {
     aten.sort.stable: _stable_sort,
     aten.topk.default: _stable_topk,
 }
-
-
-def _steady(op: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
-    """An operation that may draw. It draws from the global generator, whose state is put back."""
-    kind, before = op.overloadpacket, torch.get_rng_state()
-    result = op(*args, **{key: it for key, it in kwargs.items() if key != "generator"})
-    if kind in (aten.bernoulli, aten.bernoulli_):
-        return result.fill_(1)
-    if kind in (aten.rand, aten.rand_like, aten.randn, aten.randn_like):
-        return result.fill_(STEADY_DRAW)
-    if kind in (aten.uniform_, aten.normal_):
-        first, second = (args[1] if len(args) > 1 else 0), (args[2] if len(args) > 2 else 1)
-        return result.fill_(first + STEADY_DRAW * (second - first if kind is aten.uniform_ else second))
-    if not torch.equal(before, torch.get_rng_state()):
-        raise Incomparable
-    return result

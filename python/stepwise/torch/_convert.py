@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import collections
+import contextlib
 import operator
 import os
 import re
+import traceback
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
@@ -257,6 +259,15 @@ def is_torchs_own(filename: str) -> bool:
     """Whether a file is PyTorch's or this package's, and so not the place to send a user to."""
     homes = (os.path.dirname(torch.__file__), os.path.dirname(__file__))
     return filename.startswith(tuple(home + os.sep for home in homes)) or filename.startswith("<")
+
+
+def described(error: BaseException) -> str:
+    """The user's line that led to an error, and the start of its message. It continues a sentence."""
+    frames = [it for it in traceback.extract_tb(error.__traceback__) if not is_torchs_own(it.filename)]
+    frames = [it for it in frames if it.filename != contextlib.__file__]
+    where = f", at {frames[-1].filename}:{frames[-1].lineno}" if frames else ""
+    reason = next(iter(str(error).strip().splitlines()), "")
+    return f"{where}: {type(error).__name__}: {reason:.300}"
 
 
 def origin_of(node: fx.Node) -> str:

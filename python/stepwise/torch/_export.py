@@ -4,8 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import functools
-import inspect
-import traceback
 import warnings
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -13,15 +11,14 @@ from typing import Any, NamedTuple
 import torch
 from torch.export.graph_signature import InputKind
 
-from stepwise.torch._accidents import CAUGHT, LEFT_FROZEN, Accidents
-from stepwise.torch._arguments import Spec, flatten_results, rebuild
-from stepwise.torch._attributes import Ahead, Attributes, Changes, keeping_values
-from stepwise.torch._branches import with_other_paths
+from stepwise.torch._answers import pytorchs_answers
+from stepwise.torch._arguments import Spec, call_module, flatten_results
+from stepwise.torch._attributes import Attributes, Changes, keeping_values
 from stepwise.torch._convert import (
     PREFIX,
     comparisons_of,
     depends_on_values,
-    is_torchs_own,
+    described,
     origin_of,
     to_program,
 )
@@ -32,24 +29,16 @@ from stepwise.torch._gradients import (
     mark_stopped_gradients,
 )
 from stepwise.torch._idioms import Idioms, lengths_as_ints, noting_comparisons, plain_attention
-from stepwise.torch._later_calls import (
-    MarkedDraws,
-    Trace,
-    answers_matter,
-    answers_matter_beyond_the_example,
-    frozen_state,
-    global_draws,
-    repeated_draws,
-)
-from stepwise.torch._outlets import Outlets, Stopped
-from stepwise.torch._patches import noting_seeds, quietly, sparing_files
+from stepwise.torch._later_calls import MarkedDraws, Poison, Trace, repeated_draws, unsettled_state
+from stepwise.torch._patches import noting_seeds, quietly
 from stepwise.torch._program import Program, UnsupportedModel
-from stepwise.torch._questions import ASKED, FALLS_BACK, Questions
 from stepwise.torch._rules import RULES
 from stepwise.torch._script import given_copies, unoptimized
 from stepwise.torch._selections import SQUEEZED_IN_SCRIPT, SqueezedSelections, Squeezes
 from stepwise.torch._short_lengths import NotingCalls, TracedCall, agree
 from stepwise.torch._state import Assignments, in_mode, reshaped_buffer
+from stepwise.torch._transcript import Entry, Recording
+from stepwise.torch._untraced import READS_VALUES, Untraced, is_for_want_of_values, pytorch_raises
 from stepwise.torch._weights import Weight, on_the_processor
 
 # Export leaves these whole, because backends usually have kernels for them. PyTorch can decompose them too.
@@ -68,8 +57,8 @@ class Exported(NamedTuple):
     problems: list[str]
     """Why it cannot be used, apart from nodes that have no translation."""
     calls: Sequence[TracedCall]
-    traced: torch.export.ExportedProgram | None
-    """What the program was made from."""
+    transcript: Sequence[Entry]
+    """What an untraced run must do too."""
 
 
 class _Flat(torch.nn.Module):
@@ -90,67 +79,45 @@ def export(
     arguments: Mapping[str, Any],
     specs: Sequence[Spec],
     foldable: Collection[str],
-    is_compared: bool,
-    is_eager: bool = False,
 ) -> Exported:
-    """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`.
+    """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`."""
 
-    Unless it `is_compared` with PyTorch, its `Questions` must not matter. `is_eager` is as for those.
-    """
+    def retrace(poisoned: Collection[str] | None, **options: Any) -> Trace:
+        return _trace(_Forward(module, arguments, poisoned, **options), weights, specs, foldable)
 
-    def retrace(advanced: Ahead | None, questions: Questions | None = None, **options: Any) -> Trace:
-        def attempt() -> Trace:
-            forward = _Forward(
-                module, arguments, advanced, questions or Questions(is_eager), outlets, **options
-            )
-            return _trace(forward, weights, specs, foldable)[0]
-
-        return outlets.retrying(attempt)
-
-    def evaluate(advanced: Ahead | None, questions: Questions | None = None) -> Trace:
-        with in_mode(module, False if advanced is None else None):
-            return retrace(advanced, questions, evaluates=True)
+    def evaluate(poisoned: Collection[str] | None) -> Trace:
+        with in_mode(module, False if poisoned is None else None):
+            return retrace(poisoned, evaluates=True)
 
     def squeezed(treatment: Squeezes) -> Program:
-        return retrace(None, squeezes=treatment).program
+        if (trace := retrace(None, squeezes=treatment)).problems:
+            raise UnsupportedModel(trace.problems)
+        return trace.program
 
     def is_right_for_one_row() -> bool:
         try:
             exact = squeezed(Squeezes.ONE_ROW_DROPPED)
-        except UnsupportedModel:
-            # PyTorch itself raises then, so there is no answer to differ from.
-            return True
+        except UnsupportedModel as refusal:
+            return pytorch_raises(refusal)
         with contextlib.suppress(UnsupportedModel):
             return agree(squeezed(Squeezes.ONE_ROW_KEPT), exact, arguments, specs, weights)
         return False
 
-    questions, outlets = Questions(is_eager), Outlets()
-    forward = _Forward(module, arguments, None, questions, outlets)
-    first, problems = _trace(forward, weights, specs, foldable)
+    forward = _Forward(module, arguments, None)
+    first = _trace(forward, weights, specs, foldable)
     trained = [name for name, it in weights.items() if it.tensor.requires_grad and module.training]
-    retraces = retrace, evaluate if module.training else None
-    matter = answers_matter_beyond_the_example if is_compared else answers_matter
-    try:
-        problems = problems or frozen_state(first, *retraces, trained)
-        has_doubts = first.doubts and not problems and matter(first, *retraces, trained)
-    except Stopped as stop:
-        problems, has_doubts = [str(stop)], False
-    if has_doubts:
-        problems = [FALLS_BACK if is_compared else ASKED if questions.places else CAUGHT]
-        if questions.places and not is_eager:
-            with contextlib.suppress(UnsupportedModel):
-                return export(module, weights, arguments, specs, foldable, is_compared, is_eager=True)
+    problems = first.problems or unsettled_state(
+        first, retrace, evaluate if module.training else None, trained
+    )
     program = first.program
     if forward.selections.has_any and not problems and not is_right_for_one_row():
         program = squeezed(Squeezes.CHECKED)
-    if is_compared and first.doubts and not problems:
-        program = with_other_paths(program, first, retrace, trained)
-    return Exported(program, first.results, problems, forward.calls, forward.traced)
+    return Exported(program, first.results, problems, forward.calls, forward.transcript)
 
 
 def _trace(
     forward: _Forward, weights: Mapping[str, Weight], specs: Sequence[Spec], foldable: Collection[str]
-) -> tuple[Trace, list[str]]:
+) -> Trace:
     module = forward.module
     attributes = Attributes(module)
     forward.files, forward.scripts = attributes.files, attributes.scripts
@@ -159,7 +126,6 @@ def _trace(
             decomposed = _decomposed(_Flat(module, forward.run), specs, forward.problems)
     finally:
         attributes.restore()
-    forward.traced = decomposed
     program, refused = to_program(decomposed, weights, foldable)
     count = len(program.outputs) - len(forward.unwritten)
     for name, value in zip(forward.unwritten, program.outputs[count:], strict=True):
@@ -173,12 +139,9 @@ def _trace(
         outputs=program.outputs[:count], comparisons=comparisons_of(program, forward.compared)
     )
     refused += repeated_draws(program) if forward.seeds else []
-    problems = [*forward.problems, *refused]
-    is_whole = not problems and not forward.accidents.has_raised and not forward.questions.has_gaps
-    doubts = {*forward.questions.places, *[CAUGHT] * forward.accidents.has_raised}
-    noted = forward.changes, forward.has_hidden_state, forward.has_drawn, is_whole, doubts
-    unmarked = forward.questions.has_catchable_checks, LEFT_FROZEN in problems
-    return Trace(program, forward.results, *noted, *unmarked), problems
+    return Trace(
+        program, forward.results, [*forward.problems, *refused], forward.changes, forward.has_memoized
+    )
 
 
 class _Forward:
@@ -188,57 +151,66 @@ class _Forward:
         self,
         module: torch.nn.Module,
         arguments: Mapping[str, Any],
-        advanced: Ahead | None,
-        questions: Questions,
-        outlets: Outlets,
+        poisoned: Collection[str] | None,
         squeezes: Squeezes = Squeezes.AS_WRITTEN,
         evaluates: bool = False,
     ) -> None:
-        """`advanced` is as in `Retrace`. If it `evaluates`, the mode is changed after the earlier call."""
-        self._evaluates, self.questions, self._outlets = evaluates, questions, outlets
-        self.module, self._arguments, self._advanced = module, arguments, advanced
+        """`poisoned` is as in `Retrace`. If it `evaluates`, the mode is changed after the earlier call."""
+        self.module, self._arguments, self._poisoned, self._evaluates = module, arguments, poisoned, evaluates
         holders = [it for part in module.modules() for it in (part._parameters, part._buffers)]
         self._places = [
             (id(x), holder, key) for holder in holders for key, x in holder.items() if x is not None
         ]
         self.problems = backward_hooks(module)
         self.results: Any = None
-        self.traced: torch.export.ExportedProgram | None = None
+        self.transcript: list[Entry] = []
         self.compared: list[tuple[str, Any, Any]] = []
         self.unwritten: list[str] = []
         """The buffers whose new values follow the outputs, because they have another shape or type."""
         self.changes: Changes = {}
-        self.has_drawn = self.has_hidden_state = False
-        self.seeds: list[int] = []
+        self.has_memoized = False
+        self.seeds: list[Any] = []
         self.files: Collection[str] = ()
         """The Python modules whose functions the forward pass may call."""
         self.scripts: Sequence[torch.nn.Module] = ()
-        self.accidents = Accidents()
         self.calls: list[TracedCall] = []
         self.selections = SqueezedSelections(squeezes)
 
     def run(self, tensors: Sequence[torch.Tensor]) -> list[Any]:
         stand_ins = {weight: holder[key] for weight, holder, key in self._places}
         earlier = Assignments(self.module)
-        if self._advanced is not None:
+        poisons_used: list[str] = []
+        if self._poisoned is not None:
             self._rehearse(tensors, stand_ins)
             earlier.undo(keeps_caches=True)
-            Attributes(self.module).advance(self._advanced)
             if self._evaluates:
                 self.module.eval()
-        assignments, attributes, draws = Assignments(self.module), Attributes(self.module), global_draws()
-        idioms = Idioms(stand_ins, self.compared, self.questions.passes)
-        noting = NotingCalls(self.calls, bool(self.scripts))
-        with noting, self.selections, self.questions.answering(), self.accidents.noting():
-            returned = self._call(tensors, idioms)
+        if self._poisoned:
+            Attributes(self.module).replace(self._poisoned, lambda name, _: Poison(name, poisons_used))
+        assignments, attributes = Assignments(self.module), Attributes(self.module)
+        idioms, untraced = Idioms(stand_ins, self.compared), Untraced(self.seeds)
+        recording = Recording(self.module, tensors, stand_ins)
+        with (
+            NotingCalls(self.calls, bool(self.scripts)),
+            self.selections,
+            untraced,
+            self._patched(idioms),
+            untraced.watching(),
+            recording.active(),
+        ):
+            returned = call_module(self.module, self._arguments, tensors)
+        self.problems += [f"it reads {name}, which an earlier call has left" for name in poisons_used]
+        self.problems += untraced.refusals(idioms.frozen, attributes.iterators(untraced.mentioned))
         if self.selections.has_any_in_aten:
             self.problems.append(SQUEEZED_IN_SCRIPT)
-        if not idioms.frozen.isdisjoint(self.accidents.differentiated):
-            self.problems.append(LEFT_FROZEN)
-        self.changes, self.has_drawn = attributes.changes(), global_draws() != draws
-        self.has_hidden_state = attributes.has_hidden_state()
+        self.changes = attributes.changes(untraced.mentioned)
+        self.has_memoized = attributes.has_memoized_a_tensor()
+        if self._poisoned:
+            # The exporter looks through the module's attributes afterwards.
+            Attributes(self.module).replace(self._poisoned, lambda *_: None)
         outputs: list[Any] = []
         self.results = flatten_results(returned, outputs)
+        self.transcript = recording.finish(self.results, outputs)
         outputs = list(map(idioms.traced, outputs))
         assignments.write(outputs, self.problems)
         earlier.undo()
@@ -249,25 +221,22 @@ class _Forward:
         """Makes an earlier call on copies of the inputs and weights, so only plain state carries over."""
         copies = {id(x): x.clone() for x in stand_ins.values()}
         copies |= {weight: copies[id(x)] for weight, x in stand_ins.items()}
-        with MarkedDraws(), self.questions.answering(), given_copies(self.module, copies):
-            self._call([x.clone() for x in tensors], Idioms(copies, [], self.questions.passes))
+        with MarkedDraws(), given_copies(self.module, copies), self._patched(Idioms(copies, [])):
+            call_module(self.module, self._arguments, [x.clone() for x in tensors])
 
-    def _call(self, tensors: Sequence[torch.Tensor], idioms: Idioms) -> Any:
-        module = self.module
-        bound = inspect.BoundArguments(inspect.signature(module.forward), rebuild(self._arguments, tensors))
-        is_made_up = bool(self._advanced and self._advanced.changes) or self.questions.script is not None
+    @contextlib.contextmanager
+    def _patched(self, idioms: Idioms) -> Iterator[None]:
         with (
-            lengths_as_ints(module, self.files),
+            lengths_as_ints(self.module, self.files),
             noting_comparisons(self.compared),
             noting_seeds(self.seeds),
-            sparing_files(is_made_up),
+            pytorchs_answers(),
             unoptimized(self.scripts),
             inference_as_no_grad(),
             custom_gradients(lambda: idioms.is_grad_enabled, self.problems),
             idioms,
-            self._outlets.closed() if is_made_up else contextlib.nullcontext(),
         ):
-            return module(*bound.args, **bound.kwargs)
+            yield
 
 
 def _decomposed(flat: _Flat, specs: Sequence[Spec], problems: list[str]) -> torch.export.ExportedProgram:
@@ -316,8 +285,5 @@ def _decompositions() -> dict[Any, Any]:
 
 
 def _failure(error: Exception) -> str:
-    frames = [it for it in traceback.extract_tb(error.__traceback__) if not is_torchs_own(it.filename)]
-    where = f", at {frames[-1].filename}:{frames[-1].lineno}" if frames else ""
-    reason = next(iter(str(error).strip().splitlines()), "")
-    advice = ". Its path may not depend on a tensor's values" if "data-dependent" in reason else ""
-    return f"torch.export cannot trace it{where}: {type(error).__name__}: {reason:.300}{advice}"
+    advice = f". {READS_VALUES}" if is_for_want_of_values(error) else ""
+    return f"torch.export cannot trace it{described(error)}{advice}"

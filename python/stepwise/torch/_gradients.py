@@ -196,6 +196,16 @@ def _shares_memory(node: fx.Node) -> bool:
     return (is_alias or node.target is operator.getitem) and isinstance(node.args[0], fx.Node)
 
 
+def fused_optimizers(module: torch.nn.Module) -> list[str]:
+    """The refusal of parameters that `apply_optimizer_in_backward` has given optimizers of their own."""
+    names = [name for name, it in module.named_parameters() if getattr(it, "_optimizer_classes", None)]
+    reason = (
+        f"apply_optimizer_in_backward has given {names[:3]} an optimizer of PyTorch's, which no step would "
+        "run: leave that call out. An optimizer from sw.optim already updates only the rows that a step uses"
+    )
+    return [reason] if names else []
+
+
 def backward_hooks(module: torch.nn.Module) -> list[str]:
     """The hooks that tracing would drop without a word."""
     kinds = ("_backward_hooks", "_backward_pre_hooks", "_post_accumulate_grad_hooks")

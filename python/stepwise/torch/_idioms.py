@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import ast
 import contextlib
 import functools
 import linecache
@@ -18,10 +17,11 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
 from stepwise.torch._convert import is_torchs_own
+from stepwise.torch._frames import find_caller, required_truth
 
-TRUSTED = ("torch", "torchrec", "fbgemm_gpu", "tensordict", "torchvision", "transformers")
-"""These packages ask whether they are traced only to take an equivalent path that can be."""
-HOOKED = "a backward hook has no translation"
+# These test the types of what is traced, and mean to.
+_KNOW_OF_TRACING = ("torchrec", "fbgemm_gpu", "tensordict", "torchvision", "transformers")
+_SPACING_OPTIONS = {"base", "device", "dtype"}
 _ON_THE_WAY_TO_MAX = ("handle_torch_function", "sym_max", "sym_min", "_tensor_min_max")
 
 
@@ -31,17 +31,11 @@ class Idioms(TorchFunctionMode):
     `stand_ins` has the tensor that is traced for each weight, by the weight's id. The exporter puts those
     only where weights are registered, and a list or a closure would still give the weight itself.
     What `max`, `min` and `squeeze` assume of lengths is added to `compared`, as in `noting_comparisons`.
-    `passes` says whether the check that a frame is making is traced as one that passes.
     """
 
-    def __init__(
-        self,
-        stand_ins: Mapping[int, torch.Tensor],
-        compared: list[tuple[str, Any, Any]],
-        passes: Callable[[FrameType], bool],
-    ) -> None:
+    def __init__(self, stand_ins: Mapping[int, torch.Tensor], compared: list[tuple[str, Any, Any]]) -> None:
         super().__init__()
-        self._stand_ins, self._passes = stand_ins, passes
+        self._stand_ins = stand_ins
         self.frozen: set[int] = set()
         """The ids of the traced weights that the module has frozen for now."""
         self._compared = compared
@@ -76,37 +70,45 @@ class Idioms(TorchFunctionMode):
         if function in (torch.Tensor.requires_grad_, torch.Tensor.requires_grad.__set__):
             return self._set_requires_grad(*args, **(kwargs or {}))
         if function in (torch.sym_max, torch.sym_min):
-            return self._extreme(function, sys._getframe(1), *args)
+            return self._extreme(function, _past_the_modes(), *args)
         if function in (torch.squeeze, torch.Tensor.squeeze, torch.Tensor.squeeze_):
             for length in _squeezed_lengths(*args, **(kwargs or {})):
-                _note(self._compared, sys._getframe(1), "eq", length, 1)
+                _note(self._compared, _past_the_modes(), "eq", length, 1)
         if function is torch._C._set_grad_enabled:
             self.is_grad_enabled = args[0]
-        args, kwargs = _map_tensors(self.traced, (args, kwargs))
+        args, kwargs = map_tensors(self.traced, (args, kwargs))
         if function == torch.Tensor.data.__get__:
             return args[0].detach()
         if function == torch.Tensor.data.__set__:
             raise NotImplementedError("assigning to .data has no translation")
         if function in (torch.take_along_dim, torch.Tensor.take_along_dim):
             function = _take_along_dim
+        if function in (torch.linspace, torch.logspace):
+            function = functools.partial(_spaced, function)
         if function is torch.Tensor.register_hook:
-            raise NotImplementedError(HOOKED)
+            raise NotImplementedError("a backward hook has no translation")
         if function in (torch.Tensor.backward, torch.autograd.backward):
             raise NotImplementedError("its forward pass calls backward: return the loss instead")
         if function is torch.autograd.grad and not (kwargs or {}).get("create_graph"):
-            return _map_tensors(torch.Tensor.detach, function(*args, **(kwargs or {})))
+            return map_tensors(torch.Tensor.detach, function(*args, **(kwargs or {})))
         if function is torch.Tensor.__bool__ and args[0].numel() == 1:
-            caller = sys._getframe(1)
+            caller = find_caller()
             file, line = caller.f_code.co_filename, caller.f_lineno
             # Input validation branches on values, but one branch only raises, so it can be a check.
-            if (required := validations(file).get(line)) is not None:
-                if not self._passes(caller):
-                    return not required
+            if (required := required_truth(caller)) is not None:
                 torch._assert_async(args[0].bool() == required, f"the module's check at {file}:{line} failed")
                 return required
         if torch.is_grad_enabled() or _needs_the_tensor_itself(function):
             return function(*args, **(kwargs or {}))
         return _call_detached(function, args, kwargs or {})
+
+
+def _past_the_modes() -> FrameType:
+    """The frame that made the call. Each mode that passes `max` or `min` on goes through those again."""
+    caller = find_caller()
+    while caller.f_back and caller.f_code.co_name in _ON_THE_WAY_TO_MAX:
+        caller = find_caller(caller.f_back)
+    return caller
 
 
 def _take_along_dim(input: torch.Tensor, indices: torch.Tensor, dim: Any = None, **others: Any) -> Any:
@@ -119,6 +121,23 @@ def _take_along_dim(input: torch.Tensor, indices: torch.Tensor, dim: Any = None,
     ]
     shape[dim] = -1
     return input.expand(shape).gather(dim, indices.expand(shape) % input.size(dim))
+
+
+def _spaced(function: Any, start: Any, end: Any, steps: Any, *base: Any, **options: Any) -> torch.Tensor:
+    """PyTorch's own `linspace` and `logspace` would fix a number of steps that varies."""
+    dtype = options.get("dtype") or torch.get_default_dtype()
+    if (
+        not isinstance(steps, torch.SymInt)
+        or not dtype.is_floating_point
+        or options.keys() - _SPACING_OPTIONS
+    ):
+        return function(start, end, steps, *base, **options)
+    # Dividing as tensors leaves the exporter nothing to assume about a single step.
+    gaps = torch.full((), steps - 1, dtype=torch.float64).clamp(min=1)
+    points = start + (end - start) * (torch.arange(steps, dtype=torch.float64) / gaps)
+    if function is torch.logspace:
+        points = (base[0] if base else options.get("base", 10.0)) ** points
+    return points.to(dtype)
 
 
 def _formula(length: Any) -> Any:
@@ -140,8 +159,8 @@ def _call_detached(function: Any, args: Any, kwargs: Any) -> Any:
         originals[id(alias)] = x
         return alias
 
-    args, kwargs = _map_tensors(detached, (args, kwargs))
-    return _map_tensors(lambda x: originals.get(id(x), x), function(*args, **kwargs))
+    args, kwargs = map_tensors(detached, (args, kwargs))
+    return map_tensors(lambda x: originals.get(id(x), x), function(*args, **kwargs))
 
 
 def _needs_the_tensor_itself(function: Any) -> bool:
@@ -161,37 +180,12 @@ def _needs_the_tensor_itself(function: Any) -> bool:
     )
 
 
-def _map_tensors(function: Callable[[torch.Tensor], Any], value: Any) -> Any:
+def map_tensors(function: Callable[[torch.Tensor], Any], value: Any) -> Any:
     if type(value) in (list, tuple):
-        return type(value)(_map_tensors(function, item) for item in value)
+        return type(value)(map_tensors(function, item) for item in value)
     if type(value) is dict:
-        return {key: _map_tensors(function, item) for key, item in value.items()}
+        return {key: map_tensors(function, item) for key, item in value.items()}
     return function(value) if torch.is_tensor(value) else value
-
-
-@functools.cache
-def validations(file: str) -> dict[int, bool]:
-    """For each line of an `assert`, or of an `if` that only raises, what its tensors must be not to raise."""
-    try:
-        tree = ast.parse("".join(linecache.getlines(file)))
-    except SyntaxError:
-        return {}
-    found: dict[int, bool] = {}
-    for node in ast.walk(tree):
-        if not isinstance(node, ast.If | ast.Assert):
-            continue
-        only_raises = isinstance(node, ast.If) and not node.orelse and isinstance(node.body[-1], ast.Raise)
-        if only_raises or isinstance(node, ast.Assert):
-            test, required = node.test, not only_raises
-            while isinstance(test, ast.UnaryOp) and isinstance(test.op, ast.Not):
-                test, required = test.operand, not required
-            # In `assert a or b`, neither is required by itself.
-            unclear = (ast.Or if required else ast.And, ast.Not, ast.IfExp, ast.comprehension)
-            if not any(isinstance(part, unclear) for part in ast.walk(test)):
-                found |= dict.fromkeys(
-                    range(node.lineno, (node.test.end_lineno or node.lineno) + 1), required
-                )
-    return found
 
 
 @contextlib.contextmanager
@@ -215,7 +209,7 @@ def lengths_as_ints(module: torch.nn.Module, helpers: Collection[str]) -> Iterat
     """Makes `len(x)` mean `x.size(0)` in the module's source files, and makes a length that varies an `int`.
 
     Python's `len` would fix the batch's size, and its `isinstance` and `type` would take another branch.
-    Those two are also replaced in the user's own files among `helpers`, which names Python modules.
+    They are also replaced in the user's own files among `helpers`, which names Python modules.
     """
     homes = {sys.modules.get(kind.__module__) for part in module.modules() for kind in type(part).__mro__}
     with contextlib.ExitStack() as stack:
@@ -223,18 +217,19 @@ def lengths_as_ints(module: torch.nn.Module, helpers: Collection[str]) -> Iterat
             package, file = home.__name__.partition(".")[0], vars(home).get("__file__") or ""
             if package in ("torch", "builtins") or (home not in homes and "-packages" in file):
                 continue
-            builtins: dict[str, Any] = {"len": _length} if home in homes else {}
+            builtins: dict[str, Any] = {"len": _length}
             # Code that knows of such lengths means to tell them from numbers.
             if not any("SymInt" in line for line in linecache.getlines(file)):
                 builtins["isinstance"] = _is_instance
-                builtins |= {} if package in TRUSTED else {"type": _Type}
+                builtins |= {} if package in _KNOW_OF_TRACING else {"type": _Type}
             for name in builtins.keys() - vars(home).keys():
                 stack.enter_context(mock.patch.object(home, name, builtins[name], create=True))
         yield
 
 
 def _is_instance(value: Any, kinds: Any) -> bool:
-    return isinstance(value, kinds) or (isinstance(value, torch.SymInt) and isinstance(0, kinds))
+    kinds_of_numbers = {torch.SymInt: 0, torch.SymFloat: 0.0, torch.SymBool: False}
+    return isinstance(value, kinds) or isinstance(kinds_of_numbers.get(type(value), value), kinds)
 
 
 class _AsType(type):

@@ -24,9 +24,6 @@ DRAWS = re.compile(r"rand\w*|(normal|uniform|bernoulli|exponential)_?|multinomia
 
 _RECURRENT = re.compile(r"aten\.(lstm|gru|rnn_tanh|rnn_relu)\.input")
 
-ANSWERED = "another path is taken"
-"""The message of each assertion that selects an `OtherPath`."""
-
 
 class Ref(NamedTuple):
     """An argument that is an input, a weight, a constant or the result of an earlier node."""
@@ -81,17 +78,6 @@ class Program(NamedTuple):
     """How the module's own code has compared lengths that vary, which the exporter takes to be at least 2."""
     folded: Sequence[str] = ()
     """The buffers whose first values are among the constants, or went into them."""
-    other_paths: Sequence[OtherPath] = ()
-
-
-class OtherPath(NamedTuple):
-    """What PyTorch computes instead for some values. A step fails if it meets them and the results differ."""
-
-    program: Program
-    """Its assertions hold for just those values."""
-    may_agree: bool
-    """False if it is known to differ, whatever values it gives."""
-    message: str
 
 
 class UnsupportedModel(GraphError):

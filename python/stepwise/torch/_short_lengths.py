@@ -7,9 +7,11 @@ their forms nearly always differ, but their results need not, as when a module e
 
 from __future__ import annotations
 
+import contextlib
 import contextvars
+import itertools
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,22 +22,24 @@ from torch.utils._pytree import tree_leaves
 
 import stepwise as sw
 from stepwise._graph.nodes import ambient, setting
-from stepwise.torch._arguments import Spec, bags_in
+from stepwise.torch._arguments import Spec
 from stepwise.torch._convert import length_of
+from stepwise.torch._inputs import placeholders
 from stepwise.torch._program import Expression, Program, UnsupportedModel, evaluate, refs_in
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.embeddings import TABLE_OPERATIONS
 from stepwise.torch._translate import translate
+from stepwise.torch._untraced import pytorch_raises
 from stepwise.torch._weights import Weight, dtype_name, storage_of, to_array
 
 _COPIES_IF_NEED_BE = ("contiguous", "flatten", "ravel", "reshape", "reshape_as")
 _LOOKUPS = (*TABLE_OPERATIONS, "aten.index.Tensor", "aten.index_select.default", "aten.sym_size.int")
+# The lengths at which a slice such as `x[1:]`, `x[::2]` or `x[3:]` may have one element.
+_SLICED_TO_ONE = range(2, 6)
 # Programs are not run if the weights that they use whole have more elements than this.
 _MOST_ELEMENTS = 1 << 27
 # How far two results may be apart, as a share of the largest element.
 _TOLERANCE = 1e-4
-# The least float, the least integer and the greatest integer of each made-up input. A module may refuse some.
-_TRIALS = ((-1, 1, 3), (0, 0, 1), (-1, 1, 1), (0, 1, 1), (-1, 0, 0), (0, 0, 0))
 
 
 class _Shaped(NamedTuple):
@@ -100,12 +104,7 @@ def wrong_lengths(
     trace: Callable[[list[Spec]], Program],
 ) -> list[Expression]:
     """A comparison for each short length that must fail a step. `trace` exports for fixed shapes."""
-    usual: dict[str, int] = {}
-    varying = set()
-    for ty, spec in zip(program.inputs.values(), specs, strict=True):
-        named = [it for it in zip(ty.shape, spec.shape, spec.varies, strict=True) if isinstance(it[0], str)]
-        usual |= {name: length for name, length, _ in named}
-        varying |= {name for name, _, varies in named if varies}
+    usual, varying = _lengths(program, specs)
     wrong = []
     for name in sorted(varying):
         affected = [it for it in calls if any(name in map(str, n.node.expr.free_symbols) for n in it.lengths)]
@@ -115,12 +114,58 @@ def wrong_lengths(
             short = _fixed_specs(program, specs, lengths)
             try:
                 exact = trace(short)
-            except UnsupportedModel:
-                # PyTorch itself raises for this length, so there is no answer to differ from.
-                continue
-            if not agree(program, exact, arguments, short, weights):
+            except UnsupportedModel as refusal:
+                is_right = pytorch_raises(refusal)
+            else:
+                is_right = agree(program, exact, arguments, short, weights)
+            if not is_right:
                 wrong.append(("eq", name, lengths[name]))
     return wrong
+
+
+def needed_guards(
+    program: Program,
+    arguments: Any,
+    specs: Sequence[Spec],
+    weights: Mapping[str, Weight],
+    trace: Callable[[list[Spec]], Program],
+) -> list[Expression]:
+    """The guards, but for those by which PyTorch only chose how to lay out a slice of one element.
+
+    Such a guard looks like one that changes a result, as a bare `squeeze()` does, so both programs are run.
+    """
+    usual, varying = _lengths(program, specs)
+    guards = list(program.guards)
+    for name, length in itertools.product(sorted(varying), _SLICED_TO_ONE):
+        lengths = usual | {name: length}
+        broken = [it for it in guards if not evaluate(it, lengths)]
+        if not broken or not all(_is_about_one(it, name) for it in broken):
+            continue
+        # The module's own code must take the same path.
+        if any(evaluate(it, lengths) != evaluate(it, usual) for it in program.comparisons):
+            continue
+        relaxed = [("or_", it, ("eq", name, length)) if it in broken else it for it in guards]
+        short = _fixed_specs(program, specs, lengths)
+        with contextlib.suppress(UnsupportedModel):
+            if agree(program._replace(guards=relaxed), trace(short), arguments, short, weights):
+                guards = relaxed
+    return guards
+
+
+def _is_about_one(guard: Expression, name: str) -> bool:
+    """Whether it rules out single values of that length alone."""
+    return guard[0] in ("ne", "or_") and evaluate(guard, {name: 2}) is not None
+
+
+def _lengths(program: Program, specs: Sequence[Spec]) -> tuple[dict[str, int], set[str]]:
+    """What each of the program's lengths usually is, and the names of those that vary in these inputs."""
+    usual: dict[str, int] = {}
+    varying = set()
+    for ty, spec in zip(program.inputs.values(), specs, strict=True):
+        named = [it for it in zip(ty.shape, spec.shape, spec.varies, strict=True) if isinstance(it[0], str)]
+        usual |= {name: length for name, length, _ in named}
+        varying |= {name for name, _, varies in named if varies}
+    return usual, varying
 
 
 def _fixed_specs(program: Program, specs: Sequence[Spec], lengths: Mapping[str, int]) -> list[Spec]:
@@ -201,7 +246,7 @@ def _agree(
             run_exact = compiled(exact, [spec.shape for spec in specs])
             free = [[n if isinstance(n, int) else None for n in ty.shape] for ty in general.inputs.values()]
             run_general = compiled(general, free)
-            for arrays in made_up_inputs(arguments, specs):
+            for arrays in placeholders(arguments, specs):
                 try:
                     expected = run_exact(arrays)
                 except sw.StepFailed:
@@ -229,23 +274,6 @@ def _made_up_weight(g: sw.Graph, name: str, tensor: torch.Tensor) -> sw.Variable
     elif tensor.is_floating_point():
         init = sw.init.uniform(0.1, 0.9)
     return g.variable(name, tuple(tensor.shape), dtype_name(tensor.dtype), init)
-
-
-def made_up_inputs(arguments: Any, specs: Sequence[Spec]) -> Iterator[list[np.ndarray]]:
-    """A few sets of flat inputs, in the hope that the module can take one."""
-    random = np.random.default_rng(0)
-    for least_float, least, greatest in _TRIALS:
-        arrays = []
-        for dtype, shape, _ in specs:
-            if np.dtype(dtype).kind == "f":
-                arrays.append(random.uniform(least_float, 1, shape).astype(dtype))
-            else:
-                arrays.append(np.asarray(random.integers(least, greatest + 1, shape), dtype))
-        for values, lengths, *_ in bags_in(arguments):
-            counts = arrays[lengths.position]
-            counts[...] = 0
-            counts[:1] = len(arrays[values.position])
-        yield arrays
 
 
 def _is_close(actual: np.ndarray, expected: np.ndarray) -> bool:

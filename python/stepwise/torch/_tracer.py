@@ -22,14 +22,16 @@ from stepwise._graph.origin import graph_error
 from stepwise.torch._arguments import Flattener, Spec, bind, rebuild, split_example
 from stepwise.torch._comparison import can_compare, differences
 from stepwise.torch._export import Exported, export, for_tracing
-from stepwise.torch._program import Expression, OtherPath, Program, UnsupportedModel
+from stepwise.torch._gradients import fused_optimizers
+from stepwise.torch._inputs import inputs_to_run, resized
+from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.embeddings import TABLE_OPERATIONS
 from stepwise.torch._script import script_state
-from stepwise.torch._short_lengths import wrong_lengths
+from stepwise.torch._short_lengths import needed_guards, wrong_lengths
 from stepwise.torch._state import in_mode
 from stepwise.torch._translate import accepts, translate
-from stepwise.torch._trial import differences_when_run
+from stepwise.torch._untraced_run import differences_when_run
 from stepwise.torch._weights import dtype_name, to_array, weights_of
 
 
@@ -38,11 +40,11 @@ class Tracer:
 
     def __init__(self, module: torch.nn.Module, example_inputs: Any, given: Collection[str]) -> None:
         """`given` names the weights that will not start as the module has them."""
-        if problems := script_state(module):
+        if problems := script_state(module) + fused_optimizers(module):
             raise UnsupportedModel(problems)
         self._module, self.weights = module, weights_of(module)
         self._exports: list[tuple[Any, list[Spec], Exported]] = []
-        self._wrong_lengths: dict[tuple[Any, ...], list[Expression]] = {}
+        self._checked: dict[tuple[Any, ...], Program] = {}
         self.unsaved = {
             name: it
             for name, it in self.weights.items()
@@ -101,17 +103,21 @@ class Tracer:
         return self._foldable.intersection([*self._folded, *self.example_program.folded])
 
     def _checking_short_lengths(self, exported: Exported, arguments: Any, specs: list[Spec]) -> Program:
-        """The program, made to fail a step for each length of 0 or 1 that it would get wrong."""
+        """The program, made to fail a step for just the short lengths that it would get wrong."""
 
         def trace(fixed: list[Spec]) -> Program:
-            return self._exported(arguments, fixed).program
+            if (exact := self._exported(arguments, fixed)).problems:
+                raise UnsupportedModel(exact.problems)
+            return exact.program
 
         program, key = exported.program, (id(exported), *specs)
-        if key not in self._wrong_lengths:
+        if key not in self._checked:
             with for_tracing():
-                found = wrong_lengths(program, exported.calls, arguments, specs, self.weights, trace)
-            self._wrong_lengths[key] = found
-        return program._replace(comparisons=[*program.comparisons, *self._wrong_lengths[key]])
+                guards = needed_guards(program, arguments, specs, self.weights, trace)
+                program = program._replace(guards=guards)
+                wrong = wrong_lengths(program, exported.calls, arguments, specs, self.weights, trace)
+            self._checked[key] = program._replace(comparisons=[*program.comparisons, *wrong])
+        return self._checked[key]
 
     def _refuse_synchronized_norms(self) -> None:
         names = [
@@ -139,14 +145,16 @@ class Tracer:
 
     def _compare_example(self) -> None:
         """Refuses the present mode if its translation is not what PyTorch computes for the example."""
-        found: list[str] = []
-        # An example of one row is traced anew, and BatchNorm, for one, cannot take it.
-        with contextlib.suppress(UnsupportedModel):
-            if can_compare(self.weights, self._flat.tensors):
-                program = self._find_or_export(self._arguments, self._flat.specs()).program
-                found = differences(self._module, self.weights, program, self._arguments, self._flat.tensors)
-        if found:
-            raise UnsupportedModel(found)
+        if can_compare(self.weights, self._flat.tensors):
+            inputs, specs = list(map(to_array, self._flat.tensors)), self._flat.specs()
+            try:
+                program = self._find_or_export(self._arguments, specs).program
+            except UnsupportedModel:
+                # An example of one row is traced anew, and BatchNorm, for one, cannot take it.
+                program = self._export_example().program
+                inputs = resized(inputs, self._arguments, list(map(_with_varying_batch, specs)))
+            if found := differences(self._module, self.weights, program, self._arguments, inputs):
+                raise UnsupportedModel(found)
         self._compared.add(self._modes())
 
     def _export_example(self) -> Exported:
@@ -180,25 +188,20 @@ class Tracer:
         return self._modes(), arguments, [spec.dtype for spec in specs]
 
     def _exported(self, arguments: Any, specs: list[Spec]) -> Exported:
-        is_compared = can_compare(self.weights, self._flat.tensors)
-        return export(self._module, self.weights, arguments, specs, self._foldable, is_compared)
+        return export(self._module, self.weights, arguments, specs, self._foldable)
 
     def _export(self, arguments: Any, specs: list[Spec]) -> Exported:
         exported = self._exported(arguments, specs)
-
-        def untranslatable(*paths: OtherPath) -> list[str]:
-            program = exported.program._replace(other_paths=paths)
-            # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
-            return contextvars.Context().run(self._untranslatable, program, specs)
-
-        problems = [*exported.problems, *untranslatable()]
-        if not problems and exported.traced and not can_compare(self.weights, self._flat.tensors):
-            problems = differences_when_run(self._module, self.weights, exported.traced, arguments, specs)
+        program, examples = exported.program, self._flat.tensors if arguments == self._arguments else []
+        # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
+        problems = [*exported.problems, *contextvars.Context().run(self._untranslatable, program, specs)]
+        inputs = inputs_to_run(program, arguments, specs, examples)
+        problems = problems or differences_when_run(
+            self._module, program, exported.transcript, arguments, inputs
+        )
         if problems:
             raise UnsupportedModel(problems)
-        # A path that has no translation may still be a shortcut.
-        paths = [it for it in exported.program.other_paths if not untranslatable(it)]
-        exported = exported._replace(program=exported.program._replace(other_paths=paths), traced=None)
+        exported = exported._replace(transcript=())
         if stale := sorted(self._folded.intersection(exported.program.mutations)):
             reason = f"this call changes the buffers {stale}, which an earlier call took for constants"
             raise UnsupportedModel([f"{reason}: make them persistent"])

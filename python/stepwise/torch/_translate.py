@@ -2,21 +2,14 @@
 
 from __future__ import annotations
 
-import collections
-import functools
-import itertools
-import operator
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 import stepwise as sw
 from stepwise._graph import dtypes
-from stepwise.torch._near_ties import UsualChoices
 from stepwise.torch._program import (
-    ANSWERED,
     OPERATORS,
     Node,
-    OtherPath,
     Program,
     Ref,
     Type,
@@ -26,11 +19,6 @@ from stepwise.torch._program import (
 )
 from stepwise.torch._rules import RULES, Call, Context, Unsupported
 
-TOLERANCE = 1e-3
-"""How far a result may be from PyTorch's, as a share of its largest element."""
-
-# What is left of terms that cancel.
-_ROUNDING = 1e-6
 _OTHER_LENGTHS = (
     "the module was not traced for inputs of these lengths, for which it computes something else: declare "
     "the input with the length that it really has, or give its dataset drop_remainder=True. If a length is "
@@ -52,14 +40,7 @@ def translate(
     program: Program, inputs: Sequence[sw.Tensor], weights: Mapping[str, sw.Tensor], context: Context
 ) -> Translated:
     """Raises `UnsupportedModel` with every node that has no translation."""
-    usual = _Translator(program, inputs, weights, context)
-    outputs, buffers = usual.run()
-    for path in program.other_paths:
-        # A path may have been traced for fewer lengths than the program.
-        if path.program.inputs == program.inputs or accepts(path.program, [x.shape for x in inputs]):
-            choices = UsualChoices(path.program, program, usual._values)
-            other = _OtherPath(path, inputs, weights, context, choices)
-            context.require(sw.asarray(other.is_harmless(program, outputs, buffers)), path.message)
+    outputs, buffers = _Translator(program, inputs, weights, context).run()
     return Translated(outputs, buffers, context.take_checks())
 
 
@@ -101,12 +82,7 @@ class _Translator:
 
     def run(self) -> tuple[list[Any], dict[str, sw.Tensor]]:
         """The outputs, and the new values of buffers."""
-        self._add(enumerate(self._program.nodes))
-        return self._results()
-
-    def _add(self, nodes: Iterable[tuple[int, Node]]) -> None:
-        """Each node comes with the position that selects its random numbers."""
-        for position, node in nodes:
+        for position, node in enumerate(self._program.nodes):
             try:
                 self._values[node.name] = self._visit(node, position)
             except (Unsupported, sw.GraphError) as error:
@@ -114,8 +90,6 @@ class _Translator:
                 self._values[node.name] = _Lost
         if self._problems:
             raise UnsupportedModel(self._problems)
-
-    def _results(self) -> tuple[list[Any], dict[str, sw.Tensor]]:
         buffers = {name: self._resolve(ref) for name, ref in self._program.mutations.items()}
         return self._resolve(self._program.outputs), buffers
 
@@ -199,114 +173,6 @@ class _Translator:
         if isinstance(argument, Ref):
             return self._values[argument.name]
         return [self._resolve(item) for item in argument] if isinstance(argument, list) else argument
-
-
-class _Conditions(Context):
-    """Collects what a path requires, which only decides whether the path is taken."""
-
-    def __init__(self, outer: Context) -> None:
-        super().__init__(outer.seed, outer.random_keys, outer.is_steady)
-        self.old_padding = outer.old_padding
-        self.found: list[Any] = []
-
-    def require(self, condition: bool | sw.Tensor, message: str) -> None:
-        self.found.append(condition)
-
-
-class _OtherPath(_Translator):
-    """Computes each part of a path only in a step that comes to it, as it may fail on other values."""
-
-    def __init__(
-        self,
-        path: OtherPath,
-        inputs: Sequence[sw.Tensor],
-        weights: Mapping[str, sw.Tensor],
-        context: Context,
-        choices: UsualChoices,
-    ) -> None:
-        self._path, self._weights, self._conditions = path, weights, _Conditions(context)
-        self._choices = choices
-        super().__init__(path.program, inputs, weights, self._conditions)
-
-    def _by_rule(self, node: Node, position: int, args: list[Any]) -> Any:
-        args = self._choices.arguments(node, args)
-        return self._choices.result(node, args, super()._by_rule(node, position, args))
-
-    def is_harmless(self, usual: Program, outputs: list[Any], buffers: Mapping[str, sw.Tensor]) -> Any:
-        """Whether the path is not taken, or gives the results that the `usual` program has given."""
-
-        def agrees() -> Any:
-            own_outputs, own_buffers = self._results()
-            if not self._path.may_agree or len(own_outputs) != len(outputs):
-                return False
-            pairs = list(zip(outputs, own_outputs, strict=True))
-            for name in sorted({*buffers, *own_buffers}):
-                pairs.append(
-                    (buffers.get(name, self._weights[name]), own_buffers.get(name, self._weights[name]))
-                )
-            return _all([_is_close(sw.asarray(a), sw.asarray(b)) for a, b in pairs])
-
-        def add(nodes: list[tuple[int, Node]]) -> Any:
-            ends = (at + 1 for at, (_, node) in enumerate(nodes) if ANSWERED in node.args)
-            end = next(ends, len(nodes))
-            self._add(nodes[:end])
-            return go_on(nodes[end:])
-
-        def go_on(nodes: list[tuple[int, Node]]) -> Any:
-            holds, self._conditions.found = _all(self._conditions.found), []
-            return _if(holds, functools.partial(add, nodes) if nodes else agrees, otherwise=True)
-
-        positions = _positions(self._path.program, usual)
-        return positions is None or go_on(list(zip(positions, self._program.nodes, strict=True)))
-
-
-def _positions(path: Program, usual: Program) -> list[int] | None:
-    """Those at which a path's nodes draw as the usual ones do, or None if their draws cannot be paired."""
-
-    def keyed(program: Program) -> dict[tuple[Any, ...], Node]:
-        counts = collections.defaultdict[Any, Any](itertools.count)
-        return {(it.op, it.origin, next(counts[it.op, it.origin])): it for it in program.nodes}
-
-    ours, theirs = keyed(path), keyed(usual)
-    a, b = _draws_by_place(path), _draws_by_place(usual)
-    if (a.keys() - b.keys() and b.keys() - a.keys()) or any(a[it] != b[it] for it in a.keys() & b.keys()):
-        return None
-    known = {key: at for at, key in enumerate(theirs)}
-    return [known.get(key, len(known) + at) for at, key in enumerate(ours)]
-
-
-def _draws_by_place(program: Program) -> dict[tuple[str, str], list[Any]]:
-    """The types of what each line draws."""
-    found: dict[tuple[str, str], list[Any]] = {}
-    for node in program.nodes:
-        if node.draws:
-            found.setdefault((node.op, node.origin), []).append(node.result)
-    return found
-
-
-def _all(conditions: Sequence[Any]) -> Any:
-    tensors = [it for it in conditions if isinstance(it, sw.Tensor)]
-    if not all(it for it in conditions if not isinstance(it, sw.Tensor)):
-        return False
-    return functools.reduce(operator.and_, tensors) if tensors else True
-
-
-def _if(condition: Any, then: Callable[[], Any], otherwise: bool) -> Any:
-    if isinstance(condition, sw.Tensor):
-        return sw.cond(condition, then, lambda: otherwise)
-    return then() if condition else otherwise
-
-
-def _is_close(a: sw.Tensor, b: sw.Tensor) -> Any:
-    def in_values() -> sw.Tensor:
-        if b.dtype.kind != "f":
-            return (a == b).all()
-        is_finite = sw.isfinite(b)
-        sizes = sw.concatenate([sw.ravel(sw.where(is_finite, abs(b), 0)), sw.zeros(1, b.dtype)])
-        return (~is_finite | (abs(a - b) <= TOLERANCE * sizes.max() + _ROUNDING)).all()
-
-    lengths = zip(sw.shape(a), sw.shape(b), strict=False)
-    return _if(_all([a.ndim == b.ndim, *(m == n for m, n in lengths)]), in_values, otherwise=False)
 
 
 class _Lost:

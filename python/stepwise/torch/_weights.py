@@ -16,6 +16,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 import stepwise as sw
+from stepwise.torch._other_initializers import is_initialized_elsewhere
 
 aten = torch.ops.aten
 
@@ -153,6 +154,11 @@ def first_value(
             reset(twin)
             if strict and not recorder.watches((twin._parameters | twin._buffers).get(attribute)):
                 return None
+    # TorchRec leaves a table on the meta device as its layer made it, with one write.
+    if strict and is_initialized_elsewhere(
+        module, path, tensor, 1 if initialize else recorder.tensor._version
+    ):
+        return None
     writes = [it for it in recorder.writes if strict or it.op is not None]
     if not writes or writes[-1].op is None:
         return None
