@@ -116,6 +116,9 @@ pub struct Entry {
     pub standbys: Standbys,
     /// How many copies each shard should have: the most that any step has declared.
     pub copies: u32,
+    /// The shards that a client has put on a task, or that a constraint on some step has. Each is left there for as long as it can be.
+    #[serde(default)]
+    pub asked: BTreeMap<u32, TaskId>,
     /// Its last committed value.
     pub version: Version,
     /// Those of its shards. Ask [`Self::version_of`].
@@ -239,6 +242,7 @@ impl Entry {
             homes,
             standbys,
             copies,
+            asked: BTreeMap::new(),
             version,
             shard_versions,
             loaded: version,
@@ -296,6 +300,7 @@ impl Entry {
         let variable = &mut Arc::make_mut(&mut self.declaration).variable;
         (variable.shards, variable.cuts) = (homes.len() as u32, Cuts::default());
         (self.homes, self.standbys) = (homes.clone(), standbys.clone());
+        self.asked.clear();
     }
 
     /// Each new shard has the holders and the version of its first row.
@@ -305,6 +310,8 @@ impl Entry {
         let new = self.sharding();
         let sources = (0..new.shards).map(|shard| old.shard_of(new.range(shard).start) as usize);
         self.shard_versions = self.shard_versions.after_resplit(self.version, sources.clone());
+        let asked = |(shard, old): (u32, usize)| Some((shard, *self.asked.get(&(old as u32))?));
+        self.asked = (0..).zip(sources.clone()).filter_map(asked).collect();
         (self.homes, self.standbys) =
             sources.map(|old| (self.homes[old], self.standbys[old].clone())).unzip();
     }
@@ -315,6 +322,20 @@ impl Entry {
             if std::mem::replace(home, *new) != *new {
                 standbys.clear();
             }
+        }
+        Vec::from_iter(self.asked.keys().copied()).into_iter().for_each(|shard| self.review_asked(shard));
+    }
+
+    /// Gives a shard these holders, its home first.
+    pub fn set_holders(&mut self, shard: u32, holders: &[TaskId]) {
+        (self.homes[shard as usize], self.standbys[shard as usize]) = (holders[0], holders[1..].to_vec());
+        self.review_asked(shard);
+    }
+
+    /// Forgets where a shard was asked for, if it has no copy there any more.
+    fn review_asked(&mut self, shard: u32) {
+        if self.asked.get(&shard).is_some_and(|&asked| self.holders(shard).all(|task| task != asked)) {
+            self.asked.remove(&shard);
         }
     }
 }

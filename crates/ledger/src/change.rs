@@ -214,6 +214,8 @@ pub enum Edit {
     LogConfirmed,
     /// The run is beginning this loop.
     BeginLoop(String, BegunLoop),
+    /// The shard's present home is where it has been asked for.
+    Asked(ShardId),
 }
 
 impl Edit {
@@ -233,6 +235,8 @@ impl Edit {
             Self::RollBack(rollback) => rollback.reason.is_some(),
             // Where shards are changes no value, and the inventory finds any that is not where the log has it.
             Self::MoveVariable(..) | Self::Holders(..) | Self::Copies(..) | Self::Resplit(..) => false,
+            // A move that has been forgotten only lets its shard go back to a parameter task.
+            Self::Asked(_) => false,
             // A run has no session until the store knows of it, and is told again of a loss if need be.
             Self::BeginRun(_) | Self::Acknowledge(..) => false,
             // A loop that has been forgotten only makes its next program more careful.

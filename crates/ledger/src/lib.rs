@@ -192,6 +192,8 @@ pub struct ShardCopies<'a> {
     pub wanted: u32,
     /// The machine's name and the task's index, for its home and then for each standby.
     pub holders: Vec<(&'a str, u16)>,
+    /// The one of those on which it has been asked for, if any.
+    pub asked: Option<(&'a str, u16)>,
     /// Whether any of those machines is being drained.
     pub is_draining: bool,
     /// Whether no step has written it since it was loaded.
@@ -226,6 +228,9 @@ impl Ledger {
                     variable: entry.name(),
                     wanted: entry.copies,
                     holders: machines().map(|(machine, task)| (machine.name.as_str(), task)).collect(),
+                    asked: entry.asked.get(&index).and_then(|task| {
+                        Some((self.machines.get(task.machine.index())?.name.as_str(), task.index))
+                    }),
                     is_draining: machines().any(|(machine, _)| machine.draining),
                     is_pristine: entry.is_pristine(),
                 }

@@ -477,8 +477,12 @@ impl WorkspaceState {
             Edit::Holders(shard, holders) => {
                 let entry =
                     metadata.catalog.get_mut(&shard.variable).expect("only a shard that exists has holders");
-                entry.homes[shard.index as usize] = holders[0];
-                entry.standbys[shard.index as usize] = holders[1..].to_vec();
+                entry.set_holders(shard.index, holders);
+            }
+            Edit::Asked(shard) => {
+                let entry =
+                    metadata.catalog.get_mut(&shard.variable).expect("only a shard that exists is asked for");
+                entry.asked.insert(shard.index, entry.homes[shard.index as usize]);
             }
             Edit::Copies(id, copies) => {
                 if let Some(entry) = metadata.catalog.get_mut(id) {

@@ -62,6 +62,10 @@ pub enum Probe {
     CopyCaughtUpOnChangedRows,
     /// A copy that had been given up had missed no step, and became a standby again.
     CopyReinstated,
+    /// A copy that was on a compute task only for want of any other was made again on a parameter task.
+    CopyLeftComputeTask,
+    /// Shards were moved to even them out.
+    ShardsLevelled,
     /// A shard got a copy in another zone, because all of its copies were in one.
     CopyMovedToAnotherZone,
     /// The rows of a write had no room in memory, and went to disk.

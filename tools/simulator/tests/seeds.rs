@@ -54,6 +54,14 @@ fn the_promises_hold_with_copies_moves_and_drains() {
 }
 
 #[test]
+fn the_promises_hold_and_every_copy_finds_its_place_under_churn() {
+    let summary = kept_promises(Churn.cases(0..100));
+    assert!(summary.steps > 3_000 && summary.faults > 500, "{summary:?}");
+    assert_reached(&summary, Probe::CopyLeftComputeTask);
+    assert_reached(&summary, Probe::ShardsLevelled);
+}
+
+#[test]
 fn the_promises_hold_when_the_masters_come_back_on_old_disks() {
     let summary = kept_promises(OldDisks.cases(2_000_000_000..2_000_000_300));
     assert!(summary.steps > 5_000 && summary.rollbacks > 100, "{summary:?}");

@@ -35,7 +35,8 @@ impl Context {
 
     /// A compute task should hold nothing that matters, so it becomes a home only for want of any other.
     pub fn is_for_shards(&self, task: TaskId) -> bool {
-        self.ledger.machines[task.machine.index()].tasks[usize::from(task.index)].kind == TaskKind::Parameter
+        let machine = self.ledger.machines.get(task.machine.index());
+        machine.is_some_and(|machine| machine.tasks[usize::from(task.index)].kind == TaskKind::Parameter)
     }
 
     /// Whether a task can take a copy, and there is no reason to prefer another.

@@ -46,6 +46,9 @@ pub(crate) struct Members {
     /// When one last did, unless that was no sign that more are about to.
     pub grew_at: Duration,
     pub arrivals: Wave,
+    /// The same two, for the machines that are meant to hold shards.
+    pub hosts_grew_at: Duration,
+    pub arrivals_of_hosts: Wave,
     pub arrivals_by_machine: BTreeMap<MachineId, Wave>,
     /// Whether each machine that was present in the last term has joined, or has had time to.
     pub assembled: bool,
@@ -312,6 +315,11 @@ impl Context {
     /// How long it has been since a task last became usable, apart from those that keep coming back.
     pub fn quiet(&self) -> Duration {
         self.now - self.members.grew_at
+    }
+
+    /// The same, for the machines that are meant to hold shards.
+    pub fn quiet_of_hosts(&self) -> Duration {
+        self.now - self.members.hosts_grew_at
     }
 
     /// The tasks that can be used now.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stepwise_graph::TaskKind;
 use stepwise_ledger::change::Change;
 use stepwise_ledger::workspace::Witness;
 use stepwise_ledger::{MachineEntry, Presence};
@@ -410,15 +411,19 @@ impl Coordinator {
     }
 
     fn note_growth(&mut self, machine: MachineId) {
+        let tasks = &self.cx.ledger.machines[machine.index()].tasks;
+        let is_host = !self.cx.settings.has_parameter_tasks
+            || tasks.iter().any(|task| task.kind == TaskKind::Parameter);
         let (slack, now, members) = (self.cx.slack().factor(), self.cx.now, &mut self.cx.members);
         members.growth += 1;
-        if members.arrivals_by_machine.entry(machine).or_default().note_arrival(
-            waves::OF_A_MACHINE,
-            slack,
-            now,
-        ) && members.arrivals.note_arrival(waves::OF_THE_CLUSTER, slack, now)
-        {
-            members.grew_at = now;
+        let own_arrivals = members.arrivals_by_machine.entry(machine).or_default();
+        if own_arrivals.note_arrival(waves::OF_A_MACHINE, slack, now) {
+            if members.arrivals.note_arrival(waves::OF_THE_CLUSTER, slack, now) {
+                members.grew_at = now;
+            }
+            if is_host && members.arrivals_of_hosts.note_arrival(waves::OF_THE_CLUSTER, slack, now) {
+                members.hosts_grew_at = now;
+            }
         }
         self.dirty.extend(self.workspaces.keys());
     }

@@ -120,6 +120,7 @@ impl Plans {
     ) {
         let variable = cx.metadata(self.id).next_variable;
         cx.edit(self.id, Edit::CreateVariable(Arc::new(declaration), homes.clone()));
+        shards.note_new_variable(cx, variable);
         for (index, (&home, standbys)) in (0..).zip(homes.iter().zip(standbys)) {
             let (shard, holders) = (ShardId { variable, index }, [&[home], &standbys[..]].concat());
             holders.iter().for_each(|&task| shards.request_load(shard, task));

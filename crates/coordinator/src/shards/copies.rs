@@ -1,4 +1,4 @@
-//! Decides which tasks hold each shard: fails over, asks for new copies, hands over, and drops what is surplus.
+//! Decides which tasks hold each shard: fails over, hands over, and drops what is surplus.
 //!
 //! A shard's *holders* are its home, which steps read, and its standbys, which repeat every write. Each change to
 //! them is a record in the log, made while no step that uses the shard can commit.
@@ -8,22 +8,18 @@ use std::time::Duration;
 
 use stepwise_ledger::catalog::Entry;
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::workspace::Metadata;
-use stepwise_planner::{MissingCopy, place_copies, standby_beside};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{ShardId, Ticket, VariableId};
 
 use super::lagging::LaggingInventory;
+use super::sites::Sites;
 use super::{Interruption, Shards};
 use crate::cluster::faults::Suspect;
 use crate::cluster::members::Outage;
 use crate::context::Context;
 use crate::health::{Finding, Stutter};
 
-/// A new standby follows those of the variables that were made within this many of its own. A search of all, for each of thousands
-/// of shards, would hold up the leader.
-const NEIGHBOURS: u32 = 128;
 /// How often the leader looks for shards that lack a copy or should change their holders, while all is settled.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// How long a machine may be out of touch before its copies are left behind, if there are others. While steps
@@ -31,10 +27,6 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 const FAILOVER_GRACE: Duration = Duration::from_secs(1);
 /// How long the reports of one fault take to come in, at most.
 const REPORTS_TAKE: Duration = Duration::from_millis(500);
-/// No copy is placed while machines are still arriving.
-const QUIET: Duration = Duration::from_secs(1);
-/// New second copies wait this long at most for a saved variable whose drop was undone, so that they do not take its room.
-const RETURN_AWAITED: Duration = Duration::from_secs(6);
 
 #[derive(Debug, Default)]
 pub(super) struct Copies {
@@ -45,8 +37,6 @@ pub(super) struct Copies {
     displaced: BTreeMap<ShardId, TaskId>,
     /// The shards whose copies a drain has set moving, until they come to rest. They go on if it is undone.
     unsettled_by_drain: BTreeSet<ShardId>,
-    /// When a new copy first waited for a saved variable that is still without homes since its drop was undone.
-    return_awaited_since: Option<Duration>,
     pub(super) lagging: LaggingInventory,
 }
 
@@ -58,6 +48,11 @@ impl Copies {
     /// Has the holders reviewed as soon as the coming inventory is over.
     pub fn unsettle(&mut self, now: Duration) {
         self.unsettled_since.get_or_insert(now);
+    }
+
+    /// Whether a shard has failed over, and has had no home of its own since.
+    pub(super) fn is_displaced(&self, shard: ShardId) -> bool {
+        self.displaced.contains_key(&shard)
     }
 
     /// Forgets what it knew by the numbers of a variable's shards.
@@ -79,6 +74,8 @@ pub struct Needs<'a> {
     pub is_pinned_before: &'a dyn Fn(Ticket) -> bool,
     /// Whether a running step has been restarted again and again.
     pub has_harried_step: bool,
+    /// Whether a step has been running for so long that it should not be restarted without need.
+    pub has_long_step: bool,
     /// Whether a running step has made way for one client's move, and is to have time before the next.
     pub must_delay_moves: &'a dyn Fn() -> bool,
 }
@@ -93,16 +90,16 @@ impl Shards {
     /// that it holds it. One in the same zone as the others does not count, if there are other zones. What tasks have said
     /// no longer holds once the epoch is broken.
     pub fn missing_copies(&self, cx: &Context, is_epoch_broken: bool) -> u32 {
-        let has_zones = cx.has_zones();
+        let sites = Sites::new(cx, self.id);
         let missing = |(shard, entry): (ShardId, &Entry)| {
             let sound = entry
                 .holders(shard.index)
                 .filter(|&task| !is_epoch_broken && self.is_sound(cx, shard, task))
                 .count();
-            let is_exposed = has_zones && cx.are_in_one_zone(entry, shard.index);
-            entry.copies.saturating_sub(sound as u32).max(is_exposed.into())
+            let is_in_one_zone = sites.has_zones && cx.are_in_one_zone(entry, shard.index);
+            entry.copies.saturating_sub(sound as u32).max(is_in_one_zone.into())
         };
-        shards(cx.metadata(self.id)).filter(|(_, entry)| entry.copies > 1).map(missing).sum()
+        sites.shards().filter(|(_, entry)| entry.copies > 1).map(missing).sum()
     }
 
     /// Changes the holders that should change, and opens streams for the copies that are missing.
@@ -118,25 +115,28 @@ impl Shards {
         (self.copies.reviewed_at, self.copies.unsettled_since) = (cx.now, None);
         self.forget_hopeless_destinations(cx);
         self.copies.displaced.retain(|shard, _| cx.metadata(self.id).catalog.contains_key(&shard.variable));
-        let drained = shards(cx.metadata(self.id)).filter(|(at, it)| has_draining_holder(cx, it, at.index));
+        let drained =
+            Sites::new(cx, self.id).shards().filter(|(at, it)| has_draining_holder(cx, it, at.index));
         self.copies.unsettled_by_drain.extend(drained.map(|(shard, _)| shard));
         let is_delayed = self.moves.callers().next().is_some() && (needs.must_delay_moves)();
-        let delayed = if is_delayed { self.moves.asked_shards() } else { BTreeSet::new() };
-        if cx.members.assembled && cx.quiet() >= QUIET && self.streams.can_open(cx.now) {
-            self.open_needed_streams(cx, needs, &delayed);
-        }
-        let mut changes = self.reinstatements(cx);
-        for (shard, entry) in shards(cx.metadata(self.id)).filter(|(at, it)| it.holders(at.index).count() > 1)
-        {
+        let (asked, none) = (self.moves.asked_shards(), BTreeSet::new());
+        let delayed = if is_delayed { &asked } else { &none };
+        self.reconcile(cx, needs, delayed);
+        let (mut changes, sites) = (self.reinstatements(cx), Sites::new(cx, self.id));
+        for (shard, entry) in sites.shards().filter(|(at, it)| it.holders(at.index).count() > 1) {
             let holders: Vec<_> = entry.holders(shard.index).collect();
             // A move to a standby needs no stream, so it waits here. One that has made a spare copy has begun already.
             let is_delayed = delayed.contains(&shard)
                 && holders.len() <= entry.copies as usize
                 && !cx.is_draining(holders[0].machine);
-            let must_wait = is_delayed || self.streams.are_sealing();
+            // A shard that has arrived stays until the rest of its move has.
+            let has_arrived = asked.contains(&shard)
+                && !self.moves.destinations.contains_key(&shard)
+                && holders.len() <= entry.copies as usize;
+            let must_wait = is_delayed || has_arrived || self.streams.are_sealing();
             let better = self
                 .surviving_holders(cx, needs, shard, &holders)
-                .or_else(|| self.preferred_holders(cx, needs, shard, entry, &holders).filter(|_| !must_wait));
+                .or_else(|| self.preferred_holders(cx, sites, needs, shard, &holders).filter(|_| !must_wait));
             changes.extend(better.filter(|better| *better != holders).map(|better| (shard, better)));
         }
         if changes.is_empty() {
@@ -233,7 +233,7 @@ impl Shards {
 
     /// Has the holders reviewed again once the next epoch's tasks have answered.
     pub(super) fn note_new_holders(&mut self, now: Duration) {
-        self.copies.unsettled_since = Some(now);
+        (self.copies.unsettled_since, self.reconciler.changed_at) = (Some(now), now);
     }
 
     /// The holders that are left, if some are dead. None is given up unless one that stays is known to be sound.
@@ -291,52 +291,41 @@ impl Shards {
     fn preferred_holders(
         &self,
         cx: &Context,
+        sites: Sites,
         needs: &Needs,
         shard: ShardId,
-        entry: &Entry,
         holders: &[TaskId],
     ) -> Option<Vec<TaskId>> {
-        if self.streams.has(shard) || !holders.iter().all(|&task| self.is_sound(cx, shard, task)) {
+        let destination = self.moves.destinations.get(&shard).copied();
+        if self.streams.has(shard)
+            || !holders.iter().all(|&task| self.is_sound(cx, shard, task))
+            || destination.is_some_and(|task| !holders.contains(&task))
+        {
             return None;
         }
-        let home = match self.moves.destinations.get(&shard) {
-            Some(destination) => *holders.iter().find(|&task| task == destination)?,
-            None if !cx.is_draining(holders[0].machine) => self.best_home(cx, needs, shard, holders),
-            None => {
-                let lasting = holders.iter().filter(|task| !cx.is_draining(task.machine));
-                *lasting.min_by_key(|&&task| !cx.is_for_shards(task))?
-            }
-        };
-        // The old home is the first to go, after those that are being drained and those in the new home's zone.
-        let mut others: Vec<_> = holders.iter().copied().filter(|&task| task != home).collect();
-        let chosen = self.moves.standbys.get(&shard).copied();
-        others.sort_by_key(|&task| {
-            let shares_zone = cx.zone(task.machine) == cx.zone(home.machine);
-            (
-                cx.is_draining(task.machine),
-                shares_zone,
-                Some(task) != chosen,
-                cx.health.is_crawling(task.machine),
-                // Any other reason for a new copy outranks an evacuation, or that copy would be made and dropped for ever.
-                cx.health.is_evacuated(task.machine),
-                task == holders[0],
-            )
+        let entry = &cx.metadata(self.id).catalog[&shard.variable];
+        let layout = sites.layout(entry, shard.index, holders);
+        let mut kept = layout.kept(destination, self.moves.standbys.get(&shard).copied());
+        let home = destination.unwrap_or_else(|| {
+            kept.sort_by_key(|&task| {
+                let site = (layout.site)(task);
+                (
+                    site.is_draining,
+                    site.is_exposed || task != holders[0] && !cx.health.may_be_home(task.machine),
+                )
+            });
+            self.best_home(cx, needs, shard, &kept)
         });
-        let mut kept = vec![home];
+        kept.sort_by_key(|&task| task != home);
         if (needs.is_pinned_before)(self.streams.sealed_at) {
             // A save or a read may need a version that only the older copies have.
-            return Some([kept, others].concat());
-        }
-        for task in others {
-            if kept.len() < entry.copies as usize && kept.iter().all(|other| other.machine != task.machine) {
-                kept.push(task);
-            }
+            kept.extend(Vec::from_iter(holders.iter().copied().filter(|task| !kept.contains(task))));
         }
         Some(kept)
     }
 
     /// Which of its holders a shard should have as its home. That is the one that it had before it failed over, or else the
-    /// present one, unless that is a straggler whose lag matters to the steps.
+    /// first, unless that is a straggler whose lag matters to the steps.
     fn best_home(&self, cx: &Context, needs: &Needs, shard: ShardId, holders: &[TaskId]) -> TaskId {
         let is_fit = |task: &TaskId| {
             cx.can_host(*task)
@@ -355,103 +344,9 @@ impl Shards {
         former.filter(is_fit).or(standby).unwrap_or(holders[0])
     }
 
-    /// Opens a stream for each shard that has too few copies, has them all in one zone, or is to go where it has none.
-    fn open_needed_streams(&mut self, cx: &mut Context, needs: &Needs, delayed: &BTreeSet<ShardId>) {
-        let (state, metadata, has_zones) = (cx.state(self.id), cx.metadata(self.id), cx.has_zones());
-        let (mut streams, mut short, mut in_one_zone) = (Vec::new(), Vec::new(), BTreeSet::new());
-        for (shard, entry) in shards(metadata) {
-            if streams.len() >= self.streams.room() {
-                break;
-            }
-            let destination =
-                self.moves.destinations.get(&shard).or(self.moves.standbys.get(&shard)).copied();
-            let destination =
-                destination.filter(|&task| entry.holders(shard.index).all(|holder| holder != task));
-            let is_short = lasting_copies(cx, entry, shard.index) < entry.copies as usize;
-            let home = entry.homes[shard.index as usize];
-            let lagging =
-                self.copies.lagging.found(cx, state, shard).filter(|copy| cx.is_good_host(copy.task));
-            if let Some(copy) = lagging.filter(|_| destination.is_none()) {
-                // It has far less to fetch than a new copy, unless that is about to be sealed. Then no stream can open.
-                self.streams.cancel_unless_to(shard, copy.task);
-            }
-            let is_exposed = !is_short && has_zones && cx.are_in_one_zone(entry, shard.index);
-            in_one_zone.extend(is_exposed.then_some(shard));
-            if (is_short || is_exposed || destination.is_some() && !delayed.contains(&shard))
-                && !self.streams.has(shard)
-                && self.is_sound(cx, shard, home)
-            {
-                match (destination, lagging) {
-                    (Some(task), _) => streams.push((shard, task)),
-                    // It is about to be reinstated.
-                    (None, Some(copy)) if copy.version == entry.version_of(shard.index) => {}
-                    (None, Some(copy)) => streams.push((shard, copy.task)),
-                    // A lagging copy's machine or task is about to answer, or to be given up.
-                    (None, None)
-                        if state
-                            .lagging
-                            .of(shard)
-                            .iter()
-                            .any(|copy| cx.members.suspicion(copy.task).is_some()) => {}
-                    (None, None) => short.push(shard),
-                }
-            }
-        }
-        // The workspace's later variables can make way for it only once they have been placed themselves.
-        let is_any_returning =
-            metadata.catalog.iter().any(|(&id, it)| it.is_returning() && metadata.is_saved(id));
-        let since = &mut self.copies.return_awaited_since;
-        *since = since.or((!short.is_empty()).then_some(cx.now)).filter(|_| is_any_returning);
-        if !short.is_empty() && since.is_none_or(|since| cx.now - since >= RETURN_AWAITED) {
-            let homes: BTreeSet<_> = metadata.catalog.values().flat_map(|entry| &entry.homes).collect();
-            let missing_copies: Vec<_> = short.iter().map(|&shard| missing_copy(metadata, shard)).collect();
-            let mut hosts = cx.leaving_room(cx.hosts(), self.id, 0);
-            // A copy on a flapping machine restarts the running steps as it comes, and again as it goes.
-            hosts.tasks.retain(|task| !needs.has_harried_step || cx.is_good_host(task.id));
-            // A machine may have stopped stuttering only because steps no longer use it.
-            hosts.tasks.retain(|task| cx.health.stutter(task.id.machine).is_none());
-            let tasks = place_copies(&missing_copies, &hosts);
-            for ((shard, missing_copy), task) in short.into_iter().zip(&missing_copies).zip(tasks) {
-                let Some(task) = task else { continue };
-                let is_apart = cx.zone(task.machine) != cx.zone(missing_copy.holders[0].machine);
-                if in_one_zone.contains(&shard) && !Probe::CopyMovedToAnotherZone.hit_if(is_apart) {
-                    continue;
-                }
-                if !is_worth_making(cx, &metadata.catalog[&shard.variable], shard.index, task) {
-                    continue;
-                }
-                let relieves = self.copies.displaced.contains_key(&shard) && !homes.contains(&task);
-                if cx.is_for_shards(task) && (relieves || is_leaving(cx, missing_copy.holders[0].machine)) {
-                    self.moves.destinations.entry(shard).or_insert(task);
-                }
-                streams.push((shard, task));
-            }
-        }
-        streams.truncate(self.streams.room());
-        self.give_up_moves_without_room(cx, &mut streams);
-        streams.into_iter().for_each(|(shard, task)| self.open_stream(cx, shard, task));
-    }
-
-    fn is_sound(&self, cx: &Context, shard: ShardId, task: TaskId) -> bool {
+    pub(super) fn is_sound(&self, cx: &Context, shard: ShardId, task: TaskId) -> bool {
         self.states.is_held(shard, task) && cx.outage(task).is_none()
     }
-}
-
-pub(super) fn missing_copy(metadata: &Metadata, shard: ShardId) -> MissingCopy<'_> {
-    let entry = &metadata.catalog[&shard.variable];
-    let holders: Vec<_> = entry.holders(shard.index).collect();
-    let id = shard.variable.0;
-    let neighbours = VariableId(id.saturating_sub(NEIGHBOURS))..=VariableId(id.saturating_add(NEIGHBOURS));
-    let others = metadata.catalog.range(neighbours).map(|(_, other)| (&other.homes, &other.standbys));
-    let beside = (holders.len() == 1).then(|| standby_beside(&entry.homes, shard.index, others)).flatten();
-    MissingCopy { variable: &entry.declaration.variable, shard: shard.index, holders, beside }
-}
-
-fn shards(metadata: &Metadata) -> impl Iterator<Item = (ShardId, &Entry)> {
-    let catalog = metadata.catalog.iter();
-    catalog.flat_map(|(&variable, entry)| {
-        entry.shards().map(move |(index, _)| (ShardId { variable, index }, entry))
-    })
 }
 
 fn has_draining_holder(cx: &Context, entry: &Entry, shard: u32) -> bool {
@@ -461,34 +356,6 @@ fn has_draining_holder(cx: &Context, entry: &Entry, shard: u32) -> bool {
 /// Whether a machine's shards should move to others.
 fn is_leaving(cx: &Context, machine: MachineId) -> bool {
     cx.is_draining(machine) || cx.health.is_evacuated(machine)
-}
-
-/// Whether a sound copy should be replaced, because of where it is. A slow home hands over first, and is then a standby.
-fn is_replaced(cx: &Context, entry: &Entry, shard: u32, holder: TaskId) -> bool {
-    let is_standby = holder != entry.homes[shard as usize];
-    cx.health.is_evacuated(holder.machine) || is_standby && cx.health.is_crawling(holder.machine)
-}
-
-/// Whether a new copy on a task is worth making. One that only replaces a sound copy must be as safe as that.
-fn is_worth_making(cx: &Context, entry: &Entry, shard: u32, task: TaskId) -> bool {
-    let holders = || entry.holders(shard);
-    let is_apart_from = |holder: TaskId| cx.zone(holder.machine) != cx.zone(task.machine);
-    let is_needed_anyway = holders().filter(|it| !cx.is_draining(it.machine)).count() < entry.copies as usize
-        || cx.are_in_one_zone(entry, shard) && holders().all(is_apart_from);
-    let is_as_safe = cx.is_for_shards(task)
-        && !cx.health.is_crawling(task.machine)
-        && (!cx.has_zones() || lasting_holders(cx, entry, shard).all(is_apart_from));
-    is_needed_anyway || is_as_safe || !holders().any(|holder| is_replaced(cx, entry, shard, holder))
-}
-
-/// The holders whose copies are to stay where they are.
-fn lasting_holders<'a>(cx: &'a Context, entry: &'a Entry, shard: u32) -> impl Iterator<Item = TaskId> + 'a {
-    entry.holders(shard).filter(move |&it| !cx.is_draining(it.machine) && !is_replaced(cx, entry, shard, it))
-}
-
-/// On how many machines a shard has a copy that is to stay.
-fn lasting_copies(cx: &Context, entry: &Entry, shard: u32) -> usize {
-    BTreeSet::from_iter(lasting_holders(cx, entry, shard).map(|task| task.machine)).len()
 }
 
 /// Whether a plan could go round a cut by way of a third machine.

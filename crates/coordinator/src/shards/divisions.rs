@@ -10,7 +10,7 @@ use stepwise_program::TaskId;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
 
-use super::copies::missing_copy;
+use super::sites::Sites;
 use crate::context::Context;
 
 /// What becomes of the old shards while the new ones load.
@@ -81,16 +81,17 @@ pub(super) fn divide(
         divisions.push(division);
     }
     cluster.tasks.retain(|task| cx.can_host(task.id));
-    add_standbys(&mut divisions, &divided, &cluster);
+    add_standbys(&mut divisions, &divided, Sites::new(cx, workspace).with(&divided), &cluster);
     Ok(divisions)
 }
 
 /// A shard for which no task has room goes without, until a copy can be streamed.
-fn add_standbys(divisions: &mut [Division], divided: &Metadata, hosts: &Cluster) {
+fn add_standbys(divisions: &mut [Division], divided: &Metadata, sites: Sites, hosts: &Cluster) {
     let (mut missing_copies, mut standbys) = (Vec::new(), Vec::<&mut Vec<TaskId>>::new());
     for division in divisions.iter_mut().filter(|division| divided.catalog[&division.variable].copies > 1) {
         for (index, of_shard) in (0..).zip(&mut division.standbys) {
-            missing_copies.push(missing_copy(divided, ShardId { variable: division.variable, index }));
+            let shard = ShardId { variable: division.variable, index };
+            missing_copies.push(sites.missing_copy(shard, vec![division.homes[index as usize]]));
             standbys.push(of_shard);
         }
     }

@@ -1,7 +1,8 @@
 //! Where the variables are, and whether they are really there.
 //!
 //! The ledger says which tasks should hold each shard, and `states` what the leader knows of each copy: from the
-//! `inventory` that starts every epoch, and from the `loads` of those that were missing. `copies` changes the holders,
+//! `inventory` that starts every epoch, and from the `loads` of those that were missing. `layout` says where each copy should be, from what
+//! `sites` shows it, and the `reconciler` works towards that. `copies` changes the holders,
 //! `streams` makes new copies or brings `lagging` ones up to date, and `moves` answers requests for them. `rehoming` places the shards that have no holder
 //! left, where `packing` finds room for them and `returning` for those whose drops were undone. `reshard` changes how many there are, as `divisions` lays them out. `heat` cuts and spreads a shard
 //! that gets far more than its share of the work.
@@ -12,12 +13,15 @@ mod former_layout;
 mod heat;
 mod inventory;
 mod lagging;
+mod layout;
 mod loads;
 mod moves;
 mod packing;
+mod reconciler;
 mod rehoming;
 mod reshard;
 mod returning;
+mod sites;
 mod states;
 mod streams;
 
@@ -35,6 +39,7 @@ pub use self::former_layout::Shift;
 use self::heat::Heat;
 pub use self::loads::AbsentShard;
 use self::moves::Moves;
+use self::reconciler::Reconciler;
 pub use self::rehoming::{HomeFinder, Rehoming};
 pub use self::reshard::ReshardStage;
 use self::reshard::Successors;
@@ -54,6 +59,7 @@ pub struct Shards {
     holders: BTreeMap<MachineId, BTreeSet<TaskId>>,
     states: CopyStates,
     copies: Copies,
+    reconciler: Reconciler,
     streams: Streams,
     moves: Moves,
     heat: Heat,
@@ -90,6 +96,7 @@ impl Shards {
             holders: BTreeMap::new(),
             states: CopyStates::new(cx.metadata(id)),
             copies: Copies::default(),
+            reconciler: Reconciler::default(),
             streams: Streams::default(),
             moves: Moves::default(),
             heat: Heat::default(),

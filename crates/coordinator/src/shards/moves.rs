@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stepwise_graph::TaskKind;
 use stepwise_ledger::catalog::Entry;
+use stepwise_ledger::change::Edit;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Task, place_copies};
 use stepwise_program::TaskId;
@@ -14,8 +15,8 @@ use stepwise_protocol::stalls::Waiter;
 use stepwise_protocol::{ShardId, WorkspaceId};
 
 use super::Shards;
-use super::copies::missing_copy;
 use super::former_layout::Shift;
+use super::sites::Sites;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
@@ -32,7 +33,7 @@ pub(super) struct Moves {
     pub standbys: BTreeMap<ShardId, TaskId>,
     waiting: Vec<Waiting>,
     early: Vec<Early>,
-    /// The copies that have been asked to make room for another workspace.
+    /// The copies that have been asked to make room for another workspace, or to level the shards.
     shifts: BTreeSet<(ShardId, TaskId)>,
     /// The moves that have lost a stream since they were last asked about, and when that stream began.
     undone: Vec<(Caller, Duration)>,
@@ -90,6 +91,18 @@ impl Moves {
         self.waiting.iter().flat_map(|waiting| &waiting.shards).map(|&(shard, _)| shard).collect()
     }
 
+    /// Whether a copy is on its way to this task, and no client is waiting for that.
+    pub fn is_shifting(&self, shard: ShardId, to: TaskId) -> bool {
+        self.shifts.contains(&(shard, to)) && !self.waiting.iter().any(|it| it.shards.contains(&(shard, to)))
+    }
+
+    pub fn call_off_shift(&mut self, shard: ShardId, to: TaskId) {
+        self.shifts.remove(&(shard, to));
+        for targets in [&mut self.destinations, &mut self.standbys] {
+            targets.extract_if(shard..=shard, |_, task| *task == to).for_each(drop);
+        }
+    }
+
     /// Notes that all that has been copied to a task since this time must be copied again.
     pub fn note_failed_stream(&mut self, shard: ShardId, to: TaskId, since: Duration) {
         let served = self.waiting.iter().filter(|waiting| waiting.shards.contains(&(shard, to)));
@@ -142,10 +155,12 @@ impl Shards {
             None => {
                 let mut hosts = cx.leaving_room(cx.hosts(), self.id, 0);
                 hosts.tasks.retain(|task| task.spec.kind == TaskKind::Parameter);
-                place_copies(
-                    &Vec::from_iter(shards.iter().map(|&shard| missing_copy(metadata, shard))),
-                    &hosts,
-                )
+                let sites = Sites::new(cx, self.id);
+                let describe = |&shard: &ShardId| {
+                    sites
+                        .missing_copy(shard, metadata.catalog[&shard.variable].holders(shard.index).collect())
+                };
+                place_copies(&Vec::from_iter(shards.iter().map(describe)), &hosts)
             }
         };
         let pair = |(shard, task): (ShardId, Option<TaskId>)| {
@@ -180,7 +195,7 @@ impl Shards {
         self.drop_failed_streams(cx);
     }
 
-    /// Moves copies out of another workspace's way, unless they are going elsewhere already.
+    /// Moves copies for the cluster's own reasons, unless they are going elsewhere already.
     pub fn shift(&mut self, shifts: Vec<Shift>) {
         for Shift { shard, to, is_home } in shifts {
             let targets = if is_home { &mut self.moves.destinations } else { &mut self.moves.standbys };
@@ -272,6 +287,7 @@ impl Shards {
         }
         let mut waits = Vec::new();
         for mut waiting in std::mem::take(&mut self.moves.waiting) {
+            self.record_arrivals(cx, &waiting);
             let progress = match waiting.lost_room.take() {
                 Some(error) => Err(Wait::Hopeless(error)),
                 None => {
@@ -298,6 +314,18 @@ impl Shards {
             }
         }
         waits
+    }
+
+    /// Notes in the catalog which of a move's shards are where it has asked for them, so that they are left there.
+    fn record_arrivals(&self, cx: &mut Context, waiting: &Waiting) {
+        for &(shard, to) in &waiting.shards {
+            let metadata = cx.metadata(self.id);
+            if home_of(metadata, shard) == Some(to)
+                && metadata.catalog[&shard.variable].asked.get(&shard.index) != Some(&to)
+            {
+                cx.edit(self.id, Edit::Asked(shard));
+            }
+        }
     }
 
     fn check_move(&mut self, cx: &mut Context, shard: ShardId, to: TaskId) -> Result<(), Wait> {

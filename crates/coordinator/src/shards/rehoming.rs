@@ -26,7 +26,7 @@ use crate::context::Context;
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 /// It waits that much longer for each so many shards and machines that its last search went through.
 const WORK_A_WATCH: usize = 100_000;
-/// Machines come in waves. No task is given up, and no shard is placed, until the last wave is over.
+/// Machines come in waves. No task is given up, and no shard is placed, until the last wave of parameter machines is over.
 const QUIET: Duration = Duration::from_secs(2);
 /// The grace for a machine that has missed the start of the term, when going on without it loses nothing, or it has
 /// had its grace from earlier leaders. If the shards of all workspaces do not fit, more machines are awaited for as long.
@@ -64,7 +64,7 @@ impl HomeFinder {
         is_proven: impl Fn(WorkspaceId) -> bool,
         is_saving: impl Fn(WorkspaceId) -> bool,
     ) -> BTreeMap<WorkspaceId, Rehoming> {
-        if cx.now < self.due_at || cx.quiet() < QUIET || !cx.members.assembled {
+        if cx.now < self.due_at || cx.quiet_of_hosts() < QUIET || !cx.members.assembled {
             return BTreeMap::new();
         }
         cx.members.kept_room.clear();
@@ -139,7 +139,7 @@ impl HomeFinder {
                 if layout.has_strays() && !cx.incoming.is_empty() {
                     self.shifted_at = cx.now;
                 }
-                if cx.quiet() < LEAST_GRACE {
+                if cx.quiet_of_hosts() < LEAST_GRACE {
                     return placement;
                 }
                 let is_shifting = layout.has_strays() && cx.now - self.shifted_at < LEAST_GRACE;

@@ -246,6 +246,12 @@ impl Shards {
         }
     }
 
+    /// Gives up a shard's stream if it goes to this task. That is no failure, so others may open at once.
+    pub(super) fn close_stream_to(&mut self, cx: &mut Context, shard: ShardId, to: TaskId) {
+        let closed = self.streams.open.extract_if(shard..=shard, |_, stream| stream.to == to).next();
+        closed.into_iter().for_each(|(_, stream)| self.close_stream(cx, shard, &stream));
+    }
+
     fn close_stream(&self, cx: &mut Context, shard: ShardId, stream: &Stream) {
         cx.incoming.remove(&stream.id);
         stream.pass.inspect(|chore| _ = cx.chores.remove(chore));

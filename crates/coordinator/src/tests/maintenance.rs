@@ -113,7 +113,6 @@ fn a_copy_on_a_frozen_task_is_missing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: drain_leaves_an_only_copy_on_a_compute_task")]
 fn a_drain_moves_an_only_copy_to_a_parameter_task_though_its_neighbours_standby_is_on_a_compute_task() {
     let (mut world, mut client) = opened();
     let other = 1;
@@ -125,7 +124,6 @@ fn a_drain_moves_an_only_copy_to_a_parameter_task_though_its_neighbours_standby_
     world.call(&mut client, Request::Compile(CompiledId(0), single, Placer::Cost)).unwrap();
     world.run(&mut client, "b").unwrap();
     world.join(other);
-    world.pass(seconds(3));
     assert!(holds_a_shard(&world, COMPUTE));
 
     // The machine joined 18 s ago, so the leader does not wait for more changes, and the copies start before any hand-over.
@@ -135,5 +133,5 @@ fn a_drain_moves_an_only_copy_to_a_parameter_task_though_its_neighbours_standby_
     let singles = world.ledger.copies().filter(|copies| copies.variable == "single");
     let holders: Vec<_> = singles.flat_map(|copies| copies.holders).collect();
     let is_safe = holders.iter().all(|(machine, _)| *machine == format!("machine-{other}"));
-    assert!(is_safe, "known issue: drain_leaves_an_only_copy_on_a_compute_task: {holders:?}");
+    assert!(is_safe, "{holders:?}");
 }

@@ -25,6 +25,7 @@ mod namesakes;
 mod old_disks;
 mod order;
 mod parameter_tasks;
+mod reconciling;
 mod refused_steps;
 mod regressions;
 mod remedies;

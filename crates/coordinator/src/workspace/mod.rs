@@ -172,6 +172,7 @@ impl Workspace {
             would_notice: &|lag| self.plans.would_notice(lag),
             is_pinned_before: &|ticket| self.snapshots.pins().any(|pin| pin < ticket),
             has_harried_step: self.steps.has_harried_step(),
+            has_long_step: self.steps.longest_run(now) > cx.settings.patience,
             must_delay_moves: &|| self.steps.must_delay_moves(None, now),
         };
         let interruption = self.shards.review_copies(cx, &needs);

@@ -23,8 +23,10 @@ pub struct MissingCopy<'a> {
     pub variable: &'a Variable,
     /// Which shard.
     pub shard: u32,
-    /// Its home, and then its standbys. The copy goes to none of their machines.
+    /// Those that stay, the home first. The copy goes to none of their machines.
     pub holders: Vec<TaskId>,
+    /// Those that it replaces. It goes to one of their machines only to be on a parameter task in place of a compute task.
+    pub leaving: Vec<TaskId>,
     /// Where a shard that it is used with has its copy.
     pub beside: Option<TaskId>,
 }
@@ -35,8 +37,8 @@ pub struct MissingCopy<'a> {
 /// equals the next machine wins, so that one machine's writes go to one other, in one frame.
 pub fn place_copies(missing_copies: &[MissingCopy], cluster: &Cluster) -> Vec<Option<TaskId>> {
     let mut families = BTreeMap::<_, Vec<usize>>::new();
-    for (at, MissingCopy { variable, shard, holders, beside }) in missing_copies.iter().enumerate() {
-        families.entry((holders, variable.shards, shard, beside)).or_default().push(at);
+    for (at, MissingCopy { variable, shard, holders, leaving, beside }) in missing_copies.iter().enumerate() {
+        families.entry((holders, leaving, variable.shards, shard, beside)).or_default().push(at);
     }
     let bytes = |family: &[usize]| {
         let bytes =
@@ -96,7 +98,13 @@ pub(crate) fn place_standbys(
             cluster.tasks[task].used_bytes += shard_bytes(&[variable], shard as usize);
             if variable.copies > 1 {
                 let beside = alike.iter().find_map(|(standbys, _)| standbys[shard as usize].first().copied());
-                missing_copies.push(MissingCopy { variable, shard, holders: vec![home], beside });
+                missing_copies.push(MissingCopy {
+                    variable,
+                    shard,
+                    holders: vec![home],
+                    leaving: Vec::new(),
+                    beside,
+                });
                 owners.push(at);
             }
         }
@@ -163,12 +171,19 @@ impl<'a> Chooser<'a> {
 
     /// A constraint is only a preference here: one that names a single machine could never be met.
     fn choose(&mut self, missing_copy: &MissingCopy, bytes: u64) -> Option<TaskId> {
-        let (cluster, home) = (self.room.cluster, missing_copy.holders[0].machine);
+        let (cluster, MissingCopy { holders, leaving, .. }) = (self.room.cluster, missing_copy);
+        let home = holders.iter().chain(leaving).next().expect("a copy is made from another").machine;
         let Constraint { tasks: names, kind, .. } = &missing_copy.variable.constraint;
         let find = || Rc::new(names.iter().filter_map(|name| self.named.get(&name[..]).copied()).collect());
         let named =
             self.preferred.entry(std::ptr::from_ref(missing_copy.variable)).or_insert_with(find).clone();
-        let is_apart = |id: &TaskId| missing_copy.holders.iter().all(|holder| holder.machine != id.machine);
+        let kind_of = |id: TaskId| self.room.position(id).map(|at| cluster.tasks[at].spec.kind);
+        let is_safer =
+            |new, old| (kind_of(new), kind_of(old)) == (Some(TaskKind::Parameter), Some(TaskKind::Compute));
+        let is_apart = |&id: &TaskId| {
+            holders.iter().all(|holder| holder.machine != id.machine)
+                && leaving.iter().all(|&old| old.machine != id.machine || is_safer(id, old))
+        };
         let next = TaskId { machine: MachineId(home.0 + 1), index: 0 };
         let nearest = |tasks: &BTreeSet<TaskId>| tasks.range(next..).chain(tasks).copied().find(is_apart);
         let candidates = self.classes.values().filter_map(nearest).chain(missing_copy.beside);
@@ -179,7 +194,7 @@ impl<'a> Chooser<'a> {
             let (task, class, grain) = (&cluster.tasks[at], self.class(at), bytes.max(GRAIN_BYTES));
             let used = task.spec.memory_bytes - self.room.free_bytes[at];
             (
-                class.zone == home_zone,
+                !holders.is_empty() && class.zone == home_zone,
                 missing_copy.beside != Some(task.id),
                 !names.is_empty() && !named.contains(&at) || kind.is_some_and(|kind| kind != task.spec.kind),
                 (!class.is_for_parameters, class.is_spare),

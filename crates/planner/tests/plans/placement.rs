@@ -215,7 +215,13 @@ fn a_long_list_of_tasks_is_not_gone_through_for_each_shard_that_wants_a_copy() {
     (variable.shape, variable.shards) = (vec![shards as usize], shards);
     variable.constraint = on(&vec!["parameter-2"; 2_000_000]);
     let (home, variable) = (named(&cluster, "parameter-0"), &variable);
-    let missing = (0..shards).map(|shard| MissingCopy { variable, shard, holders: vec![home], beside: None });
+    let missing = (0..shards).map(|shard| MissingCopy {
+        variable,
+        shard,
+        holders: vec![home],
+        leaving: vec![],
+        beside: None,
+    });
     let (chosen, wanted) = (place_copies(&Vec::from_iter(missing), &cluster), named(&cluster, "parameter-2"));
     assert!(chosen.len() == shards as usize && chosen.iter().all(|&task| task == Some(wanted)));
 }

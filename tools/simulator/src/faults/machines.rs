@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use stepwise_graph::TaskKind;
+
 use super::{Fault, Harm, Injection, Injury, running, running_machines};
 use crate::scenario::MachineSpec;
 use crate::world::{Role, World};
@@ -43,6 +45,19 @@ pub const JOIN: Fault = Fault {
         let machine = world.add(Role::Machine(spec));
         Injection::passing(world.env.name(machine))
     },
+};
+
+/// As [`JOIN`], but each machine has one task, and most are for computing.
+pub const REFILL: Fault = Fault {
+    strike: |world, random| {
+        let count = world.nodes(|role| matches!(role, Role::Machine(_))).len();
+        let kind = if random.chance(0.2) { TaskKind::Parameter } else { TaskKind::Compute };
+        let has_room = running_machines(world).len() < MOST_MACHINES + 2;
+        let spec = has_room.then(|| MachineSpec::draw_alike(count, (kind, 1), random))?;
+        let machine = world.add(Role::Machine(spec));
+        Injection::passing(world.env.name(machine))
+    },
+    ..JOIN
 };
 
 /// Never the first, which can do everything by itself.

@@ -156,6 +156,18 @@ pub const TAKEOVERS: &[Fault] = &[
     tasks::CRASH_COMPUTE,
 ];
 
+/// Those of a pool of preemptible machines that an autoscaler refills.
+pub const CHURN: &[Fault] = &[
+    machines::CRASH,
+    machines::CRASH,
+    machines::CRASH,
+    machines::LEAVE,
+    machines::REFILL,
+    machines::REFILL,
+    tasks::CRASH_PARAMETER,
+    masters::CRASH,
+];
+
 /// Those that make links slow or keep stalling them, and a few that may spoil the remedies.
 pub const LINKS: &[Fault] = &[
     network::STALL_LINKS,

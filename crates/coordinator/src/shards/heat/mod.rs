@@ -71,6 +71,11 @@ impl Detections {
 }
 
 impl Heat {
+    /// Whether no rebalance is waiting.
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
     fn has_rested(&self, cx: &Context, times: u32) -> bool {
         let rest = cx.settings.window * (REST_WINDOWS << self.doublings) * cx.slack().factor();
         self.rebalanced_at.is_none_or(|at| cx.now - at >= rest * times)

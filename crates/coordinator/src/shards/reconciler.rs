@@ -1,0 +1,312 @@
+//! Works towards the holders that `layout` asks for: opens streams for new copies, the most endangered shard first, and levels
+//! the shards when none is in need. `copies` then hands over to the new copies, and drops the old.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stepwise_ledger::change::Edit;
+use stepwise_planner::{Cluster, place_copies};
+use stepwise_program::TaskId;
+use stepwise_protocol::coverage::{Probe, count_work};
+use stepwise_protocol::{ShardId, VariableId};
+
+use super::Shards;
+use super::copies::Needs;
+use super::former_layout::Shift;
+use super::layout::{Danger, Transfer, level};
+use super::sites::Sites;
+use crate::context::Context;
+
+/// A new copy waits until no parameter machine has arrived for this long, since the next may be a better place.
+const QUIET: Duration = Duration::from_secs(1);
+/// An endangered shard waits no longer than this for arrivals to end.
+const ARRIVALS_AWAITED: Duration = Duration::from_secs(3);
+/// New second copies wait this long at most for a saved variable whose drop was undone, so that they do not take its room.
+const RETURN_AWAITED: Duration = Duration::from_secs(6);
+/// How often a better place is sought for a shard that has all its copies, while none is found and no task arrives.
+const SEARCH_EVERY: Duration = Duration::from_secs(1);
+/// Shards are levelled once no parameter machine has arrived, and no shard has changed its holders, for this long. The time
+/// doubles with each round that follows another with no arrival between.
+const LEVEL_AFTER: Duration = Duration::from_secs(3);
+/// The most times that it doubles.
+const MOST_DOUBLINGS: u32 = 7;
+/// How often the leader looks whether the shards are level, while no parameter machine arrives.
+const LEVEL_EVERY: Duration = Duration::from_secs(15);
+
+#[derive(Debug, Default)]
+pub(super) struct Reconciler {
+    /// Since when parameter machines have kept arriving.
+    arrivals_since: Option<Duration>,
+    /// When a new copy first waited for a saved variable that is still without homes since its drop was undone.
+    return_awaited_since: Option<Duration>,
+    /// When a search last found no better place for any shard, and the cluster's growth then.
+    searched_in_vain: Option<(Duration, u64)>,
+    /// When some shard last changed its holders.
+    pub changed_at: Duration,
+    /// When the shards were last found level.
+    level_at: Option<Duration>,
+    /// When the last round of levelling began, and how many have since a parameter machine arrived.
+    rounds: (Duration, u32),
+    /// The copies that are being made only to level the shards.
+    levelling: BTreeSet<(ShardId, TaskId)>,
+}
+
+impl Shards {
+    /// Opens the streams that are due. `delayed` are the shards whose clients' moves must wait.
+    pub(super) fn reconcile(&mut self, cx: &mut Context, needs: &Needs, delayed: &BTreeSet<ShardId>) {
+        let is_quiet = cx.quiet_of_hosts() >= QUIET;
+        let since = &mut self.reconciler.arrivals_since;
+        *since = since.or(Some(cx.now)).filter(|_| !is_quiet);
+        let is_awaiting = since.is_some_and(|since| cx.now - since < ARRIVALS_AWAITED * cx.slack().factor());
+        if !cx.members.assembled || is_awaiting || !self.streams.can_open(cx.now) {
+            return;
+        }
+        let (mut streams, mut flawed) = self.survey(cx, delayed);
+        // These cost the running steps a restart, and can wait.
+        if !is_quiet || needs.has_harried_step {
+            flawed.remove(&Danger::Slight);
+        }
+        let repairs = self.place_new_copies(cx, needs, flawed);
+        // Streams end together, so one that can wait would hold up one that cannot.
+        if repairs.iter().any(|&(danger, ..)| danger < Danger::Slight) {
+            let abandoned = self.abandon_levelling(cx);
+            streams.retain(|&(_, shard, _)| !abandoned.contains(&shard));
+        }
+        streams.extend(repairs);
+        streams.sort_by_key(|&(danger, ..)| danger);
+        let mut streams: Vec<_> =
+            streams.into_iter().take(self.streams.room()).map(|(_, shard, task)| (shard, task)).collect();
+        self.give_up_moves_without_room(cx, &mut streams);
+        streams.into_iter().for_each(|(shard, task)| self.open_stream(cx, shard, task));
+        self.level_shards(cx, needs);
+    }
+
+    /// The streams whose ends are settled already, and the other shards that have flaws.
+    #[expect(clippy::type_complexity)]
+    fn survey(
+        &mut self,
+        cx: &Context,
+        delayed: &BTreeSet<ShardId>,
+    ) -> (Vec<(Danger, ShardId, TaskId)>, BTreeMap<Danger, Vec<ShardId>>) {
+        let (state, sites) = (cx.state(self.id), Sites::new(cx, self.id));
+        let (mut streams, mut flawed, mut holders) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (shard, entry) in sites.shards() {
+            holders.clear();
+            holders.extend(entry.holders(shard.index));
+            let asked = self.moves.destinations.get(&shard).or(self.moves.standbys.get(&shard)).copied();
+            let destination = asked.filter(|task| !holders.contains(task));
+            let lagging =
+                self.copies.lagging.found(cx, state, shard).filter(|copy| cx.is_good_host(copy.task));
+            if let Some(copy) = lagging.filter(|_| destination.is_none()) {
+                // It has far less to fetch than a new copy, unless that is about to be sealed. Then no stream can open.
+                self.streams.cancel_unless_to(shard, copy.task);
+            }
+            if self.streams.has(shard) || !self.is_sound(cx, shard, holders[0]) {
+                continue;
+            }
+            let is_suspected =
+                || state.lagging.of(shard).iter().any(|it| cx.members.suspicion(it.task).is_some());
+            match (sites.layout(entry, shard.index, &holders).danger(), destination, lagging) {
+                (None | Some(Danger::Slight), Some(_), _) if delayed.contains(&shard) => {}
+                (danger, Some(task), _) => streams.push((danger.unwrap_or(Danger::Slight), shard, task)),
+                (None, None, _) => {}
+                // It is about to be reinstated.
+                (_, None, Some(copy)) if copy.version == entry.version_of(shard.index) => {}
+                (Some(danger), None, Some(copy)) => streams.push((danger, shard, copy.task)),
+                // A lagging copy's machine or task is about to answer, or to be given up.
+                (_, None, None) if is_suspected() => {}
+                // It is about to hand over, and may have other flaws then.
+                (Some(Danger::Slight), None, None) if asked.is_some() => {}
+                (Some(danger), None, None) => flawed.entry(danger).or_default().push(shard),
+            }
+        }
+        (streams, flawed)
+    }
+
+    /// Finds a task for each of these shards whose flaws a new copy can lessen. The most endangered have the first pick of the room.
+    fn place_new_copies(
+        &mut self,
+        cx: &mut Context,
+        needs: &Needs,
+        flawed: BTreeMap<Danger, Vec<ShardId>>,
+    ) -> Vec<(Danger, ShardId, TaskId)> {
+        // The workspace's later variables can make way for it only once they have been placed themselves.
+        let metadata = cx.metadata(self.id);
+        let is_any_returning =
+            metadata.catalog.iter().any(|(&id, it)| it.is_returning() && metadata.is_saved(id));
+        let since = &mut self.reconciler.return_awaited_since;
+        *since = since.or((!flawed.is_empty()).then_some(cx.now)).filter(|_| is_any_returning);
+        let is_futile = |(at, growth)| growth == cx.members.growth && cx.now - at < SEARCH_EVERY;
+        if flawed.is_empty()
+            || self.streams.room() == 0
+            || since.is_some_and(|since| cx.now - since < RETURN_AWAITED)
+            || !flawed.contains_key(&Danger::Short)
+                && (self.reconciler.searched_in_vain.is_some_and(is_futile) || !cx.upkeep.has_turn(self.id))
+        {
+            return Vec::new();
+        }
+        let mut hosts = cx.leaving_room(cx.hosts(), self.id, 0);
+        cx.upkeep.charge(hosts.tasks.len() + flawed.values().map(Vec::len).sum::<usize>());
+        // A copy on a flapping machine restarts the running steps as it comes, and again as it goes.
+        hosts.tasks.retain(|task| !needs.has_harried_step || cx.is_good_host(task.id));
+        // A machine may have stopped stuttering only because steps no longer use it.
+        hosts.tasks.retain(|task| cx.health.stutter(task.id.machine).is_none());
+        let mut placed = Vec::new();
+        for (danger, mut shards) in flawed {
+            // Either of two holders may be the one to replace.
+            for attempt in 0..2 {
+                let room = self.streams.room().saturating_sub(placed.len());
+                let found = self.place_beside_stayers(cx, &mut hosts, danger, &shards, attempt, room);
+                shards.retain(|shard| !found.contains_key(shard));
+                placed.extend(found.into_iter().map(|(shard, task)| (danger, shard, task)));
+            }
+        }
+        self.reconciler.searched_in_vain = placed.is_empty().then_some((cx.now, cx.members.growth));
+        placed
+    }
+
+    /// Places at most so many copies, each beside its shard's `attempt`th best stayers, and charges the hosts for them.
+    fn place_beside_stayers(
+        &mut self,
+        cx: &Context,
+        hosts: &mut Cluster,
+        danger: Danger,
+        shards: &[ShardId],
+        attempt: usize,
+        most: usize,
+    ) -> BTreeMap<ShardId, TaskId> {
+        let (sites, catalog) = (Sites::new(cx, self.id), &cx.metadata(self.id).catalog);
+        let holders_of = |shard: ShardId| Vec::from_iter(catalog[&shard.variable].holders(shard.index));
+        let describe = |&shard: &ShardId| {
+            let stayers = sites.layout(&catalog[&shard.variable], shard.index, &holders_of(shard)).stayers();
+            Some((shard, sites.missing_copy(shard, stayers.into_iter().nth(attempt)?)))
+        };
+        let (shards, missing_copies): (Vec<_>, Vec<_>) = shards.iter().filter_map(describe).unzip();
+        if shards.is_empty() || most == 0 {
+            return BTreeMap::new();
+        }
+        count_work(shards.len() + hosts.tasks.len());
+        let homes: BTreeSet<_> = catalog.values().flat_map(|entry| &entry.homes).collect();
+        let mut chosen: Vec<_> =
+            shards.iter().zip(&missing_copies).zip(place_copies(&missing_copies, hosts)).collect();
+        // A variable and its state are then in the same round.
+        chosen.sort_by_key(|((shard, _), task)| (shard.index, *task));
+        let mut found = BTreeMap::new();
+        for ((&shard, missing_copy), task) in chosen {
+            let (entry, holders) = (&catalog[&shard.variable], holders_of(shard));
+            let layout = sites.layout(entry, shard.index, &holders);
+            let Some((task, after)) = task.and_then(|it| Some((it, layout.gain(&missing_copy.holders, it)?)))
+            else {
+                continue;
+            };
+            let before = layout.least_flaws();
+            let is_return = after.exposed < before.exposed && after.draining == before.draining;
+            // A slow machine has its standbys back only when it has recovered.
+            if danger == Danger::Slight && is_return && cx.health.straggler(task.machine).is_some() {
+                continue;
+            }
+            if found.len() == most {
+                break;
+            }
+            Probe::CopyMovedToAnotherZone.hit_if(before.is_in_one_zone && !after.is_in_one_zone);
+            Probe::CopyLeftComputeTask.hit_if(is_return);
+            let home = (layout.site)(holders[0]);
+            let relieves = self.copies.is_displaced(shard) && !homes.contains(&task);
+            let replaces_home =
+                home.is_draining || home.is_evacuated || !missing_copy.holders.contains(&holders[0]);
+            if cx.is_for_shards(task) && (relieves || replaces_home) {
+                self.moves.destinations.entry(shard).or_insert(task);
+            }
+            let at = hosts.tasks.binary_search_by_key(&task, |it| it.id).expect("it is one of them");
+            hosts.tasks[at].used_bytes += entry.declaration.shard_bytes(shard.index);
+            found.insert(shard, task);
+        }
+        found
+    }
+
+    /// Begins a round of levelling, if the shards are at rest and uneven.
+    fn level_shards(&mut self, cx: &mut Context, needs: &Needs) {
+        let Reconciler { changed_at, level_at, rounds: (last_round, rounds), .. } = self.reconciler;
+        let arrived_at = cx.now - cx.quiet_of_hosts();
+        let rounds = if arrived_at > last_round { 0 } else { rounds };
+        let calm_since = changed_at.max(arrived_at).max(last_round);
+        // Homes, standbys and bytes have a round each.
+        let rest = LEVEL_AFTER * (cx.slack().factor() << rounds.saturating_sub(2).min(MOST_DOUBLINGS));
+        let is_known_level = level_at.is_some_and(|at| at > calm_since && cx.now - at < LEVEL_EVERY);
+        if is_known_level
+            || cx.now - calm_since < rest
+            || needs.has_harried_step
+            || needs.has_long_step
+            || !self.moves.is_empty()
+            || !self.streams.is_idle()
+            || !self.heat.is_idle()
+            || self.successors.is_some()
+            || cx.members.lacks_room
+            || !cx.members.kept_room.is_empty()
+            || cx.state(self.id).is_doubted
+            || !cx.upkeep.has_turn(self.id)
+            || !self.states.are_all_held(cx)
+        {
+            return;
+        }
+        let sites = Sites::new(cx, self.id);
+        let newcomers =
+            std::mem::take(&mut self.reconciler.levelling).into_iter().map(|(_, to)| to).collect();
+        let (hosts, groups) = (sites.hosts(&newcomers), sites.groups(false));
+        let work = cx.ledger.machines.len() + 4 * hosts.len() + self.states.by_copy.len();
+        let transfers = level(hosts, &|one, other| sites.are_apart(one, other), &groups, &sites.groups(true));
+        cx.upkeep.charge(work);
+        if transfers.is_empty() {
+            self.reconciler.level_at = Some(cx.now);
+            return;
+        }
+        Probe::ShardsLevelled.hit();
+        log_in!(info, cx.state(self.id), moves = transfers.len(), "levelling shards");
+        let shifts = transfers.into_iter().flat_map(|Transfer { variables, index, to, is_home }| {
+            variables.into_iter().map(move |variable| Shift {
+                shard: ShardId { variable, index },
+                to,
+                is_home,
+            })
+        });
+        let shifts: Vec<_> = shifts.collect();
+        self.reconciler.levelling = shifts.iter().map(|shift| (shift.shard, shift.to)).collect();
+        self.reconciler.rounds = (cx.now, rounds + 1);
+        self.shift(shifts);
+    }
+
+    /// Gives up the copies that are only for levelling, unless their shards have since come to need them.
+    fn abandon_levelling(&mut self, cx: &mut Context) -> BTreeSet<ShardId> {
+        let mut abandoned = BTreeSet::new();
+        for (shard, to) in std::mem::take(&mut self.reconciler.levelling) {
+            let Some(entry) = cx.metadata(self.id).catalog.get(&shard.variable) else { continue };
+            let holders = || entry.holders(shard.index);
+            if self.moves.is_shifting(shard, to)
+                && holders().count() >= entry.copies as usize
+                && holders().all(|task| task != to)
+            {
+                self.moves.call_off_shift(shard, to);
+                self.close_stream_to(cx, shard, to);
+                abandoned.insert(shard);
+            }
+        }
+        abandoned
+    }
+
+    /// Records that a new variable's homes on compute tasks were asked for. The planner chooses one only if a constraint says so,
+    /// if no parameter task is up, or to be beside a shard that is there already.
+    pub fn note_new_variable(&self, cx: &mut Context, variable: VariableId) {
+        let (sites, entry) = (Sites::new(cx, self.id), &cx.metadata(self.id).catalog[&variable]);
+        let mut asked: Vec<_> =
+            entry.shards().filter(|&(at, home)| sites.is_exposed(entry, at, home)).collect();
+        if asked.is_empty() || !cx.hosts().tasks.iter().any(|task| cx.is_for_shards(task.id)) {
+            return;
+        }
+        let others = sites.shards().filter(|(shard, _)| shard.variable != variable);
+        let homes = others.map(|(shard, other)| (shard.index, other, other.homes[shard.index as usize]));
+        let stranded: BTreeSet<_> =
+            homes.filter(|&(at, other, home)| sites.is_exposed(other, at, home)).map(|it| it.2).collect();
+        asked.retain(|(_, home)| !stranded.contains(home));
+        asked.into_iter().for_each(|(index, _)| cx.edit(self.id, Edit::Asked(ShardId { variable, index })));
+    }
+}

@@ -1,0 +1,270 @@
+//! Copies end where they should be, and stay there.
+
+use std::collections::BTreeMap;
+
+use stepwise_graph::{Constraint, Graph, Op, Step, TaskKind, TensorType, UpdateKind, Variable};
+use stepwise_program::Placer;
+use stepwise_protocol::client::{CompiledId, Move, Reply, Request};
+use stepwise_protocol::control::Chore;
+use stepwise_tensor::{DType, Tensor};
+
+use super::world::{Agent, COMPUTE, Client, PARAMETER, World, adding, seconds};
+
+const OTHER_PARAMETER: usize = 1;
+const MIB: usize = 1 << 20;
+
+fn variable(name: &str, mib: usize, shards: u32, copies: u32) -> Variable {
+    let like = adding(name, Tensor::scalar(0i64), 4).graph.variables()[0].clone();
+    Variable { shape: vec![(mib * MIB / 8).max(64)], shards, copies, ..like }
+}
+
+fn adding_to_each(variables: &[Variable]) -> Box<Step> {
+    let mut graph = Graph::default();
+    let input = Op::Input { name: "x".into(), ty: TensorType::fixed(DType::I64, &[]) };
+    let x = graph.add(input, &[], Default::default()).unwrap().into();
+    let update = |variable: &Variable| {
+        let variable = graph.declare(variable.clone()).unwrap();
+        graph.add(Op::Update(variable, UpdateKind::Add), &[x], Default::default()).unwrap()
+    };
+    let updates: Vec<_> = variables.iter().map(update).collect();
+    Step::prune(&graph, &[], &[x], &updates).unwrap().into()
+}
+
+fn create(world: &mut World, variables: &[Variable]) -> Client {
+    let mut client = world.stranger("run", None);
+    world.open(&mut client).unwrap();
+    world
+        .call(&mut client, Request::Compile(CompiledId(0), adding_to_each(variables), Placer::Cost))
+        .unwrap();
+    client
+}
+
+/// One step has committed.
+fn trained(variable: Variable) -> (World, Client) {
+    let mut world = World::new();
+    let mut client = create(&mut world, &[variable]);
+    assert_eq!(world.run(&mut client, "a"), Ok(1));
+    (world, client)
+}
+
+fn add_machine(world: &mut World) {
+    world.agents.push(Agent::default());
+    world.join(world.agents.len() - 1);
+}
+
+/// For each machine, how many homes it has and how many standbys.
+fn held(world: &World) -> Vec<(usize, usize)> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for copies in world.ledger.copies() {
+        for (at, (name, _)) in copies.holders.into_iter().enumerate() {
+            *counts.entry((name.to_string(), at == 0)).or_default() += 1;
+        }
+    }
+    let count = |machine, is_home| counts.get(&(format!("machine-{machine}"), is_home)).copied().unwrap_or(0);
+    (0..world.agents.len()).map(|machine| (count(machine, true), count(machine, false))).collect()
+}
+
+fn passes(world: &World) -> usize {
+    world.chores.iter().filter(|order| matches!(order.chore, Chore::Copy(_))).count()
+}
+
+fn drain(world: &mut World, client: &mut Client, machine: usize, is_draining: bool) {
+    world.call(client, Request::Drain(format!("machine-{machine}"), is_draining)).unwrap();
+    world.pass(seconds(20));
+}
+
+fn move_to_compute(world: &mut World, client: &mut Client) {
+    let request = Request::Move(Move { shards: vec![("v".into(), 0)], to: Some(format!("task-{COMPUTE}")) });
+    assert_eq!(world.call(client, request), Ok(Reply::Done));
+}
+
+#[test]
+fn an_only_copy_leaves_a_compute_task_once_a_parameter_task_is_back() {
+    for has_new_leader in [false, true] {
+        let mut world = World::new();
+        world.disconnect(OTHER_PARAMETER);
+        world.pass(seconds(15));
+        let mut client = create(&mut world, &[variable("v", 0, 2, 1)]);
+        world.run(&mut client, "a").unwrap();
+        drain(&mut world, &mut client, PARAMETER, true);
+        assert_eq!(held(&world), [(0, 0), (0, 0), (2, 0)]);
+        if has_new_leader {
+            world.elect();
+        }
+        world.join(OTHER_PARAMETER);
+        world.pass(seconds(3));
+        assert_eq!(held(&world), [(0, 0), (2, 0), (0, 0)]);
+    }
+}
+
+#[test]
+fn a_drained_only_copy_goes_to_a_parameter_task_though_a_compute_task_is_in_another_zone() {
+    let mut world = World::new();
+    world.agents[COMPUTE].zone = "far";
+    world.join(COMPUTE);
+    let mut client = create(&mut world, &[variable("v", 0, 2, 1)]);
+    world.run(&mut client, "a").unwrap();
+    drain(&mut world, &mut client, PARAMETER, true);
+    assert_eq!(held(&world), [(0, 0), (2, 0), (0, 0)]);
+    assert_eq!(passes(&world), 2, "one shard is copied, and then sealed");
+}
+
+#[test]
+fn a_rolling_reboot_of_the_parameter_machines_ends_as_it_began() {
+    let (mut world, mut client) = trained(variable("v", 0, 8, 2));
+    let before = held(&world);
+    assert_eq!(before, [(4, 4), (4, 4), (0, 0)]);
+    for machine in [PARAMETER, OTHER_PARAMETER] {
+        world.disconnect(machine);
+        world.reboot(machine);
+        world.pass(seconds(5));
+        assert_ne!(held(&world)[COMPUTE], (0, 0));
+    }
+    assert_eq!(held(&world)[COMPUTE], (8, 0));
+    world.join(PARAMETER);
+    world.join(OTHER_PARAMETER);
+    world.pass(seconds(15));
+    assert_eq!(held(&world), before);
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
+}
+
+#[test]
+fn so_do_rolling_drains() {
+    for copies in [1, 2] {
+        let (mut world, mut client) = trained(variable("v", 0, 8, copies));
+        let before = held(&world);
+        for machine in [PARAMETER, OTHER_PARAMETER] {
+            drain(&mut world, &mut client, machine, true);
+            assert_eq!(held(&world)[machine], (0, 0));
+            drain(&mut world, &mut client, machine, false);
+            assert_eq!(held(&world), before);
+        }
+    }
+}
+
+#[test]
+fn a_shard_that_a_client_has_moved_to_a_compute_task_stays_there_under_any_leader() {
+    let (mut world, mut client) = trained(variable("v", 0, 2, 1));
+    move_to_compute(&mut world, &mut client);
+    world.pass(seconds(60));
+    world.elect();
+    world.pass(seconds(60));
+    assert_eq!(held(&world)[COMPUTE], (1, 0));
+}
+
+#[test]
+fn the_move_is_forgotten_once_the_shard_has_had_to_leave() {
+    let (mut world, mut client) = trained(variable("v", 0, 2, 1));
+    move_to_compute(&mut world, &mut client);
+    drain(&mut world, &mut client, COMPUTE, true);
+    drain(&mut world, &mut client, COMPUTE, false);
+    assert!(world.ledger.copies().all(|copies| copies.asked.is_none()));
+    assert_eq!(held(&world), [(1, 0), (1, 0), (0, 0)]);
+}
+
+#[test]
+fn a_variable_that_is_pinned_to_compute_tasks_stays_there_with_whatever_is_near_it() {
+    let mut graph = Graph::default();
+    let on_compute = Constraint { kind: Some(TaskKind::Compute), ..Constraint::default() };
+    let pinned = graph.declare(Variable { constraint: on_compute, ..variable("pinned", 0, 1, 1) }).unwrap();
+    let read = graph.add(Op::Read(pinned), &[], Default::default()).unwrap();
+    let near = Constraint { near: Some(read), ..Constraint::default() };
+    let follower = graph.declare(Variable { constraint: near, ..variable("follower", 0, 1, 1) }).unwrap();
+    let update =
+        graph.add(Op::Update(follower, UpdateKind::Add), &[read.into()], Default::default()).unwrap();
+    let step = Step::prune(&graph, &[], &[], &[update]).unwrap();
+
+    let mut world = World::new();
+    let mut client = world.stranger("run", None);
+    world.open(&mut client).unwrap();
+    world.call(&mut client, Request::Compile(CompiledId(0), step.into(), Placer::Cost)).unwrap();
+    world.pass(seconds(60));
+    assert_eq!((held(&world)[COMPUTE], passes(&world)), ((2, 0), 0));
+}
+
+#[test]
+fn a_lost_copy_is_made_again_while_machines_keep_joining() {
+    let (mut world, _) = trained(variable("v", 0, 2, 2));
+    world.pass(seconds(10));
+    world.disconnect(PARAMETER);
+    for _ in 0..8 {
+        add_machine(&mut world);
+        world.pass(seconds(1) / 2);
+    }
+    assert_eq!(world.coordinator.status(None).workspaces[0].missing_copies, 0);
+}
+
+#[test]
+fn new_parameter_machines_become_level_with_the_others() {
+    for (mib, copies) in [(0, 1), (0, 2), (400, 1), (400, 2)] {
+        let (mut world, mut client) = trained(variable("v", mib, 8, copies));
+        add_machine(&mut world);
+        add_machine(&mut world);
+        world.pass(seconds(15));
+        let level = (2, 2 * (copies as usize - 1));
+        assert_eq!(held(&world), [level, level, (0, 0), level, level], "{mib} MiB");
+        let made = passes(&world);
+        assert_eq!(made, 2 * 4 * copies as usize, "each copy that had to move was copied and sealed");
+        world.elect();
+        world.pass(seconds(120));
+        assert_eq!(passes(&world), made);
+        world.open(&mut client).unwrap();
+    }
+}
+
+#[test]
+fn they_relieve_machines_that_are_full_of_whole_variables_and_each_takes_its_state_along() {
+    let mut world = World::new();
+    let pair = |at| [variable(&format!("v{at}"), 100, 1, 1), variable(&format!("v{at}/state"), 100, 1, 1)];
+    create(&mut world, &Vec::from_iter((0..8).flat_map(pair)));
+    for entry in world.ledger.workspaces.values_mut().flat_map(|it| it.metadata.catalog.values_mut()) {
+        entry.homes[0].machine.0 = u32::from(entry.name().as_bytes()[1] % 2);
+    }
+    world.elect();
+    add_machine(&mut world);
+    add_machine(&mut world);
+    world.pass(seconds(30));
+    assert_eq!(held(&world), [(4, 0), (4, 0), (0, 0), (4, 0), (4, 0)]);
+    let homes: Vec<_> = world.ledger.copies().map(|copies| copies.holders).collect();
+    assert!(homes.chunks(2).all(|pair| pair[0] == pair[1]), "{homes:?}");
+}
+
+#[test]
+fn nothing_moves_in_a_calm_cluster() {
+    let mut luck = 1usize;
+    let mut below = |bound: usize| {
+        luck = luck.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (luck >> 33) % bound
+    };
+    for case in 0..60 {
+        let mut world = World::new();
+        (0..below(6)).for_each(|_| add_machine(&mut world));
+        world.pass(seconds(2));
+        let copies = 1 + below(2) as u32;
+        for step in 0..1 + below(3) {
+            let draw = |at| {
+                let (mib, shards) = ([0, 0, 1, 10, 60][below(5)], [1, 1, 2, 3, 4, 8, 12][below(7)]);
+                variable(&format!("v{step}-{at}"), mib, shards, copies)
+            };
+            create(&mut world, &Vec::from_iter((0..1 + case % 5).map(draw)));
+        }
+        let before = held(&world);
+        world.pass(seconds(20));
+        assert_eq!((passes(&world), held(&world)), (0, before), "case {case}");
+    }
+}
+
+#[test]
+fn levelling_makes_way_for_a_repair() {
+    let mut world = World::new();
+    create(&mut world, &[variable("copied", 0, 1, 2), variable("spread", 0, 8, 1)]);
+    world.holds_copies = true;
+    add_machine(&mut world);
+    add_machine(&mut world);
+    world.pass(seconds(5));
+    assert!(!world.coordinator.cx.incoming.is_empty(), "levelling has not begun");
+    world.holds_copies = false;
+    world.disconnect(PARAMETER);
+    world.pass(seconds(4));
+    assert_eq!(world.coordinator.status(None).workspaces[0].missing_copies, 0);
+}
