@@ -34,6 +34,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [What else old disks could hide](what-old-disks-could-hide.md)
 - [One fence in the store](one-fence.md), and [the stored format](stored-format.md)
 - [A hot standby, or only the changed rows](second-copies.md)
+- [One reconciler for shards](one-reconciler-for-shards.md)
 - [A shard's grace outlasts the leader](a-grace-across-leaders.md)
 - [Making a new copy of a shard that is being trained](streaming-a-shard.md)
 - [Writing checkpoints past the page cache](checkpoint-writes.md)

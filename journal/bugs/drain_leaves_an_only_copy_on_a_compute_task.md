@@ -9,6 +9,9 @@ The rule is meant for second copies, but it also places the copy that replaces a
 As a rule a drain first waits a second for more changes. The other variable hands over meanwhile, and no longer has the same homes. There is no such wait for a machine that
 has been joining or changing for 10 s without a calm of 30 s, or once the whole cluster has been for a minute.
 
-**Still open.** No fix was tried, since it was found too late to test one. `missing_copy` could name no neighbour for a variable with one copy.
+A drain while no other parameter task was up did the same, and so did one with a compute task in another zone.
 
-**Test.** `a_drain_moves_an_only_copy_to_a_parameter_task_though_its_neighbours_standby_is_on_a_compute_task`, in the coordinator's `tests/maintenance.rs`, is expected to fail.
+**Fix.** [The reconciler](../one-reconciler-for-shards.md) counts a copy on a compute task as a flaw unless it was asked for, and moves it once a parameter task has room. An only copy follows no neighbour, and no zone.
+
+**Tests.** `a_drain_moves_an_only_copy_to_a_parameter_task_though_its_neighbours_standby_is_on_a_compute_task`, in the coordinator's `tests/maintenance.rs`, and the first two in `tests/reconciling.rs`.
+The first of those used to wait 3 s before its drain. The neighbour's standby now leaves the compute task in that time, so it no longer waits.

@@ -1,0 +1,42 @@
+# One reconciler for shards
+
+## The problem
+
+Five rules decided whether a shard got a new copy (`is_replaced`, `is_worth_making`, `lasting_holders`, the test for one zone, and the destinations), and a sixth which copy it then dropped. None counted a
+compute task as a reason. Three programs on real processes showed what that costs:
+
+- After both parameter machines had rebooted, both copies of all 8 shards stayed on compute machines, and losing two of those lost steps.
+- While a compute machine joined every 0.7 s, no lost copy was made again, since any arrival put that off for a second.
+- Four new parameter machines stayed empty while a step was refused for lack of room.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One more case in `is_replaced` | Tried before. It passed its test, but undid clients' own moves to compute tasks. Each case must also agree with the rule that drops copies, or a copy is made and dropped for ever |
+| A target for every copy from the machines alone, by rendezvous hashing | Not built. It would ignore the planner's choices, room and hot shards, and move shards in a calm cluster |
+| An order on sets of holders, which both makes and drops copies | Chosen |
+
+`layout::Flaws` is that order: missing, draining, in one zone, on a compute task, crawling, evacuated. A copy is made only if it lessens the flaws, and the holders with the least are kept, so the two cannot
+disagree. A test goes through all 32,768 combinations for two holders and a newcomer. A new leader needs nothing from the old one to finish a move that mends a flaw.
+
+## What was asked for
+
+`Entry::asked` has the shards that a client has moved, and those that the planner put on a compute task although a parameter task was up. The second kind is needed because `near` names a node, and is not kept
+in a declaration. The store has neither, since its homes are only hints. So a variable named `table/...` also follows the constraint of `table`.
+
+## Levelling
+
+Homes are spread by the planner's own rule, so they never move in a calm cluster. The first version moved standbys to any task that had none, and bytes to any that was under half as full as the mean. Each
+moved copies in a calm cluster, in the 25th of 60 random cases, because the planner places standbys by a coarser measure. Both now go only to tasks that are new to the workspace, or off tasks that are over half full.
+The price is that a new leader does not finish levelling the standbys of small variables.
+
+Two tests of the remedies found more. Levelling undid the doubled homes that a hand-over leaves, which would spoil its trial, so a variable with a copy on a straggler is left alone. And a shard that a client had moved
+to a straggler handed over again before the client was answered, now that the copy which it keeps is the one on a parameter task. It now waits for the answer.
+
+Levelling looks at a workspace every 15 s, and takes turns with other upkeep. A round over 4,800 tasks and 14,400 shards is held to 20 units of work for each.
+
+## What is not part of it
+
+Failing over (`copies`), and placing shards that have no holder left (`rehoming`), keep their own rules, since they decide when to give a machine up and not where a copy should be. `heat` still moves split ranges, and levelling moves none.
+Copies go where the planner's `place_copies` says, and the order only accepts or rejects that choice.
