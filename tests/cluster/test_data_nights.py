@@ -229,3 +229,26 @@ def test_a_column_keeps_its_meaning_from_night_to_night(session, folder, values,
         with pytest.raises(sw.InvalidRequest, match=r"column 'x' holds .* in the files before"):
             attempt()
     assert sw.fit(*reading(1, mended)).steps == 1 and session.read("last") == monday
+
+
+def test_and_through_a_warm_start_in_another_workspace(cluster, folder):
+    def night(day, source, ids=None):
+        g = sw.Graph()
+        data = sw.data.parquet(g, "train", folder / f"{day}.parquet", {"x": sw.data.hashed(999, ids=ids)}, 1)
+        init = sw.init.from_checkpoint(f"{folder.name}-{source}") if source else 0
+        seen = g.variable("seen", 999, "int64", init)
+        with cluster.session(f"{folder.name}-{day}") as session:
+            sw.fit(session.compile(updates=seen.scatter_add(data.batch()["x"], 1)), data)
+            return session.read(seen).max()
+
+    folder.mkdir()
+    for day, column in {"monday": [42], "tuesday": ["42"], "wednesday": [42]}.items():
+        pq.write_table(pa.table({"x": column}), folder / f"{day}.parquet")
+    night("monday", None)
+    with pytest.raises(sw.InvalidRequest, match=r"starts from: column 'x' holds numbers.*ids='integer'"):
+        night("tuesday", "monday")
+    assert night("tuesday", "monday", "integer") == 2
+    cluster.session(f"{folder.name}-monday").drop_workspace()
+    with pytest.raises(sw.InvalidRequest, match="read to the end"):
+        night("tuesday", "monday", "integer")
+    assert night("wednesday", "tuesday") == 3

@@ -83,6 +83,9 @@ enum Command {
     Agent(nodes::Agent),
     /// Make a cluster's TLS credentials, add users to them, or renew them
     Credentials(credentials::Credentials),
+    /// Convert CSV or TSV files to Parquet
+    #[command(disable_help_flag = true)]
+    Convert(python::Forwarded),
     /// Run a benchmark
     #[command(disable_help_flag = true)]
     Bench(python::Forwarded),
@@ -140,6 +143,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Master(master) => master.run(),
         Command::Agent(agent) => agent.run(),
         Command::Credentials(credentials) => credentials.run(),
+        Command::Convert(arguments) => arguments.run("stepwise.data.convert"),
         Command::Bench(arguments) => arguments.run("stepwise.bench"),
         Command::Completion(completion) => completion.run(config::configure(Arguments::command(), &[])?),
     }

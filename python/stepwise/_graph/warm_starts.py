@@ -45,6 +45,12 @@ class WarmStarts:
     def __contains__(self, name: str) -> bool:
         return name in self._imports
 
+    def checkpoints(self, names: list[str]) -> list[dict[str, Any]]:
+        """The checkpoints that these variables start from, each as a native source that names no variable."""
+        sources = (self._imports[name].source(name) for name in sorted(names) if name in self._imports)
+        found = [it["Checkpoint"] | {"variable": None} for it in sources if "Checkpoint" in it]
+        return list({encode(it): it for it in found}.values())
+
     def choose(self, name: str, init: Any, trainable: bool) -> Any:
         """What to declare a variable with."""
         if isinstance(init, Warm):

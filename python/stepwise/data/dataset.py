@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import contextvars
 import re
 import secrets
@@ -24,7 +25,8 @@ from stepwise.data.columns import Bag, Column
 from stepwise.data.ledger import PAGE, Ledger, hash_of
 from stepwise.data.passes import Pass, Plan, Refusal
 from stepwise.data.survey import Survey
-from stepwise.errors import InvalidRequest, KeyConflict
+from stepwise.errors import GraphError, InvalidRequest, KeyConflict
+from stepwise.init import Import
 
 if TYPE_CHECKING:
     from stepwise._session.base import Session
@@ -80,6 +82,7 @@ class Dataset:
         self._batch: dict[str, Tensor | Bag] | None = None
         self._lanes: int | None = None
         self._first_pages: list[Variable] = []
+        self._inherited: dict[str, Variable] = {}
         self.rows: int = sum(file.rows for file in survey.files)
         """The examples in all the files."""
         self.steps_per_epoch = self._batches_in(self.rows)
@@ -233,6 +236,9 @@ class Dataset:
         pages += [session.read(self._page(number)) for number in range(1, Ledger.pages_in(pages[0]))]
         state = passes.State(int(session.read(self.position)), last, np.stack(pages))
         try:
+            for page in session.variables() if self._inherited else ():
+                if page.name in self._inherited:
+                    passes.check_inherited(self._survey, session.read(page.name))
             return planner(self._wanted(), state), state
         except Refusal as refusal:
             raise InvalidRequest(f"{self!r} {refusal}") from None
@@ -269,6 +275,21 @@ class Dataset:
         """No step reads the ledger, but it must be made with the position, to say which files that is in."""
         if self._batch is not None and f"{self.name}/order" in built.native.read_variables():
             session.compile(self._first_pages)
+            for checkpoint in self._graph._warm_starts.checkpoints(
+                [it for it, _ in built.native.outline()[0]]
+            ):
+                self._inherit(session, checkpoint)
+
+    def _inherit(self, session: Session, checkpoint: dict[str, Any]) -> None:
+        """Copies what the columns meant to the model that this one starts from, if it had this dataset."""
+        name = f"{self.name}/inherited-{hash_of([checkpoint['workspace']]) % 2**32:08x}"
+        if name not in self._inherited:
+            source = {"Checkpoint": checkpoint | {"variable": f"{self.name}/files0"}}
+            start = Import(lambda _: source, state=False, is_optional=True)
+            self._inherited[name] = self._outside_blocks(lambda: self._declare(name, PAGE, start))
+        # A model that was made long ago may have outlived its source.
+        with contextlib.suppress(GraphError):
+            session.compile(self._inherited[name])
 
     def _is_alike(self, last: Pass) -> bool:
         """Whether the position was counted in these very files."""

@@ -80,6 +80,12 @@ class Ledger(NamedTuple):
         return np.array(words + [0] * (-len(words) % PAGE), np.int64).reshape(-1, PAGE)
 
     @staticmethod
+    def meanings_in(first_page: np.ndarray) -> dict[int, int]:
+        """Those of the first 508 columns."""
+        count = int(first_page[_HEADER - 2]) if first_page[0] == _FORMAT else 0
+        return dict(first_page[_HEADER:].reshape(-1, 2)[:count].tolist())
+
+    @staticmethod
     def decode(pages: np.ndarray) -> Ledger | None:
         words = pages.ravel()
         version, length, order, contents, layout, switch, count, _ = words[:_HEADER].tolist()
@@ -88,6 +94,12 @@ class Ledger(NamedTuple):
         meanings, entries = np.split(words[_HEADER:length], [2 * count])
         rows = [Entry(*row) for row in entries.reshape(-1, 4).tolist()]
         return Ledger(order, contents, layout, switch, dict(meanings.reshape(-1, 2).tolist()), rows)
+
+
+def kind_in(meanings: dict[int, int], column: tuple[str, str]) -> str | None:
+    """What a column, given by its name and role, was taken for."""
+    code = meanings.get(hash_of(column))
+    return None if code is None else code.to_bytes(8, "little").rstrip(b"\0").decode()
 
 
 def match(known: list[Entry], wanted: list[Entry], are_small: list[bool]) -> list[int | None]:

@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from stepwise.data.ledger import Entry, Ledger, Status, hash_of, match
-from stepwise.data.survey import File, Survey, mismatch
+from stepwise.data.ledger import Entry, Ledger, Status, hash_of, kind_in, match
+from stepwise.data.survey import File, Survey, is_mendable, mismatch
 
 MOST_CHOSEN_FILES = 65_536
 """A dataset with `only_new` has two bits for each file, in a variable whose shape cannot change."""
@@ -154,17 +154,16 @@ class _Past:
         own = [
             self.entries[at]._replace(status=statuses[at]) for at in sorted(statuses) if self.files[at].rows
         ]
-        return Ledger(*self._wanted.this[:2], self._wanted.layout, switch, self._meanings(), others + own)
+        return Ledger(*self._wanted.this[:2], self._wanted.layout, switch, self.meanings(), others + own)
 
-    def _meanings(self) -> dict[int, int]:
+    def meanings(self) -> dict[int, int]:
+        """Those of the ledger, with those of the wanted columns."""
         meanings = dict(self.ledger.meanings) if self.ledger else {}
         for (source, role), (kind, is_stated) in self._wanted.survey.meanings.items():
-            column, code = hash_of([source, role]), int.from_bytes(kind.encode(), "little")
-            if meanings.setdefault(column, code) != code and not is_stated:
-                before = meanings[column].to_bytes(8, "little").rstrip(b"\0").decode()
+            if (before := kind_in(meanings, (source, role)) or kind) != kind and not is_stated:
                 why = mismatch(source, role, (before, "the files before"), (kind, "these"))
                 raise Refusal(f"cannot follow the files that were read under its name: {why}")
-            meanings[column] = code
+            meanings[hash_of([source, role])] = int.from_bytes(kind.encode(), "little")
         return meanings
 
     def whole(self, position: int | None, notice: str = "") -> Plan:
@@ -184,6 +183,16 @@ def afresh(wanted: Wanted, state: State, position: int) -> Plan:
     return _Past(wanted, state).whole(position)
 
 
+def check_inherited(survey: Survey, first_page: np.ndarray) -> None:
+    """Refuses ids or times that the source of a warm start had otherwise. The page is of its ledger."""
+    meanings = Ledger.meanings_in(first_page)
+    for (source, role), (kind, is_stated) in survey.meanings.items():
+        before = kind_in(meanings, (source, role)) or kind
+        if not is_stated and is_mendable(role, before, kind):
+            why = mismatch(source, role, (before, "the files before"), (kind, "these"))
+            raise Refusal(f"does not suit the model that this one starts from: {why}")
+
+
 def has_finished(wanted: Wanted, state: State) -> bool:
     past = _Past(wanted, state)
     return len(past.among(Status.FINISHED)) == sum(file.rows > 0 for file in past.files)
@@ -197,12 +206,14 @@ def next_pass(wanted: Wanted, state: State, has_moved: bool, is_vouched: bool) -
     """
     last, this, position = state.last, wanted.this, state.position
     alike, is_same_order = is_alike(last, this, wanted.compare_data), last.order == this.order
-    if last[:2] == this[:2] and wanted.only_new and position < last.steps:
-        return None
-    if not wanted.only_new and (last == this or (alike and not is_same_order)):
+    if not wanted.only_new and alike and not is_same_order:
         # In another order of the same files, steps fail and say why.
         return None
     past = _Past(wanted, state)
+    if last[:2] == this[:2] and (position < last.steps if wanted.only_new else last == this):
+        if past.ledger is None or (meanings := past.meanings()) == past.ledger.meanings:
+            return None
+        return Plan(None, last, past.ledger._replace(meanings=meanings))
     if past.ledger is None and position and not is_vouched:
         if wanted.only_new:
             raise Refusal(

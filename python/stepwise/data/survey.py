@@ -80,8 +80,14 @@ def compare(new: Survey, other: Survey, name: str) -> None:
     """Refuses ids or times that another dataset of the graph, such as a held-out one, has otherwise."""
     for (source, role), (kind, is_stated) in new.meanings.items():
         theirs = other.meanings.get((source, role), Meaning(kind, False)).kind
-        if not is_stated and theirs != kind and (role == "hashed" or {kind, theirs} <= _UNITS.keys()):
+        if not is_stated and is_mendable(role, theirs, kind):
             raise BadFiles(mismatch(source, role, (theirs, f"dataset {name!r}"), (kind, new.folder)))
+
+
+def is_mendable(role: str, one: str, other: str) -> bool:
+    """Whether two kinds differ in a way that `ids=` or `time` settles. Others may be of unrelated columns."""
+    kinds = {one, other}
+    return one != other and (kinds.isdisjoint(_KINDS) or (role == "hashed" and kinds == {"number", "text"}))
 
 
 def mismatch(source: str, role: str, one: tuple[str, str], other: tuple[str, str]) -> str:

@@ -1,0 +1,100 @@
+"""`stepwise convert` gives what a CSV or TSV file holds, or names what is unclear and writes nothing."""
+
+import gzip
+import subprocess
+import sys
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+
+import stepwise as sw
+from stepwise.data.convert import main
+
+CLEAN = 'user,zip,price,clicked,city\n7,02139,12.5,true,NA\n8,94110,,false,"Paris, TX"\n'
+ROWS = {
+    "user": [7, 8],
+    "zip": ["02139", "94110"],
+    "price": [12.5, None],
+    "clicked": [True, False],
+    "city": ["NA", "Paris, TX"],
+}
+
+
+def convert(folder, contents, *options):
+    """The columns, or the error."""
+    (folder / "in.csv").write_bytes(contents if isinstance(contents, bytes) else contents.encode())
+    error = main([str(folder / "in.csv"), str(folder / "out.parquet"), *options])
+    assert len(list(folder.iterdir())) == 1 + (not error)
+    return error or pq.read_table(folder / "out.parquet").to_pydict()
+
+
+@pytest.mark.parametrize(
+    ("contents", "options"),
+    [
+        (CLEAN, []),
+        ("\ufeff" + CLEAN.replace("\n", "\r\n"), []),
+        (CLEAN.replace(",", "\t").replace("s\t T", "s, T").replace('"', ""), []),
+        (CLEAN.replace(",", ";").replace("s; T", "s, T").replace("12.5", "12,5"), ["--decimal", ","]),
+        (CLEAN.replace("\n", ",\n") + "\n,,,,,\n", []),
+        (CLEAN.replace("12.5,true", " 12.5 ,TRUE").replace(",,", ",\\N,"), ["--null", "\\N"]),
+        (CLEAN.replace("NA\n", "NA\n  \n"), []),
+        (CLEAN.replace(",", "| ").replace("s|  T", "s, T").replace('"', ""), []),
+        ("Clicks of March\n\n" + CLEAN, ["--skip", "2"]),
+        (CLEAN.partition("\n")[2], ["--names", ",".join(ROWS)]),
+        (CLEAN.encode("utf-16"), ["--encoding", "utf-16"]),
+    ],
+)
+def test_a_file_as_it_is_really_saved_gives_the_same_rows(tmp_path, contents, options):
+    assert convert(tmp_path, contents, *options) == ROWS
+
+
+@pytest.mark.parametrize(
+    ("contents", "why"),
+    [
+        ("a,b\n1,2\n3\n", "line 3: it has 1 fields, and there are 2"),
+        ("Title\na,b\n1,2\n", "--skip"),
+        ("1,2\n3,4\n", "may not be a header"),
+        ("a,a\n1,2\n", "2 columns are named 'a'"),
+        ("a;b,c\n1;2,3\n", "--delimiter"),
+        ("a;b\n1,5;x\n", "line 2, column 'a': '1,5' may be a number"),
+        ("a;b\n1.234;x\n", "may be in thousands"),
+        ("a\n1\nNA\n", "line 3, column 'a': 'NA' may stand for a null"),
+        ("a\n1\n2\n3\nTotal\n", "'Total' is among numbers"),
+        ("a,b\n1,x\na,b\n2,y\n", "line 3, column 'a': 'a' repeats the header"),
+        ("a\n1234567890123456789\n1.2E+18\n", "cannot hold all its digits"),
+        ('a\tb\n"Best" film\t1\n', "--no-quotes"),
+        ('a,b\n1,"open\n2,x\n', "a quote is out of place"),
+        ("a\nZürich\n".encode("cp1252"), "--encoding"),
+        (("a\n" + "x\n" * 10_000 + "Zürich\n").encode("cp1252"), "--encoding"),
+        ("", "is empty"),
+    ],
+    ids=lambda value: repr(value)[:30],
+)
+def test_an_unclear_file_is_refused_with_its_cause(tmp_path, contents, why):
+    assert why in convert(tmp_path, contents)
+
+
+def test_text_stays_text_and_ids_keep_their_digits(tmp_path):
+    columns = {
+        "id": [2**64 - 1, 1],
+        "longer": ["1" * 25, "1"],
+        "phone": ["+15550100", "5"],
+        "day": ["01/02/2024", "2024-03-01"],
+        "title": ['"Best" film', " null "],
+        "version": ["1.10", "1.2"],
+    }
+    lines = ["\t".join(map(str, row)) for row in [columns, *zip(*columns.values(), strict=True)]]
+    assert convert(tmp_path, "\n".join(lines), "--no-quotes", "--text", "version") == columns
+
+
+def test_the_command_gives_several_files_one_schema_that_a_dataset_reads(tmp_path):
+    (tmp_path / "1.csv").write_text("item,price\n42,1\n")
+    (tmp_path / "2.tsv.gz").write_bytes(gzip.compress(b"item\tprice\nb7\t2.5\n"))
+    command = [Path(sys.executable).with_name("stepwise"), "convert", "1.csv", "2.tsv.gz", "out"]
+    assert "2 rows" in subprocess.check_output(command, cwd=tmp_path, text=True)
+    data = sw.data.parquet(
+        sw.Graph(), "data", tmp_path / "out", {"item": sw.data.hashed(99), "price": "float32"}, 2
+    )
+    batch = sw.serial().compile(data.batch()).run()
+    assert batch["price"].tolist() == [1, 2.5] and (batch["item"] == sw.data.hash_ids(["42", "b7"], 99)).all()
