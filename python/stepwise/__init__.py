@@ -67,6 +67,7 @@ from stepwise.errors import (
     StepsLost,
     Unavailable,
 )
+from stepwise.keyed import Keyed
 
 __all__ = [
     "Cancelled",
@@ -142,7 +143,7 @@ __all__ = [
     "when",
     "while_loop",
 ]  # fmt: skip
-__all__ += ["Cause", "SlowStep"]
+__all__ += ["Cause", "Keyed", "SlowStep"]
 __all__ += _creation.__all__
 __all__ += _einsum.__all__
 __all__ += _elementwise.__all__

@@ -93,6 +93,8 @@ class Import:
     state: bool = True
     is_optional: bool = False
     """Whether the source may lack it."""
+    reserved: int = 0
+    """The rows that `"repeat"` leaves out, if no column of the graph says so."""
     warm: Warm | None = None
     """What made it, if it is part of a whole model's warm start."""
 

@@ -13,6 +13,7 @@ from stepwise._ops.base import Like, promoted, pure, tensor
 from stepwise._ops.elementwise import relu, sigmoid, softplus, tanh
 from stepwise._ops.indexing import one_hot, take_along_axis
 from stepwise._ops.reductions import logsumexp
+from stepwise.keyed import KeyCounts, KeyedEmbedding, key_slots
 from stepwise.layers import (
     Dropout,
     Embedding,
@@ -31,7 +32,7 @@ __all__ = [
     "cross_entropy", "dropout", "elu", "embedding_bag", "gelu", "huber", "layer_norm", "leaky_relu",
     "log_sigmoid", "log_softmax", "logsumexp", "mean_squared_error", "one_hot", "relu", "sigmoid",
     "sigmoid_cross_entropy", "silu", "softmax", "softmax_cross_entropy", "softplus",
-    "sparse_softmax_cross_entropy", "squared_error", "tanh",
+    "sparse_softmax_cross_entropy", "squared_error", "tanh", "KeyCounts", "KeyedEmbedding", "key_slots",
 ]  # fmt: skip
 
 

@@ -118,6 +118,7 @@ fn action_of(request: &Request) -> Option<&'static str> {
         Request::DropWorkspace => "drop workspace",
         Request::EndRun => "end run",
         Request::Reshard(_) => "reshard",
+        Request::Replace(..) => "grow",
         Request::Move(_) => "move",
         Request::Allow(..) => "allow",
         Request::Revoke(_) => "revoke",

@@ -85,6 +85,11 @@ pub enum Request {
     Acknowledge(Generation),
     /// Removes a variable, after the steps before it.
     DropVariable(String),
+    /// Gives the name of the first variable of each pair to the second, and removes the first, for all of them or none.
+    ///
+    /// The seconds were made from this checkpoint. It is refused with [`Error::Checkpoint`] unless that is still the workspace's
+    /// base, and no step has written any of them since.
+    Replace(String, Vec<(String, String)>),
     /// Removes the workspace with its variables, runs and checkpoints.
     DropWorkspace,
     /// Forgets the session's run and its keys. Using it again is an error.
@@ -198,6 +203,7 @@ impl Request {
             Self::NameCheckpoint { .. } => Consequence::Change("the naming of the checkpoint"),
             Self::ReleaseCheckpoint(_) => Consequence::Change("the release of the checkpoint"),
             Self::Restore(_) | Self::RestoreOnto(..) => Consequence::Change("the restore"),
+            Self::Replace(..) => Consequence::Change("the growth"),
             Self::Reshard(_) => Consequence::Change("the reshard"),
             Self::Acknowledge(_) => Consequence::Change("the acknowledgement"),
             Self::DropVariable(_) | Self::DropWorkspace => Consequence::Change("the drop"),

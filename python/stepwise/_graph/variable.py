@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Mapping
+from contextvars import ContextVar
+from types import MappingProxyType
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
@@ -17,6 +20,17 @@ from stepwise._ops.base import constant
 if TYPE_CHECKING:
     from stepwise._graph.graph import Graph
 
+by_key: ContextVar[Mapping[str, Callable[[Any], Tensor]]] = ContextVar("by_key", default=MappingProxyType({}))
+"""While an imported model is translated: the lookup that stands for `gather` of each variable of these names."""
+
+
+class Change(NamedTuple):
+    """An update of a variable."""
+
+    node: int
+    ids: Tensor | None
+    """Its rows, unless it is of all."""
+
 
 class Variable(Tensor):
     """A tensor that lives in a workspace. Make one with `Graph.variable`.
@@ -29,7 +43,7 @@ class Variable(Tensor):
     An update that is made under `sw.when` applies only if its condition holds.
     """
 
-    __slots__ = ("_index", "_refusal", "copies", "name", "origin", "shards", "trainable")
+    __slots__ = ("_changes", "_index", "_refusal", "copies", "name", "origin", "shards", "trainable")
 
     shape: tuple[int, ...]
     """The length of each axis. A variable's never vary."""
@@ -59,6 +73,7 @@ class Variable(Tensor):
         super().__init__(nodes, read)
         self._index, self.name, self.shards, self.copies = index, name, shards, copies
         self.trainable, self.origin = trainable, origin
+        self._changes: list[Change] = []
         self._refusal: str | None = None
         """Why optimizers must refuse to train it, if an importer knows that its gradient may be wrong."""
 
@@ -67,6 +82,9 @@ class Variable(Tensor):
 
     def gather(self, rows: Any) -> Tensor:
         """Those rows, shaped as `rows` and then a row. An id outside `0 <= id < len(v)` fails the step."""
+        return by_key.get().get(self.name, self._lookup)(rows)
+
+    def _lookup(self, rows: Any) -> Tensor:
         return emit(encode({"Lookup": self._index}), [self._ids(rows, "gather from")], self._nodes)
 
     def assign(self, value: Any) -> Update:
@@ -115,6 +133,7 @@ class Variable(Tensor):
             operands = guard(self, kind, operands)
         inputs = [self._nodes.value(operand) for operand in operands]
         node, _, _ = self._nodes.add(encode({"Update": [self._index, kind]}), inputs)
+        self._changes.append(Change(node, operands[0] if kind.startswith("Scatter") else None))
         update = Update(self._nodes, [node], f"{kind} to {self.name!r}")
         update._changes[node] = (self.name, kind in ("Assign", "ScatterAssign"))
         if self.name in self.graph._tallies:

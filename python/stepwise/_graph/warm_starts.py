@@ -100,6 +100,10 @@ class WarmStarts:
                 "they began cold. Use another workspace or session.drop(name), or remove the warm start",
             )
 
+    def reserved_rows(self, table: Variable) -> int:
+        """How many of a table's first rows the columns that give its ids leave out of their hashes."""
+        return max((reserved for _, reserved in self._hashes(table)[1]), default=0)
+
     def _native(self, name: str, rest: Any) -> str | np.ndarray:
         variable = self._graph.variables[name]
         if isinstance(rest, Initializer):
@@ -118,7 +122,7 @@ class WarmStarts:
         if start is None:
             return None
         rest = self.own.get(name, 0) if start.is_optional and start.rest is None else start.fill
-        return _Plan(start, start.source(name), self._fit(variable, start.rest), rest)
+        return _Plan(start, start.source(name), self._fit(variable, start), rest)
 
     def _counts_one_run(self, name: str) -> bool:
         """A dataset's position and a metric's counts are no part of a model."""
@@ -148,7 +152,8 @@ class WarmStarts:
         start = dataclasses.replace(plan.start, is_optional=not is_needed and state.name in self.own)
         return _Plan(start, source, fit, self.own.get(state.name, 0))
 
-    def _fit(self, variable: Variable, rest: Any) -> Any:
+    def _fit(self, variable: Variable, start: Import) -> Any:
+        rest = start.rest
         if rest is None:
             return "Exact"
         if isinstance(rest, Columns):
@@ -163,7 +168,7 @@ class WarmStarts:
                 f"repeating its rows keeps ids' values only if all are hashed alike to its {len(variable)} "
                 f"rows, and its columns are hashed to {sorted(buckets for buckets, _ in columns)}",
             )
-        return {"Repeat": {"reserved": max((reserved for _, reserved in columns), default=0)}}
+        return {"Repeat": {"reserved": max(self.reserved_rows(variable), start.reserved)}}
 
     def _hashes(self, table: Variable) -> tuple[bool, set[tuple[int, int]]]:
         """Whether a table's ids are hashed, and the count and the reserved ids of each such column."""

@@ -17,7 +17,7 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
-from stepwise._session import claims, export, running, write
+from stepwise._session import claims, export, growth, running, write
 from stepwise._session.budgets import staged
 from stepwise._session.built import BuiltStep
 from stepwise._session.notes import Notes
@@ -35,6 +35,7 @@ from stepwise._session.snapshot import Snapshot
 from stepwise._session.step import Committed, CompiledStep, after_creating, failed
 from stepwise._session.uploads import Assignment
 from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
+from stepwise.keyed import KeyedEmbedding
 
 EXCHANGES = ("direct", "flat", "nested")
 PLACERS = ("cost", "greedy", "round_robin", *EXCHANGES)
@@ -279,6 +280,27 @@ class Session(ABC):
         self._reshard(self._shard_counts({name_of(variable): shards}), progress)
 
     @staged
+    def grow(self, table: Variable | KeyedEmbedding | str, factor: int, *, reserve: int | None = None) -> None:
+        """Gives a keyed or hashed table `factor` times its rows, by repeating them, which changes no lookup.
+
+        Its optimizer state goes with it, and graphs must then declare the new size. For a table of
+        `sw.data.hashed(n, reserve=r)`, give that `reserve`, or a variable whose graph reads that column: it then
+        has `r + factor * (n - r)` rows.
+
+        The workspace is saved before and after. The old table stands until the new one is in the store, so there
+        must be room for both. If another session writes it or saves meanwhile, this raises `CheckpointError` and
+        nothing has changed. After `OutcomeUnknown`, look at `variables()`.
+        """
+        table = table.weight if isinstance(table, KeyedEmbedding) else table
+        if reserve is None:
+            reserve = table.graph._warm_starts.reserved_rows(table) if isinstance(table, Variable) else 0
+        variables = self.variables()
+        wanted = growth.plan(_find(variables, name_of(table)), variables, factor, reserve)
+        if wanted.factor > 1:
+            self._grow(wanted)
+            self.save()
+
+    @staged
     def export(
         self,
         path: str | os.PathLike[str],
@@ -483,6 +505,9 @@ class Session(ABC):
     @abstractmethod
     def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
         """Calls `use` on the workspace after the session's earlier steps; and again, if that is cut short."""
+
+    @abstractmethod
+    def _grow(self, wanted: growth.Growth) -> None: ...
 
     @abstractmethod
     def _reshard(self, counts: dict[str, int], progress: bool | None) -> None: ...

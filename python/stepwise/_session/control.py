@@ -103,6 +103,10 @@ def drop_variable(connection: Connection, name: str) -> None:
     connection.call({"DropVariable": name})
 
 
+def replace(connection: Connection, checkpoint_id: str, stand_ins: Mapping[str, str]) -> None:
+    connection.call({"Replace": [checkpoint_id, list(stand_ins.items())]})
+
+
 def move(connection: Connection, shards: list[tuple[str, int]], to: str | None) -> None:
     """Each shard is given as its variable's name and its index."""
     connection.call({"Move": {"shards": shards, "to": to}})

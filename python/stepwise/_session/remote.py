@@ -22,6 +22,7 @@ from stepwise._session.budgets import staged
 from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import ends_within
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
+from stepwise._session.growth import Growth
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import (
     BegunLoop,
@@ -103,7 +104,7 @@ class RemoteSession(Session):
         owner: str | None = None,
     ) -> None:
         super().__init__(workspace, run)
-        self._shares_run = self._is_named
+        self._shares_run, self._owner = self._is_named, owner
         self._connection = Connection(addresses, (workspace, self.run, owner), credentials, run is not None)
         self._native = self._connection.native
         self._cluster: object = None
@@ -292,6 +293,25 @@ class RemoteSession(Session):
 
     def _drop(self, name: str) -> None:
         control.drop_variable(self._connection, name)
+
+    def _grow(self, wanted: Growth) -> None:
+        stand_ins = {info.name: wanted.stand_in(info.name) for info in wanted.variables}
+
+        def drop_stand_ins() -> None:
+            for name in {info.name for info in self.variables()}.intersection(stand_ins.values()):
+                self._drop(name)
+
+        # A growth that was cut short may have left some.
+        drop_stand_ins()
+        checkpoint = self.save()
+        try:
+            made = wanted.declare_stand_ins(self.workspace, checkpoint.id, self._owner)
+            self.compile([variable[np.zeros(0, np.int64)] for variable in made])
+            control.replace(self._connection, checkpoint.id, stand_ins)
+        except Error:
+            with contextlib.suppress(Error):
+                drop_stand_ins()
+            raise
 
     def _reshard(self, counts: dict[str, int], progress: bool | None) -> None:
         call = control.start_reshard(self._connection, counts)

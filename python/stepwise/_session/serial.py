@@ -18,10 +18,12 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stepwise import _core
+from stepwise._graph.graph import Graph
 from stepwise._session import forks
 from stepwise._session.base import NoSuchVariable, Session, T
-from stepwise._session.built import BuiltStep
+from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import Background, abandon, ends_within, wait_or_cancel
+from stepwise._session.growth import Growth
 from stepwise._session.kept import Kept
 from stepwise._session.records import (
     Checkpoint,
@@ -41,6 +43,7 @@ from stepwise.errors import (
     Loss,
     ResultExpired,
 )
+from stepwise.init import from_checkpoint
 
 # These keep memory bounded, as on a cluster.
 KEPT_BYTES_A_STEP = 64 << 10
@@ -386,6 +389,20 @@ class SerialSession(Session):
     def _reshard(self, counts: dict[str, int], progress: bool | None) -> None:
         with self._turn(changes=True):
             self._interpreter = _resharded(self._open, counts)
+
+    def _grow(self, wanted: Growth) -> None:
+        self.save()
+        with self._turn(changes=True):
+            graph, grown, arrays = Graph(), self._open.copy(), {}
+            for info in wanted.variables:
+                graph.variable(info.name, wanted.shape(info), info.dtype, from_checkpoint(""), info.shards)
+                arrays[info.name] = wanted.repeat(grown.read(info.name, None))
+                grown.drop_variable(info.name)
+            grown.declare(build_step(list(graph.variables.values())).native.with_values(dict(arrays)))
+            ids = self._identified()
+            self._drops += [_Drop(name, ids[name], self._head()) for name in arrays if name in self._used]
+            self._ids = {name: number for name, number in ids.items() if name not in arrays}
+            self._interpreter, self._used, self._removals = grown, self._used - set(arrays), self._removals + 1
 
     def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:
         pass

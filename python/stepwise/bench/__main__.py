@@ -75,6 +75,7 @@ def parser() -> argparse.ArgumentParser:
         help="made in the towers (default), fed by the client, or read by the towers from files",
     )
     add("--input-folder", metavar="FOLDER", help="where to write those files for the run; default: temporary")
+    add("--keyed", type=COUNT, metavar="N", help="use a table by key, which admits a key after N sightings")
     add("--hot", choices=["key", "shard"], help="move most ids onto one row, or into one shard")
     add("--hot-share", type=SHARE, metavar="SHARE", help="of ids that --hot moves; default %(default)s")
     add("--family", choices=FAMILIES, help="of irregular; default %(default)s")

@@ -77,7 +77,13 @@ class Ranker:
         self.clicks = Clicks(shards, shard_rows, bag, options.hot, options.hot_share)
         seeds = itertools.count((options.seed << 8) + 128)
         init = sw.init.uniform(-0.05, 0.05, seed=next(seeds))
-        self.table = self.graph.variable("table", (self.clicks.rows, WIDTH), init=init, shards=shards)
+        self.table: sw.Variable | sw.nn.KeyedEmbedding
+        if options.keyed is None:
+            self.table = self.graph.variable("table", (self.clicks.rows, WIDTH), init=init, shards=shards)
+        else:
+            self.table = sw.nn.KeyedEmbedding(
+                self.graph, "table", self.clicks.rows, WIDTH, shards=shards, admit_after=options.keyed, init=init
+            )
         self.layers = [
             (
                 self.graph.variable(f"w{number}", shape, init=sw.init.glorot_uniform(seed=next(seeds))),

@@ -31,6 +31,7 @@ class Options:
     copies: int | None = None
     input: str = "generated"
     input_folder: str | None = None
+    keyed: int | None = None
     hot: str | None = None
     hot_share: float = 0.9
     family: str = "layered"

@@ -110,7 +110,7 @@ impl Plans {
         true
     }
 
-    fn create_variable(
+    pub fn create_variable(
         &self,
         cx: &mut Context,
         shards: &mut Shards,

@@ -38,6 +38,9 @@ impl BarrierRoom {
                 | Request::SaveKept { keep: Keep::Name(name), .. } => size(name),
                 Request::NameCheckpoint { checkpoint, name, .. } => size(checkpoint) + size(name),
                 Request::RestoreOnto(name, shards) => size(name) + sizes(shards),
+                Request::Replace(id, pairs) => {
+                    size(id) + pairs.iter().map(|(a, b)| size(a) + size(b)).sum::<usize>()
+                }
                 Request::Reshard(shards) => sizes(shards),
                 Request::Share(users) => users.iter().map(size).sum(),
                 _ => 0,

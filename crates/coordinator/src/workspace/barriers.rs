@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use stepwise_ledger::catalog::{Declaration, Entry};
 use stepwise_ledger::change::{Edit, SessionEdit};
+use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::{Error, Reply, Request, SessionId};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::keeps::Keep;
@@ -38,8 +40,8 @@ impl Workspace {
         match request {
             _ if !cx.may_work(self.id) => false,
             _ if self.gives_way_to_step(cx, request) => false,
-            Request::DropVariable(name) => {
-                !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| self.snapshots.is_saving(id))
+            Request::DropVariable(_) | Request::Replace(..) => {
+                !self.removed_by(cx, request).into_iter().any(|id| self.snapshots.is_saving(id))
             }
             request if request.is_save() || matches!(request, Request::Reshard(_)) => !self.is_drop_due(cx),
             Request::DropWorkspace => self.durability.is_all_told(cx),
@@ -51,7 +53,7 @@ impl Workspace {
     /// Whether the drop of a variable is waiting for nothing but saves.
     pub(super) fn is_drop_due(&self, cx: &Context) -> bool {
         self.steps.is_barrier_waiting(|it| {
-            matches!(it, Request::DropVariable(_)) && !self.is_drop_behind_step(cx, it)
+            matches!(it, Request::DropVariable(_) | Request::Replace(..)) && !self.is_drop_behind_step(cx, it)
         })
     }
 
@@ -62,10 +64,17 @@ impl Workspace {
     }
 
     fn is_drop_behind_step(&self, cx: &Context, request: &Request) -> bool {
-        let Request::DropVariable(name) = request else { return false };
-        cx.metadata(self.id)
-            .variable(name)
-            .is_some_and(|(id, _)| self.steps.must_delay_drop(request, id, cx.now))
+        self.removed_by(cx, request).into_iter().any(|id| self.steps.must_delay_drop(request, id, cx.now))
+    }
+
+    /// The variables that a request would remove.
+    fn removed_by(&self, cx: &Context, request: &Request) -> Vec<VariableId> {
+        let id_of = |name: &String| Some(cx.metadata(self.id).variable(name)?.0);
+        match request {
+            Request::DropVariable(name) => id_of(name).into_iter().collect(),
+            Request::Replace(_, pairs) => pairs.iter().flat_map(|(a, b)| [a, b]).filter_map(id_of).collect(),
+            _ => Vec::new(),
+        }
     }
 
     /// Rule: a restore gives up the live shards only for a checkpoint that the store has just been seen to hold.
@@ -151,6 +160,7 @@ impl Workspace {
             Request::RestoreOnto(id, counts) => return self.restore(cx, session, caller, &id, &counts),
             Request::Reshard(counts) => return self.reshard(cx, session, caller, counts),
             Request::DropVariable(name) => return self.drop_variable(cx, session, caller, &name),
+            Request::Replace(id, pairs) => return self.replace(cx, session, caller, &id, &pairs),
             Request::Share(users) => return self.share(cx, session, caller, users),
             Request::EndRun => {
                 let run = self.steps.run_of(session);
@@ -281,12 +291,40 @@ impl Workspace {
                 return Err(Error::Invalid(format!("there is no variable '{name}'")));
             };
             self.remove_variable(cx, variable);
-            cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
-            self.plans.check_variables(cx);
-            if self.steps.must_clear_aborted_slots(cx) {
-                self.end_epoch_for_free(cx);
-            }
+            self.note_removal(cx, session, caller);
         }
+        self.confirm_removal(cx, caller)
+    }
+
+    /// Each new variable is made again under the old one's name, from the first value that it has in the store.
+    fn replace(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        checkpoint: &str,
+        pairs: &[(String, String)],
+    ) -> Outcome {
+        if self.steps.already_did(cx, session, caller)?.is_none() {
+            self.steps.check_losses(cx, session)?;
+            for (removed, declaration, like) in replacements(cx.metadata(self.id), checkpoint, pairs)? {
+                removed.into_iter().for_each(|variable| self.remove_variable(cx, variable));
+                self.plans.create_variable(cx, &mut self.shards, declaration, &like.homes, &like.standbys);
+            }
+            self.note_removal(cx, session, caller);
+        }
+        self.confirm_removal(cx, caller)
+    }
+
+    fn note_removal(&mut self, cx: &mut Context, session: SessionId, caller: Caller) {
+        cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
+        self.plans.check_variables(cx);
+        if self.steps.must_clear_aborted_slots(cx) {
+            self.end_epoch_for_free(cx);
+        }
+    }
+
+    fn confirm_removal(&mut self, cx: &mut Context, caller: Caller) -> Outcome {
         // Rule: the store hears first of a drop, or recovery would bring the variable back without a word.
         let state = cx.state(self.id);
         if state.published_change_count < state.drop_change_count {
@@ -364,6 +402,34 @@ impl Workspace {
                 .refuse(caller, Error::Unavailable("the workspace's users changed during the trace".into()));
         }
     }
+}
+
+/// For each pair of a [`Request::Replace`]: both variables, what to create in their place, and the second's entry.
+fn replacements(
+    metadata: &Metadata,
+    checkpoint: &str,
+    pairs: &[(String, String)],
+) -> Result<Vec<([VariableId; 2], Declaration, Entry)>, Error> {
+    let is_base = metadata.base().is_some_and(|base| base.id() == checkpoint);
+    let mut named = std::collections::BTreeSet::new();
+    let mut find = |name: &String| {
+        let found = metadata.variable(name).filter(|(id, _)| named.insert(*id));
+        found.ok_or_else(|| Error::Invalid(format!("there is no variable '{name}', or it is named twice")))
+    };
+    let replacement = |(name, stand_in): &(String, String)| {
+        let ((old_id, old), (new_id, new)) = (find(name)?, find(stand_in)?);
+        // Rule: a variable gives way to a copy only if the copy lacks none of its steps.
+        if !is_base || old.version != old.saved || new.version != new.loaded {
+            let why = format!(
+                "'{name}' was written or saved by another session while it grew, so nothing has changed"
+            );
+            return Err(Error::Checkpoint(why));
+        }
+        let mut declaration = Declaration::clone(&new.declaration);
+        (declaration.variable.name, declaration.variable.copies) = (name.clone(), old.copies.max(new.copies));
+        Ok(([old_id, new_id], declaration, new.clone()))
+    };
+    pairs.iter().map(replacement).collect()
 }
 
 fn may_see_variables(request: &Request) -> bool {

@@ -53,6 +53,7 @@ impl Pure {
             ) => 0.0,
             (Self::Reshape(_) | Self::ExpandDims(_) | Self::Squeeze(_), _) => 0.0,
             (Self::Argsort(_) | Self::Unique(_) | Self::TopK(_), _) => return read() * SORTED_ELEMENT_NS,
+            (Self::AdmitKeys(_), [keys, ..]) => return keys.len() as f64 * SORTED_ELEMENT_NS + read(),
             (Self::Matmul(op), [a, b]) => {
                 return read() * ELEMENT_NS + product_ns(a, op.transpose_a, b, op.transpose_b);
             }

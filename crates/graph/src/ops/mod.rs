@@ -15,6 +15,7 @@ mod data;
 mod effort;
 mod finite;
 mod index;
+mod keys;
 mod layout;
 mod matmul;
 mod nn;
@@ -43,6 +44,7 @@ pub use self::data::{
 };
 pub use self::finite::CheckFinite;
 pub use self::index::{Gather, OneHot, Scatter, TakeAlongAxis};
+pub use self::keys::{AdmitKeys, FindKeys};
 pub use self::layout::{Concat, Pad, Slice, Transpose, Unslice};
 pub use self::matmul::Matmul;
 pub use self::nn::{LogSoftmax, SigmoidCrossEntropy, Softmax};
@@ -154,6 +156,8 @@ operations! {
     SegmentMax = "segment_max",
     Rehearsal = "rehearsal",
     NoGradient = "no_gradient",
+    FindKeys = "find_keys",
+    AdmitKeys = "admit_keys",
 }
 
 impl Pure {

@@ -278,7 +278,8 @@ impl Sampler {
         let size = shape.get(axis).copied().unwrap_or(1);
         let spliced =
             |with: &[usize]| [&shape[..axis], with, shape.get(axis + 1..).unwrap_or_default()].concat();
-        match self.below(8) {
+        match self.below(9) {
+            8 => self.keyed(inputs),
             0 => {
                 inputs.push(self.ids(&ids, size));
                 Gather { axis: self.usually(axis) }.into()
@@ -306,6 +307,22 @@ impl Sampler {
             }
             _ => Unique {}.into(),
         }
+    }
+
+    fn keyed(&mut self, inputs: &mut Vec<Tensor>) -> Pure {
+        let (keys, buckets, ways, words) =
+            (self.length(), self.length().max(3), self.length(), self.length());
+        let rows = Vec::from_iter((0..keys).map(|_| self.below(buckets) as i64));
+        *inputs = vec![self.tensor(DType::I64, &[keys]), Tensor::from_slice(&[keys], &rows).unwrap()];
+        if self.one_in(2) {
+            inputs.push(self.tensor(DType::I64, &[keys, ways]));
+            return FindKeys {}.into();
+        }
+        inputs.extend([self.tensor(DType::I64, &[buckets]), self.tensor(DType::I64, &[buckets, ways])]);
+        inputs.extend([ways, words].map(|width| self.tensor(DType::I32, &[buckets, width])));
+        inputs.push(self.tensor(DType::I64, &[]));
+        let [buckets, halve_every] = [buckets, 2].map(|sensible| self.usually(sensible) as i64);
+        AdmitKeys { buckets, admit_after: self.below(3) as u32, evict_idle: 1, halve_every }.into()
     }
 
     fn matmul(&mut self, dtype: DType, shape: &[usize], inputs: &mut Vec<Tensor>) -> Pure {

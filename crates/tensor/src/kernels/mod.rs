@@ -23,6 +23,7 @@ mod finite;
 mod functions;
 mod index;
 mod isa;
+mod keys;
 mod layout;
 mod math;
 mod matmul;
@@ -47,6 +48,7 @@ pub use index::{
     add_to_segments, arange, gather, one_hot, repeat, scatter, segment_max, segment_sum, take_along_axis,
 };
 pub use isa::{Isa, vectorized};
+pub use keys::{Admission, Buckets, admit_keys, find_keys};
 pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};
 pub use matmul::{check_factors, matmul, sum_of_products};
 pub use nn::{log_softmax, sigmoid_cross_entropy, softmax};

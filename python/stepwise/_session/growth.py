@@ -1,0 +1,59 @@
+"""`session.grow`: which variables grow with a table, and what each becomes."""
+
+from __future__ import annotations
+
+import dataclasses
+from typing import NamedTuple
+
+import numpy as np
+
+from stepwise._graph.arguments import as_int
+from stepwise._graph.graph import Graph
+from stepwise._graph.origin import graph_error
+from stepwise._graph.variable import Variable
+from stepwise._session.records import VariableInfo
+from stepwise.init import REPEAT, from_checkpoint
+
+_MOST_FACTOR = 4096
+
+
+class Growth(NamedTuple):
+    """A table and then its state, each with its rows but the `reserved` ones repeated `factor` times."""
+
+    variables: list[VariableInfo]
+    factor: int
+    reserved: int
+
+    def shape(self, info: VariableInfo) -> tuple[int, ...]:
+        return (self.reserved + (info.shape[0] - self.reserved) * self.factor, *info.shape[1:])
+
+    def repeat(self, value: np.ndarray) -> np.ndarray:
+        return np.concatenate([value, *[value[self.reserved :]] * (self.factor - 1)])
+
+    def stand_in(self, name: str) -> str:
+        """What a grown variable is called until it takes the old one's place."""
+        return f"~{name}"
+
+    def declare_stand_ins(self, workspace: str, checkpoint: str, owner: str | None) -> list[Variable]:
+        graph, made = Graph(), list[Variable]()
+        for info in self.variables:
+            init = from_checkpoint(workspace, info.name, checkpoint, REPEAT, owner=owner)
+            init = dataclasses.replace(init, reserved=self.reserved)
+            name, copies = self.stand_in(info.name), 1 + min(1, max(map(len, info.standbys), default=0))
+            with graph.place(near=made[0] if made else None):
+                made.append(graph.variable(name, self.shape(info), info.dtype, init, info.shards, copies=copies))
+        return made
+
+
+def plan(table: VariableInfo, variables: list[VariableInfo], factor: int, reserved: int) -> Growth:
+    operation = f"growth of {table.name!r}"
+    if not table.shape or not table.shape[0]:
+        raise graph_error(operation, "it has no rows to repeat")
+    state = {it.name.removeprefix(table.name): it for it in variables if it.name.startswith(f"{table.name}/")}
+    is_keyed = "/keys" in state and np.prod(state["/keys"].shape) == table.shape[0]
+    by_bucket = ("/keys", "/sightings") if is_keyed else ()
+    return Growth(
+        [table, *(it for part, it in state.items() if it.shape[:1] == table.shape[:1] or part in by_bucket)],
+        as_int(factor, operation, "the factor", range(1, _MOST_FACTOR + 1)),
+        as_int(reserved, operation, "reserve", range(1 if is_keyed else table.shape[0])),
+    )
