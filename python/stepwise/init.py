@@ -130,7 +130,7 @@ class Warm:
         self._used_moves.update(patterns[:1])
         rest = self.moved[patterns[0]] if patterns else None
         if isinstance(rest, str) and rest == APPEND:
-            rest = _distribution_of(name, own)
+            rest = distribution_of(name, own)
         return Import(self.source, rest, self.state, warm=self)
 
     def unused_moves(self) -> list[str]:
@@ -142,9 +142,10 @@ def _matches(name: str, pattern: str) -> bool:
     return name == pattern or fnmatch.fnmatchcase(name, pattern)
 
 
-def _distribution_of(name: str, own: Any) -> Initializer | float:
+def distribution_of(name: str, own: Any) -> Initializer | float:
+    """What gives more values like those that a variable starts with."""
     if own is None:
-        raise graph_error(f"variable {name!r}", "it has no initializer to append from: give moved= one")
+        raise graph_error(f"variable {name!r}", "it has no initializer for its new rows: give it one")
     if isinstance(own, Initializer) or not np.ndim(own):
         return own
     values = np.asarray(own)

@@ -23,7 +23,7 @@ from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit_all
 from stepwise._graph.variable import Change
 from stepwise._ops.base import spec
-from stepwise.init import REPEAT, Import, Initializer, Warm
+from stepwise.init import REPEAT, Columns, Import, Initializer, Warm
 
 __all__ = ["KeyCounts", "Keyed", "KeyedEmbedding", "key_slots"]
 
@@ -79,7 +79,7 @@ class KeyedEmbedding:
         halve_every: The steps between two halvings of the counts of sightings.
         padding: A key that always gives zeroes, and is never counted.
         init: What a key's row starts as: a number or a random initializer. Or a warm start, which may be
-            from a table whose capacity divides this one's.
+            from a table whose capacity divides this one's. Its `rest` is then for new keys' rows.
         dtype: The type of its values.
     """
 
@@ -107,7 +107,9 @@ class KeyedEmbedding:
         self.halve_every = as_int(halve_every, what, "halve_every", range(1, 2**63))
         self.padding = None if padding is None else int(_as_keys(padding, what))
         if name in graph.variables:
-            raise graph_error(what, "each table needs a name of its own. To change one, begin a new sw.Graph()")
+            raise graph_error(
+                what, "each table needs a name of its own. To change one, begin a new sw.Graph()"
+            )
         first, self._fresh = self._first_values(init)
         self.weight = graph.variable(name, (self.capacity, self.width), dtype, first, shards)
         """The rows. Index the table itself, and not this, to look keys up."""
@@ -161,7 +163,7 @@ class KeyedEmbedding:
 
     def _first_values(self, init: Any) -> tuple[Any, Any]:
         """What the variable is declared with, and what a row starts as when it is taken again."""
-        fresh = sw.init.normal(std=1 / math.sqrt(self.width))
+        fresh: Any = sw.init.normal(std=1 / math.sqrt(self.width))
         if isinstance(init, Warm):
             init = init(self.name, fresh)
         elif not isinstance(init, Import):
@@ -171,8 +173,9 @@ class KeyedEmbedding:
             init = self.graph._warm_starts.choose(self.name, fresh, trainable=True)
         if not isinstance(init, Import):
             return init, fresh
-        if not isinstance(init.rest, str | None):
-            raise graph_error(self._operation, "its capacity can change only by a whole factor, which needs no rest")
+        if isinstance(init.rest, Columns):
+            raise graph_error(self._operation, "its rows and columns cannot be moved")
+        fresh = fresh if isinstance(init.rest, str | None) else init.rest
         is_file = "File" in init.source(self.name)
         return dataclasses.replace(init, rest=None if is_file else REPEAT), fresh
 
@@ -190,7 +193,7 @@ class KeyedEmbedding:
         return [self.weight, *(it for it in state if it.shape[:1] == (self.capacity,) and it.name not in own)]
 
     def _upkeep(self, lookups: list[_Lookup], changes: list[Change]) -> list[sw.Update]:
-        """The updates that follow an optimizer's `changes`, so that none of those reaches a row's next key."""
+        """The updates that follow an optimizer's `changes`, so that none reaches a row's next key."""
         absent = sw.concatenate([_joined(it.absent) for it in lookups])
         homes, rows = sw.unique(sw.hash(absent) % self._buckets, return_inverse=True)
         none = sw.zeros((sw.size(homes, 0), 0), "int32")
@@ -207,7 +210,7 @@ class KeyedEmbedding:
             rule, [absent, rows, homes, self.keys[homes], used, sightings, self._step]
         )
         now = self._step.astype("int32")
-        # The ids of a sparse update are at the shards already. A dense one may have changed rows that had no key.
+        # A sparse update's ids are at the shards already. A dense one may have changed rows that had no key.
         sparse = [it.ids for it in changes if it.ids is not None]
         is_dense = len(sparse) < len(changes)
         trained = [_joined(it.slots) for it in lookups] if is_dense else dict.fromkeys(sparse)
@@ -225,7 +228,8 @@ class KeyedEmbedding:
         init = self._fresh if variable is self.weight else self.graph._warm_starts.own.get(variable.name)
         if init is None:
             raise graph_error(
-                self._operation, f"{variable.name!r} needs a number or a random initializer, for new keys' rows"
+                self._operation,
+                f"{variable.name!r} needs a number or a random initializer, for new keys' rows",
             )
         if not isinstance(init, Initializer):
             return init
@@ -260,7 +264,9 @@ class _Upkeep(Implied):
             is_used = nodes.native.uses([], roots, spans)
             lookups = [it for it, trains in zip(table._lookups, is_used, strict=True) if trains]
             with nodes.scoped(**Scope()._asdict()):
-                self._made[key] = contextvars.Context().run(table._upkeep, lookups, changes) if lookups else []
+                self._made[key] = (
+                    contextvars.Context().run(table._upkeep, lookups, changes) if lookups else []
+                )
             self._own.update(node for update in self._made[key] for node in update._members)
         return self._made[key]
 
@@ -278,7 +284,7 @@ def _as_keys(keys: Any, operation: str) -> np.ndarray:
 
 
 def key_slots(held: Any, keys: Any) -> np.ndarray:
-    """The row of each key, or -1 if it has none, for serving. `held` is the value of a table's `NAME/keys`."""
+    """The row of each key, or -1 if it has none, for serving. `held` is the value of `NAME/keys`."""
     held, keys = np.asarray(held), _as_keys(keys, "key_slots")
     x = keys.ravel().view("uint64") + np.uint64(0x9E37_79B9_7F4A_7C15)
     for shift, factor in ((30, 0xBF58_476D_1CE4_E5B9), (27, 0x94D0_49BB_1331_11EB)):

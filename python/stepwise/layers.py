@@ -24,7 +24,12 @@ Pooling = Literal["sum", "mean"]
 
 
 def embedding_bag(
-    table: sw.Tensor | sw.nn.KeyedEmbedding, ids: Any, lengths: Any = None, *, mode: Pooling = "sum", weights: Any = None
+    table: sw.Tensor | sw.nn.KeyedEmbedding,
+    ids: Any,
+    lengths: Any = None,
+    *,
+    mode: Pooling = "sum",
+    weights: Any = None,
 ) -> sw.Tensor:
     """Pools the rows of `table` in each bag of ids. An empty bag gives zeroes.
 

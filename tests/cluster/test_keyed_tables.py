@@ -167,6 +167,7 @@ def test_the_bits_are_a_serial_runs_after_a_machine_is_lost():
         assert report.lost_steps and state(session) == state(serial) and model.counts().evicted > 100
 
 
+@pytest.mark.filterwarnings("error")
 def test_growth_changes_no_lookup_and_makes_room(session):
     options = {"optimizer": sw.optim.RowAdagrad(0.1), "replicas": 3, "admit_after": 2, "init": None}
     small, keys = Model(session, 64, **options), np.concatenate([batch(number) for number in range(20)])
@@ -195,6 +196,15 @@ def test_a_restore_goes_back_across_a_growth_and_forward_again(session):
     assert state(session) == before
     session.restore(last)
     assert state(session) == after
+
+
+def test_resharding_takes_the_index_along(session):
+    model, keys = Model(session, admit_after=2), batch(0)
+    model.train(keys)
+    model.train(keys)
+    before = model.look(keys)
+    session.reshard("items", 3)
+    assert bits(Model(session, admit_after=2, shards=3).train(keys)) == bits(before)
 
 
 def test_a_grown_table_outlasts_a_lost_machine():

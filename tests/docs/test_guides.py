@@ -19,6 +19,7 @@ from stepwise._local import executable
         "docs/from-tensorflow.md",
         "docs/data.md",
         "docs/warm-starts.md",
+        "docs/keyed-tables.md",
         "docs/placement.md",
     ],
 )

@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from stepwise._graph.graph import Graph
 
 by_key: ContextVar[Mapping[str, Callable[[Any], Tensor]]] = ContextVar("by_key", default=MappingProxyType({}))
-"""While an imported model is translated: the lookup that stands for `gather` of each variable of these names."""
+"""While an imported model is translated: the lookup that stands for `gather` of these variables."""
 
 
 class Change(NamedTuple):

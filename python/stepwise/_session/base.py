@@ -280,18 +280,21 @@ class Session(ABC):
         self._reshard(self._shard_counts({name_of(variable): shards}), progress)
 
     @staged
-    def grow(self, table: Variable | KeyedEmbedding | str, factor: int, *, reserve: int | None = None) -> None:
+    def grow(
+        self, table: Variable | KeyedEmbedding | str, factor: int, *, reserve: int | None = None
+    ) -> None:
         """Gives a keyed or hashed table `factor` times its rows, by repeating them, which changes no lookup.
 
         Its optimizer state goes with it, and graphs must then declare the new size. For a table of
-        `sw.data.hashed(n, reserve=r)`, give that `reserve`, or a variable whose graph reads that column: it then
-        has `r + factor * (n - r)` rows.
+        `sw.data.hashed(n, reserve=r)`, give that `reserve`, or a variable whose graph reads that column: it
+        then has `r + factor * (n - r)` rows.
 
-        The workspace is saved before and after. The old table stands until the new one is in the store, so there
-        must be room for both. If another session writes it or saves meanwhile, this raises `CheckpointError` and
-        nothing has changed. After `OutcomeUnknown`, look at `variables()`.
+        The workspace is saved before and after. The old table stands until the new one is in the store, so
+        there must be room for both. If another session writes it or saves meanwhile, this raises
+        `CheckpointError` and nothing has changed. After `OutcomeUnknown`, look at `variables()`.
         """
         table = table.weight if isinstance(table, KeyedEmbedding) else table
+        running.check_change(self, f"{name_of(table)!r} cannot be grown")
         if reserve is None:
             reserve = table.graph._warm_starts.reserved_rows(table) if isinstance(table, Variable) else 0
         variables = self.variables()
@@ -441,10 +444,10 @@ class Session(ABC):
             if not 0 < operator.index(shards) < 2**32:
                 raise graph_error(f"variable '{name}'", f"it cannot have {shards} shards")
             info = _find(variables, name)
-            for other in variables:
-                is_alike = (other.shape[:1], other.shards) == (info.shape[:1], info.shards)
-                if other is info or (is_alike and other.name.startswith(f"{name}/")):
-                    counts[other.name] = int(wanted.get(other.name, shards))
+            by_row, by_bucket = growth.followers(info, variables)
+            for other in (info, *(it for it in by_row if it.shards == info.shards)):
+                counts[other.name] = int(wanted.get(other.name, shards))
+            counts |= {it.name: int(wanted.get(it.name, min(shards, it.shape[0]))) for it in by_bucket}
         return counts
 
     @abstractmethod

@@ -13,6 +13,7 @@ from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
 from stepwise._session.records import VariableInfo
 from stepwise.init import REPEAT, from_checkpoint
+from stepwise.keyed import WAYS
 
 _MOST_FACTOR = 4096
 
@@ -41,7 +42,9 @@ class Growth(NamedTuple):
             init = dataclasses.replace(init, reserved=self.reserved)
             name, copies = self.stand_in(info.name), 1 + min(1, max(map(len, info.standbys), default=0))
             with graph.place(near=made[0] if made else None):
-                made.append(graph.variable(name, self.shape(info), info.dtype, init, info.shards, copies=copies))
+                made.append(
+                    graph.variable(name, self.shape(info), info.dtype, init, info.shards, copies=copies)
+                )
         return made
 
 
@@ -49,11 +52,20 @@ def plan(table: VariableInfo, variables: list[VariableInfo], factor: int, reserv
     operation = f"growth of {table.name!r}"
     if not table.shape or not table.shape[0]:
         raise graph_error(operation, "it has no rows to repeat")
-    state = {it.name.removeprefix(table.name): it for it in variables if it.name.startswith(f"{table.name}/")}
-    is_keyed = "/keys" in state and np.prod(state["/keys"].shape) == table.shape[0]
-    by_bucket = ("/keys", "/sightings") if is_keyed else ()
+    by_row, by_bucket = followers(table, variables)
     return Growth(
-        [table, *(it for part, it in state.items() if it.shape[:1] == table.shape[:1] or part in by_bucket)],
+        [table, *by_row, *by_bucket],
         as_int(factor, operation, "the factor", range(1, _MOST_FACTOR + 1)),
-        as_int(reserved, operation, "reserve", range(1 if is_keyed else table.shape[0])),
+        as_int(reserved, operation, "reserve", range(1 if by_bucket else table.shape[0])),
     )
+
+
+def followers(
+    table: VariableInfo, variables: list[VariableInfo]
+) -> tuple[list[VariableInfo], list[VariableInfo]]:
+    """The variables `NAME/...` with a row for each of a table's rows, and those with one for each bucket."""
+    state = {it.name.removeprefix(table.name): it for it in variables if it.name.startswith(f"{table.name}/")}
+    keys = state["/keys"].shape if "/keys" in state else ()
+    is_keyed = len(keys) == 2 and keys[1] == WAYS and (keys[0] * WAYS,) == table.shape[:1]
+    by_bucket = [state[part] for part in ("/keys", "/sightings") if is_keyed and part in state]
+    return [it for it in state.values() if it.shape[:1] == table.shape[:1]], by_bucket

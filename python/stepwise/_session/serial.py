@@ -133,6 +133,8 @@ class SerialSession(Session):
         self._new_ids = itertools.count()
         self._used: set[str] = set()
         self._drops: list[_Drop] = []
+        self._copied: set[str] = set()
+        """The variables that began as copies, and so have no initializer to differ from."""
         self._removals = 0
         self._why_closed = "the session is closed"
         _sessions[workspace] = self
@@ -295,7 +297,8 @@ class SerialSession(Session):
         }
         unused = interpreter.declare(handle.step.with_values(arrays) if arrays else handle.step)
         handle.removals = self._removals
-        return unused
+        self._copied.update(name for name in arrays if name not in handle.held_arrays)
+        return [name for name in unused if name not in self._copied]
 
     def _release(self, handle: _Compiled) -> None:
         pass
@@ -399,10 +402,15 @@ class SerialSession(Session):
                 arrays[info.name] = wanted.repeat(grown.read(info.name, None))
                 grown.drop_variable(info.name)
             grown.declare(build_step(list(graph.variables.values())).native.with_values(dict(arrays)))
+            self._copied.update(arrays)
             ids = self._identified()
             self._drops += [_Drop(name, ids[name], self._head()) for name in arrays if name in self._used]
             self._ids = {name: number for name, number in ids.items() if name not in arrays}
-            self._interpreter, self._used, self._removals = grown, self._used - set(arrays), self._removals + 1
+            self._interpreter, self._used, self._removals = (
+                grown,
+                self._used - set(arrays),
+                self._removals + 1,
+            )
 
     def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:
         pass
@@ -454,6 +462,7 @@ class SerialSession(Session):
                 raise NoSuchVariable(f"the workspace has no variable {name!r}")
             drop = _Drop(name, self._ids.pop(name), self._head())
             self._open.drop_variable(name)
+            self._copied.discard(name)
             if name in self._used:
                 self._used.remove(name)
                 self._drops.append(drop)

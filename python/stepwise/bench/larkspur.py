@@ -82,7 +82,13 @@ class Ranker:
             self.table = self.graph.variable("table", (self.clicks.rows, WIDTH), init=init, shards=shards)
         else:
             self.table = sw.nn.KeyedEmbedding(
-                self.graph, "table", self.clicks.rows, WIDTH, shards=shards, admit_after=options.keyed, init=init
+                self.graph,
+                "table",
+                self.clicks.rows,
+                WIDTH,
+                shards=shards,
+                admit_after=options.keyed,
+                init=init,
             )
         self.layers = [
             (

@@ -14,6 +14,7 @@ import numpy as np
 import stepwise as sw
 from stepwise._graph import dtypes
 from stepwise._graph.origin import graph_error
+from stepwise.torch import _keyed
 from stepwise.torch._calls import Calls
 from stepwise.torch._padding import OldPadding, draws_as_before
 from stepwise.torch._program import UnsupportedModel
@@ -35,6 +36,7 @@ def load(
     shards: int | Mapping[str, int] = 1,
     *,
     init: Mapping[str, Any] | Callable[[str, Any], Any] | None = None,
+    keyed: Mapping[str, sw.Keyed] | None = None,
     prefix: str = "",
     seed: int = 0,
 ) -> Model:
@@ -50,8 +52,9 @@ def load(
         graph: Where the variables go.
         shards: How many shards each embedding table gets, or a count for each weight by name.
         init: Other first values than the module's, for some weights by name. Or a function from a weight's
-            name and its own first value to another, such as
-            `lambda name, own: sw.init.from_checkpoint("monday", name)`.
+            name and its own first value to another, such as `sw.init.warm("monday")`.
+        keyed: The embedding tables that take raw 64-bit keys in place of row numbers, by weights' names.
+            Each starts with no keys. The example's ids are still row numbers.
         prefix: Goes before each variable's name, to keep two models apart in one workspace.
         seed: Selects the stream of dropout and other random operations.
     """
@@ -64,7 +67,7 @@ def load(
             "torch.load", f"its third argument is the sw.Graph for the variables, not {graph!r:.80}"
         )
     with _TRACING:
-        return Model(module, example_inputs, graph, shards, init or {}, prefix, seed)
+        return Model(module, example_inputs, graph, shards, init or {}, prefix, seed, keyed or {})
 
 
 def operations() -> list[str]:
@@ -84,6 +87,7 @@ class Model:
         init: Mapping[str, Any] | Callable[[str, Any], Any],
         prefix: str,
         seed: int,
+        keyed: Mapping[str, sw.Keyed],
     ) -> None:
         from stepwise.torch._constants import Constants
         from stepwise.torch._tracer import Tracer
@@ -95,7 +99,9 @@ class Model:
         self.variables: dict[str, sw.Variable] = {}
         """Its parameters and buffers, by their names in the module. Tied ones are one variable."""
         self._old_padding: dict[str, OldPadding] = {}
-        self._declare(shards, init, prefix)
+        self.keyed: dict[str, sw.nn.KeyedEmbedding] = {}
+        """Its tables by key, by their weights' names in the module."""
+        self._declare(shards, init, prefix, keyed)
         seed = zlib.crc32(prefix.encode()) << 32 ^ seed
         self._calls = Calls(graph, self.variables, prefix, seed)
         self._calls.old_padding = {name: it.first_element for name, it in self._old_padding.items()}
@@ -118,7 +124,7 @@ class Model:
         is_modules_own = "training" in inspect.signature(self._module.forward).parameters
         mode = self._training if is_modules_own else kwargs.pop("training", self._training)
         with _TRACING, in_mode(self._module, mode):
-            return self._tracer.call(args, kwargs, self._calls.add)
+            return self._tracer.call(args, kwargs, _keyed.translating(self.keyed, self._calls.add))
 
     def train(self, mode: bool | None = True) -> Model:
         """Makes later calls train or evaluate in every part, as in PyTorch, without changing the module.
@@ -175,6 +181,8 @@ class Model:
                 "would be lost: read model.variables instead",
             )
         saved = {key: self.variables[name] for name, weight in weights.items() for key in weight.saved_as}
+        # No module has these, so one that would take raw keys for row numbers refuses to load the table.
+        saved |= {f"{name}/keys": table.keys for name, table in self.keyed.items()}
         existing = {info.name for info in session.variables()}
         if missing := [variable for variable in saved.values() if variable.name not in existing]:
             # Compiling anything that uses a variable creates it. This fetches none of their rows.
@@ -188,13 +196,16 @@ class Model:
         shards: int | Mapping[str, int],
         init: Mapping[str, Any] | Callable[[str, Any], Any],
         prefix: str,
+        keyed: Mapping[str, sw.Keyed],
     ) -> None:
         from stepwise.torch._weights import dtype_name, first_value, sparing
 
         weights, problems, declarations = self._tracer.weights, [], []
         counts = shards if isinstance(shards, Mapping) else dict.fromkeys(self._tracer.tables, shards)
         given = {} if callable(init) else init
-        if unknown := {*counts, *given} - {name for weight in weights.values() for name in weight.names}:
+        if unknown := {*counts, *given, *keyed} - {
+            name for weight in weights.values() for name in weight.names
+        }:
             raise graph_error(
                 "torch.load", f"the module has no weights {sorted(unknown)}, only {list(weights)}"
             )
@@ -226,10 +237,18 @@ class Model:
             raise UnsupportedModel(problems)
         for names, tensor, default, first, count in declarations:
             shape, dtype = tuple(tensor.shape), dtype_name(tensor.dtype)
-            variable = self.graph.variable(prefix + names[0], shape, dtype, first, count)
+            if key := next((it for it in names if it in keyed), None):
+                owner = self._module.get_submodule(key.rpartition(".")[0])
+                table = _keyed.declare(
+                    self.graph, prefix + names[0], owner, keyed[key], count, default, first
+                )
+                self.keyed[key], variable = table, table.weight
+            else:
+                variable = self.graph.variable(prefix + names[0], shape, dtype, first, count)
             variable.trainable = tensor.requires_grad
             self.variables |= dict.fromkeys(names, variable)
-            self._watch_padding(names[0], default, first)
+            if not key:
+                self._watch_padding(names[0], default, first)
 
     def _watch_padding(self, name: str, default: Any, first: Any) -> None:
         from torch.nn import Embedding, EmbeddingBag

@@ -262,9 +262,8 @@ impl Plans {
                 // Sources are not recorded, so all that can be seen is a warm start of a variable that began cold.
                 return import.upload().is_none() && !import.is_optional && first.first_value.is_none();
             }
-            // A large first value is in the store, so it cannot be compared with another array.
-            let is_array = matches!(&variable.init, Initializer::Value(value) if !value.shape().is_empty());
-            !(first.first_value.is_some() && is_array) && variable.init.conflicts_with(&first.variable.init)
+            // A first value that is in the store, as a large array's or a grown table's is, cannot be compared.
+            first.first_value.is_none() && variable.init.conflicts_with(&first.variable.init)
         };
         step.graph.variables().iter().filter(is_unused).map(|variable| variable.name.clone()).collect()
     }

@@ -6,6 +6,7 @@ use stepwise_tensor::{DType, Result, Tensor, ensure};
 
 use super::Outputs;
 use super::operation::{Inputs, Operation, Sizes, exactly};
+use super::rules::unify_all;
 use crate::{Dim, TensorType};
 
 fn int64(dims: &[Dim]) -> TensorType {
@@ -23,6 +24,12 @@ fn expect<const N: usize>(inputs: [&TensorType; N], wanted: [(DType, usize); N])
     Ok(())
 }
 
+/// Checks that the inputs, which have an axis, may all have as many rows.
+fn expect_same_rows(inputs: &[&TensorType]) -> Result<()> {
+    let first = inputs[0].dims[..1].to_vec();
+    inputs.iter().try_fold(first, |rows, input| unify_all(&rows, &input.dims[..1])).map(drop)
+}
+
 /// `(keys, homes, held)` to `(slots, positions, absent keys)`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FindKeys {}
@@ -30,6 +37,7 @@ pub struct FindKeys {}
 impl Operation for FindKeys {
     fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
         expect(inputs.exactly()?, [(DType::I64, 1), (DType::I64, 1), (DType::I64, 2)])?;
+        expect_same_rows(inputs.types)?;
         Ok(vec![int64(&[Dim::Unknown]); 3])
     }
 
@@ -59,9 +67,15 @@ pub struct AdmitKeys {
 
 impl Operation for AdmitKeys {
     fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
-        let inputs @ [_, _, _, held, _, sightings, _] = inputs.exactly()?;
+        let inputs @ [_, _, _, held, used, sightings, _] = inputs.exactly()?;
         let (ids, words) = ((DType::I64, 1), (DType::I32, 2));
         expect(inputs, [ids, ids, ids, (DType::I64, 2), words, words, (DType::I64, 0)])?;
+        expect_same_rows(&inputs[..2])?;
+        expect_same_rows(&inputs[2..6])?;
+        if used.dims[1].known().is_some_and(|ages| ages > 0) {
+            unify_all(&held.dims[1..], &used.dims[1..])?;
+        }
+        ensure!(self.buckets > 0 && self.halve_every > 0, "its buckets and its period must be positive");
         let (some, keys) = (int64(&[Dim::Unknown]), int64(&[Dim::Unknown, held.dims[1]]));
         Ok(vec![some.clone(), keys, sightings.clone(), some.clone(), some, int64(&[Dim::Known(3)])])
     }
