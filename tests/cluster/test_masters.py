@@ -249,6 +249,42 @@ def test_the_last_master_goes_on_from_the_store_on_the_operators_word() -> None:
         counter.run(20)
 
 
+@pytest.mark.parametrize("disks", ["current", "old"])
+def test_with_one_master_down_and_another_restarted_the_status_names_a_safe_command(disks, tmp_path) -> None:
+    with sw.local(2, 2, machines=2, masters=3) as cluster:
+        await_three_voters(cluster)
+        counter, (down, *others) = Counter(cluster.session()), cluster.nodes("master")
+        counter.run(20)
+        counter.session.save()
+        counter.run(20)
+        for master in others:
+            back_up(cluster, master.name, tmp_path / master.name)
+        counter.run(20)
+        kill(cluster, down.name)
+        for master in [kill(cluster, it.name) for it in (others if disks == "old" else others[:1])]:
+            if disks == "old":
+                shutil.rmtree(master.data)
+                shutil.copytree(tmp_path / master.name, master.data)
+            cluster.restart(master)
+
+        def advice(command: str) -> str:
+            done = subprocess.run(
+                [executable(), command, f"--data={cluster.data}"], capture_output=True, text=True
+            )
+            return done.stdout + done.stderr
+
+        eventually(lambda: f"compare logs with {down.address}" in advice("masters"))
+        assert "stepwise masters resume --others-are-stopped\n\nThat keeps the log" in advice("status")
+        masters(cluster, "resume", "--others-are-stopped")
+        if disks == "old":
+            expect_rollback_to(counter, 20)
+        counter.run(20)
+        cluster.restart(down)
+        await_three_voters(cluster)
+        counter.run(20)
+        assert len(counter.session.losses()) == (disks == "old")
+
+
 def test_tasks_that_restart_for_a_new_cluster_are_not_taken_for_frozen() -> None:
     with sw.local(2, 4) as cluster:
         counter = Counter(cluster.session())

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use stepwise_transport::Security;
 
-use crate::rejoin::{Discovery, Until};
+use crate::rejoin::{Discovery, Until, best_placed, standstill};
 use crate::rpc::{Link, PeerStatus, Reply, Request};
 use crate::{Error, Result};
 
@@ -23,6 +23,8 @@ pub struct Member {
     pub role: Role,
     /// The index of the last entry in its log.
     pub last_index: Option<u64>,
+    /// The version that its log has reached, if it runs in the cluster.
+    pub log_version: Option<u16>,
 }
 
 /// What a master is doing.
@@ -39,6 +41,15 @@ pub enum Role {
     Waiting,
     /// It does not answer.
     Unreachable,
+}
+
+/// The masters that run cannot go on by themselves, since none can show that its disk is current.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Standstill {
+    /// The masters that they are waiting for.
+    pub absent: Vec<String>,
+    /// Whether [`Admin::resume`] would keep the log.
+    pub would_keep_log: bool,
 }
 
 /// A cluster's masters, reached through any of them.
@@ -61,6 +72,15 @@ impl Admin {
             }
         };
         Ok(member_slots.into_iter().map(|address| describe(discovery.at(&address), address)).collect())
+    }
+
+    /// Why there is no leader, if that will last until a master comes back or an operator acts.
+    pub async fn standstill(&self) -> Result<Option<Standstill>> {
+        let found = standstill(&self.discovery(Until::AllAnswer).await?);
+        Ok(found.map(|(absent, would_keep_log)| Standstill {
+            absent: absent.into_iter().collect(),
+            would_keep_log,
+        }))
     }
 
     /// Opens a member slot. A master that runs at that address, now or later, catches up and then votes.
@@ -117,11 +137,11 @@ impl Admin {
         Err(Error::refused(format!("{new} was added but has not joined, so {old} was not removed")))
     }
 
-    /// Goes on without the masters that do not answer, which must really be stopped. Unless all are there
-    /// after all, the log is given up for a new one. Returns whether it was kept.
+    /// Goes on without the masters that do not answer, which must really be stopped. Unless most are there
+    /// with their logs, the log is given up for a new one. Returns whether it was kept.
     pub async fn resume(&self) -> Result<bool> {
         let discovery = self.discovery(Until::AllAnswer).await?;
-        match Link::new(&discovery.peer_statuses[0].address, &self.security).call(Request::Resume).await? {
+        match Link::new(&best_placed(&discovery).address, &self.security).call(Request::Resume).await? {
             Reply::Resumed { log_kept } => Ok(log_kept),
             _ => Err(Error::refused("the master's answer made no sense")),
         }
@@ -165,13 +185,14 @@ impl Admin {
 
 fn describe(peer_status: Option<&PeerStatus>, address: String) -> Member {
     let Some(peer_status) = peer_status else {
-        return Member { address, role: Role::Unreachable, last_index: None };
+        return Member { address, role: Role::Unreachable, last_index: None, log_version: None };
     };
     let Some(running) = peer_status.running() else {
         return Member {
             address,
             role: Role::Waiting,
             last_index: peer_status.old_log().map(|log| log.last.index),
+            log_version: None,
         };
     };
     let role = match &running.voters[..] {
@@ -179,5 +200,5 @@ fn describe(peer_status: Option<&PeerStatus>, address: String) -> Member {
         [voters] if voters.contains(&peer_status.incarnation) => Role::Follower,
         _ => Role::CatchingUp,
     };
-    Member { address, role, last_index: running.last_index }
+    Member { address, role, last_index: running.last_index, log_version: Some(running.version) }
 }

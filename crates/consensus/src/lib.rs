@@ -11,6 +11,8 @@
 //! If too many logs are missing for the best to be sure to hold every commit, the bootstrap starts a new
 //! *history* from the machine's default state, and the application must recover by other means.
 //!
+//! A bootstrap without some member slots needs an operator's word. It starts a new history too, from the best log if most are there.
+//!
 //! Everything runs on the caller's tokio runtime, but for one thread that writes the log.
 
 pub mod admin;

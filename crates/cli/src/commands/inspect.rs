@@ -102,7 +102,8 @@ pub struct ShowStatus {
 
 impl ShowStatus {
     pub fn run(self) -> anyhow::Result<()> {
-        let mut status = status(self.target.config()?)?;
+        let mut status =
+            status(self.target.config()?).map_err(|error| super::masters::explain(&self.target, error))?;
         // Shorter names first, so that machine-2 comes before machine-10.
         status.machines.sort_by_key(|machine| (machine.name.len(), machine.name.clone()));
         if self.target.json {

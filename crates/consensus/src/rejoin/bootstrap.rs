@@ -15,7 +15,7 @@ use crate::format::encode_state;
 use crate::incarnation::JoinMode;
 use crate::node::Phase;
 use crate::raft::{Group, LogId, MemberSlot, Membership, SnapshotMeta, random_id};
-use crate::rpc::{Bootstrap, Link, PeerStatus, Request};
+use crate::rpc::{Bootstrap, Link, PeerStatus, Reply, Request};
 use crate::{Error, Machine, Node, Result};
 
 /// The operator's word is taken only after this long without a leader, in case an election is under way.
@@ -70,16 +70,15 @@ async fn start<M: Machine>(
 /// half way leaves nothing on any disk that could outrank a real commit.
 fn describe(discovery: &Discovery, plan: &Plan<'_>) -> Result<Bootstrap> {
     let logs = || discovery.peer_statuses.iter().filter_map(PeerStatus::old_log);
-    let (history_id, last) = match plan.log {
-        Some(log) => (log.label.history_id, log.last),
-        None => {
+    let last = plan.log.map_or(LogId::new(CommittedLeaderId::new(1), 0), |log| log.last);
+    let history_id = match plan.log {
+        Some(log) if !plan.is_forced => log.label.history_id,
+        // Rule: a log that went on without a member outranks that member's, whatever its term.
+        _ => {
             // The clock ranks this above histories that no disk here recalls. If it is wrong and such a disk
             // turns up, the worst is one more new history.
             let clock = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
-            (
-                logs().map(|log| log.label.history_id + 1).fold(clock, u64::max),
-                LogId::new(CommittedLeaderId::new(1), 0),
-            )
+            logs().map(|log| log.label.history_id + 1).fold(clock, u64::max)
         }
     };
     let voters = plan.voters.iter().map(|voter| (voter.incarnation, voter.address.clone()));
@@ -97,7 +96,7 @@ fn describe(discovery: &Discovery, plan: &Plan<'_>) -> Result<Bootstrap> {
 }
 
 /// Goes on with the masters that answer, on the operator's word that the others are gone.
-/// Returns whether the log was kept, which it is only if no word was needed after all.
+/// Returns whether the log was kept.
 pub(crate) async fn resume<M: Machine>(node: &Node<M>) -> Result<bool> {
     let mut found_now = discovery_once_leaderless(node).await?;
     let began = Instant::now();
@@ -114,12 +113,20 @@ pub(crate) async fn resume<M: Machine>(node: &Node<M>) -> Result<bool> {
     if let Ok(plan) = rules::bootstrap(&discovery, &node.peers()) {
         return Ok(plan.log.is_some());
     }
-    let own = discovery
-        .at(&node.config.address)
-        .filter(|_| discovery.peer_statuses.iter().all(|s| s.running().is_none()));
-    let own = own.ok_or_else(|| Error::refused("the masters have resumed by themselves"))?;
-    found(node, &discovery, &rules::forced_bootstrap(&discovery, own, &node.peers())).await?;
-    Ok(false)
+    if discovery.peer_statuses.iter().any(|peer_status| peer_status.running().is_some()) {
+        return Err(Error::refused("the masters have resumed by themselves"));
+    }
+    // Each passes the word on only to one with a better log, or an equal one at a lower address, so it comes to rest.
+    let best = rules::best_placed(&discovery);
+    if best.address != node.config.address {
+        return match Link::new(&best.address, &node.config.security).call(Request::Resume).await? {
+            Reply::Resumed { log_kept } => Ok(log_kept),
+            _ => Err(Error::refused("the master's answer made no sense")),
+        };
+    }
+    let plan = rules::forced_bootstrap(&discovery, best, &node.peers());
+    found(node, &discovery, &plan).await?;
+    Ok(plan.log.is_some())
 }
 
 /// A leader whose followers have only just stopped does not know it yet.

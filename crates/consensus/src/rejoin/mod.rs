@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 pub(crate) use bootstrap::resume;
 pub(crate) use discovery::{Discovery, Until};
+pub(crate) use rules::{best_placed, standstill};
 
 use crate::incarnation::{Incarnation, JoinMode, has_leader, leads, votes};
 use crate::node::Phase;
@@ -100,7 +101,7 @@ async fn try_to_enter<M: Machine>(node: &Node<M>, id: IncarnationId) -> Result<(
             let silent = discovery.silent.iter().map(|(address, error)| format!("; {address}: {error}"));
             let silent: String = silent.collect();
             Err(Error::refused(format!(
-                "there is no leader, so waiting to compare logs with {absent:?}{silent}"
+                "there is no leader, so waiting to compare logs with {absent:?}{silent}. `stepwise masters` says what to do"
             )))
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::Discovery;
 use crate::disk::Summary;
 use crate::raft::IncarnationId;
-use crate::rpc::{PeerStatus, Running};
+use crate::rpc::{PeerStatus, Running, Stage};
 
 /// A bootstrap that the discovery allows.
 #[derive(Debug)]
@@ -14,6 +14,8 @@ pub(crate) struct Plan<'a> {
     pub bootstrapper: &'a PeerStatus,
     /// The log to go on from. Without one, a new history starts.
     pub log: Option<&'a Summary>,
+    /// Whether a master that is not there may have a log that outranks this one. A new history then starts from it.
+    pub is_forced: bool,
     pub voters: Vec<&'a PeerStatus>,
     /// Member slots to keep open for masters that are not there.
     pub vacant: BTreeSet<String>,
@@ -55,7 +57,7 @@ pub(crate) fn bootstrap<'a>(
     let vacant = (member_slots - &wanted)
         .into_iter()
         .filter(|member_slot| voters.iter().all(|one| one.address != *member_slot));
-    Ok(Plan { bootstrapper, log, vacant: vacant.collect(), voters })
+    Ok(Plan { bootstrapper, log, is_forced: false, vacant: vacant.collect(), voters })
 }
 
 /// The bootstrap of peers that are known to be the only masters, if the best log was written at another address. They become
@@ -74,14 +76,15 @@ pub(crate) fn relocation<'a>(
         peers.iter().filter(|peer| voters.iter().all(|one| one.address != **peer)).cloned().collect();
     let log = Some(log).filter(|log| is_credible(log, &voters));
     Some(if absent.is_empty() {
-        Ok(Plan { bootstrapper, log, voters, vacant: BTreeSet::new() })
+        Ok(Plan { bootstrapper, log, is_forced: false, voters, vacant: BTreeSet::new() })
     } else {
         Err(absent)
     })
 }
 
-/// The bootstrap on the operator's word, by `bootstrapper`. A missing master may hold commits that no other does,
-/// so no log can be trusted.
+/// The bootstrap on the operator's word, by `bootstrapper`. It goes on from the best log only if that is the bootstrapper's, and
+/// [most members have theirs](has_most_logs). Even then a missing master may hold later commits, if one of those disks is old.
+/// The application must look for that after any bootstrap.
 pub(crate) fn forced_bootstrap<'a>(
     discovery: &'a Discovery,
     bootstrapper: &'a PeerStatus,
@@ -99,7 +102,45 @@ pub(crate) fn forced_bootstrap<'a>(
         .filter(|member_slot| !voters.iter().any(|one| sits_at(one, member_slot)))
         .cloned()
         .collect();
-    Plan { bootstrapper, log: None, voters, vacant }
+    let log = best(discovery).filter(|(holder, log)| {
+        holder.incarnation == bootstrapper.incarnation && has_most_logs(log, &voters)
+    });
+    Plan { bootstrapper, log: log.map(|(_, log)| log), is_forced: true, voters, vacant }
+}
+
+/// The master that should act on the operator's word, of a discovery that has an answer.
+pub(crate) fn best_placed(discovery: &Discovery) -> &PeerStatus {
+    best(discovery).map_or(&discovery.peer_statuses[0], |(holder, _)| holder)
+}
+
+/// The voters that do not answer, if some master waits and too few run to admit it; and whether the operator's word would keep
+/// the log. It is only advice.
+pub(crate) fn standstill(discovery: &Discovery) -> Option<(BTreeSet<String>, bool)> {
+    let history_of = |one: &PeerStatus| match &one.stage {
+        Stage::Waiting(log) => log.as_ref().map(|log| log.label.history_id),
+        Stage::Running(running) => running.last_index.map(|_| running.group.history_id),
+    };
+    let voters_of = |one: &PeerStatus| match &one.stage {
+        Stage::Waiting(log) => {
+            log.iter().flat_map(|log| log.voters.iter().flatten().cloned()).collect::<BTreeSet<_>>()
+        }
+        Stage::Running(Running { members, voters, .. }) => {
+            let votes = |id| voters.iter().any(|voters| voters.contains(id));
+            members.iter().filter(|(id, _)| votes(id)).map(|(_, address)| address.clone()).collect()
+        }
+    };
+    let last_of =
+        |one: &PeerStatus| one.running().map_or(one.old_log().map(|log| log.last.index), |it| it.last_index);
+    let latest = discovery.peer_statuses.iter().max_by_key(|one| (history_of(one), last_of(one)))?;
+    let voters = voters_of(latest);
+    let present = || voters.iter().filter_map(|address| discovery.at(address));
+    let absent: BTreeSet<_> =
+        voters.iter().filter(|address| discovery.at(address).is_none()).cloned().collect();
+    let can_elect = present().filter(|one| one.running().is_some()).count() * 2 > voters.len();
+    let is_stuck =
+        discovery.leader().is_none() && !can_elect && !absent.is_empty() && waiting(discovery).count() > 0;
+    let logs = present().filter(|one| history_of(one) == history_of(latest)).count();
+    is_stuck.then_some((absent, logs * 2 > voters.len()))
 }
 
 /// Why the running incarnation `id`, which has no leader, will never have one. `overdue` says that it has waited
@@ -158,12 +199,20 @@ fn sits_at(peer_status: &PeerStatus, member_slot: &str) -> bool {
 
 /// Whether every quorum that could have committed something includes a disk of this history.
 fn is_credible(best: &Summary, voters: &[&PeerStatus]) -> bool {
-    let logs = || voters.iter().filter_map(|one| Some((*one, one.old_log()?)));
-    best.voters.iter().all(|member_slots| {
-        let kept = logs().filter(|(one, log)| {
-            log.label.history_id == best.label.history_id
-                && member_slots.iter().any(|member_slot| sits_at(one, member_slot))
-        });
-        kept.count() * 2 >= member_slots.len()
-    })
+    best.voters.iter().all(|member_slots| logs_kept(best, member_slots, voters) * 2 >= member_slots.len())
+}
+
+/// Whether the disks of this history are a quorum themselves.
+fn has_most_logs(best: &Summary, voters: &[&PeerStatus]) -> bool {
+    best.voters.iter().all(|member_slots| logs_kept(best, member_slots, voters) * 2 > member_slots.len())
+}
+
+/// How many of `voters` sit at one of these member slots with a log of the best one's history.
+fn logs_kept(best: &Summary, member_slots: &BTreeSet<String>, voters: &[&PeerStatus]) -> usize {
+    let has_log =
+        |one: &PeerStatus| one.old_log().is_some_and(|log| log.label.history_id == best.label.history_id);
+    voters
+        .iter()
+        .filter(|one| has_log(one) && member_slots.iter().any(|member_slot| sits_at(one, member_slot)))
+        .count()
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use openraft::vote::leader_id_std::CommittedLeaderId;
 
 use super::Discovery;
-use super::rules::{bootstrap, hopeless};
+use super::rules::{bootstrap, hopeless, standstill};
 use crate::disk::{Label, Summary};
 use crate::raft::{Group, LogId};
 use crate::rpc::{PeerStatus, Running, Stage};
@@ -45,6 +45,20 @@ fn outcome(peers: &str, peer_statuses: impl Into<Vec<PeerStatus>>) -> String {
 fn a_later_term_beats_a_longer_log() {
     let peer_statuses = [holder('a', (1, 2, 90), "abc"), holder('b', (1, 3, 50), "abc"), empty('c')];
     assert_eq!(outcome("abc", peer_statuses), "b resumes");
+}
+
+#[test]
+fn the_operators_word_keeps_the_log_only_if_most_members_have_theirs() {
+    let keeps = |peer_statuses: &[PeerStatus]| {
+        standstill(&Discovery { peer_statuses: peer_statuses.into(), silent: Vec::new() })
+            .map(|(_, keeps)| keeps)
+    };
+    let [a, b, c] =
+        [('a', 9), ('b', 20), ('c', 9)].map(|(address, index)| holder(address, (2, 2, index), "abc"));
+    assert_eq!(keeps(&[a.clone(), b.clone()]), Some(true));
+    assert_eq!(keeps(&[empty('a'), b.clone()]), Some(false));
+    assert_eq!(keeps(&[holder('a', (1, 2, 9), "abc"), b.clone()]), Some(false));
+    assert_eq!(keeps(&[a, b, c]), None);
 }
 
 #[test]

@@ -5,7 +5,7 @@ mod cluster;
 use std::path::PathBuf;
 
 use cluster::{Cluster, FIRST_VERSION, await_some, block_on, copy};
-use stepwise_consensus::admin::Role;
+use stepwise_consensus::admin::{Role, Standstill};
 
 fn others(member: usize) -> [usize; 2] {
     [(member + 1) % 3, (member + 2) % 3]
@@ -166,6 +166,50 @@ fn the_operators_word_starts_a_new_history_id_which_the_missing_then_join() {
     // The two old logs are longer and a majority, and must still lose.
     cluster.kill(0);
     (0..3).for_each(|member| cluster.run(member));
+    cluster.await_health(3);
+}
+
+#[test]
+fn with_one_member_down_and_another_restarted_the_operators_word_keeps_the_log() {
+    let mut cluster = Cluster::start(3);
+    cluster.kill(2);
+    cluster.await_progress();
+    cluster.kill(0);
+    cluster.run(0);
+    cluster.expect_standstill();
+    let standstill = await_some("a standstill", || block_on(cluster.admin().standstill()).unwrap());
+    assert_eq!(standstill, Standstill { absent: vec![cluster.address(2)], would_keep_log: true });
+    assert!(block_on(cluster.admin().resume()).unwrap());
+    cluster.await_health(2);
+    assert_eq!(block_on(cluster.admin().standstill()).unwrap(), None);
+
+    (0..2).for_each(|member| cluster.kill(member));
+    (0..3).for_each(|member| cluster.run(member));
+    cluster.await_health(3);
+}
+
+#[test]
+fn a_log_that_went_on_without_a_member_outranks_that_members_later_terms() {
+    let mut cluster = Cluster::start(3);
+    (0..3).for_each(|member| cluster.kill(member));
+    (0..2).for_each(|member| cluster.back_up(member));
+    for _ in 0..4 {
+        (0..3).for_each(|member| cluster.run(member));
+        cluster.await_health(3);
+        (0..3).for_each(|member| cluster.kill(member));
+    }
+    // Two old disks lose those commits, which only the application's witnesses can notice.
+    *cluster.book.lock().unwrap() = Default::default();
+    for member in 0..2 {
+        cluster.rewind(member);
+        cluster.run(member);
+    }
+    await_some("a standstill", || block_on(cluster.admin().standstill()).ok().flatten());
+    assert!(block_on(cluster.admin().resume()).unwrap());
+    cluster.await_health(2);
+
+    (0..2).for_each(|member| cluster.kill(member));
+    [2, 0, 1].into_iter().for_each(|member| cluster.run(member));
     cluster.await_health(3);
 }
 
