@@ -250,17 +250,16 @@ def empty_disk(site):
     site.goes_on_from(8)
 
 
-@drill("Most or all masters restart together", rolls_back=True)
+@drill("Most or all masters restart together")
 def restart_together(site):
     for name in site.masters():
         site.send(name)
     for name in site.masters()[:2]:
         site.cluster.restart(name)
     eventually(lambda: subprocess.run([executable(), "masters"], capture_output=True).returncode == 0)
-    site.follow(until="(?s)(.*waiting){2}")
+    site.follow(until="(?s)(.*waiting){2}.*That keeps the log")
     site.follow()
-    site.is_told_of_a_loss()
-    site.goes_on_from(5)
+    site.goes_on_from(8)
 
 
 @drill("The masters' log is gone or old", rolls_back=True)
@@ -328,20 +327,20 @@ def end(pidfd):
     os.close(pidfd)
 
 
-@drill("Upgrading", rolls_back=True)
+@drill("Upgrading")
 def upgrade(site):
     site.follow()
-    (watch, drain, undrain), stopping = site.blocks[:3], site.blocks[3:]
-    for name in site.masters():
-        site.blocks = [watch]
-        site.cluster.restart(name)
-        site.follow(until=WELL)
+    (drain, undrain, watch), stopping = site.blocks[:3], site.blocks[3:]
     for index in range(4):
         site.blocks, machine = [drain, undrain], f"machine-{index}"
         site.follow(MACHINE=machine)
         site.cluster.restart(machine, wait=True)
         site.follow(MACHINE=machine)
         site.goes_on_from(8 + 2 * index)
+    for name in site.masters():
+        site.blocks = [watch]
+        site.cluster.restart(name)
+        site.follow(until=WELL)
     site.training.finish()
     assert not site.session.losses() and not site.training.session.losses()
 
@@ -349,11 +348,11 @@ def upgrade(site):
     site.follow()
     for index in range(4):
         site.send(f"machine-{index}")
-    site.restart_without_logs(site.masters())
+    for master in [site.send(name) for name in site.masters()]:
+        site.cluster.restart(master)
     for index in range(4):
-        site.cluster.restart(f"machine-{index}", wait=True)
+        site.cluster.restart(f"machine-{index}")
     site.follow(until="ranker")
-    site.is_told_of_a_loss()
     site.goes_on_from(16)
 
 

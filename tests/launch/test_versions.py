@@ -57,6 +57,27 @@ def test_a_master_refuses_another_release(cluster, service):
     eventually(lambda: master.log.read_text().count(COMPLAINT) > before)
 
 
+@pytest.mark.parametrize("ballast", [0, 1 << 20], ids=["small", "large"])
+def test_a_later_client_is_refused_only_the_request_that_the_cluster_lacks(cluster, ballast):
+    def ask(body):
+        header = struct.pack("<II", len(body), zlib.crc32(body))
+        connection.sendall(header + struct.pack("<I", zlib.crc32(header)) + body)
+        while True:
+            answer = answers.read(struct.unpack("<I8x", answers.read(12))[0])
+            if answer[:2] == body[:2]:
+                return answer
+
+    host, _, port = cluster.leader().address.rpartition(":")
+    with socket.create_connection((host, int(port)), timeout=60) as connection:
+        # It goes back to version 11. Its requests are CBOR: a call's number, and a variant's name.
+        connection.sendall(b"STPWS" + bytes([VERSION, VERSION - 11, 0]))
+        answers = connection.makefile("rb")
+        assert answers.read(8)[-1] == 0
+        unknown = b"\x82\x07\xa1\x65Later\x5a" + struct.pack(">I", ballast) + bytes(ballast)
+        assert b"cannot read the request" in ask(unknown)
+        assert b"machines" in ask(b"\x82\x08\x66Status")
+
+
 def test_an_agent_refuses_an_agent_of_another_release(cluster):
     (agent,) = cluster.nodes("agent")
     head = bytes([0, VERSION, 7, 1, 0, 0])  # Hello: the version, the cluster, from, to; and no tensors.

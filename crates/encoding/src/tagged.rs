@@ -10,7 +10,7 @@ use crate::{Error, malformed};
 pub(crate) const PAIR: u8 = 0x82;
 /// The byte that begins a map of one entry, which is how a variant with fields is written.
 const ONE_ENTRY: u8 = 0xa1;
-/// The deepest that a tagged value may nest, in the fields that are skipped too. The deepest graph needs about half of it.
+/// The deepest that a tagged value may nest, in the fields that are skipped too. The deepest graph fits.
 const MOST_DEPTH: usize = 256;
 
 pub(crate) fn take<'a, T: Deserialize<'a>>(

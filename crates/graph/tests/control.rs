@@ -44,6 +44,8 @@ fn counting_to(limit: i64) -> Pure {
 fn nesting_is_bounded_when_building() {
     let deepest = nested(MAX_NESTING).unwrap();
     assert_eq!(postcard::from_bytes::<Body>(&postcard::to_stdvec(&deepest).unwrap()).unwrap(), deepest);
+    let tagged = stepwise_encoding::Encoding::Tagged;
+    assert_eq!(tagged.read::<Body>(&tagged.to_vec(&deepest)).unwrap(), deepest);
     assert!(nested(MAX_NESTING + 1).unwrap_err().message.contains("nest"));
 }
 
