@@ -21,6 +21,7 @@ State is *optional*: a checkpoint that lacks it gives the initializer, since tha
 - **Listing the checkpoint from Python, and deciding there.** The leader has the checkpoint in hand when it declares the variables, so it can join their errors with no race and no further request.
 - **Growing a longer table from its own initializer unasked,** as first proposed for `warm`. Ids that are hashed outside the graph look like any others, so this would still scramble. It takes `"append"`.
 - **An array as `rest`.** The catalog keeps a variable's initializer, so that must be small. `"append"` draws from the mean and deviation of a module's own array instead, which also respects an initialization that was made after the constructor's.
-- **Recording each table's hash count** in a variable of its own. That would also catch a changed count over a table of unchanged shape. It would add a variable to every hashed model, and it cannot see ids that are fed.
+- **Going by shapes alone.** That missed a new `reserve` or count over a table of unchanged shape, and `session.grow` could not know the reserved rows. So such a table has a scalar, `NAME/hashed`.
+  It is compared at each compile and not in the step, which therefore costs nothing and keeps its fingerprint. A table that columns of several counts share has no record, since a graph may read only some of them.
 
 The warning that a large array goes by way of the leader stays: the result is the same. So does the one for a changed initializer of a variable that exists, since going on from the trained values is what resuming means.

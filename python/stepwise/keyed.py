@@ -118,7 +118,7 @@ class KeyedEmbedding:
         self._used = self._part("used", (self.capacity,), "int32")
         self._sightings = self._part("sightings", (self._buckets, _SIGHTING_WORDS), "int32")
         self._step, *self._counts = (self._part(it, (), "int64") for it in ("step", *KeyCounts._fields))
-        graph._warm_starts.inseparable.add(self.keys.name)
+        graph._warm_starts.attached[self.keys.name] = True
         self._lookups: list[_Lookup] = []
         graph._implied.append(_Upkeep(self))
 

@@ -130,6 +130,28 @@ def test_a_hashed_table_grows_only_by_repeating(nights, files, hashed_by):
     assert bits(lookups(new, 30, repeat)) == bits(before)
 
 
+@pytest.mark.filterwarnings("error")
+def test_a_table_keeps_the_hash_that_it_was_trained_with(nights, files):
+    old, new = nights
+    pq.write_table(pa.table({"id": np.arange(64) * 977}), path := files / f"{old.workspace}.parquet")
+
+    def lookups(session, rows, init, column):
+        graph = sw.Graph()
+        ids = sw.data.parquet(graph, "data", path, {"id": column}, 64, epochs=None).batch()["id"]
+        return bits(session.compile(graph.variable("table", (rows, 2), init=init)[ids]).run().value)
+
+    before, warm = (
+        lookups(old, 11, RANDOM, sw.data.hashed(11, reserve=1)),
+        sw.init.warm(old.workspace, state=False),
+    )
+    old.save()
+    for session, column in [(old, sw.data.hashed(11)), (new, sw.data.hashed(9, reserve=1))]:
+        with pytest.raises(sw.GraphError, match=r"its rows are for sw.data.hashed\(11, reserve=1\)"):
+            lookups(session, 11, RANDOM if session is old else warm, column)
+    new.grow("table", 3)
+    assert lookups(new, 31, RANDOM, sw.data.hashed(31, reserve=1)) == before
+
+
 @pytest.mark.parametrize("axis", [0, 1, 2])
 @pytest.mark.parametrize("source", ["checkpoint", "file"])
 def test_columns_move_along_any_axis(nights, files, axis, source):

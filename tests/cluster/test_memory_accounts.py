@@ -192,7 +192,9 @@ def test_the_large_headers_of_many_files_are_not_all_held_at_once(tasks, tmp_pat
     g, paths = sw.Graph(), [tmp_path / str(number) for number in range(20)]
     for path in paths:
         path.hardlink_to(first)
-    total = sum(g.variable(path.name, (1 << 16,), init=sw.init.from_file(path, "w")).sum() for path in paths)
+    total = sum(
+        g.variable(path.name, (1 << 16,), init=sw.init.from_file(path, "w", 0)).sum() for path in paths
+    )
     assert tasks.session.compile(total).run().value == 7 * len(paths)
     assert tasks.growth() < 2 * LIMIT
 

@@ -13,6 +13,7 @@ import numpy as np
 
 from stepwise._graph import dtypes
 from stepwise._graph.arguments import as_int, as_lengths
+from stepwise._graph.hashed_tables import refuse_other_hashes
 from stepwise._graph.nodes import Nodes, Scope, ambient, encode, native_type, setting, watchers
 from stepwise._graph.optimizer_state import StateWriters
 from stepwise._graph.origin import graph_error, user_line
@@ -73,7 +74,7 @@ class Graph:
         """A digest of what each variable was declared to start as."""
         self._older_initializers: dict[str, Callable[..., bool]] = {}
         """For some variables, whether a session has them as an older release declared them, given a step."""
-        self._compile_checks: list[Callable[..., None]] = [self._warm_starts.refuse_cold]
+        self._compile_checks: list[Callable[..., None]] = [self._warm_starts.refuse_cold, refuse_other_hashes]
         """Each may refuse a step, given the session that has compiled it, the step and its explanation."""
         self._write_checks: list[Callable[[Mapping[str, Any]], None]] = []
         """Each may refuse a change of variables, given the values written to each, or None for a step."""

@@ -12,6 +12,7 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._graph import dtypes
+from stepwise._graph.hashed_tables import RECORD, hashes_of
 from stepwise._graph.nodes import encode
 from stepwise._graph.origin import graph_error
 from stepwise.init import REPEAT, Columns, Import, Initializer, Warm
@@ -39,8 +40,8 @@ class WarmStarts:
         """The variables that were declared not to be trainable, as state and counters are."""
         self.own: dict[str, Any] = {}
         """The number or the random initializer that each variable has apart from a source, if it has one."""
-        self.inseparable: set[str] = set()
-        """The variables, such as a table's keys, without which the one that they follow means nothing."""
+        self.attached: dict[str, bool] = {}
+        """The variables that follow another even if state does not, and whether its source must have them."""
 
     def __contains__(self, name: str) -> bool:
         return name in self._imports
@@ -100,10 +101,6 @@ class WarmStarts:
                 "they began cold. Use another workspace or session.drop(name), or remove the warm start",
             )
 
-    def reserved_rows(self, table: Variable) -> int:
-        """How many of a table's first rows the columns that give its ids leave out of their hashes."""
-        return max((reserved for _, reserved in self._hashes(table)[1]), default=0)
-
     def _native(self, name: str, rest: Any) -> str | np.ndarray:
         variable = self._graph.variables[name]
         if isinstance(rest, Initializer):
@@ -138,8 +135,11 @@ class WarmStarts:
         return None
 
     def _following(self, state: Variable, leader: Variable) -> _Plan | None:
-        plan, is_needed = self._plan(leader.name), state.name in self.inseparable
-        if plan is None or "Upload" in plan.source or not (plan.start.state or is_needed):
+        plan, is_needed = self._plan(leader.name), self.attached.get(state.name, False)
+        if plan is None or "Upload" in plan.source or not (plan.start.state or state.name in self.attached):
+            return None
+        if state.name == leader.name + RECORD and isinstance(plan.start.rest, Columns):
+            # Rows that are moved by hand may be moved to suit another hash.
             return None
         ((kind, fields),), fit = plan.source.items(), plan.fit
         key = "variable" if kind == "Checkpoint" else "tensor"
@@ -158,7 +158,7 @@ class WarmStarts:
             return "Exact"
         if isinstance(rest, Columns):
             return {"Moved": rest.encode(variable.name, variable.shape)}
-        is_hashed, columns = self._hashes(variable)
+        is_hashed, columns = hashes_of(variable)
         if not isinstance(rest, str):
             return "SameRows" if is_hashed else "Corner"
         assert rest == REPEAT
@@ -168,17 +168,4 @@ class WarmStarts:
                 f"repeating its rows keeps ids' values only if all are hashed alike to its {len(variable)} "
                 f"rows, and its columns are hashed to {sorted(buckets for buckets, _ in columns)}",
             )
-        return {"Repeat": {"reserved": max(self.reserved_rows(variable), start.reserved)}}
-
-    def _hashes(self, table: Variable) -> tuple[bool, set[tuple[int, int]]]:
-        """Whether a table's ids are hashed, and the count and the reserved ids of each such column."""
-        nodes = self._graph._nodes
-        has_hash, values = nodes.native.id_sources(table._index)
-        columns = {
-            (column.buckets, getattr(column, "reserve", 0))
-            for data in self._graph._datasets
-            for name, read in (data._batch or {}).items()
-            if (column := data.columns[name]).buckets is not None
-            and nodes.value(read[0] if isinstance(read, tuple) else read) in values
-        }
-        return has_hash or bool(columns), columns
+        return {"Repeat": {"reserved": max((it.reserve for it in columns), default=start.reserved)}}

@@ -15,6 +15,7 @@ from typing import Any, NoReturn, TypeVar
 import numpy as np
 
 from stepwise import _core
+from stepwise._graph import hashed_tables
 from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
 from stepwise._session import claims, export, growth, running, write
@@ -285,9 +286,8 @@ class Session(ABC):
     ) -> None:
         """Gives a keyed or hashed table `factor` times its rows, by repeating them, which changes no lookup.
 
-        Its optimizer state goes with it, and graphs must then declare the new size. For a table of
-        `sw.data.hashed(n, reserve=r)`, give that `reserve`, or a variable whose graph reads that column: it
-        then has `r + factor * (n - r)` rows.
+        Its optimizer state goes with it, and graphs must then declare the new size. A table of
+        `sw.data.hashed(n, reserve=r)` gets `r + factor * (n - r)` rows. If you feed such ids, give `reserve`.
 
         The workspace is saved before and after. The old table stands until the new one is in the store, so
         there must be room for both. If another session writes it or saves meanwhile, this raises
@@ -295,9 +295,10 @@ class Session(ABC):
         """
         table = table.weight if isinstance(table, KeyedEmbedding) else table
         running.check_change(self, f"{name_of(table)!r} cannot be grown")
+        variables, record = self.variables(), name_of(table) + hashed_tables.RECORD
         if reserve is None:
-            reserve = table.graph._warm_starts.reserved_rows(table) if isinstance(table, Variable) else 0
-        variables = self.variables()
+            is_recorded = any(info.name == record for info in variables)
+            reserve = hashed_tables.reserve_in(int(self.read(record))) if is_recorded else 0
         wanted = growth.plan(_find(variables, name_of(table)), variables, factor, reserve)
         if wanted.factor > 1:
             self._grow(wanted)
