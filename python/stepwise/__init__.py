@@ -2,7 +2,7 @@
 
 import importlib as _importlib
 
-from stepwise import data, init, launch, layers, metrics, nn, optim, random, schedules
+from stepwise import data, init, launch, layers, metrics, nn, optim, random, schedules, serving
 from stepwise._core import __version__
 from stepwise._fit.fit import fit
 from stepwise._fit.report import FitReport
@@ -139,7 +139,7 @@ __all__ = [
     "revoke",
     "scan",
     "schedules",
-    "serial",
+    "serial", "serving",
     "when",
     "while_loop",
 ]  # fmt: skip

@@ -12,10 +12,13 @@ __all__ = [
     "Files",
     "Graph",
     "Interpreter",
+    "Shipment",
     "Step",
     "Stop",
     "UploadLink",
     "__version__",
+    "apply_delta",
+    "export_checkpoint",
     "hashes_of",
     "keys_of",
 ]
@@ -182,3 +185,20 @@ class Files:
     def remember(urls: Sequence[str]) -> None: ...
     def list(self, place: str, most: int) -> list[str] | None: ...
     def survey(self, folder: str, names: Sequence[str], columns: str) -> str: ...
+
+def export_checkpoint(
+    places: tuple[str, str, str],
+    checkpoints: tuple[str | None, str | None],
+    selection: tuple[list[str], bool],
+    dtype: str,
+    file_bytes: int | None,
+    show: Callable[[int, int], None],
+) -> None: ...
+def apply_delta(base: str, delta: str, show: Callable[[int, int], None]) -> bool: ...
+
+@final
+class Shipment:
+    def __new__(cls, location: str) -> Shipment: ...
+    def summary(self) -> str: ...
+    def index(self) -> bytes: ...
+    def read(self, position: int) -> np.ndarray: ...

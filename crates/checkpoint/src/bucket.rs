@@ -155,6 +155,17 @@ impl Bucket {
         if room.is_empty() { Ok(Fetched::Whole(contents)) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
+    /// Ranges that are near each other come in one request.
+    pub(crate) async fn read_ranges(
+        &self,
+        name: &Path,
+        ranges: &[std::ops::Range<u64>],
+    ) -> io::Result<Vec<u8>> {
+        let contents = self.client()?.get_ranges(name, ranges).await?.concat();
+        let is_whole = contents.len() as u64 == ranges.iter().map(|it| it.end - it.start).sum::<u64>();
+        if is_whole { Ok(contents) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    }
+
     pub(crate) async fn try_bytes(&self, name: &Path, offsets: [u64; 2]) -> io::Result<()> {
         let [first, last] = offsets
             .map(|at| self.ask(move || async move { Ok(self.client()?.get_range(name, at..at + 1).await?) }));

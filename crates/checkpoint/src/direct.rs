@@ -4,7 +4,11 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::num::NonZero;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
+
+use rustix::fs::{Advice, fadvise};
 
 use crate::stride::Stride;
 use crate::watchdog::note_progress;
@@ -45,6 +49,20 @@ pub(crate) fn read(file: &File, contents: &mut [u8]) -> io::Result<()> {
         set_direct(file, false)?;
     }
     read_in_turns(file, &mut contents[done..], done)
+}
+
+/// These ranges of a file, one after another. They are all asked for first, so that the disk works on many at once.
+pub(crate) fn read_ranges(file: &File, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+    for range in ranges {
+        let _ = fadvise(file, range.start, NonZero::new(range.end - range.start), Advice::WillNeed);
+    }
+    let mut contents = Vec::with_capacity(ranges.iter().map(|it| (it.end - it.start) as usize).sum());
+    for range in ranges {
+        let start = contents.len();
+        contents.resize(start + (range.end - range.start) as usize, 0);
+        read_in_turns(file, &mut contents[start..], range.start as usize)?;
+    }
+    Ok(contents)
 }
 
 /// One long read could not be told from a hang.

@@ -12,16 +12,16 @@ use futures_util::{StreamExt, stream};
 use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 use serde_json::json;
 use stepwise_graph::Variable;
-use stepwise_ledger::saved::{
-    Contents, {self},
-};
+use stepwise_ledger::format::decode_manifest;
+use stepwise_ledger::saved;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::Checkpoint;
 use stepwise_protocol::control::{Recipe, Source};
 use stepwise_protocol::{Piece, Rows};
 
 use crate::direct::BLOCK_BYTES;
 use crate::format::Entry;
-use crate::{Result, Store, StoreError};
+use crate::{Result, Selection, Store, StoreError};
 
 /// How many parts an export reads from the store at once.
 const PARTS_IN_FLIGHT: usize = 4;
@@ -33,7 +33,8 @@ const WINDOW_BYTES: usize = 64 << 10;
 /// A checkpoint that has been found, and the variables of it that are wanted.
 pub struct Export {
     store: Store,
-    contents: Contents,
+    checkpoint: Checkpoint,
+    variables: Vec<(Variable, Recipe)>,
 }
 
 /// Where one variable goes in the file.
@@ -59,47 +60,56 @@ fn sync_folder_of(path: &Path) -> io::Result<()> {
     }
 }
 
-impl Export {
-    /// Finds a workspace's checkpoint: the one with this id, or else the one last saved or restored.
-    pub async fn find(store: Store, workspace: &str, id: Option<&str>) -> Result<Self> {
-        let refuse = |why: &str| {
-            StoreError::Invalid(format!("cannot export '{workspace}' from {}: {why}", store.location()))
-        };
-        let mut gone = None;
-        // A running cluster may replace the manifest between the listing and the reading.
-        let manifest = loop {
-            let names = store.list(&saved::manifests_prefix(workspace)).await?;
-            let newest = saved::newest_manifest(&names).filter(|&name| Some(name) != gone.as_ref());
-            let name = newest.ok_or_else(|| refuse("there is no such workspace"))?;
-            match store.get(name).await? {
-                Some(manifest) => break manifest,
-                None => gone = Some(name.clone()),
-            }
-        };
-        let mut contents = saved::contents(&manifest, id).map_err(|why| refuse(&why))?;
-        // The format allows no gaps, so this is how every tensor comes to be aligned.
-        contents.variables.sort_by_key(|(variable, _)| Reverse(variable.dtype.size()));
-        Ok(Self { store, contents })
-    }
+fn refusal(store: &Store, workspace: &str, why: &str) -> StoreError {
+    StoreError::Invalid(format!("cannot export '{workspace}' from {}: {why}", store.location()))
+}
 
-    /// Leaves out all but the named variables.
-    pub fn keep_only(&mut self, names: &[String]) -> Result<()> {
-        let variables = &mut self.contents.variables;
-        if let Some(name) = names.iter().find(|&name| variables.iter().all(|(held, _)| held.name != *name)) {
-            return Err(StoreError::Invalid(format!("the checkpoint has no variable '{name}'")));
+/// A workspace as its newest manifest has it.
+pub async fn read_manifest(store: &Store, workspace: &str) -> Result<Metadata> {
+    let mut gone = None;
+    // A running cluster may replace the manifest between the listing and the reading.
+    let manifest = loop {
+        let names = store.list(&saved::manifests_prefix(workspace)).await?;
+        let newest = saved::newest_manifest(&names).filter(|&name| Some(name) != gone.as_ref());
+        let name = newest.ok_or_else(|| refusal(store, workspace, "there is no such workspace"))?;
+        match store.get(name).await? {
+            Some(manifest) => break manifest,
+            None => gone = Some(name.clone()),
         }
-        variables.retain(|(variable, _)| names.contains(&variable.name));
-        Ok(())
+    };
+    decode_manifest(&manifest)
+        .map_err(|flaw| refusal(store, workspace, &format!("its manifest is damaged: {flaw}")))
+}
+
+impl Export {
+    /// Finds a workspace's checkpoint: the one with this id or name, or else the one last saved or restored.
+    pub async fn find(
+        store: Store,
+        workspace: &str,
+        id: Option<&str>,
+        selection: &Selection,
+    ) -> Result<Self> {
+        let metadata = read_manifest(&store, workspace).await?;
+        let state =
+            metadata.choose_checkpoint(id).map_err(|why| refusal(&store, workspace, &format!("it {why}")))?;
+        selection.check(state)?;
+        let variables = selection.of(state).into_iter().map(|saved| {
+            (saved.declaration.variable.clone(), saved.declaration.recipe_for_rows(Some(saved), saved.rows()))
+        });
+        let mut variables: Vec<_> = variables.collect();
+        // The format allows no gaps, so this is how every tensor comes to be aligned.
+        variables.sort_by_key(|(variable, _)| Reverse(variable.dtype.size()));
+        Ok(Self { store, checkpoint: metadata.summary_of(state), variables })
     }
 
     /// Which checkpoint it is.
     pub fn checkpoint(&self) -> &Checkpoint {
-        &self.contents.checkpoint
+        &self.checkpoint
     }
 
     /// The size of the variables.
     pub fn bytes(&self) -> u64 {
-        self.contents.variables.iter().map(|(variable, _)| bytes(variable) as u64).sum()
+        self.variables.iter().map(|(variable, _)| bytes(variable) as u64).sum()
     }
 
     /// Writes the file, which appears only once it is whole and durable. `progress` is told the size of each
@@ -130,7 +140,7 @@ impl Export {
         let header = self.header()?;
         file.write_all_at(&header, 0)?;
         let mut start = header.len();
-        for (variable, Recipe { source, implicit, saved, .. }) in &self.contents.variables {
+        for (variable, Recipe { source, implicit, saved, .. }) in &self.variables {
             let target = Target { file, variable, start };
             let mut told = 0;
             let mut tell = |written: u64| {
@@ -165,7 +175,7 @@ impl Export {
         let Checkpoint { id, step, .. } = self.checkpoint();
         let mut header = json!({"__metadata__": {"checkpoint": id, "step": step.to_string()}});
         let mut start = 0;
-        for (variable, _) in &self.contents.variables {
+        for (variable, _) in &self.variables {
             if header.get(&variable.name).is_some() {
                 return Err(io::Error::other(format!("safetensors reserves the name '{}'", variable.name)));
             }

@@ -172,6 +172,10 @@ impl Held<'_> {
         Ok(Fetched::Whole(contents))
     }
 
+    pub fn read_ranges(&self, name: &str, ranges: &[std::ops::Range<u64>]) -> io::Result<Vec<u8>> {
+        direct::read_ranges(&File::open(self.root.join(name))?, ranges)
+    }
+
     pub fn try_bytes(&self, name: &str, offsets: [u64; 2]) -> io::Result<()> {
         let file = File::open(self.root.join(name))?;
         offsets.into_iter().try_for_each(|offset| file.read_exact_at(&mut [0], offset))

@@ -18,6 +18,8 @@ use crate::direct::BLOCK_BYTES;
 const LENGTH_BYTES: usize = size_of::<u64>();
 /// A part that claims a longer header than this is taken to be damaged.
 const MAX_HEADER_BYTES: usize = 2 * BLOCK_BYTES;
+/// So many bytes from the start of a part are sure to include its header.
+pub(crate) const LONGEST_HEAD_BYTES: usize = LENGTH_BYTES + MAX_HEADER_BYTES;
 const DTYPE_NAMES: [(DType, &str); 5] = [
     (DType::Bool, "BOOL"),
     (DType::I32, "I32"),
@@ -99,20 +101,40 @@ pub(crate) fn encode(piece: &Piece) -> Encoded {
     Encoded { head, values: piece.values.clone() }
 }
 
-/// Reads a file, held as a vector of bytes. It allocates no more than the file's own size.
-pub(crate) fn decode(file: Tensor) -> Result<Piece, String> {
-    let (length, rest) = file.bytes().split_first_chunk().ok_or("it is too short for a header")?;
+/// The header, and what follows it.
+fn split(file: &[u8]) -> Result<(Header, &[u8]), String> {
+    let (length, rest) = file.split_first_chunk().ok_or("it is too short for a header")?;
     let header_bytes = usize::try_from(u64::from_le_bytes(*length)).unwrap_or(usize::MAX);
     if header_bytes > MAX_HEADER_BYTES.min(rest.len()) {
         return Err(format!("its header claims {header_bytes} bytes"));
     }
     let (json, data) = rest.split_at(header_bytes);
-    let header: Header = serde_json::from_slice(json).map_err(|error| format!("bad header: {error}"))?;
+    Ok((serde_json::from_slice(json).map_err(|error| format!("bad header: {error}"))?, data))
+}
 
+/// Where the values begin, in a file that starts so.
+pub(crate) fn values_start(start: &[u8]) -> Result<usize, String> {
+    let (header, data) = split(start)?;
+    Ok(header.values.data_offsets[0].saturating_add(start.len() - data.len()))
+}
+
+/// A file's rows and their number, from all that it has before its values. They must have the `expected` span.
+pub(crate) fn decode_head(head: &[u8], expected: &Range<usize>) -> Result<(Rows, usize), String> {
+    let (header, ids) = split(head)?;
+    let rows = decode_rows(&header, ids)?;
+    match count_and_span(&rows)? {
+        (count, span) if span == *expected => Ok((rows, count)),
+        (_, span) => Err(format!("it covers rows {span:?}, not {expected:?}")),
+    }
+}
+
+/// Reads a file, held as a vector of bytes. It allocates no more than the file's own size.
+pub(crate) fn decode(file: Tensor) -> Result<Piece, String> {
+    let (header, data) = split(file.bytes())?;
     let values_start = header.values.data_offsets[0].min(data.len());
     let dtype = header.values.check(values_start..data.len())?;
     let rows = decode_rows(&header, &data[..values_start])?;
-    let tail = Tail { start: LENGTH_BYTES + header_bytes + values_start, file };
+    let tail = Tail { start: file.bytes().len() - data.len() + values_start, file };
     let values =
         Tensor::over(dtype, &header.values.shape, Box::new(tail)).map_err(|error| error.to_string())?;
     Ok(Piece { rows, values })
@@ -134,9 +156,8 @@ fn decode_rows(header: &Header, bytes: &[u8]) -> Result<Rows, String> {
     }
 }
 
-/// The least range that covers a piece's rows, or what is wrong with the piece.
-pub(crate) fn span(piece: &Piece) -> Result<Range<usize>, String> {
-    let (count, span) = match &piece.rows {
+fn count_and_span(rows: &Rows) -> Result<(usize, Range<usize>), String> {
+    Ok(match rows {
         Rows::Range(rows) => (rows.len(), rows.start..rows.start + rows.len()),
         Rows::Listed(rows) if rows.dtype() == DType::I64 && rows.shape().len() == 1 => {
             match rows.values::<i64>() {
@@ -148,7 +169,12 @@ pub(crate) fn span(piece: &Piece) -> Result<Range<usize>, String> {
             }
         }
         Rows::Listed(_) => return Err("its rows are not an int64 vector".into()),
-    };
+    })
+}
+
+/// The least range that covers a piece's rows, or what is wrong with the piece.
+pub(crate) fn span(piece: &Piece) -> Result<Range<usize>, String> {
+    let (count, span) = count_and_span(&piece.rows)?;
     if piece.values.shape().first() != Some(&count) {
         return Err(format!("it names {count} rows, but its values have shape {:?}", piece.values.shape()));
     }

@@ -13,7 +13,9 @@ mod folder;
 mod format;
 mod hedge;
 mod identity;
+mod peek;
 mod progress;
+mod selection;
 mod send_queue;
 mod skew;
 mod store;
@@ -22,5 +24,7 @@ mod watchdog;
 
 pub use bucket::Bucket;
 pub use error::{Result, StoreError};
-pub use export::Export;
+pub use export::{Export, read_manifest};
+pub use peek::Outline;
+pub use selection::Selection;
 pub use store::{Created, Store};

@@ -1,7 +1,7 @@
 //! One interface to both kinds of store.
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -187,6 +187,18 @@ impl Store {
             Backend::Bucket(bucket) => bucket.try_bytes(&path, offsets).await,
         };
         outcome.map_err(|error| self.unavailable(&part.path, error))
+    }
+
+    /// These ranges of a part's bytes, one after another.
+    pub(crate) async fn read_ranges(&self, name: &str, ranges: Vec<Range<u64>>) -> Result<Vec<u8>> {
+        let path = parse(name)?;
+        let outcome = match &self.backend {
+            Backend::Folder(folder) => {
+                self.holding(folder, move |held| held.read_ranges(path.as_ref(), &ranges)).await
+            }
+            Backend::Bucket(bucket) => bucket.read_ranges(&path, &ranges).await,
+        };
+        outcome.map_err(|error| self.unavailable(name, error))
     }
 
     /// Like [`Self::read_part`], but a part also counts as damaged if the store fails to give it twice, and answers well

@@ -65,8 +65,10 @@ enum Command {
     SlowSteps(watch::ShowSlowSteps),
     /// Watch the cluster in a browser
     Dashboard(watch::Dashboard),
-    /// Write a checkpoint as one plain safetensors file, with no cluster needed
+    /// Write a checkpoint as safetensors, or only the rows that differ from another's, with no cluster needed
     Export(export::ExportCheckpoint),
+    /// Bring an export up to date with a delta
+    Apply(export::ApplyDelta),
     /// Take all shards and work off a machine, while training goes on
     Drain(maintain::Drain),
     /// Move a shard to another task, while training goes on
@@ -134,6 +136,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::SlowSteps(show) => show.run(),
         Command::Trace(trace) => trace.run(),
         Command::Dashboard(dashboard) => dashboard.run(),
+        Command::Apply(apply) => apply.run(),
         Command::Export(export) => export.run(),
         Command::Drain(drain) => drain.run(),
         Command::Move(request) => request.run(),

@@ -4,6 +4,7 @@ mod convert;
 mod data;
 mod graph;
 mod recycler;
+mod serving;
 mod session;
 
 use pyo3::prelude::*;
@@ -15,5 +16,6 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<graph::PyGraph>()?;
     module.add_class::<graph::PyStep>()?;
     data::register(module)?;
+    serving::register(module)?;
     session::register(module)
 }

@@ -108,7 +108,13 @@ pub(super) fn recovered_history(world: &mut World) -> Vec<String> {
 fn exported(world: &World) -> Option<Vec<String>> {
     let paths = world.store.keys().filter(|path| path.starts_with(&saved::manifests_prefix("w")));
     let manifest = &world.store[saved::newest_manifest(&paths.cloned().collect::<Vec<_>>())?];
-    let variables = saved::contents(manifest, None).ok()?.variables;
+    let metadata = stepwise_ledger::format::decode_manifest(manifest).ok()?;
+    let recipes = metadata
+        .base()?
+        .variables
+        .values()
+        .map(|it| (it.declaration.variable.clone(), it.declaration.recipe_for_rows(Some(it), it.rows())));
+    let variables: Vec<_> = recipes.collect();
     let mut parts = variables.iter().flat_map(|(_, recipe)| recipe.saved.iter().chain(&recipe.source.parts));
     let is_whole = parts.all(|part| world.store.contains_key(&part.path));
     is_whole.then(|| variables.iter().map(|(variable, _)| variable.name.clone()).collect())

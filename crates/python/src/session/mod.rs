@@ -9,6 +9,7 @@ mod upload;
 use pyo3::prelude::*;
 
 pub(crate) use self::connection::SIGNAL_POLL;
+pub(crate) use self::outcome::exception;
 
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<connection::Connection>()?;

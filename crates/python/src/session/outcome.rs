@@ -41,7 +41,7 @@ pub(super) fn value(py: Python<'_>, outcome: Outcome) -> PyResult<Bound<'_, PyAn
 }
 
 /// The matching exception from `stepwise.errors`.
-pub(super) fn exception(py: Python<'_>, mut error: Error) -> PyErr {
+pub(crate) fn exception(py: Python<'_>, mut error: Error) -> PyErr {
     let mut build = || {
         let (errors, text) = (py.import("stepwise.errors")?, error.to_string());
         let blame = |class, error: &GraphError| {

@@ -1,0 +1,283 @@
+//! Applies a delta to an export in a folder, in place.
+//!
+//! Everything is checked first. Then the index takes the name of a marker, so that the folder is no export while its files change.
+//! Each later step can be repeated, so after a crash the same delta finishes the work, and no other is accepted.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
+use std::hash::Hasher;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use safetensors::SafeTensors;
+use twox_hash::XxHash3_64;
+
+use crate::index::{self, Delta, Export, INDEX, Index, Slice, hash};
+use crate::{Error, Progress, Result, Shipment};
+
+/// Changed rows are read and written together if no more than this lies between them.
+const GAP_BYTES: usize = 4 << 10;
+/// The most rows that are read and written together.
+const WINDOW_ROWS: usize = 1024;
+/// How the name of the index begins while a delta is being applied.
+const MARKER: &str = "applying-";
+
+/// The changes to one slice.
+struct Change<'a> {
+    slice: &'a Slice,
+    width: usize,
+    /// The rows' positions in the slice. With none, it is all of them.
+    positions: Option<Vec<usize>>,
+    rows: &'a [u8],
+}
+
+struct Application<'a> {
+    folder: &'a Path,
+    shipment: &'a Shipment,
+    delta: &'a Delta,
+    new: &'a Export,
+    /// The file of the base in which each of its slices is, and where.
+    old_places: HashMap<&'a Slice, (&'a str, u64)>,
+}
+
+/// Makes the export in `folder` the one that `delta` leads to. Says whether it was not that already.
+pub fn apply(folder: &Path, delta: &str, progress: &Progress) -> Result<bool> {
+    if folder.to_string_lossy().starts_with("s3:") {
+        return Err(Error::Refused(
+            "a delta is applied in place, so its base must be in a folder: copy that first".into(),
+        ));
+    }
+    let shipment = Shipment::open(delta)?;
+    let Index { export: new, delta: Some(delta), .. } = shipment.index() else {
+        return Err(Error::Refused(format!("{} is a full export, and no delta", shipment.location())));
+    };
+    let directory = File::open(folder).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => Error::Refused(format!("there is no export at {}", folder.display())),
+        _ => at(folder)(error),
+    })?;
+    directory.lock().map_err(at(folder))?;
+    let sync_folder = || directory.sync_all().map_err(at(folder));
+    let application = Application::new(folder, &shipment, delta, new);
+    let (index, marker) =
+        (folder.join(INDEX), folder.join(format!("{MARKER}{}", hash(&shipment.index().encode()))));
+    let patches = || (0..delta.files.len()).collect();
+    if marker.try_exists().map_err(at(&marker))? {
+        sync_folder()?;
+    } else if application.is_applied()? {
+        return Ok(false);
+    } else {
+        delta.base.files.iter().try_for_each(|file| application.check_layout(file))?;
+        progress.run(patches(), |position| application.check_patch(position))?;
+        fs::rename(&index, &marker).map_err(at(&index))?;
+        sync_folder()?;
+    }
+    progress.run(new.files.iter().filter(|it| !folder.join(&it.name).exists()).collect(), |file| {
+        application.make_file(file)
+    })?;
+    sync_folder()?;
+    progress.run(patches(), |position| application.write_patch(position))?;
+    let staying: HashSet<_> = new.files.iter().map(|file| &file.name).collect();
+    for path in
+        delta.base.files.iter().filter(|it| !staying.contains(&it.name)).map(|it| folder.join(&it.name))
+    {
+        fs::remove_file(&path)
+            .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+            .map_err(at(&path))?;
+    }
+    let write_index = |mut file: File| {
+        file.write_all(&Index::new(new.clone(), None).encode()).and_then(|()| file.sync_all())
+    };
+    File::create(&marker)
+        .and_then(write_index)
+        .and_then(|()| fs::rename(&marker, &index))
+        .map_err(at(&index))?;
+    sync_folder().map(|()| true)
+}
+
+fn at(path: &Path) -> impl Fn(io::Error) -> Error {
+    |error| Error::File(path.display().to_string(), error)
+}
+
+impl<'a> Application<'a> {
+    fn new(folder: &'a Path, shipment: &'a Shipment, delta: &'a Delta, new: &'a Export) -> Self {
+        let places_in = |file: &'a index::File| {
+            file.slices
+                .iter()
+                .zip(delta.base.place(file).starts)
+                .map(|(slice, start)| (slice, (file.name.as_str(), start)))
+        };
+        Self {
+            folder,
+            shipment,
+            delta,
+            new,
+            old_places: delta.base.files.iter().flat_map(places_in).collect(),
+        }
+    }
+
+    /// Rule: a delta is applied only to the very export that it was made from.
+    fn is_applied(&self) -> Result<bool> {
+        let (place, path) = (self.folder.display().to_string(), self.folder.join(INDEX));
+        let bytes = fs::read(&path).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => Error::Refused(format!(
+                "{place} has no {INDEX}. It is no export, or an unfinished one, or another delta was interrupted there and must be applied again"
+            )),
+            _ => at(&path)(error),
+        })?;
+        let (Index { export: found, delta, .. }, base) = (Index::decode(&bytes, &place)?, &self.delta.base);
+        let why = match &found {
+            _ if delta.is_some() => "is a delta itself".into(),
+            found if found == self.new || found == base => return Ok(found == self.new),
+            Export { workspace, checkpoint, .. }
+                if (workspace, checkpoint) != (&base.workspace, &base.checkpoint) =>
+            {
+                format!("is of '{checkpoint}' in '{workspace}'")
+            }
+            Export { digest, .. } if *digest != base.digest => {
+                "is from another workspace of that name".into()
+            }
+            _ => "was exported with other variables, types or sizes of files".to_string(),
+        };
+        let Export { workspace, checkpoint, .. } = base;
+        Err(Error::Refused(format!(
+            "the delta applies to the export of '{checkpoint}' in '{workspace}', and {place} {why}"
+        )))
+    }
+
+    fn check_layout(&self, file: &index::File) -> Result<()> {
+        let (path, places) = (self.folder.join(&file.name), self.delta.base.place(file));
+        // A file that could not be written later is found out now.
+        let opened = File::options().read(true).write(true).open(&path).map_err(at(&path))?;
+        let mut header = vec![0; places.header.len()];
+        if opened.metadata().map_err(at(&path))?.len() != places.bytes
+            || opened.read_exact_at(&mut header, 0).is_err()
+            || header != places.header
+        {
+            return Err(Error::Damaged(format!("{} is not what was exported", path.display())));
+        }
+        Ok(())
+    }
+
+    /// Checks one file of the delta, and that the base has the very rows that it replaces.
+    fn check_patch(&self, position: usize) -> Result<()> {
+        let (bytes, mut replaced) = (self.shipment.read(position)?, XxHash3_64::new());
+        for change in self.changes(position, &bytes)?.iter().filter(|change| change.positions.is_some()) {
+            let (path, start) = self.old_place(change.slice)?;
+            let file = File::open(&path).map_err(at(&path))?;
+            change.each_window(&file, start, false, |row, _| replaced.write(row)).map_err(at(&path))?;
+        }
+        if format!("{:016x}", replaced.finish()) != self.delta.files[position].replaces {
+            let (folder, name) = (self.folder.display(), &self.delta.files[position].name);
+            return Err(Error::Refused(format!(
+                "{folder} does not have the rows that {name} replaces, so it has been altered since it was exported"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Makes a file that the base lacks, with the slices that the base has elsewhere.
+    fn make_file(&self, file: &index::File) -> Result<()> {
+        let (places, path, draft) = (
+            self.new.place(file),
+            self.folder.join(&file.name),
+            self.folder.join(format!("{}.draft", file.name)),
+        );
+        let mut target = File::create(&draft).map_err(at(&draft))?;
+        target.write_all(&places.header).and_then(|()| target.set_len(places.bytes)).map_err(at(&draft))?;
+        for (slice, start) in file.slices.iter().zip(places.starts) {
+            let variable = &self.new.variables[&slice.variable];
+            if self.delta.base.variables.get(&slice.variable) == Some(variable) {
+                let (old_path, old_start) = self.old_place(slice)?;
+                let mut source = File::open(&old_path).map_err(at(&old_path))?;
+                source
+                    .seek(SeekFrom::Start(old_start))
+                    .and(target.seek(SeekFrom::Start(start)))
+                    .map_err(at(&draft))?;
+                io::copy(&mut source.take((slice.rows.len() * variable.row_bytes()) as u64), &mut target)
+                    .map_err(at(&draft))?;
+            }
+        }
+        target.sync_all().and_then(|()| fs::rename(&draft, &path)).map_err(at(&path))
+    }
+
+    fn write_patch(&self, position: usize) -> Result<()> {
+        let (bytes, target) =
+            (self.shipment.read(position)?, &self.new.files[self.delta.files[position].target]);
+        let (path, starts) = (
+            self.folder.join(&target.name),
+            HashMap::<_, _>::from_iter(target.slices.iter().zip(self.new.place(target).starts)),
+        );
+        let file = File::options().read(true).write(true).open(&path).map_err(at(&path))?;
+        for change in self.changes(position, &bytes)? {
+            let written = match change.positions {
+                Some(_) => change.each_window(&file, starts[change.slice], true, <[u8]>::copy_from_slice),
+                None => file.write_all_at(change.rows, starts[change.slice]),
+            };
+            written.map_err(at(&path))?;
+        }
+        file.sync_data().map_err(at(&path))
+    }
+
+    fn changes<'b>(&'b self, position: usize, bytes: &'b [u8]) -> Result<Vec<Change<'b>>> {
+        let patch = &self.delta.files[position];
+        let misfit =
+            || Error::Damaged(format!("{}/{} does not fit its index", self.shipment.location(), patch.name));
+        let (tensors, mut changes) = (SafeTensors::deserialize(bytes).map_err(|_| misfit())?, Vec::new());
+        for slice in &self.new.files[patch.target].slices {
+            let tensor =
+                |kind| tensors.tensor(&format!("{}.{kind}", slice.variable)).ok().map(|it| it.data());
+            let Some(rows) = tensor("rows") else { continue };
+            let position_of =
+                |id: &[u8; 8]| (i64::from_le_bytes(*id) as usize).wrapping_sub(slice.rows.start);
+            let positions: Option<Vec<_>> =
+                tensor("ids").map(|ids| ids.as_chunks().0.iter().map(position_of).collect());
+            let width = self.new.variables[&slice.variable].row_bytes();
+            let are_in_order =
+                |all: &Vec<usize>| all.is_sorted_by(|a, b| a < b) && all.last() < Some(&slice.rows.len());
+            if rows.len() != width * positions.as_ref().map_or(slice.rows.len(), Vec::len)
+                || !positions.as_ref().is_none_or(are_in_order)
+            {
+                return Err(misfit());
+            }
+            changes.push(Change { slice, width, positions, rows });
+        }
+        Ok(changes)
+    }
+
+    fn old_place(&self, slice: &Slice) -> Result<(PathBuf, u64)> {
+        let misfit = || Error::Damaged(format!("{}/{INDEX} contradicts itself", self.shipment.location()));
+        self.old_places.get(slice).map(|&(name, start)| (self.folder.join(name), start)).ok_or_else(misfit)
+    }
+}
+
+impl Change<'_> {
+    /// Shows `visit` each listed row as the file has it, and its new value. What it makes of the former may be written back.
+    fn each_window(
+        &self,
+        file: &File,
+        start: u64,
+        writes: bool,
+        mut visit: impl FnMut(&mut [u8], &[u8]),
+    ) -> io::Result<()> {
+        let (width, positions) = (self.width, self.positions.as_deref().unwrap_or_default());
+        let (mut new_rows, mut window) = (self.rows.chunks_exact(width.max(1)), Vec::new());
+        for near in positions
+            .chunk_by(|one, next| (next - one - 1) * width <= GAP_BYTES)
+            .flat_map(|it| it.chunks(WINDOW_ROWS))
+        {
+            let offset = start + (near[0] * width) as u64;
+            window.resize((near[near.len() - 1] + 1 - near[0]) * width, 0);
+            if !writes || window.len() != near.len() * width {
+                file.read_exact_at(&mut window, offset)?;
+            }
+            near.iter()
+                .zip(&mut new_rows)
+                .for_each(|(at, new)| visit(&mut window[(at - near[0]) * width..][..width], new));
+            if writes {
+                file.write_all_at(&window, offset)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,311 @@
+//! Writes a checkpoint as an export, or as the delta from another.
+
+use std::collections::BTreeMap;
+use std::hash::Hasher;
+use std::path::Path;
+
+use serde_json::json;
+use stepwise_checkpoint::{Created, Selection, Store, read_manifest};
+use stepwise_ledger::catalog::{SavedState, SavedVariable};
+use stepwise_ledger::workspace::Metadata;
+use twox_hash::XxHash3_64;
+
+use crate::file::{NOTES, header};
+use crate::index::{self, Delta, ENDING, Export, Exported, File, INDEX, Index, Patch, Summary, Type, hash};
+use crate::rows::{Parts, Reader, Stack, Use};
+use crate::work::{Progress, runtime};
+use crate::{Error, Precision, Result};
+
+/// About the most that one file of an export takes, unless another size is asked for.
+pub const FILE_BYTES: usize = 64 << 20;
+/// The sizes that may be asked for. A file is made in memory, and read back whole.
+const FILE_SIZES: std::ops::RangeInclusive<usize> = 1 << 10..=512 << 20;
+/// The most files that an export may have.
+const MOST_FILES: usize = 1 << 20;
+
+/// What to export. A delta and its base must have been ordered alike, but for their checkpoints.
+#[derive(Clone, Debug)]
+pub struct Order {
+    /// The checkpoint store: a folder or an `s3://` URL.
+    pub store: String,
+    /// The workspace's name.
+    pub workspace: String,
+    /// A folder or an `s3://` URL, which must be new or empty.
+    pub destination: String,
+    /// An id or a name. With none, it is the checkpoint that was last saved or restored.
+    pub checkpoint: Option<String>,
+    /// If there is one, only the differences from this checkpoint are written.
+    pub since: Option<String>,
+    /// The variables.
+    pub selection: Selection,
+    /// What to make of float32 variables.
+    pub precision: Precision,
+    /// About the most that one file takes.
+    pub file_bytes: usize,
+}
+
+/// A checkpoint, and what a full export of it is.
+struct Side<'a> {
+    state: &'a SavedState,
+    export: Export,
+}
+
+/// One slice's rows in the new checkpoint, and in the old one if that has a variable of the same name, type and shape.
+struct Comparison<'a> {
+    new: Stack<'a>,
+    old: Option<Stack<'a>>,
+    /// Whether the two are one variable, and not only alike.
+    is_same_variable: bool,
+}
+
+struct Writer<'a> {
+    reader: Reader<'a>,
+    destination: &'a Store,
+    precision: Precision,
+    progress: &'a Progress,
+}
+
+/// Writes an export or a delta. To repeat one that has been written does nothing.
+pub fn export(order: &Order, progress: &Progress) -> Result<Summary> {
+    let (runtime, store) = (runtime()?, Store::open(&order.store)?);
+    if !order.store.contains("://") && !Path::new(&order.store).is_dir() {
+        return Err(Error::Refused(format!("there is no store at {}", order.store)));
+    }
+    let metadata = runtime.block_on(read_manifest(&store, &order.workspace))?;
+    let new = Side::new(&metadata, order.checkpoint.as_deref(), order)?;
+    order.selection.check(new.state)?;
+    if new.export.variables.contains_key(NOTES) {
+        return Err(Error::Refused(format!("safetensors reserves the name '{NOTES}'")));
+    }
+    let old = order.since.as_deref().map(|since| Side::new(&metadata, Some(since), order)).transpose()?;
+
+    let destination = Store::open(&order.destination)?;
+    if !order.destination.starts_with("s3://") {
+        let folder = order.destination.strip_prefix("file://").unwrap_or(&order.destination);
+        std::fs::create_dir_all(folder).map_err(|error| Error::File(folder.into(), error))?;
+    }
+    let reader = Reader { store: &store, runtime: &runtime };
+    let writer = Writer { reader, destination: &destination, precision: order.precision, progress };
+    if let Some(written) = writer.prepare(&new.export, old.as_ref().map(|old| &old.export))? {
+        return Ok(written.summary());
+    }
+    let delta = match old {
+        Some(old) => Some(writer.write_delta(old, &new)?),
+        None => writer.write_whole(&new).map(|()| None)?,
+    };
+    let index = Index::new(new.export, delta);
+    writer.write(INDEX, index.encode())?;
+    Ok(index.summary())
+}
+
+impl<'a> Side<'a> {
+    fn new(metadata: &'a Metadata, checkpoint: Option<&str>, order: &Order) -> Result<Self> {
+        let state = metadata.choose_checkpoint(checkpoint);
+        let state =
+            state.map_err(|why| Error::Refused(format!("the workspace '{}' {why}", metadata.name)))?;
+        let describe = |saved: &SavedVariable| {
+            let variable = &saved.declaration.variable;
+            (
+                variable.name.clone(),
+                Exported { dtype: order.precision.type_of(variable.dtype), shape: variable.shape.clone() },
+            )
+        };
+        let variables: BTreeMap<_, _> = order.selection.of(state).into_iter().map(describe).collect();
+        let bytes: usize = variables.values().map(|it| it.rows() * it.row_bytes()).sum();
+        if !FILE_SIZES.contains(&order.file_bytes) || bytes / order.file_bytes > MOST_FILES {
+            return Err(Error::Refused(format!(
+                "a file's size must be from {} to {} bytes and make at most {MOST_FILES} files, and {} does not",
+                FILE_SIZES.start(),
+                FILE_SIZES.end(),
+                order.file_bytes
+            )));
+        }
+        let mut digest = metadata.folder.clone().into_bytes();
+        digest.extend(state.needed_parts().flat_map(|(_, part)| part.checksum.to_le_bytes()));
+        let export = Export {
+            workspace: metadata.name.clone(),
+            checkpoint: state.id(),
+            step: state.step.0,
+            digest: hash(&digest),
+            files: index::lay_out(&variables, order.file_bytes),
+            variables,
+        };
+        Ok(Self { state, export })
+    }
+
+    fn compare(&self, old: &Self, file: &File, parts: &mut Parts) -> Vec<Comparison<'a>> {
+        let comparison = |slice: &index::Slice| {
+            let (name, new) = (&slice.variable, saved(self.state, &slice.variable));
+            let before = old
+                .state
+                .variable(name)
+                .filter(|it| it.declaration.variable.ty() == new.declaration.variable.ty());
+            let before = before.filter(|_| old.export.variables.contains_key(name));
+            Comparison {
+                new: parts.stack(new, slice.rows.clone()),
+                old: before.map(|before| parts.stack(before, slice.rows.clone())),
+                is_same_variable: before
+                    .is_some_and(|it| it.declaration.variable.init == new.declaration.variable.init),
+            }
+        };
+        file.slices.iter().map(comparison).collect()
+    }
+}
+
+fn saved<'a>(state: &'a SavedState, name: &str) -> &'a SavedVariable {
+    state.variable(name).expect("it was selected from this checkpoint")
+}
+
+impl Writer<'_> {
+    /// Gives the index, if the destination has this very export already. Otherwise it clears away what an unfinished one has left.
+    fn prepare(&self, export: &Export, base: Option<&Export>) -> Result<Option<Index>> {
+        let (runtime, place) = (self.reader.runtime, self.destination.location());
+        if let Some(bytes) = runtime.block_on(self.destination.get(INDEX))? {
+            let index = Index::decode(&bytes, place)?;
+            if index.export != *export || index.delta.as_ref().map(|delta| &delta.base) != base {
+                return Err(Error::Refused(format!(
+                    "{place} has another export already: remove it, or choose another place"
+                )));
+            }
+            return Ok(Some(index));
+        }
+        let leftovers = runtime.block_on(self.destination.list(""))?;
+        let is_leftover = |name: &&String| index::is_own_name(name) || name.starts_with(&format!("{INDEX}."));
+        if let Some(other) = leftovers.iter().find(|name| !is_leftover(name)) {
+            return Err(Error::Refused(format!("{place} is not empty: it has {other}")));
+        }
+        runtime.block_on(self.destination.delete(leftovers))?;
+        Ok(None)
+    }
+
+    fn write_whole(&self, Side { state, export }: &Side) -> Result<()> {
+        let mut parts = Parts::default();
+        let mut stacks_of = |file: &File| {
+            Vec::from_iter(
+                file.slices.iter().map(|it| parts.stack(saved(state, &it.variable), it.rows.clone())),
+            )
+        };
+        let jobs = export.files.iter().map(|file| (file, stacks_of(file))).collect();
+        drop(parts);
+        let write = |(file, stacks): (&File, Vec<Stack>)| {
+            let header = export.place(file).header;
+            let mut bytes = Vec::with_capacity(
+                header.len() + stacks.iter().map(|it| it.rows.len() * it.row_bytes()).sum::<usize>(),
+            );
+            bytes.extend(header);
+            stacks.into_iter().try_for_each(|stack| self.append_rows(&stack, &mut bytes))?;
+            self.write(&file.name, bytes)
+        };
+        self.progress.run(jobs, write).map(drop)
+    }
+
+    fn write_delta(&self, old: Side, new: &Side) -> Result<Delta> {
+        let mut parts = Parts::default();
+        let jobs =
+            new.export.files.iter().map(|file| new.compare(&old, file, &mut parts)).enumerate().collect();
+        drop(parts);
+        let write = |(target, comparisons)| self.write_patch(&old.export, &new.export, target, comparisons);
+        let files = self.progress.run(jobs, write)?.into_iter().flatten().collect();
+        let dropped = old.export.variables.keys().filter(|name| !new.export.variables.contains_key(*name));
+        Ok(Delta { dropped: dropped.cloned().collect(), base: old.export, files })
+    }
+
+    /// Writes the changes to one file of the new export, if there are any.
+    fn write_patch(
+        &self,
+        old: &Export,
+        new: &Export,
+        target: usize,
+        comparisons: Vec<Comparison>,
+    ) -> Result<Option<Patch>> {
+        let (mut id_tensors, mut row_tensors, mut all_ids, mut all_rows) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let (mut count, mut replaced) = (0, XxHash3_64::new());
+        for comparison in comparisons {
+            let (name, mut rows) = (&comparison.new.variable.name, comparison.new.rows.len());
+            if let Some(before) = &comparison.old {
+                let ids = self.append_changes(before, &comparison, &mut all_rows, &mut replaced)?;
+                if ids.is_empty() {
+                    continue;
+                }
+                rows = ids.len();
+                id_tensors.push((format!("{name}.ids"), Type::Int64, vec![rows]));
+                all_ids.extend(ids.into_iter().flat_map(i64::to_le_bytes));
+            } else {
+                self.append_rows(&comparison.new, &mut all_rows)?;
+            }
+            count += rows as u64;
+            row_tensors.push((
+                format!("{name}.rows"),
+                new.variables[name].dtype,
+                new.variables[name].shape_of(rows),
+            ));
+        }
+        if row_tensors.is_empty() {
+            return Ok(None);
+        }
+        let notes =
+            json!({"checkpoint": new.checkpoint, "since": old.checkpoint, "workspace": new.workspace});
+        let bytes = [header(id_tensors.into_iter().chain(row_tensors), notes), all_ids, all_rows].concat();
+        let name = format!("{}.delta{ENDING}", new.files[target].name.trim_end_matches(ENDING));
+        let replaces = format!("{:016x}", replaced.finish());
+        let patch =
+            Patch { name, target, rows: count, bytes: bytes.len() as u64, checksum: hash(&bytes), replaces };
+        self.write(&patch.name, bytes).map(|()| Some(patch))
+    }
+
+    /// Adds the rows whose exported bytes differ to `bytes`, and what they were to `replaced`. Gives their ids.
+    fn append_changes(
+        &self,
+        old: &Stack,
+        Comparison { new, is_same_variable, .. }: &Comparison,
+        bytes: &mut Vec<u8>,
+        replaced: &mut XxHash3_64,
+    ) -> Result<Vec<i64>> {
+        let mut ids = match is_same_variable {
+            true => self.reader.suspects(old, new)?,
+            false => new.rows.clone().map(|row| row as i64).collect(),
+        };
+        let mut after = self.reader.gather(new, &ids, Use::Shipping)?;
+        self.round(new, &mut after, 0)?;
+        let mut before = self.reader.gather(old, &ids, Use::Comparing)?;
+        self.precision.round(old.variable.dtype, &mut before, 0);
+        let width = after.len().checked_div(ids.len()).unwrap_or(0).max(1);
+        let mut pairs = before.chunks_exact(width).zip(after.chunks_exact(width));
+        ids.retain(|_| {
+            let change = pairs.next().filter(|(before, after)| before != after);
+            change
+                .inspect(|(before, after)| {
+                    replaced.write(before);
+                    bytes.extend_from_slice(after);
+                })
+                .is_some()
+        });
+        Ok(ids)
+    }
+
+    fn append_rows(&self, stack: &Stack, bytes: &mut Vec<u8>) -> Result<()> {
+        let start = bytes.len();
+        bytes.resize(start + stack.rows.len() * stack.row_bytes(), 0);
+        self.reader.fill(stack, &mut bytes[start..])?;
+        self.round(stack, bytes, start)
+    }
+
+    fn round(&self, stack: &Stack, bytes: &mut Vec<u8>, start: usize) -> Result<()> {
+        let Some(value) = self.precision.round(stack.variable.dtype, bytes, start) else { return Ok(()) };
+        let name = &stack.variable.name;
+        Err(Error::Refused(format!(
+            "'{name}' has the value {value}, which is too large for float16: use bfloat16, or leave it out"
+        )))
+    }
+
+    fn write(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        match self.reader.runtime.block_on(self.destination.create(name, bytes))? {
+            Created::New => Ok(()),
+            Created::AlreadyThere => Err(Error::Refused(format!(
+                "another export is being written to {}",
+                self.destination.location()
+            ))),
+        }
+    }
+}

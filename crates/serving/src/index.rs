@@ -1,0 +1,273 @@
+//! The index of an export or a delta, and how an export's variables are divided among its files.
+//!
+//! These structs are the format. To change it, raise [`VERSION`] and go on reading the earlier ones.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::{Error, Result};
+
+/// The index's name. It is written last, so a folder that has one is whole.
+pub(crate) const INDEX: &str = "index.json";
+/// How every other file's name ends.
+pub(crate) const ENDING: &str = ".safetensors";
+/// The version of the format of exports.
+const VERSION: u32 = 1;
+/// A row counts as at least so many bytes towards a file's size, since a delta takes memory for each row's id.
+const LEAST_ROW_BYTES: usize = 16;
+/// A variable that takes no more than a file's size divided by this shares a file with others.
+const SHARING_DIVISOR: usize = 16;
+
+/// What `index.json` holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Index {
+    stepwise_export: u32,
+    /// The export, or the one that the delta leads to.
+    pub(crate) export: Export,
+    /// A delta's own fields.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) delta: Option<Delta>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Export {
+    pub workspace: String,
+    pub checkpoint: String,
+    pub step: u64,
+    /// A hash of the workspace's folder and of the checkpoint's parts, which tells it from any other of the same id.
+    pub digest: String,
+    pub variables: BTreeMap<String, Exported>,
+    pub files: Vec<File>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Exported {
+    pub dtype: Type,
+    pub shape: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Type {
+    Bool,
+    Int32,
+    Int64,
+    Float16,
+    Bfloat16,
+    Float32,
+    Float64,
+}
+
+/// A file of an export. Its name is a hash of its layout, so two exports' files of one name differ only in values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct File {
+    pub name: String,
+    /// In the order of their bytes. Each is the tensor of its variable's name.
+    pub slices: Vec<Slice>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Slice {
+    pub variable: String,
+    pub rows: Range<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Delta {
+    /// The one export that it applies to.
+    pub base: Export,
+    /// The base's variables that the new export lacks.
+    pub dropped: Vec<String>,
+    pub files: Vec<Patch>,
+}
+
+/// A file of a delta, with the changes to one file of the new export. A slice's are `NAME.ids` and `NAME.rows`. With no ids, those
+/// are all its rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Patch {
+    pub name: String,
+    /// The position of that file among the new export's.
+    pub target: usize,
+    pub rows: u64,
+    pub bytes: u64,
+    pub checksum: String,
+    /// A hash of the listed rows as the base has them.
+    pub replaces: String,
+}
+
+/// What users are told of an export or a delta.
+#[derive(Clone, Debug, Serialize)]
+pub struct Summary {
+    /// The name of the workspace that it is from.
+    pub workspace: String,
+    /// The id of the checkpoint that it is of, or that it leads to.
+    pub checkpoint: String,
+    /// The last step in that.
+    pub step: u64,
+    /// For a delta, the id of the checkpoint that it starts from.
+    pub since: Option<String>,
+    /// How many files it has, beside its index.
+    pub files: usize,
+    /// How many rows those hold.
+    pub rows: u64,
+    /// What those take.
+    pub bytes: u64,
+}
+
+pub(crate) fn hash(bytes: &[u8]) -> String {
+    format!("{:016x}", XxHash3_64::oneshot(bytes))
+}
+
+impl Type {
+    pub fn size(self) -> usize {
+        match self {
+            Self::Bool => 1,
+            Self::Float16 | Self::Bfloat16 => 2,
+            Self::Int32 | Self::Float32 => 4,
+            Self::Int64 | Self::Float64 => 8,
+        }
+    }
+}
+
+impl Exported {
+    /// A scalar counts as one.
+    pub fn rows(&self) -> usize {
+        self.shape.first().copied().unwrap_or(1)
+    }
+
+    pub fn row_bytes(&self) -> usize {
+        self.shape.iter().skip(1).product::<usize>() * self.dtype.size()
+    }
+
+    /// The shape of so many of its rows.
+    pub fn shape_of(&self, rows: usize) -> Vec<usize> {
+        let mut shape = self.shape.clone();
+        shape.iter_mut().take(1).for_each(|first| *first = rows);
+        shape
+    }
+}
+
+/// Divides variables among files of at most about `file_bytes`. A large one has files of its own, whatever the others are.
+pub(crate) fn lay_out(variables: &BTreeMap<String, Exported>, file_bytes: usize) -> Vec<File> {
+    let (mut files, mut shared, mut shared_bytes) = (Vec::new(), Vec::new(), 0);
+    for (name, variable) in variables {
+        let (rows, row_bytes) = (variable.rows(), variable.row_bytes().max(LEAST_ROW_BYTES));
+        let slice = |rows| Slice { variable: name.clone(), rows };
+        if rows * row_bytes > file_bytes / SHARING_DIVISOR {
+            let stride = (file_bytes / row_bytes).max(1);
+            let slices = (0..rows).step_by(stride).map(|start| slice(start..rows.min(start + stride)));
+            files.extend(
+                slices
+                    .enumerate()
+                    .map(|(at, slice)| file(&format!("{name:.48}-{at:05}"), vec![slice], variables)),
+            );
+            continue;
+        }
+        if shared_bytes + rows * row_bytes > file_bytes {
+            files.push(file("small", std::mem::take(&mut shared), variables));
+            shared_bytes = 0;
+        }
+        shared.push(slice(0..rows));
+        shared_bytes += rows * row_bytes;
+    }
+    files.extend((!shared.is_empty()).then(|| file("small", shared, variables)));
+    files
+}
+
+fn file(label: &str, mut slices: Vec<Slice>, variables: &BTreeMap<String, Exported>) -> File {
+    // The format allows no gaps, so this is how every tensor comes to be aligned.
+    slices.sort_by_key(|slice| std::cmp::Reverse(variables[&slice.variable].dtype.size()));
+    let layout: Vec<_> = slices.iter().map(|slice| (slice, &variables[&slice.variable])).collect();
+    let layout = hash(&serde_json::to_vec(&layout).expect("it is plain data"));
+    let label: String =
+        label.chars().map(|it| if it.is_ascii_alphanumeric() || it == '-' { it } else { '_' }).collect();
+    File { name: format!("{label}.{layout}{ENDING}"), slices }
+}
+
+/// Whether an export or a delta could have a file of this name, or a draft of one.
+pub(crate) fn is_own_name(name: &str) -> bool {
+    let hash = name.split_once(ENDING).and_then(|(stem, _)| stem.split('.').nth(1));
+    !name.contains('/')
+        && hash.is_some_and(|hash| hash.len() == 16 && hash.bytes().all(|it| it.is_ascii_hexdigit()))
+}
+
+impl Export {
+    /// Whether nothing in it could lead outside its folder or its variables.
+    fn is_consistent(&self) -> bool {
+        let has_size = |it: &Exported| {
+            let bytes =
+                it.shape.iter().try_fold(it.dtype.size(), |bytes, &length| bytes.checked_mul(length.max(1)));
+            bytes.is_some_and(|bytes| bytes < 1 << 56)
+        };
+        let fits = |Slice { variable, rows }: &Slice| {
+            self.variables.get(variable).is_some_and(|it| rows.start <= rows.end && rows.end <= it.rows())
+        };
+        self.variables.values().all(has_size)
+            && self.files.iter().all(|it| is_own_name(&it.name) && it.slices.iter().all(fits))
+    }
+}
+
+impl Index {
+    pub(crate) fn new(export: Export, delta: Option<Delta>) -> Self {
+        Self { stepwise_export: VERSION, export, delta }
+    }
+
+    /// The contents of its file.
+    pub fn encode(&self) -> Vec<u8> {
+        [serde_json::to_vec(self).expect("it is plain data"), vec![b'\n']].concat()
+    }
+
+    pub(crate) fn decode(bytes: &[u8], place: &str) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Header {
+            stepwise_export: u32,
+        }
+        let damaged =
+            |why: String| Error::Damaged(format!("{place}/{INDEX} is not the index of an export: {why}"));
+        let Header { stepwise_export: version } =
+            serde_json::from_slice(bytes).map_err(|it| damaged(it.to_string()))?;
+        if version != VERSION {
+            return Err(Error::Refused(format!(
+                "{place} is in version {version} of the format, and this release reads {VERSION}"
+            )));
+        }
+        let index: Self = serde_json::from_slice(bytes).map_err(|it| damaged(it.to_string()))?;
+        let is_sound = |delta: &Delta| {
+            delta.base.is_consistent()
+                && delta.files.iter().all(|it| is_own_name(&it.name) && it.target < index.export.files.len())
+        };
+        if !index.export.is_consistent() || !index.delta.as_ref().is_none_or(is_sound) {
+            return Err(damaged("it contradicts itself".into()));
+        }
+        Ok(index)
+    }
+
+    /// What users are told of it.
+    pub fn summary(&self) -> Summary {
+        let Export { workspace, checkpoint, step, files, .. } = &self.export;
+        let rows = |file: &File| file.slices.iter().map(|slice| slice.rows.len() as u64).sum();
+        let sizes: Vec<(u64, u64)> = match &self.delta {
+            Some(delta) => delta.files.iter().map(|patch| (patch.rows, patch.bytes)).collect(),
+            None => files.iter().map(|file| (rows(file), self.export.place(file).bytes)).collect(),
+        };
+        Summary {
+            workspace: workspace.clone(),
+            checkpoint: checkpoint.clone(),
+            step: *step,
+            since: self.delta.as_ref().map(|delta| delta.base.checkpoint.clone()),
+            files: sizes.len(),
+            rows: sizes.iter().map(|(rows, _)| rows).sum(),
+            bytes: sizes.iter().map(|(_, bytes)| bytes).sum(),
+        }
+    }
+}

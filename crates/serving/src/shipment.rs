@@ -1,0 +1,58 @@
+//! An export or a delta that has been written.
+
+use stepwise_checkpoint::Store;
+use tokio::runtime::Runtime;
+
+use crate::index::{INDEX, Index, hash};
+use crate::work::runtime;
+use crate::{Error, Result};
+
+/// An export or a delta, in a folder or a bucket.
+pub struct Shipment {
+    store: Store,
+    runtime: Runtime,
+    index: Index,
+}
+
+impl Shipment {
+    /// Reads its index.
+    pub fn open(location: &str) -> Result<Self> {
+        let (store, runtime) = (Store::open(location)?, runtime()?);
+        let place = store.location();
+        let is_absent = !location.contains("://") && !std::path::Path::new(location).is_dir();
+        let index = if is_absent { None } else { runtime.block_on(store.get(INDEX))? };
+        let absent =
+            || Error::Refused(format!("{place} has no {INDEX}, so it is no export, or an unfinished one"));
+        let index = Index::decode(&index.ok_or_else(absent)?, place)?;
+        Ok(Self { store, runtime, index })
+    }
+
+    /// Its index.
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
+    /// Its location, without any credentials.
+    pub fn location(&self) -> &str {
+        self.store.location()
+    }
+
+    /// The file at this position in its list. A delta's is checked by its checksum, and an export's by its size and header.
+    pub fn read(&self, position: usize) -> Result<Vec<u8>> {
+        let Index { export, delta, .. } = &self.index;
+        let name = match delta {
+            Some(delta) => &delta.files[position].name,
+            None => &export.files[position].name,
+        };
+        let damaged = |why| Error::Damaged(format!("{}/{name} {why}", self.location()));
+        let bytes = self.runtime.block_on(self.store.get(name))?.ok_or_else(|| damaged("is missing"))?;
+        let is_sound = match delta {
+            Some(delta) => hash(&bytes) == delta.files[position].checksum,
+            None => {
+                let places = export.place(&export.files[position]);
+                bytes.len() as u64 == places.bytes && bytes.starts_with(&places.header)
+            }
+        };
+        if is_sound { Ok(bytes) } else { Err(damaged("is not what was written")) }
+    }
+}

@@ -1,0 +1,191 @@
+"""Exports of checkpoints for serving, and deltas with only the rows that have changed. None needs a cluster.
+
+sw.serving.export(store, "prod", "base/", "2027-01-03", weights_only=True)
+sw.serving.export(store, "prod", "delta/", "2027-01-04", since="2027-01-03", weights_only=True)
+sw.serving.apply("base/", "delta/")
+"""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import os
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from stepwise import _core
+from stepwise._session.progress import files_bar
+from stepwise._session.records import Checkpoint
+from stepwise.errors import InvalidRequest
+
+__all__ = ["Export", "Rows", "apply", "describe", "export", "load", "read"]
+
+Location = str | os.PathLike[str]
+
+
+@dataclass(frozen=True)
+class Export:
+    """An export or a delta that has been written."""
+
+    workspace: str
+    checkpoint: str
+    """The id of the checkpoint that it is of, or that it leads to."""
+    step: int
+    since: str | None
+    """For a delta, the id of the checkpoint that it starts from."""
+    files: int
+    rows: int
+    bytes: int
+    shapes: dict[str, tuple[int, ...]]
+    """Every variable that is exported of `checkpoint`, whether or not it has changed."""
+    dropped: tuple[str, ...]
+    """For a delta, the variables that its base has and `checkpoint` lacks."""
+
+
+class Rows(NamedTuple):
+    """Some rows of one variable. `value[ids] = rows` puts them in, with NumPy or PyTorch."""
+
+    name: str
+    ids: np.ndarray | tuple[()]
+    """They ascend. For a scalar it is `()`."""
+    rows: np.ndarray
+
+
+def export(
+    store: Location,
+    workspace: str,
+    destination: Location,
+    checkpoint: Checkpoint | str | None = None,
+    *,
+    since: Checkpoint | str | None = None,
+    variables: Iterable[str] | str | None = None,
+    weights_only: bool = False,
+    dtype: Any = "float32",
+    file_bytes: int | None = None,
+    progress: bool | None = None,
+) -> Export:
+    """Writes a checkpoint as safetensors files and an index, as `stepwise export` does.
+
+    Args:
+        store: The cluster's checkpoint store, such as `cluster.store`: a folder or an `s3://` URL.
+        workspace: The workspace that has the checkpoint.
+        destination: A folder or an `s3://` URL, which is new or empty. If it has this very export already,
+            nothing is done.
+        checkpoint: A checkpoint, or its id or name. By default it is the one last saved or restored.
+        since: Another checkpoint, older or newer. Only the rows that differ from its are written. The
+            remaining arguments must then be those with which it was exported.
+        variables: Names, in which `*` and `?` are wildcards. By default all are exported.
+        weights_only: Whether to leave out optimizer state, random counters and datasets' positions.
+        dtype: What float32 variables become: "float32", "bfloat16" or "float16".
+        file_bytes: About the most that one file takes. By default it is 64 MiB.
+        progress: Whether to show a progress bar. By default it shows on a terminal.
+    """
+    patterns = [] if variables is None else [variables] if isinstance(variables, str) else list(variables)
+    if variables is not None and not patterns:
+        raise InvalidRequest("variables is empty, so there is nothing to export")
+    with _shown("Exporting", progress) as show:
+        _core.export_checkpoint(
+            (os.fspath(store), workspace, os.fspath(destination)),
+            (_id_of(checkpoint), _id_of(since)),
+            ([getattr(it, "name", it) for it in patterns], weights_only),
+            getattr(dtype, "__name__", str(dtype)).removeprefix("torch."),
+            file_bytes,
+            show,
+        )
+    return describe(destination)
+
+
+def apply(base: Location, delta: Location, *, progress: bool | None = None) -> bool:
+    """Changes the export in the folder `base` into the one that `delta` leads to, byte for byte.
+
+    It returns False if that has been done already. Any other base raises `InvalidRequest`, and a damaged
+    delta `CheckpointError`, with nothing changed. The files are changed in place, and the folder has no
+    index meanwhile. If it is interrupted, apply the same delta again.
+    """
+    with _shown("Applying", progress) as show:
+        return _core.apply_delta(os.fspath(base), os.fspath(delta), show)
+
+
+def describe(location: Location) -> Export:
+    """What the export or the delta in a folder or a bucket is of."""
+    shipment = _core.Shipment(os.fspath(location))
+    index = json.loads(shipment.index())
+    shapes = {name: tuple(it["shape"]) for name, it in index["export"]["variables"].items()}
+    dropped = tuple(index.get("delta", {}).get("dropped", ()))
+    return Export(**json.loads(shipment.summary()), shapes=shapes, dropped=dropped)
+
+
+def read(location: Location) -> Iterator[Rows]:
+    """The rows of a delta or an export, a file at a time. A large variable comes in several lots.
+
+    NumPy has no bfloat16, so such values come as the float32 numbers that equal them.
+    """
+    return _rows_of(_core.Shipment(os.fspath(location)))
+
+
+def load(location: Location) -> dict[str, np.ndarray]:
+    """Every variable of a full export, whole. Types are as in `read`."""
+    shipment = _core.Shipment(os.fspath(location))
+    if "delta" in (index := json.loads(shipment.index())):
+        raise InvalidRequest("a delta has only some rows: use sw.serving.read, or apply it and load its base")
+    values = {
+        name: np.empty(it["shape"], it["dtype"].replace("bfloat16", "float32"))
+        for name, it in index["export"]["variables"].items()
+    }
+    for name, ids, rows in _rows_of(shipment):
+        values[name][slice(ids[0], ids[-1] + 1) if len(ids) else ids] = rows
+    return values
+
+
+def _rows_of(shipment: _core.Shipment) -> Iterator[Rows]:
+    index = json.loads(shipment.index())
+    files, variables = index["export"]["files"], index["export"]["variables"]
+    is_delta = "delta" in index
+    for position, file in enumerate(
+        [files[it["target"]] for it in index["delta"]["files"]] if is_delta else files
+    ):
+        tensors = _tensors(shipment.read(position))
+        for part in file["slices"]:
+            name, (start, end) = part["variable"], part["rows"].values()
+            if (data := tensors.get(f"{name}.rows" if is_delta else name)) is None:
+                continue
+            listed = tensors.get(f"{name}.ids") if is_delta else None
+            ids = np.arange(start, end) if listed is None else listed.view(np.int64)
+            rows, shape = _values(data, variables[name]["dtype"]), variables[name]["shape"]
+            yield (
+                Rows(name, ids, rows.reshape(len(ids), *shape[1:]))
+                if shape
+                else Rows(name, (), rows.reshape(()))
+            )
+
+
+def _tensors(file: np.ndarray) -> dict[str, np.ndarray]:
+    """The bytes of each tensor in a safetensors file."""
+    start = 8 + int.from_bytes(file[:8].tobytes(), "little")
+    entries = json.loads(file[8:start].tobytes())
+    del entries["__metadata__"]
+    return {name: file[start:][slice(*it["data_offsets"])] for name, it in entries.items()}
+
+
+def _values(data: np.ndarray, dtype: str) -> np.ndarray:
+    if dtype == "bfloat16":
+        return np.left_shift(data.view(np.uint16), 16, dtype=np.uint32).view(np.float32)
+    return data.view(dtype)
+
+
+def _id_of(checkpoint: Checkpoint | str | None) -> str | None:
+    return checkpoint.id if isinstance(checkpoint, Checkpoint) else checkpoint
+
+
+@contextlib.contextmanager
+def _shown(verb: str, progress: bool | None) -> Iterator[Callable[[int, int], None]]:
+    with files_bar(verb, progress) as bar:
+
+        def show(done: int, total: int) -> None:
+            bar.total = total
+            bar.update(done - bar.n)
+
+        yield show
