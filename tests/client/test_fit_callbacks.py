@@ -209,6 +209,14 @@ def test_the_loops_own_dataset_and_metric_cannot_be_changed_as_an_evaluations_ca
         assert all(attempt.count == 5 for attempt in attempts) and session.read(auc.counts).sum() == 10
 
 
+def test_another_models_buffer_is_no_part_of_an_evaluation(session):
+    g = sw.Graph()
+    running_mean = g.variable("teacher/running_mean", (), trainable=False)
+    g._side_effects.add(running_mean.name)
+    attempt = refused(session.compile(updates=running_mean.add(1)).run)
+    assert sw.fit(adding(session, 1), 1, on_result=attempt).steps == attempt.count
+
+
 def scheduled(session, fault=int, at=None):
     """Changes a rate at every batch, in the step. The result shows the order of all the steps."""
     g = sw.Graph()

@@ -279,13 +279,18 @@ class CompiledStep:
         if (loop := running.loop_of(self.session)) is not None:
             loop.check_call()
             if not loop.owns(key):
-                graph = self._plain.built.graph
-                incidental = set() if graph is None else graph._tallies | graph._side_effects
-                if changed := self._plain.updated - (incidental - loop.variables):
+                if changed := self._plain.updated - (self._evaluation_state() - loop.variables):
                     raise loop.refusal(f"{min(changed)!r} cannot be changed")
                 if evaluations.labels_in(key, of_writes=False) is None:
                     loop.harmless.add(key)
         return key
+
+    def _evaluation_state(self) -> set[str]:
+        """Its graph's metrics and datasets. Other side effects, such as buffers, belong to a model."""
+        if (graph := self._plain.built.graph) is None:
+            return set()
+        datasets = {data.name for data in graph._datasets}
+        return graph._tallies | {name for name in graph._side_effects if name.rpartition("/")[0] in datasets}
 
     def _kind_of_key(self) -> str:
         """What its made-up keys say of it. A variant updates no more than the plain step does."""
