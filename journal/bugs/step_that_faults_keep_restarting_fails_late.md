@@ -25,4 +25,14 @@ Each of those two steps had met only one new fault in its first 30 s, and had it
 
 In 410060624 the tasks were busy between the faults, mostly with other sessions' steps, which the judge does not allow for if they were submitted later.
 
-**Test.** `a_step_that_never_gets_further_than_before_fails_within_thirty_seconds_of_its_best_attempt`, in the coordinator's `tests/stalls.rs`, is expected to fail.
+**Narrowed.** The promise of ten attempts was withdrawn for faults within 30 s of each other, which settles the table's last two rows. A step that has waited 24 s now fails at a fault if the work that it has repeated since an earlier one, and one more such attempt,
+would come to over 30 s (`Stalls::repeats_in_vain`). With a fault every 12 to 29 s, the error comes within 30 s of the first, where it took nine more. Restarts for other sessions' cancels, moves and drains do not count.
+
+| Rule | Of five old seeds, still late | What it costs |
+|---|---|---|
+| This one | 881000244, 993000801, 972003574 | A long step fails at two faults that are 15 to 30 s apart |
+| Any step of over 24 s that faults have restarted twice | 881000244 | A long step fails at any two faults within five minutes, or at one that ends two epochs |
+
+So the first row is left, and so are the steps whose tasks spend the lulls on other steps. The second need the tasks to report their progress.
+
+**Test.** In the coordinator's `tests/stalls.rs`, `a_step_that_never_gets_further_than_before_fails_within_thirty_seconds_of_its_best_attempt` passes, and `so_does_one_whose_faults_are_further_apart` is expected to fail.

@@ -752,11 +752,14 @@ fn a_backlog_outlasts_any_number_of_faults_while_its_steps_commit() {
 
 #[test]
 fn a_long_step_whose_link_keeps_being_reset_ends() {
-    for (period, most_resets) in [(5, 5), (13, 10), (600, 10)] {
+    for (period, outlasted, most_resets) in [(5, 3, 5), (13, 2, 3), (20, 1, 2), (35, 3, 10), (600, 9, 10)] {
         let mut world = World::new();
         let step = world.submit("long");
         for resets in 0..most_resets {
-            assert!(resets > 3 || world.outcomes.is_empty(), "a few resets are only a pause");
+            assert!(
+                resets > outlasted || world.outcomes.is_empty(),
+                "a few resets are only a pause, every {period} s"
+            );
             world.pass(period);
             if world.outcomes.is_empty() {
                 world.reset_link();

@@ -24,6 +24,10 @@ pub const LONG_ATTEMPT: Duration = Duration::from_secs(12);
 pub const UNNOTICED: Duration = Duration::from_secs(5);
 /// A call fails at this many setbacks, since it may well outlast every lull between faults.
 pub const MOST_SETBACKS: usize = 10;
+/// A step fails if faults keep restarting it, and one more attempt would take its repeated work past this.
+const REPEATS_FOR: Duration = Duration::from_secs(30);
+/// No call is given up until it is this old. The leader goes by this, and the client allows a little more.
+pub const LEAST_WAIT: Duration = Duration::from_secs(24);
 /// A step is stuck once it has been stalled for this long since the last commit ahead of it, and for nearly all of that time.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// This much of that time may have passed without a stall, since a fault takes a moment to notice and to report.
@@ -88,6 +92,8 @@ pub struct Stalls {
     /// The stalls that hold up no later call.
     lone_spans: Vec<Span>,
     setbacks: Vec<(CallId, Duration)>,
+    /// The steps that faults have restarted, each with the attempt that was undone.
+    restarts: Vec<(CallId, Range<Duration>)>,
     /// The last step to commit, and when it did.
     committed: Option<(CallId, Duration)>,
 }
@@ -144,6 +150,11 @@ impl Stalls {
         }
     }
 
+    /// Notes that a fault has undone an attempt at this very step. The time is charged separately.
+    pub fn note_restart_by_fault(&mut self, step: CallId, attempt: Range<Duration>) {
+        keep(&mut self.restarts, (step, attempt));
+    }
+
     /// Notes a step's commit. Whatever held that step up is over for the steps behind it too.
     pub fn note_commit(&mut self, step: CallId, now: Duration) {
         self.committed = Some((step, now));
@@ -157,6 +168,9 @@ impl Stalls {
             }
         }
         other.setbacks.iter().for_each(|&(first, at)| keep(&mut self.setbacks, (first, convert(at))));
+        for (step, attempt) in &other.restarts {
+            keep(&mut self.restarts, (*step, convert(attempt.start)..convert(attempt.end)));
+        }
     }
 
     /// Forgets the stalls that no longer count.
@@ -164,17 +178,22 @@ impl Stalls {
         for spans in [&mut self.spans, &mut self.lone_spans] {
             spans.retain(|span| span.time.end + span.counts_for > now);
         }
+        self.restarts.retain(|(_, attempt)| attempt.end + STALLS_ADD_UP_FOR > now);
     }
 
     /// Whether it charges nothing to any call.
     pub fn is_empty(&self) -> bool {
-        self.spans.is_empty() && self.lone_spans.is_empty() && self.setbacks.is_empty()
+        self.spans.is_empty()
+            && self.lone_spans.is_empty()
+            && self.setbacks.is_empty()
+            && self.restarts.is_empty()
     }
 
     /// The calls at which a charge begins. No other has more against it than the call before it.
     pub fn firsts(&self) -> impl Iterator<Item = CallId> {
         let spans = self.spans.iter().chain(&self.lone_spans);
-        spans.map(|span| span.first).chain(self.setbacks.iter().map(|(first, _)| *first))
+        let restarted = self.restarts.iter().map(|(step, _)| *step);
+        spans.map(|span| span.first).chain(self.setbacks.iter().map(|(first, _)| *first)).chain(restarted)
     }
 
     /// How long a call has been stalled.
@@ -224,12 +243,27 @@ impl Stalls {
         stalled_since(waiter.began.max(now.saturating_sub(STUCK_STEP_LOOKS_BACK)))
     }
 
-    /// Whether a call has had too many setbacks.
+    /// Whether a call has had too many setbacks, or faults follow each other too soon for it.
     pub fn is_worn_out(&self, waiter: Waiter) -> bool {
         let counts = |&&(first, at): &&(CallId, Duration)| {
             first <= waiter.call && at > self.counts_from(first, waiter)
         };
-        self.setbacks.iter().filter(counts).count() >= MOST_SETBACKS
+        self.setbacks.iter().filter(counts).count() >= MOST_SETBACKS || self.repeats_in_vain(waiter)
+    }
+
+    /// Whether faults have undone so many attempts since a recent one that another like the last would put off the step's error
+    /// for too long.
+    fn repeats_in_vain(&self, Waiter { call, began, .. }: Waiter) -> bool {
+        let mut attempts: Vec<_> = self.restarts.iter().filter(|it| it.0 == call).map(|it| &it.1).collect();
+        attempts.sort_by_key(|attempt| attempt.end);
+        attempts.iter().enumerate().any(|(at, last)| {
+            let first = attempts.partition_point(|attempt| attempt.end + REPEATS_FOR < last.end);
+            // The leader and the client may both have noted a fault, so no moment counts twice.
+            let pairs = attempts[first..=at].windows(2);
+            let repeats = pairs.map(|it| it[1].end.saturating_sub(it[1].start.max(it[0].end)));
+            let next = repeats.clone().next_back().unwrap_or_default();
+            last.end >= began + LEAST_WAIT && repeats.sum::<Duration>() + next > REPEATS_FOR
+        })
     }
 
     /// From when the troubles of `first` count against a call.
@@ -302,6 +336,20 @@ mod tests {
         assert_eq!(stalls.stuck_for(step(5, 0), at(30)), at(30));
         assert_eq!(stalls.stuck_for(step(5, 0), at(23)), at(0), "a short silence is forgiven");
         assert_eq!(stalls.stuck_for(step(5, 0), at(32)), at(0), "so is one that has ended");
+    }
+
+    #[test]
+    fn a_step_fails_at_the_last_fault_that_lets_it_fail_in_time() {
+        let fails = |faults: &[u64], call| {
+            let mut stalls = Stalls::default();
+            for (&from, &to) in [0].iter().chain(faults).zip(faults) {
+                stalls.note_restart_by_fault(CallId(4), at(from)..at(to));
+            }
+            stalls.is_worn_out(step(call, 0))
+        };
+        assert!(fails(&[16, 32], 4) && fails(&[600, 630], 4) && fails(&[13, 26, 39], 4));
+        assert!(!fails(&[600], 4) && !fails(&[600, 631], 4) && !fails(&[13, 26], 4) && !fails(&[1, 20], 4));
+        assert!(!fails(&[16, 32], 5), "a later step has had no attempt");
     }
 
     #[test]

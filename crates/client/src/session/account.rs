@@ -56,6 +56,9 @@ impl Account {
         }
         self.own.add(&std::mem::take(&mut self.reported), |time| time);
         self.own.note_undone(EVERY_CALL, opened_at..heard_at);
+        if let Some(step) = first_step {
+            self.own.note_restart_by_fault(step, opened_at + RESUMING..heard_at);
+        }
         // The step after that one has had only a short attempt, and is charged as the leader would charge it.
         if let Some(committed_at) = self.committed_at.filter(|&at| heard_at < at + LONG_ATTEMPT) {
             self.own.note_stall(EVERY_CALL, committed_at.max(heard_at.saturating_sub(UNNOTICED))..heard_at);

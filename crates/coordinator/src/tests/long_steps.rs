@@ -45,18 +45,20 @@ fn a_shard_moves_from_under_a_writer_that_never_ends() {
 
 #[test]
 fn a_step_that_outlasts_every_lull_between_faults_fails_in_the_end() {
-    let mut world = World::new();
-    let mut client = world.client("run");
-    world.run(&mut client, "a").unwrap();
-    world.take_launches();
-    let call = world.submit(&mut client, "long");
-    for _ in 0..10 {
-        world.pass(seconds(20));
-        assert_eq!((world.take_launches().len(), world.reply(&client, call)), (1, None));
-        world.disconnect(PARAMETER);
-        world.join(PARAMETER);
+    for (lull, attempts) in [(20, 2), (31, 10)] {
+        let mut world = World::new();
+        let mut client = world.client("run");
+        world.run(&mut client, "a").unwrap();
+        world.take_launches();
+        let call = world.submit(&mut client, "long");
+        for _ in 0..attempts {
+            world.pass(seconds(lull));
+            assert_eq!((world.take_launches().len(), world.reply(&client, call)), (1, None));
+            world.disconnect(PARAMETER);
+            world.join(PARAMETER);
+        }
+        assert!(matches!(world.reply(&client, call), Some(Err(Error::Unavailable(_)))));
     }
-    assert!(matches!(world.reply(&client, call), Some(Err(Error::Unavailable(_)))));
 }
 
 #[test]

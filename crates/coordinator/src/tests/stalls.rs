@@ -1276,17 +1276,27 @@ fn a_long_step_goes_on_while_the_leader_has_no_heartbeats_to_answer() {
     assert_eq!(world.reply(&near, call), None);
 }
 
-#[test]
-#[should_panic(expected = "known issue: step_that_faults_keep_restarting_fails_late")]
-fn a_step_that_never_gets_further_than_before_fails_within_thirty_seconds_of_its_best_attempt() {
+/// Whether a step that a fault undoes after each such lull fails within thirty seconds of its first attempt.
+fn fails_in_time_between_faults(lull: u64) -> bool {
     let (mut world, mut client) = started();
-    let (call, deadline) = (world.submit(&mut client, "long"), world.now + seconds(13 + 30));
+    let (call, deadline) = (world.submit(&mut client, "long"), world.now + seconds(lull + 30));
     while world.reply(&client, call).is_none() {
-        assert!(world.now <= deadline, "known issue: step_that_faults_keep_restarting_fails_late");
-        world.pass(seconds(13));
+        world.pass(seconds(lull));
         world.disconnect(PARAMETER);
         world.join(PARAMETER);
     }
+    world.now <= deadline
+}
+
+#[test]
+fn a_step_that_never_gets_further_than_before_fails_within_thirty_seconds_of_its_best_attempt() {
+    (12..30).for_each(|lull| assert!(fails_in_time_between_faults(lull), "every {lull} s"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: step_that_faults_keep_restarting_fails_late")]
+fn so_does_one_whose_faults_are_further_apart() {
+    assert!(fails_in_time_between_faults(35), "known issue: step_that_faults_keep_restarting_fails_late");
 }
 
 /// A step that uses no variable, and computes on the second machine.

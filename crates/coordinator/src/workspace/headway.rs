@@ -10,7 +10,7 @@ use std::time::Duration;
 use stepwise_protocol::PlanId;
 use stepwise_protocol::client::{CallId, Error, STEADY, SessionId};
 use stepwise_protocol::stalls::{
-    ArrivingSteps, EVERY_CALL, Headway, LONG_ATTEMPT, Stalls, UNNOTICED, Waiter,
+    ArrivingSteps, EVERY_CALL, Headway, LEAST_WAIT, LONG_ATTEMPT, Stalls, UNNOTICED, Waiter,
 };
 
 use super::Workspace;
@@ -25,8 +25,6 @@ use crate::wait::{Stall, Wait};
 /// The leader gives a call up once it has been stalled for this long. That is a little less than its client allows, since only the
 /// leader can say that the call changed nothing.
 const MOST_STALLED: Duration = Duration::from_secs(19);
-/// No call is given up for its stalls until it is this old.
-const LEAST_WAIT: Duration = Duration::from_secs(24);
 /// A wait that goes on for this long after the last fault is for work, and not for the recovery from that fault.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(15);
 /// The queued steps are checked for shards that are out of reach at every tick, unless their feeds are so large that the leader
@@ -287,6 +285,15 @@ impl Workspace {
             } else {
                 self.accounts.note_restart_for_drain(caller.connection, restart);
             }
+        }
+    }
+
+    /// Notes that it is a fault which is about to restart the running steps.
+    pub(super) fn note_restarts_by_fault(&mut self, cx: &Context) {
+        for (caller, launched, ..) in self.steps.first_attempts_of_sessions() {
+            self.accounts
+                .stalls_of(caller.connection, INTERRUPTED)
+                .note_restart_by_fault(caller.call, launched..cx.now);
         }
     }
 

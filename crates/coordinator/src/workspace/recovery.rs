@@ -76,6 +76,7 @@ impl Workspace {
         if let Some(error) = self.steps.charge_crash(cx) {
             self.monitor.note_failure(&error);
         }
+        self.note_restarts_by_fault(cx);
         self.end_epoch(cx);
         self.give_up_spent_calls(cx);
     }
