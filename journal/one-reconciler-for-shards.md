@@ -36,6 +36,14 @@ to a straggler handed over again before the client was answered, now that the co
 
 Levelling looks at a workspace every 15 s, and takes turns with other upkeep. A round over 4,800 tasks and 14,400 shards is held to 20 units of work for each.
 
+## Notice and readiness
+
+SIGTERM is one more reason for a machine to count as draining. It is not in the log: the agent tells each leader, and it ends when the machine joins again. A logged drain would need someone to undo it, and could not be told from an operator's.
+Tasks ignore the signal, because systemd and Slurm send it to every process.
+
+Readiness first meant that a machine's own shards lack no copy. But then the machine with the last copy is the one that is not ready, and Kubernetes may evict a pod that is not ready without spending its budget. So the newcomer
+waits instead, until no shard lacks a copy. It is a file and not a port, since a probe that asks the leader would cost a status for each machine. The manifests have still never been launched.
+
 ## What is not part of it
 
 Failing over (`copies`), and placing shards that have no holder left (`rehoming`), keep their own rules, since they decide when to give a machine up and not where a copy should be. `heat` still moves split ranges, and levelling moves none.

@@ -18,8 +18,8 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      # A node has no handler for SIGTERM, and is safe to kill at any moment.
-      terminationGracePeriodSeconds: 1
+      # SIGTERM drains the machine, which stops as soon as that is done. This is a little over its --notice.
+      terminationGracePeriodSeconds: 310
       securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
       affinity:
         podAntiAffinity:
@@ -35,6 +35,12 @@ spec:
             - --config=/etc/stepwise/config/stepwise.toml
             - --parameter-tasks=8
             - --advertise=$(POD_IP)
+            - --notice=300
+            - --ready-file=/tmp/ready
+          # A new pod is ready once no shard lacks a copy, so a node upgrade waits for that.
+          readinessProbe:
+            exec: {command: [test, -e, /tmp/ready]}
+            periodSeconds: 2
           envFrom:
             - secretRef: {name: stepwise-s3, optional: true}
           env:
@@ -78,8 +84,8 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      # A node has no handler for SIGTERM, and is safe to kill at any moment.
-      terminationGracePeriodSeconds: 1
+      # SIGTERM drains the machine, which stops as soon as that is done. This is a little over its --notice.
+      terminationGracePeriodSeconds: 310
       securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
       containers:
         - name: agent
@@ -89,6 +95,12 @@ spec:
             - --config=/etc/stepwise/config/stepwise.toml
             - --compute-tasks=8
             - --advertise=$(POD_IP)
+            - --notice=300
+            - --ready-file=/tmp/ready
+          # A new pod is ready once no shard lacks a copy, so a node upgrade waits for that.
+          readinessProbe:
+            exec: {command: [test, -e, /tmp/ready]}
+            periodSeconds: 2
           envFrom:
             - secretRef: {name: stepwise-s3, optional: true}
           env:

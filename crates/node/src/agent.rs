@@ -23,13 +23,14 @@ use super::leader::{
     LeaderEvent, {self},
 };
 use super::names::Resolver;
+use super::notice::Notice;
 use super::upload_server::UploadServer;
 use super::{AgentConfig, TICK, WorkerError, host, new_incarnation};
 
 /// An agent sends a heartbeat, or restarts tasks that have ended, once in this many ticks times the cluster's slack.
 const HEARTBEAT_TICKS: u64 = 5;
 
-/// Runs a machine until the leader says to stop. Tasks die with the calling thread.
+/// Runs a machine until the leader says to stop, or its notice is over. Tasks die with the calling thread.
 pub fn run_agent(config: AgentConfig) -> Result<(), WorkerError> {
     super::enlarge_code_pages();
     let mut process = AgentProcess::start(config)?;
@@ -65,11 +66,13 @@ struct AgentProcess {
     slack: Slack,
     delays: DelayLog,
     halts: HaltWatch,
+    notice: Notice,
 }
 
 impl AgentProcess {
     fn start(config: AgentConfig) -> Result<Self, WorkerError> {
         let listen = config.check()?;
+        let notice = Notice::new(config.notice, config.ready_file.clone())?;
         let upload_listen = SocketAddr::new(listen.ip(), config.upload_port);
         let AgentConfig { name, join: masters, advertise, tasks, spare, zone, security, read_roots, .. } =
             config;
@@ -131,6 +134,7 @@ impl AgentProcess {
             slack: Slack::NONE,
             delays: DelayLog::new(task_count, next_tick),
             halts: HaltWatch::default(),
+            notice,
         })
     }
 
@@ -166,6 +170,12 @@ impl AgentProcess {
             }
         }
         let now = Instant::now();
+        if self.notice.has_just_come(now) {
+            self.report(Report::Leaving);
+        }
+        if self.notice.is_over(now, self.reports.is_some(), self.slack.factor()) {
+            return Ok(ControlFlow::Break(()));
+        }
         self.note_link_delays(now);
         if now >= self.next_tick {
             self.tick();
@@ -202,6 +212,7 @@ impl AgentProcess {
                     self.reports = Some(reports);
                     self.speak();
                     self.heartbeat(false);
+                    self.notice.report().into_iter().for_each(|report| self.report(report));
                 } else {
                     let _ = reports.send(Report::Superseded);
                 }
@@ -215,6 +226,7 @@ impl AgentProcess {
                 self.speak();
             }
             LeaderEvent::Command(Command::Shutdown) => return Ok(ControlFlow::Break(())),
+            LeaderEvent::Command(Command::Ready) => self.notice.set_ready(true),
             LeaderEvent::Command(Command::Relax(slack)) => {
                 self.slack = slack;
                 self.mesh.relax(slack.factor());

@@ -14,6 +14,7 @@ mod intake;
 mod leader;
 mod main_thread;
 mod names;
+mod notice;
 mod pace;
 mod store;
 mod store_shares;
@@ -23,6 +24,7 @@ mod throttle;
 mod upload_server;
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 pub use agent::run_agent;
@@ -60,6 +62,10 @@ pub struct AgentConfig {
     pub insecure: bool,
     /// The folders and `s3://` URLs under which graphs may read data.
     pub read_roots: Vec<String>,
+    /// How long it may go on after SIGTERM, to be drained.
+    pub notice: Duration,
+    /// A file that is to exist from when the machine is ready until it is given notice.
+    pub ready_file: Option<PathBuf>,
 }
 
 impl AgentConfig {

@@ -49,6 +49,8 @@ pub fn run_task() -> Result<(), WorkerError> {
     // The end of the input would be noticed only between kernels.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
         .map_err(io::Error::from)?;
+    // systemd and Slurm signal every process, and the agent needs its tasks until it is drained.
+    super::notice::catch_sigterm()?;
     // Otherwise every task is listed as `exe`.
     let _ = rustix::thread::set_name(c"stepwise-task");
     let mut input = File::from(io::stdin().as_fd().try_clone_to_owned()?);

@@ -73,7 +73,9 @@ pub enum Command {
     Restart(u16, Incarnation),
     /// Asks for a [`Report::Timeline`] from the agent and from each of its tasks.
     SendTrace(WorkspaceId, TraceId),
-    /// Stops the agent and its tasks.
+    /// Answers a [`Report::AwaitsReadiness`], once the machine has all its copies and no shard lacks one.
+    Ready,
+    /// Stops the agent and its tasks. It answers a [`Report::Leaving`], once the machine is of no more use.
     Shutdown,
     /// Gives every master's address, whenever that list has changed since the welcome.
     Masters(Vec<String>),
@@ -185,6 +187,10 @@ pub enum Report {
     /// Answers a [`Command::Welcome`] whose term is older than one that the agent has seen, and then it hangs
     /// up. A leader that can still commit after hearing this has had its log rewound.
     Superseded,
+    /// The machine has been given notice, and is to be drained. It says so again to each leader.
+    Leaving,
+    /// Asks for a [`Command::Ready`].
+    AwaitsReadiness,
     /// Twice a second, and at once when a task dies or a peer's reachability changes.
     Heartbeat(Health),
     /// Follows each of a relay's regular heartbeats, with those that its members have sent it since the last.

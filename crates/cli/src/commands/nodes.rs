@@ -189,6 +189,12 @@ pub struct Agent {
     /// A folder or s3://BUCKET/PREFIX under which graphs may read data. Repeat it for more [default: none]
     #[arg(long = "read-root", value_name = "LOCATION", env = "STEPWISE_READ_ROOT", hide_env_values = true)]
     read_roots: Vec<String>,
+    /// After SIGTERM, how long it may take to move its shards and work elsewhere before it stops anyway
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "25")]
+    notice: Duration,
+    /// A file to create once no shard lacks a copy, and to remove at SIGTERM. It is for a readiness probe
+    #[arg(long, value_name = "PATH")]
+    ready_file: Option<PathBuf>,
     #[command(flatten)]
     node: Node,
     #[command(flatten)]
@@ -226,6 +232,8 @@ impl Agent {
             insecure,
             read_roots,
             upload_port: self.upload_port,
+            notice: self.notice,
+            ready_file: self.ready_file,
         })?)
     }
 }

@@ -22,6 +22,8 @@ use crate::wait::Wait;
 /// The pause that ends a wave of losses, for each step of slack beyond the first.
 const WAVE_GAP: Duration = Duration::from_millis(250);
 
+/// How often the leader looks whether the machines that have asked are ready. That goes through every shard.
+const READINESS_EVERY: Duration = Duration::from_millis(500);
 /// Two heartbeats: more than machines that both hear their peers can differ by in saying so.
 const ECHO_MARGIN: Duration = Duration::from_secs(1);
 /// How long a backlog of commands may hold up a machine's heartbeats before it is silent. A call allows 10 s for a fault to be noticed.
@@ -64,6 +66,8 @@ pub(crate) struct Members {
     pub found_at: Duration,
     /// When the first and the last machine were lost, of those that are going together.
     pub wave: Option<(Duration, Duration)>,
+    /// When it was last looked whether machines are ready.
+    pub readiness_checked_at: Duration,
     pub absences: Absences,
     pub relays: Relays,
     pub kept_plans: KeptPlans,
@@ -91,6 +95,10 @@ pub(crate) struct Machine {
     pub health: Health,
     /// Whether steps have gone on without it, because it has not answered a ping.
     pub is_suspected: bool,
+    /// Whether its agent has been given notice. Unlike an operator's drain, that ends when the machine joins again.
+    pub is_leaving: bool,
+    /// Whether its agent has asked to be told when it is ready, and has not been yet.
+    pub awaits_readiness: bool,
     /// Whether it has sent a heartbeat on this connection, and so any progress that it had to report.
     pub has_reported: bool,
     /// Whether this is its first connection, so that all it knows is from earlier terms.
@@ -144,6 +152,15 @@ impl Machine {
 }
 
 impl Members {
+    /// Whether it is time to look again whether machines are ready.
+    pub fn is_readiness_due(&mut self, now: Duration) -> bool {
+        let is_due = now - self.readiness_checked_at >= READINESS_EVERY;
+        if is_due {
+            self.readiness_checked_at = now;
+        }
+        is_due
+    }
+
     pub fn connection(&self, machine: MachineId) -> Option<ConnectionId> {
         self.machines.get(machine.index())?.connection
     }
@@ -254,6 +271,7 @@ impl Context {
 
     pub fn is_draining(&self, machine: MachineId) -> bool {
         self.ledger.machines.get(machine.index()).is_some_and(|entry| entry.draining)
+            || self.members.machines.get(machine.index()).is_some_and(|machine| machine.is_leaving)
     }
 
     pub fn task_name(&self, task: TaskId) -> &str {
@@ -322,6 +340,14 @@ impl Context {
         self.now - self.members.hosts_grew_at
     }
 
+    /// The machines that hold a shard, a copy in the making or a part of a plan.
+    pub fn machines_in_use(&self) -> BTreeSet<MachineId> {
+        // A copy in the making may be a shard's only one by the time that its machine is stopped.
+        let receiving = self.incoming.values().map(|&(task, _)| task);
+        let planned = self.plans_on.iter().filter(|&(_, &plans)| plans > 0).map(|(&task, _)| task);
+        self.shard_bytes().into_keys().chain(receiving).chain(planned).map(|task| task.machine).collect()
+    }
+
     /// The tasks that can be used now.
     pub fn cluster(&self) -> Cluster {
         let mut cluster = self.whole_cluster();
@@ -347,7 +373,8 @@ impl Context {
                     spec: spec.clone(),
                     used_bytes: used.get(&id).copied().unwrap_or(0),
                     load: 0.0,
-                    spare: entry.draining || (reserve.contains(&machine) && !used.contains_key(&id)),
+                    spare: self.is_draining(machine)
+                        || (reserve.contains(&machine) && !used.contains_key(&id)),
                 });
             }
         }

@@ -51,6 +51,8 @@ impl Coordinator {
             }
             // A leader that really was deposed can commit nothing, so for it this comes to nothing.
             Report::Superseded => self.durability.note_later_term(&mut self.cx),
+            Report::Leaving => self.note_notice(machine),
+            Report::AwaitsReadiness => self.cx.members.machines[machine.index()].awaits_readiness = true,
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::Relayed(heartbeats) => self.relayed(machine, heartbeats),
             Report::KeptPlans(kept) => self.cx.members.kept_plans.note(machine, kept),
@@ -156,6 +158,8 @@ impl Coordinator {
         let silent: Vec<_> = self.cx.members.by_connection.values().copied().filter(is_silent).collect();
         silent.into_iter().for_each(|id| self.lose(id));
         self.cx.watch_wave();
+        self.release_leavers();
+        self.announce_readiness();
         self.cx.expire_kept_plans();
         self.cx.members.cuts.retain(|_, reported| now - *reported < CUT_MEMORY);
         if !self.cx.members.assembled && self.has_waited_for_assembly() {
@@ -398,7 +402,7 @@ impl Coordinator {
         let Some(&id) = self.cx.members.by_name.get(name) else {
             return Err(Error::Invalid(format!("there is no machine '{name}'")));
         };
-        if self.cx.is_draining(id) != draining {
+        if self.cx.ledger.machines[id.index()].draining != draining {
             self.cx.record(Change::Drain(id, draining));
             self.note_growth(id);
         }
@@ -410,7 +414,7 @@ impl Coordinator {
         self.cx.record(Change::Machine { id, spare, presence });
     }
 
-    fn note_growth(&mut self, machine: MachineId) {
+    pub(super) fn note_growth(&mut self, machine: MachineId) {
         let tasks = &self.cx.ledger.machines[machine.index()].tasks;
         let is_host = !self.cx.settings.has_parameter_tasks
             || tasks.iter().any(|task| task.kind == TaskKind::Parameter);

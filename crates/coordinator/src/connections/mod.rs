@@ -8,5 +8,6 @@ mod access;
 mod agents;
 pub mod clients;
 mod masters;
+mod notices;
 mod status;
 mod watchers;

@@ -1,7 +1,5 @@
 //! The cluster as its leader sees it.
 
-use std::collections::BTreeSet;
-
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{LeaderLoad, MachineStatus, Status, Subject, TaskStatus, WorkspaceStatus};
 
@@ -33,14 +31,7 @@ impl Coordinator {
 
     fn machine_statuses(&self) -> Vec<MachineStatus> {
         let cx = &self.cx;
-        let (used, reserve) = (cx.shard_bytes(), cx.reserve());
-        // A copy in the making may be a shard's only one by the time that its machine is stopped.
-        let receiving: BTreeSet<_> = cx.incoming.values().map(|&(task, _)| task).collect();
-        let is_in_use = |task| {
-            used.contains_key(&task)
-                || receiving.contains(&task)
-                || cx.plans_on.get(&task).is_some_and(|&plans| plans > 0)
-        };
+        let (used, reserve, in_use) = (cx.shard_bytes(), cx.reserve(), cx.machines_in_use());
         let statuses = cx.machines().map(|(id, entry)| {
             let machine = &cx.members.machines[id.index()];
             let tasks = (0..).zip(&entry.tasks).map(|(index, spec)| {
@@ -62,9 +53,9 @@ impl Coordinator {
                 zone: entry.zone.clone(),
                 up: machine.connection.is_some(),
                 spare: reserve.contains(&id),
-                draining: entry.draining,
+                draining: cx.is_draining(id),
                 avoided: cx.health.straggler(id).map(ToString::to_string),
-                in_use: (0..entry.tasks.len() as u16).any(|index| is_in_use(TaskId { machine: id, index })),
+                in_use: in_use.contains(&id),
                 pid: machine.health.pid,
                 sent_bytes: machine.health.sent_bytes,
                 received_bytes: machine.health.received_bytes,

@@ -114,6 +114,12 @@ impl Shards {
         })
     }
 
+    /// The machines that should have a copy which they have not confirmed, or which cannot be reached.
+    pub fn machines_with_absent_copies(&self, cx: &Context) -> BTreeSet<MachineId> {
+        let absent = self.states.by_copy.keys().filter(|&&(shard, task)| !self.is_sound(cx, shard, task));
+        absent.map(|(_, task)| task.machine).collect()
+    }
+
     /// Whether a chore is one of its loads, or a pass of one of its streams.
     pub fn awaits_chore(&self, chore: ChoreId) -> bool {
         self.successors.as_ref().is_some_and(|successors| successors.awaits(chore))

@@ -135,3 +135,57 @@ fn a_drain_moves_an_only_copy_to_a_parameter_task_though_its_neighbours_standby_
     let is_safe = holders.iter().all(|(machine, _)| *machine == format!("machine-{other}"));
     assert!(is_safe, "{holders:?}");
 }
+
+fn is_released(world: &World, machine: usize) -> bool {
+    world.agents[machine].is_released
+}
+
+#[test]
+fn a_machine_that_has_been_given_notice_is_released_once_it_is_drained_and_is_used_again_when_it_is_back() {
+    let (mut world, mut client) = opened();
+    world.call(&mut client, compiling(1)).unwrap();
+    world.run(&mut client, "a").unwrap();
+    world.holds_copies = true;
+    world.report(PARAMETER, Report::Leaving);
+    world.pass(seconds(5));
+    assert!(status(&mut world, &mut client).machines[PARAMETER].draining && !is_released(&world, PARAMETER));
+
+    world.holds_copies = false;
+    world.elect();
+    world.report(PARAMETER, Report::Leaving);
+    world.pass(seconds(5));
+    assert!(is_released(&world, PARAMETER) && !holds_a_shard(&world, PARAMETER));
+    world.disconnect(PARAMETER);
+    world.reboot(PARAMETER);
+    world.join(PARAMETER);
+    world.pass(seconds(10));
+    assert!(holds_a_shard(&world, PARAMETER));
+    world.reconnect(&mut client);
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
+}
+
+#[test]
+fn machines_do_not_wait_out_their_notices_if_all_are_leaving() {
+    let (mut world, _) = with_copies();
+    (0..3).for_each(|machine| world.report(machine, Report::Leaving));
+    world.pass(seconds(1) / 10);
+    assert!((0..3).all(|machine| is_released(&world, machine)));
+}
+
+#[test]
+fn a_machine_that_comes_back_is_ready_only_once_no_shard_lacks_a_copy() {
+    let (mut world, _) = with_copies();
+    world.holds_copies = true;
+    world.disconnect(PARAMETER);
+    world.reboot(PARAMETER);
+    world.pass(seconds(3));
+    world.join(PARAMETER);
+    world.report(PARAMETER, Report::AwaitsReadiness);
+    world.pass(seconds(10));
+    assert!(!world.agents[PARAMETER].is_ready);
+
+    world.holds_copies = false;
+    world.restart_task(COMPUTE);
+    world.pass(seconds(5));
+    assert!(world.agents[PARAMETER].is_ready);
+}

@@ -265,6 +265,7 @@ impl Agent {
             | Command::ShareStore(_)
             | Command::Relax(_)
             | Command::Masters(_)
+            | Command::Ready
             | Command::Shutdown => {}
         }
     }

@@ -176,6 +176,8 @@ impl World {
                 Some(launches) => launches.push_back(launch),
                 None => self.queue_staged(&launch),
             },
+            Command::Ready => self.agents[machine].is_ready = true,
+            Command::Shutdown => self.agents[machine].is_released = true,
             Command::Chore(order) => match (&mut self.saves, &mut self.loads, &order.chore) {
                 (Some(held), _, Chore::Save { .. })
                 | (_, Some(held), Chore::Load(_) | Chore::LoadSuccessor(_) | Chore::Import(_)) => {

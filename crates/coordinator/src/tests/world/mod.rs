@@ -41,6 +41,9 @@ pub struct Agent {
     pub zone: &'static str,
     pub is_silent: bool,
     pub is_deaf: bool,
+    /// Whether it has been told that it is ready, and that it may stop.
+    pub is_ready: bool,
+    pub is_released: bool,
     /// While it is stalled, its reports wait here.
     pub stalled: Option<Vec<Report>>,
     pub unreachable: Vec<MachineId>,

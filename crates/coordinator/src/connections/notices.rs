@@ -1,0 +1,61 @@
+//! Tells the machines that have been given notice when they may go, and those that have come when they are ready.
+
+use stepwise_program::MachineId;
+use stepwise_protocol::control::Command;
+
+use crate::Coordinator;
+use crate::cluster::members::Machine;
+
+impl Coordinator {
+    /// The machine is drained from now on.
+    pub(super) fn note_notice(&mut self, id: MachineId) {
+        if !std::mem::replace(&mut self.cx.members.machines[id.index()].is_leaving, true) {
+            tracing::info!(
+                machine = self.cx.ledger.machines[id.index()].name,
+                "a machine has been given notice"
+            );
+            self.note_growth(id);
+        }
+    }
+
+    /// A machine may go once it is drained. So may all, if none is staying to take their shards.
+    pub(super) fn release_leavers(&mut self) {
+        let mut leavers = self.connected(|machine| machine.is_leaving);
+        // Those that are staying may have yet to find this leader.
+        if leavers.is_empty() || !self.cx.members.assembled {
+            return;
+        }
+        if leavers.len() < self.cx.members.by_connection.len() {
+            let in_use = self.cx.machines_in_use();
+            leavers.retain(|id| !in_use.contains(id));
+        }
+        leavers.into_iter().for_each(|id| self.cx.command(id, Command::Shutdown));
+    }
+
+    /// Rule: a machine is not ready while any shard lacks a copy, even if it has no part in that. Whoever restarts machines in turn
+    /// waits for the last one that came, and could otherwise take the remaining copy next.
+    pub(super) fn announce_readiness(&mut self) {
+        let mut waiting = self.connected(|machine| machine.awaits_readiness);
+        if waiting.is_empty() || !self.cx.members.assembled || !self.cx.members.is_readiness_due(self.cx.now)
+        {
+            return;
+        }
+        for workspace in self.workspaces.values() {
+            let is_broken = workspace.steps().is_epoch_broken();
+            if is_broken || workspace.shards().missing_copies(&self.cx, is_broken) > 0 {
+                return;
+            }
+            let unsure = workspace.shards().machines_with_absent_copies(&self.cx);
+            waiting.retain(|id| !unsure.contains(id));
+        }
+        for id in waiting {
+            self.cx.members.machines[id.index()].awaits_readiness = false;
+            self.cx.command(id, Command::Ready);
+        }
+    }
+
+    fn connected(&self, test: impl Fn(&Machine) -> bool) -> Vec<MachineId> {
+        let members = &self.cx.members;
+        members.by_connection.values().copied().filter(|id| test(&members.machines[id.index()])).collect()
+    }
+}
