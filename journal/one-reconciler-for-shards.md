@@ -34,7 +34,7 @@ The price is that a new leader does not finish levelling the standbys of small v
 Two tests of the remedies found more. Levelling undid the doubled homes that a hand-over leaves, which would spoil its trial, so a variable with a copy on a straggler is left alone. And a shard that a client had moved
 to a straggler handed over again before the client was answered, now that the copy which it keeps is the one on a parameter task. It now waits for the answer.
 
-Levelling looks at a workspace every 15 s, and takes turns with other upkeep. A round over 4,800 tasks and 14,400 shards is held to 20 units of work for each.
+Levelling looks at a workspace every 15 s, or more seldom among many, and takes turns with other upkeep. A round over 4,800 tasks and 14,400 shards is held to 20 units of work for each.
 
 ## Notice and readiness
 

@@ -141,6 +141,9 @@ impl Context {
     pub fn record(&mut self, change: Change) {
         self.drop_stale_live_copies(&change);
         self.shard_bytes.get_mut().note_change(&change, &self.ledger);
+        if !matches!(change, Change::In(..)) {
+            self.members.has_zones.take();
+        }
         self.ledger.change(&change);
         self.out.add(change);
     }

@@ -1,5 +1,6 @@
 //! Which machines and tasks there are, and how they are.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -68,6 +69,8 @@ pub(crate) struct Members {
     pub wave: Option<(Duration, Duration)>,
     /// When it was last looked whether machines are ready.
     pub readiness_checked_at: Duration,
+    /// What [`Context::has_zones`] found, unless the machines may have changed since.
+    pub has_zones: OnceCell<bool>,
     pub absences: Absences,
     pub relays: Relays,
     pub kept_plans: KeptPlans,

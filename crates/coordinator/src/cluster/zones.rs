@@ -13,8 +13,10 @@ impl Context {
 
     /// Whether the cluster has more than one zone, counting machines that are away.
     pub fn has_zones(&self) -> bool {
-        let mut zones = self.machines().map(|(_, entry)| &entry.zone);
-        zones.next().is_some_and(|first| zones.any(|zone| zone != first))
+        *self.members.has_zones.get_or_init(|| {
+            let mut zones = self.machines().map(|(_, entry)| &entry.zone);
+            zones.next().is_some_and(|first| zones.any(|zone| zone != first))
+        })
     }
 
     /// Whether a shard has several copies, and the loss of one zone would take them all.

@@ -32,6 +32,8 @@ const LEVEL_AFTER: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: u32 = 7;
 /// How often the leader looks whether the shards are level, while no parameter machine arrives.
 const LEVEL_EVERY: Duration = Duration::from_secs(15);
+/// It waits that much longer for each so many pairs of a workspace and a machine.
+const PAIRS_A_LOOK: usize = 10_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Reconciler {
@@ -101,12 +103,14 @@ impl Shards {
                 // It has far less to fetch than a new copy, unless that is about to be sealed. Then no stream can open.
                 self.streams.cancel_unless_to(shard, copy.task);
             }
-            if self.streams.has(shard) || !self.is_sound(cx, shard, holders[0]) {
+            let danger = sites.layout(entry, shard.index, &holders).danger();
+            let is_content = danger.is_none() && destination.is_none();
+            if is_content || self.streams.has(shard) || !self.is_sound(cx, shard, holders[0]) {
                 continue;
             }
             let is_suspected =
                 || state.lagging.of(shard).iter().any(|it| cx.members.suspicion(it.task).is_some());
-            match (sites.layout(entry, shard.index, &holders).danger(), destination, lagging) {
+            match (danger, destination, lagging) {
                 (None | Some(Danger::Slight), Some(_), _) if delayed.contains(&shard) => {}
                 (danger, Some(task), _) => streams.push((danger.unwrap_or(Danger::Slight), shard, task)),
                 (None, None, _) => {}
@@ -232,7 +236,9 @@ impl Shards {
         let calm_since = changed_at.max(arrived_at).max(last_round);
         // Homes, standbys and bytes have a round each.
         let rest = LEVEL_AFTER * (cx.slack().factor() << rounds.saturating_sub(2).min(MOST_DOUBLINGS));
-        let is_known_level = level_at.is_some_and(|at| at > calm_since && cx.now - at < LEVEL_EVERY);
+        let every = LEVEL_EVERY
+            * (1 + cx.ledger.workspaces.len() * cx.members.by_connection.len() / PAIRS_A_LOOK) as u32;
+        let is_known_level = level_at.is_some_and(|at| at > calm_since && cx.now - at < every);
         if is_known_level
             || cx.now - calm_since < rest
             || needs.has_harried_step
@@ -253,7 +259,8 @@ impl Shards {
         let newcomers =
             std::mem::take(&mut self.reconciler.levelling).into_iter().map(|(_, to)| to).collect();
         let (hosts, groups) = (sites.hosts(&newcomers), sites.groups(false));
-        let work = cx.ledger.machines.len() + 4 * hosts.len() + self.states.by_copy.len();
+        let work = 4 * (cx.ledger.machines.iter().map(|it| it.tasks.len()).sum::<usize>() + hosts.len())
+            + self.states.by_copy.len();
         let transfers = level(hosts, &|one, other| sites.are_apart(one, other), &groups, &sites.groups(true));
         cx.upkeep.charge(work);
         if transfers.is_empty() {

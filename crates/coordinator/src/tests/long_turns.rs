@@ -54,7 +54,7 @@ fn add_history(world: &mut World, keys: impl Iterator<Item = String>) {
 }
 
 /// Gives the log copies of its workspace, under other names.
-fn add_workspaces(world: &mut World, count: u32) {
+pub(super) fn add_workspaces(world: &mut World, count: u32) {
     for id in (1..=count).map(WorkspaceId) {
         let mut copy = state(world).clone();
         copy.metadata.name = format!("copy-{id}");
@@ -102,7 +102,7 @@ fn restore(world: &mut World, client: &mut Client, checkpoint: &str) {
 }
 
 /// The work that the masters do meanwhile.
-fn work_of<T>(action: impl FnOnce() -> T) -> u64 {
+pub(super) fn work_of<T>(action: impl FnOnce() -> T) -> u64 {
     take_work();
     action();
     take_work()

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 
 use stepwise_graph::{Constraint, Graph, Op, Step, TaskKind, TensorType, UpdateKind, Variable};
+use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CompiledId, Move, Reply, Request};
 use stepwise_protocol::control::Chore;
 use stepwise_tensor::{DType, Tensor};
 
+use super::long_turns::{add_workspaces, work_of};
 use super::world::{Agent, COMPUTE, Client, PARAMETER, World, adding, seconds};
+use crate::TICK;
 
 const OTHER_PARAMETER: usize = 1;
 const MIB: usize = 1 << 20;
@@ -267,4 +270,17 @@ fn levelling_makes_way_for_a_repair() {
     world.disconnect(PARAMETER);
     world.pass(seconds(4));
     assert_eq!(world.coordinator.status(None).workspaces[0].missing_copies, 0);
+}
+
+#[test]
+fn no_turn_does_much_work_when_a_thousand_machines_join_many_workspaces() {
+    let (mut world, _) = trained(variable("v", 0, 8, 2));
+    add_workspaces(&mut world, 99);
+    world.elect();
+    world.pass(seconds(5));
+    (0..1000).for_each(|_| add_machine(&mut world));
+    let most = (0..400).map(|_| work_of(|| world.pass(TICK))).max().unwrap();
+    let spread = |state: &WorkspaceState| state.metadata.machines().len();
+    assert!(world.ledger.workspaces.values().all(|state| spread(state) >= 8));
+    assert!(most < 60_000, "{most}");
 }

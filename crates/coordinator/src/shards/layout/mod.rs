@@ -77,8 +77,11 @@ impl<'s, F: Fn(TaskId) -> Site<'s>> Layout<'_, F> {
 
     /// The flaws that would be left if it dropped the copies that it has to spare.
     pub fn least_flaws(&self) -> Flaws {
-        let is_plain = self.holders.len() <= self.copies && are_apart(self.holders);
-        if is_plain { self.flaws(self.holders) } else { self.flaws(&self.kept(None, None)) }
+        if self.has_spares() { self.flaws(&self.kept(None, None)) } else { self.flaws(self.holders) }
+    }
+
+    fn has_spares(&self) -> bool {
+        self.holders.len() > self.copies || !are_apart(self.holders)
     }
 
     /// None if it has no flaw.
@@ -101,6 +104,9 @@ impl<'s, F: Fn(TaskId) -> Site<'s>> Layout<'_, F> {
     /// The holders to keep, in their present order. They include the `home` that has been asked for, and the `standby` if that
     /// is as safe. Among equals the present home stays, unless another is to take its place.
     pub fn kept(&self, home: Option<TaskId>, standby: Option<TaskId>) -> Vec<TaskId> {
+        if !self.has_spares() {
+            return self.holders.to_vec();
+        }
         let choices = (1..=self.copies).flat_map(|count| subsets(self.holders, count));
         let rank = |kept: &Vec<TaskId>| {
             let Flaws { missing, draining, is_in_one_zone, .. } = self.flaws(kept);
