@@ -128,8 +128,23 @@ def test_times_keep_one_unit(tmp_path):
     assert read(tmp_path, sw.data.time("s")) == [SECONDS] * 6 + [SECONDS - 12 * 3600]
     assert set(read(tmp_path, sw.data.time("D"))) == {SECONDS // 86_400}
     write(tmp_path / "6.parquet", {"x": [SECONDS]})
-    with refused("6.parquet, column 'x': it holds numbers, which have no unit"):
+    with refused("6.parquet, column 'x': it holds numbers, which are not times"):
         read(tmp_path, sw.data.time("s"))
+
+
+@pytest.mark.parametrize("name", ["x", "list", "struct.watched"])
+def test_durations_in_different_units_are_refused(tmp_path, name):
+    for unit, count in [("ns", 1000), ("us", 1)]:
+        span = pa.array([count], pa.duration(unit))
+        nested = {
+            "list": pa.ListArray.from_arrays([0, 1], span),
+            "struct": pa.StructArray.from_arrays([span], ["watched"]),
+        }
+        write(tmp_path / f"{unit}.parquet", {"other": [1], "x": span, **nested})
+    kind = sw.data.bag("int64") if name == "list" else "int64"
+    assert read(tmp_path / "ns.parquet", kind, name) == [1000] and read(tmp_path, name="other") == [1, 1]
+    with refused(r"durations in ns in .* but durations in us"):
+        read(tmp_path, kind, name)
 
 
 def test_times_before_1970_round_down_and_those_out_of_range_fail(tmp_path):

@@ -252,3 +252,19 @@ def test_and_through_a_warm_start_in_another_workspace(cluster, folder):
     with pytest.raises(sw.InvalidRequest, match="read to the end"):
         night("tuesday", "monday", "integer")
     assert night("wednesday", "tuesday") == 3
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_any_run_of_late_files_stops_and_restores_ends_with_each_row_once(tmp_path, seed):
+    random, checkpoints = np.random.default_rng(seed), []
+    late = random.permutation(MOST_FILES).tolist()
+    with sw.serial() as session:
+        while late:
+            step, data = night(session, add(tmp_path, late.pop()), only_new=True)
+            checkpoints.append(sw.fit(step, data, steps=int(random.integers(12))).checkpoint)
+            assert session.read("seen").max() <= 1
+            if late and random.random() < 0.3:
+                session.restore(checkpoints[-2:][0])
+        add(tmp_path / "last", 0)
+        sw.fit(*night(session, tmp_path, only_new=True))
+        assert passes(session) == [2] + [1] * (MOST_FILES - 1) and is_even(session)

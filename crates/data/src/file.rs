@@ -46,9 +46,10 @@ fn unless_outage(object: &Object, place: &str, error: DataError) -> DataError {
 }
 
 impl ParquetFile {
-    pub fn new(object: Object, place: String) -> Result<Self> {
+    /// `inspect` is shown the footer's bytes, which are not kept.
+    pub fn new(object: Object, place: String, inspect: impl FnOnce(&[u8])) -> Result<Self> {
         let object = Arc::new(object);
-        let footer = guarded(|| read_footer(&object))
+        let footer = guarded(|| read_footer(&object, inspect))
             .map_err(|error| unless_outage(&object, &place, DataError::file(&place, error)))?;
         let rows = footer.groups.iter().try_fold(0u64, |rows, group| rows.checked_add(group.rows));
         let rows = rows.ok_or_else(|| DataError::file(&place, "its count of rows is corrupt"))?;
@@ -64,7 +65,7 @@ impl ParquetFile {
         values: &mut [Values],
     ) -> Result<()> {
         let place = format!("{folder}/{}", expected.name);
-        let file = Self::new(roots.open(&place)?, place)?;
+        let file = Self::new(roots.open(&place)?, place, |_| ())?;
         let changed = || DataError::file(&file.place, "it has changed since the graph was built");
         if (file.rows, file.footer.hash) != (expected.rows, expected.footer)
             || expected.stamp.is_some_and(|stamp| stamp != file.object.stamp)
@@ -111,7 +112,7 @@ impl ParquetFile {
     }
 }
 
-fn read_footer(object: &Object) -> io::Result<Footer> {
+fn read_footer(object: &Object, inspect: impl FnOnce(&[u8])) -> io::Result<Footer> {
     let end = object.bytes.saturating_sub(8);
     let tail = object.read(end..object.bytes)?;
     let length = tail.split_first_chunk().filter(|(_, magic)| *magic == MAGIC);
@@ -123,5 +124,6 @@ fn read_footer(object: &Object) -> io::Result<Footer> {
     let schema = ParquetMetaDataReader::decode_schema(&bytes)?;
     let (groups, memory) = footer::row_groups(&bytes, schema.num_columns())?;
     let hash = XxHash3_64::oneshot_with_seed(object.bytes, &bytes);
+    inspect(&bytes);
     Ok(Footer { schema, groups, hash, _memory: [memory, schema_memory] })
 }

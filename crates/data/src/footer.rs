@@ -46,6 +46,27 @@ pub(crate) fn row_groups(footer: &[u8], columns: usize) -> Result<(Vec<RowGroup>
     Ok((groups.ok_or_else(corrupt)?, memory))
 }
 
+/// The Arrow schema that a writer has left in the footer, in base 64.
+pub(crate) fn arrow_schema(footer: &[u8]) -> Result<Option<&[u8]>> {
+    let mut found = None;
+    Input(footer).fields(|input, id, wire| match (id, wire) {
+        (5, Wire::List) => input.structs(|input| {
+            let mut pair: [&[u8]; 2] = [&[]; 2];
+            input.fields(|input, id, wire| match (id, wire) {
+                (1 | 2, Wire::Binary) => {
+                    let length = input.unsigned()?;
+                    input.bytes(length).map(|text| pair[id as usize - 1] = text)
+                }
+                _ => input.skip(wire),
+            })?;
+            found = found.or((pair[0] == b"ARROW:schema").then_some(pair[1]));
+            Ok(())
+        }),
+        _ => input.skip(wire),
+    })?;
+    Ok(found)
+}
+
 fn row_group(input: &mut Input, columns: usize) -> Result<RowGroup> {
     let (mut rows, mut chunks) = (None, None);
     input.fields(|input, id, wire| match (id, wire) {

@@ -12,7 +12,7 @@ use crate::file::{MAGIC, ParquetFile};
 use crate::source::{Catalog, Source, kind_of};
 use crate::value::{self, Raw, hash_of};
 use crate::watchdog::blocking;
-use crate::{DataError, Result, Roots, object};
+use crate::{DataError, Result, Roots, footer, object};
 
 /// How many of a dataset's files are opened at once, to read their footers.
 const SURVEY_THREADS: usize = 16;
@@ -26,10 +26,18 @@ pub struct Surveyed {
     file: DataFile,
     /// A hash of all its bytes, if it is small.
     digest: Option<u64>,
-    /// The names of all its columns.
-    names: Vec<String>,
+    /// There is none if it is that of the Parquet file before.
+    schema: Option<Schema>,
     /// The kind of each wanted column's values or else `absent`, and the name that it has in the file.
     columns: Vec<(&'static str, Option<String>)>,
+}
+
+#[derive(PartialEq, Serialize)]
+struct Schema {
+    /// The names of all a file's columns.
+    names: Vec<String>,
+    /// See [`footer::arrow_schema`]. Only that has the units of durations.
+    arrow: Option<String>,
 }
 
 /// About the first `most` names under a folder or an S3 prefix, from there. There is no list if it is a file.
@@ -74,7 +82,16 @@ pub fn survey(
         threads.into_iter().flat_map(|thread| thread.join().expect("decoding is guarded")).collect()
     });
     found.sort_by_key(|(at, _)| *at);
-    found.into_iter().map(|(_, outcome)| outcome).collect()
+    let mut found: Vec<_> = found.into_iter().map(|(_, outcome)| outcome).collect::<Result<_>>()?;
+    let mut last = &None;
+    for Surveyed { schema, .. } in found.iter_mut().flatten() {
+        if schema == last {
+            *schema = None;
+        } else {
+            last = schema;
+        }
+    }
+    Ok(found)
 }
 
 fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> Result<Option<Surveyed>> {
@@ -85,7 +102,10 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
         return Ok(None);
     }
     let digest = (object.bytes <= WHOLLY_HASHED_BYTES).then(|| start(object.bytes)).transpose()?;
-    let file = ParquetFile::new(object, place)?;
+    let mut arrow = None;
+    let file = ParquetFile::new(object, place, |bytes| {
+        arrow = footer::arrow_schema(bytes).ok().flatten().map(|text| String::from_utf8_lossy(text).into());
+    })?;
     let catalog = Catalog::new(&file.footer.schema, &file.place);
     let describe = |column: &Column| -> io::Result<_> {
         Ok(match catalog.find(&column.name)? {
@@ -112,7 +132,7 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
     Ok(Some(Surveyed {
         file: DataFile { name, rows: file.rows, footer: file.footer.hash, stamp: Some(file.object.stamp) },
         digest: digest.map(|bytes| hash_of(&bytes)),
-        names: catalog.names,
+        schema: Some(Schema { names: catalog.names, arrow }),
         columns,
     }))
 }

@@ -116,6 +116,7 @@ pub(crate) fn push(bytes: &mut Vec<u8>, column: &Column, raw: Raw) -> Result<(),
         (Raw::Text(text), Reading::Hashed(count)) => Raw::Integer((hash_of(text) % count) as i64),
         (Raw::Integer(x), Reading::Hashed(count)) => Raw::Integer((hash_of(&x.to_le_bytes()) % count) as i64),
         (Raw::Integer(_), Reading::Key) => raw,
+        (Raw::Time(count, _), Reading::Number) => Raw::Integer(count),
         // This is how pandas writes a missing integer.
         (Raw::Float(x, _), _) if x.is_nan() => return push_default(bytes, column),
         _ => Raw::Integer(integer(raw, column)?),

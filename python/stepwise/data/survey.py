@@ -7,7 +7,7 @@ import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-from stepwise.data import listing
+from stepwise.data import durations, listing
 from stepwise.data.columns import Column
 from stepwise.data.listing import BadFiles
 
@@ -19,6 +19,7 @@ _OTHER_DATA = re.compile(
 """The names of files that hold rows. Any other file that is not Parquet is a note, such as a README."""
 _UNITS = {"D": "dates", "ms": "times in ms", "us": "times in us", "ns": "times in ns"}
 _KINDS = {"number": "numbers", "text": "text", "uuid": "binary UUIDs", "key": "numbers or text"}
+_KINDS |= {f"{unit} span": f"durations in {unit}" for unit in durations.UNITS}
 
 
 class File(NamedTuple):
@@ -63,6 +64,7 @@ def take(location: Any, columns: Mapping[str, Column], is_by_time: bool) -> Surv
     files = [File(**it["file"], digest=it["digest"]) for it in found.values() if it]
     if not files:
         raise BadFiles(f"{folder}: there are no Parquet files in it")
+    _fill_schemas([it for it in found.values() if it])
     filled = {f"{folder}/{name}": it for name, it in found.items() if it and it["file"]["rows"]}
     meanings: dict[tuple[str, str], Meaning] = {}
     for at, (name, column) in enumerate(columns.items() if filled else ()):
@@ -102,6 +104,17 @@ def mismatch(source: str, role: str, one: tuple[str, str], other: tuple[str, str
         advice = "Write it with one type"
     words = [f"{(_UNITS | _KINDS).get(kind, f'times in {kind}')} in {place}" for kind, place in (one, other)]
     return f"column {source!r} holds {words[0]}, but {words[1]}. {advice}"
+
+
+def _fill_schemas(files: list[dict[str, Any]]) -> None:
+    """Gives each file the names of its columns, and tells its durations from plain numbers."""
+    for file in files:
+        if file["schema"]:
+            names, units = file["schema"]["names"], durations.units_in(file["schema"]["arrow"])
+        file["names"] = names
+        for column in file["columns"] if units else ():
+            if column[0] == "number" and column[1] in units:
+                column[0] = f"{units[column[1]]} span"
 
 
 def _naturally(name: str) -> list[str | int]:
@@ -146,8 +159,8 @@ def _settle(source: str, column: Column, role: str, kinds: dict[str, str]) -> Me
         if kind not in ("absent", "null")
     }
     for kind, place in kinds.items():
-        if column.unit and kind in ("number", "uuid"):
-            raise BadFiles(f"{place}, column {source!r}: it holds {_KINDS[kind]}, which have no unit of time")
+        if column.unit and kind in _KINDS and kind != "text":
+            raise BadFiles(f"{place}, column {source!r}: it holds {_KINDS[kind]}, which are not times")
         if role == "number" and not column.unit and kind in ("text", "uuid"):
             raise BadFiles(
                 f"{place}, column {source!r}: it holds a string, not {column.dtype}; read it as "
