@@ -12,3 +12,5 @@ success without training. Steps that were run without `fit` began such files in 
 `test_a_plain_step_refuses_new_files_with_the_footers_of_unfinished_ones`, in `tests/client/test_fit_recovery.py`.
 
 **Cost.** Compiling a step that reads a dataset makes one small read, which waits for the session's earlier steps.
+
+**Since.** [A ledger of files](../files-from-night-to-night.md) has replaced the sample, the hashes and the marks.

@@ -14,4 +14,6 @@ Files that match it are read on, with a warning that names the file, and the nex
 
 Nothing tells a file from a new one if it is mended before `fit` has failed on it: a second corrupt file, one that only a plain step met, or one whose mark a restore has undone.
 Then `fit` warns and begins again, or raises, and a plain step fails. `docs/data.md` says how to keep the position by hand.
-With `epochs=None` there was at first no warning, which `test_an_endless_dataset_warns_too_if_its_files_seem_new` shows.
+With `epochs=None` there was at first no warning, which `test_an_endless_dataset_is_refused_too_if_its_files_seem_new` shows.
+
+**Since.** [A ledger of files](../files-from-night-to-night.md) has replaced the sample, the hashes and the marks.

@@ -25,3 +25,5 @@ The first of those two fails if either of the hash's two looks at the file's tim
 
 **Cost.** Each call of `sw.data.parquet` reads the whole dataset on the client, at the speed of its disk or network, and holds up to 128 MiB meanwhile. Ctrl-C stops that. It breaks a promise of 0.2's, and so is [an open bug](client_reads_the_whole_dataset.md).
 Mending a file changes its hash, which [needed a fix of its own](mended_file_is_taken_for_a_new_one.md).
+
+**Since.** [A ledger of files](../files-from-night-to-night.md) has replaced the sample, the hashes and the marks.

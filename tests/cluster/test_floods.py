@@ -17,6 +17,8 @@ from waiting import eventually
 import stepwise as sw
 from harness import folders
 from stepwise._session.connection import Call
+from stepwise.data.dataset import Options, Order
+from stepwise.data.survey import File, Survey
 
 MIB = 1 << 20
 
@@ -168,9 +170,10 @@ def test_pinned_versions_do_not_fill_a_tasks_disk(session):
 
 
 def forged_dataset(g: sw.Graph, rows_of_files: list[int], batch_size: int) -> sw.data.Dataset:
-    files = [{"name": "a", "rows": rows, "footer": 0, "stamp": None} for rows in rows_of_files]
-    order = sw.data._Order(batch_size, drop_remainder=False, window=1, seed=1)
-    return sw.data.Dataset(g, "forged", "/nowhere", files, {"x": sw.data.column("int64")}, order, None)
+    survey = Survey("/nowhere", [File("a", rows, 0, 0, None) for rows in rows_of_files], {})
+    order = Order(batch_size, drop_remainder=False, window=1, seed=1, is_by_time=False)
+    options = Options(epochs=None, only_new=False, compare_times=False, compare_data=True)
+    return sw.data.Dataset(g, "forged", survey, {"x": sw.data.column("int64")}, order, options)
 
 
 def test_rows_that_a_dataset_only_claims_do_not_fill_a_task(session):

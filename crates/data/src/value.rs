@@ -6,6 +6,7 @@ use stepwise_graph::ops::{Column, IdForm, Reading};
 use stepwise_tensor::DType;
 use twox_hash::XxHash3_64;
 
+/// The unit of a date.
 pub(crate) const NANOSECONDS_A_DAY: i64 = 86_400_000_000_000;
 /// The Julian day of 1 January 1970.
 const JULIAN_1970: i64 = 2_440_588;
