@@ -9,7 +9,7 @@ deleted. The leader saves again from the shards, so a save is lost only if a sha
 into that folder before it deletes it (`checkpoint::bin`). A backup lacks the folder, so once one has come back the file system refuses every move. That holds if the store is emptied or moved aside before the
 backup is copied in. A disk that is too full for one more folder, or a file on another disk, has only the look.
 
-**Still open.** In S3. A sweep looks for the manifest before each 256 objects, so at most that many of its deletions land in the backup. A bucket that keeps versions loses nothing to them.
+**Fixed** by [giving each file a life](../the-lives-of-a-store.md), which replaced the bin and all that follows. Until then it was open in S3. A sweep looks for the manifest before each 256 objects, so at most that many of its deletions land in the backup. A bucket that keeps versions loses nothing to them.
 
 S3 is atomic for one name only. So the request that destroys an object is safe only if the server tests something of that very object, in which the backup's copy is sure to differ. Nothing that it can test is:
 

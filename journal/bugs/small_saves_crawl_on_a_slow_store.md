@@ -18,7 +18,7 @@ listing that a save waits for, if it should have no more than 1,000 names. Eithe
 that the rules need. Writes and deletions are not repeated. The slower copy of a manifest could land after a later one had been proven, and
 [pass for a backup's](missing_part_passes_for_a_backup.md), and a deletion would rest on [an older look](deletion_lands_in_a_backup.md).
 
-**Still open.** In part. A save ended unconfirmed with no fault in 4 of 800 seeds of `flaky-stores` before, and in about 6 of 10,000 after. A save still waits in full for
+**Fixed** once [each file had a life](../the-lives-of-a-store.md#small-saves), which took two rounds off a save and made it safe to repeat writes. What follows is from before that. A save ended unconfirmed with no fault in 4 of 800 seeds of `flaky-stores` before, and in about 6 of 10,000 after. A save still waits in full for
 its parts, its manifest, one deletion and, as a seventh round since those figures, [a mark](late_manifest_passes_for_a_backup.md). One that is queued is also charged with the time of those ahead of it, though they are acknowledged. Promise 5 has always
 allowed that, since a store that needs 25 s for so small a workspace counts as silent. A step that needs a manifest [now has as long](step_gives_up_on_a_store_that_answers.md), unless one request takes 12 s, as in 520001616.
 

@@ -6,7 +6,7 @@ nothing for all 40 s of the outage. Each step got `Unavailable` within the bound
 **Cause.** A workspace that is wholly saved is recorded as idle, and its next step must first tell the store that it no longer is. Otherwise old disks could later hide that step. `docs/promises.md` said so in 0.2 too.
 But a workspace counts as idle at once, however busy it has just been.
 
-**Still open.** We built two fixes, ran each against three scripted cases, and undid both. Each case begins with a step and a save.
+**It is necessary,** and so is among the known gaps of `docs/promises.md`. We built two fixes, ran each against three scripted cases, and undid both. Each case begins with a step and a save.
 
 | | The store goes, and a step follows | Every node stops at once, and starts again | The store goes and a step is asked for. Then every node stops, and the masters return on their disks from just after the save |
 |---|---|---|---|
@@ -23,6 +23,6 @@ No design passes all three. In the second case and the third, the masters' disks
 
 [The first design](../when-the-log-is-gone-or-old.md) made the same choice for the same reason. A save that a later step has already followed, as one can after `start_save`, does not make a workspace idle.
 
-**Test.** `test_training_goes_on_though_the_store_goes_just_after_a_save`, in `tests/cluster/test_calls_without_a_store.py`, is expected to fail. `test_the_first_step_after_a_save_needs_the_store`, in
+**Test.** `test_the_first_step_after_a_save_needs_the_store`, in
 `test_stores.py`, holds the error to its bound. In the coordinator's `tests/old_disks.rs`, `a_stop_of_everything_just_after_a_save_is_no_loss` fails with the first fix, and
 `a_rest_does_not_end_behind_the_stores_back` forbids the second.

@@ -5,7 +5,7 @@
 **Cause.** A bucket proves its identity in a request of its own, and that proof serves for the writes and deletions of the next 5 s. Likewise, a bucket that stands in only between a read and the proof after it is believed.
 An empty bucket is only littered. In another cluster's, a fence or a manifest can outrank that cluster's own, and a deletion can take its file of the same name. A part can also overwrite one, and two clusters that run the same program use the same names.
 
-**Still open.** [A folder is held open](folder_that_stands_in_for_a_moment_is_believed.md) for each operation, but S3 has nothing to hold, and [no request can depend on another object](deletion_lands_in_a_backup.md). A deletion follows a listing and its proof, so only one that is then on its way goes astray.
+**Fixed** by [giving each file a life](../the-lives-of-a-store.md). What follows is what was tried before. [A folder is held open](folder_that_stands_in_for_a_moment_is_believed.md) for each operation, but S3 has nothing to hold, and [no request can depend on another object](deletion_lands_in_a_backup.md). A deletion follows a listing and its proof, so only one that is then on its way goes astray.
 
 One way was built, and undone. **Each part was written on condition that its name was free**, and overwritten only after a new proof. That saved the other cluster's parts from writes, though not from fences,
 manifests or deletions. But it made far likelier faults worse. These are saves of 8 MB by real processes, to SeaweedFS behind a proxy:

@@ -4,7 +4,6 @@ import contextlib
 
 import numpy as np
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 from harness import inject
@@ -166,15 +165,3 @@ def test_such_a_check_shares_its_steps_time(monkeypatch):
         step = session.compile(g.variable("count", ()))
         monkeypatch.setattr(session, "_budget", lambda: contextlib.nullcontext(budgets.append(1)))
         step.run()
-
-
-@known_issue("training_stops_if_the_store_goes_just_after_a_save")
-def test_training_goes_on_though_the_store_goes_just_after_a_save(tmp_path):
-    with sw.local(2, 2, machines=4, store=tmp_path / "store") as cluster, cluster.session("model") as session:
-        step = session.compile(updates=sw.Graph().variable("count", ()).add(1))
-        step.run()
-        session.save()
-        heal = inject.unmount_store(tmp_path / "store")
-        error = step.submit().exception()
-        heal()
-    expect_fixed(error is None, f"the next step got {error!r}")

@@ -13,7 +13,7 @@ from probes import send
 from waiting import eventually
 
 import stepwise as sw
-from harness import folders
+from harness import folders, inject
 
 
 class Counting:
@@ -128,7 +128,7 @@ def test_a_store_that_is_put_back_from_a_backup_is_not_built_on(cluster, store):
         table.add([row, -row])
         table.session.save()
     store.rename(store.with_name("lost"))
-    backup.rename(store)
+    inject.put_back(store, backup)
     table.add([7])
     checkpoint = table.session.save()
     table.assert_survives_the_loss_of_every_shard()

@@ -1,12 +1,10 @@
 """Checkpoints in a folder and in a real S3 server, and what happens when either lets us down."""
 
 import contextlib
-import re
 import signal
 import subprocess
 import threading
 import time
-import urllib.request
 from pathlib import Path
 
 import pytest
@@ -230,42 +228,6 @@ def test_saves_outlive_requests_that_fail_or_hang(seaweed):
         assert state(session) == state_after(batch)
 
 
-class ManifestThief(FlakyStore):
-    """Once armed, takes a manifest away at its mark, as a backup would, and later looks for the older one."""
-
-    def __init__(self, seaweed: Seaweed) -> None:
-        super().__init__(seaweed.ports["s3.port"], share=0)
-        self.buckets = f"http://127.0.0.1:{seaweed.ports['filer.port']}/buckets"
-        self.is_armed, self.marked, self.older, self.has_older_stayed = False, "", "", False
-
-    def _pass_request(self, requests, client, server) -> bool:
-        mark = re.match(rb"PUT (\S+)\.whole ", requests.peek())
-        if mark and (manifest := self.buckets + mark[1].decode()) != self.marked:
-            if self.older:
-                with contextlib.suppress(OSError), urllib.request.urlopen(self.older):
-                    self.has_older_stayed = True
-                self.older = ""
-            if self.is_armed:
-                urllib.request.urlopen(urllib.request.Request(manifest, method="DELETE")).close()
-                self.is_armed, self.older = False, self.marked
-            self.marked = manifest
-        return super()._pass_request(requests, client, server)
-
-
-def test_a_backup_that_comes_back_to_s3_as_a_mark_is_written_keeps_its_manifest(seaweed):
-    proxy = ManifestThief(seaweed)
-    threading.Thread(target=proxy.serve, daemon=True).start()
-    store = seaweed.url("marked").replace(f":{seaweed.ports['s3.port']}", f":{proxy.port}")
-    with contextlib.closing(proxy), sw.local(2, 2, store=store) as cluster, cluster.session() as session:
-        trainer = Trainer(session)
-        trainer.run(0, 1)
-        session.save()
-        proxy.is_armed = True
-        trainer.run(1, 2)
-        session.save()
-        assert proxy.has_older_stayed
-
-
 @pytest.fixture
 def set_clocks(tmp_path, monkeypatch):
     """Sets the clocks of the processes that are started from now on ahead by some hours."""
@@ -279,16 +241,6 @@ def set_clocks(tmp_path, monkeypatch):
     monkeypatch.setenv("LD_PRELOAD", str(library))
     monkeypatch.setenv("CLOCK_OFFSET", str(tmp_path / "offset"))
     return set_clocks
-
-
-def test_a_master_whose_clock_is_ahead_ends_no_other_deletion(tmp_path, set_clocks):
-    in_use = tmp_path / "store" / "0123456789abcdef.deleting"
-    in_use.mkdir(parents=True)
-    set_clocks(30)
-    with sw.local(3, 3, store=in_use.parent) as cluster, cluster.session() as session:
-        Trainer(session).run(0, 1)
-        session.save()
-    assert in_use.exists()
 
 
 def test_s3_is_used_whatever_the_nodes_clocks_say(seaweed, tmp_path, set_clocks):

@@ -25,6 +25,7 @@ from pages import ROOT, blocks
 from waiting import eventually
 
 import stepwise as sw
+from harness import folders, inject
 from stepwise._local import executable
 
 SECTIONS = dict(part.split("\n", 1) for part in (ROOT / "docs/runbook.md").read_text().split("\n## ")[1:])
@@ -270,6 +271,25 @@ def log_gone(site):
     site.follow(STORE=site.cluster.store)
     assert safetensors.numpy.load_file(site.folder / "model.safetensors")["counts"].tolist() == [5] * 4
     site.goes_on_from(5)
+
+
+@drill("The store is lost, or has gone back")
+def store_gone_back(site):
+    store, backup = Path(site.cluster.store), site.folder / "backup"
+
+    def back_up():
+        shutil.rmtree(backup, ignore_errors=True)
+        return subprocess.run([executable(), "store", "check", folders.copy(store, backup)]).returncode == 0
+
+    eventually(back_up)
+    site.session.save()
+    inject.exchange(store, shutil.copytree(backup, store.with_name("copy")))
+    site.follow(until="stepwise store put-back")
+    site.follow(BACKUP=str(backup), STORE=str(store))
+    eventually(lambda: not site.cluster.status()["store_error"])
+    site.session.save()
+    site.follow(STORE=str(store))
+    site.goes_on_from(8)
 
 
 @drill("A frozen node wakes after being replaced", copies=2)

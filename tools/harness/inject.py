@@ -19,9 +19,10 @@ from typing import Literal
 from harness.cluster import Node
 from harness.gate import Gate
 from harness.network import Impairment, Link, Routed
+from stepwise._local import executable
 
 Heal = Callable[[], object]
-OTHER_IDENTITY = "0123456789abcdef\n"
+OTHER_IDENTITY = "0123456789abcdef"
 
 
 def nothing() -> None:
@@ -128,7 +129,9 @@ def swap_store(store: Path, files: Path | None = None) -> Heal:
     def fill(folder: Path) -> None:
         if files:
             shutil.copytree(files, folder, dirs_exist_ok=True)
-        (folder / "identity").write_text(OTHER_IDENTITY)
+        # It keeps the life, so that its files have the very same names.
+        life = (store / "identity").read_text().split()[1:]
+        (folder / "identity").write_text(" ".join([OTHER_IDENTITY, *life]))
 
     return _replace_store(store, fill)
 
@@ -168,11 +171,17 @@ def _replace_store(store: Path, fill: Callable[[Path], object]) -> Heal:
 
 
 def exchange(first: Path, second: Path) -> None:
-    """Swaps two paths in one step, as a mount does. This is also how a store is put back from a backup."""
+    """Swaps two paths in one step, as a mount does."""
     working_folder, rename_exchange = -100, 2
     libc = ctypes.CDLL(None, use_errno=True)
     if libc.renameat2(working_folder, bytes(first), working_folder, bytes(second), rename_exchange):
         raise OSError(ctypes.get_errno(), "renameat2")
+
+
+def put_back(store: Path, backup: Path) -> None:
+    """Loses a store, and puts a backup back as an operator would. The backup may be a careless one."""
+    for action in (["put-back", backup, "--incomplete"], ["clean"]):
+        subprocess.run([executable(), "store", *action, f"--store={store}"], check=True, capture_output=True)
 
 
 def flip_bit(path: Path, choose: Callable[[int], int]) -> Heal:

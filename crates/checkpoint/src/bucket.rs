@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +40,8 @@ pub struct Bucket {
     brief_requests: Hedge,
     large_writes: Hedge,
     listings: Hedge,
+    /// Whether the server has been seen to refuse a conditional write.
+    honours_conditions: AtomicBool,
 }
 
 struct Clients {
@@ -54,6 +57,8 @@ impl Bucket {
         let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..Default::default() };
         let retry = RetryConfig { backoff, max_retries: 100, retry_timeout: RETRY_FOR };
         let mut settings = AmazonS3Builder::from_env().with_bucket_name(name).with_retry(retry);
+        // Objects are deleted one at a time, and not every server has the request that deletes many.
+        settings = settings.with_disable_bulk_delete(true);
         for (key, value) in CLIENT_DEFAULTS {
             settings = settings.with_config(AmazonS3ConfigKey::Client(key), value);
         }
@@ -67,7 +72,8 @@ impl Bucket {
         }
         let prefix = Path::from_url_path(url.path()).map_err(|error| error.to_string())?;
         let [brief_requests, large_writes, listings] = [0, 2, 1].map(Duration::from_secs).map(Hedge::new);
-        Ok(Self { settings, prefix, clients: OnceLock::new(), brief_requests, large_writes, listings })
+        let (clients, honours_conditions) = Default::default();
+        Ok(Self { settings, prefix, clients, brief_requests, large_writes, listings, honours_conditions })
     }
 
     /// The client, whose paths are relative to the prefix.
@@ -95,6 +101,24 @@ impl Bucket {
     /// Waits for the next sign of life from one request, such as more of its answer.
     pub async fn promptly<T>(news: impl Future<Output = T>) -> io::Result<T> {
         Progress::default().watch(news).await.ok_or_else(no_answer)
+    }
+
+    /// Writes an object unless its name is taken.
+    ///
+    /// Rule: a server is believed to have honoured that condition only once it has refused a write. So the first is made twice.
+    pub(crate) async fn create(&self, name: &Path, contents: Vec<u8>) -> io::Result<Created> {
+        let copy = (!self.honours_conditions.load(Relaxed)).then(|| contents.clone());
+        let created = self.put(name, contents, None, Mode::IfAbsent).await?;
+        if let (Created::New, Some(copy)) = (created, copy)
+            && self.put(name, copy, None, Mode::IfAbsent).await? == Created::New
+        {
+            return Err(io::Error::other(
+                "the server ignores conditional writes (If-None-Match), without which two leaders could undo each other's saves. \
+                 Use a server that honours them, or a folder",
+            ));
+        }
+        self.honours_conditions.store(true, Relaxed);
+        Ok(created)
     }
 
     pub(crate) async fn put(
@@ -172,14 +196,15 @@ impl Bucket {
         futures_util::future::try_join(first, last).await.map(drop)
     }
 
-    pub(crate) async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+    /// The names in each page.
+    pub(crate) async fn list(&self, prefix: &str) -> io::Result<Vec<Vec<String>>> {
         self.list_pages(prefix, None, |page| page.objects.into_iter().map(|object| object.location).collect())
             .await
     }
 
     pub(crate) async fn list_folders(&self, folder: &str) -> io::Result<Vec<String>> {
         let names = self.list_pages(folder, Some("/"), |page| page.common_prefixes).await?;
-        Ok(names.into_iter().map(|name| name + "/").collect())
+        Ok(names.into_iter().flatten().map(|name| name + "/").collect())
     }
 
     /// Each page is hedged by itself. A terabyte's parts take a hundred pages, so one of them often hangs.
@@ -188,7 +213,7 @@ impl Bucket {
         prefix: &str,
         delimiter: Option<&'static str>,
         paths_in: fn(ListResult) -> Vec<Path>,
-    ) -> io::Result<Vec<String>> {
+    ) -> io::Result<Vec<Vec<String>>> {
         let root = if self.prefix.as_ref().is_empty() { String::new() } else { format!("{}/", self.prefix) };
         let start = format!("{root}{prefix}");
         let (mut names, mut page_token) = (Vec::new(), None);
@@ -204,7 +229,7 @@ impl Bucket {
             let page = Self::promptly(self.listings.run(request)).await??;
             let paths = paths_in(page.result);
             let found = paths.iter().filter_map(|path| path.as_ref().strip_prefix(&root));
-            names.extend(found.filter(|name| name.starts_with(prefix)).map(String::from));
+            names.push(found.filter(|name| name.starts_with(prefix)).map(String::from).collect());
             page_token = page.page_token.filter(|token| !token.is_empty());
             if page_token.is_none() {
                 return Ok(names);

@@ -22,6 +22,14 @@ pub enum StoreError {
         /// What is wrong with it.
         reason: String,
     },
+    /// A backup lacks something that it needs.
+    #[error("{place} is not whole, so nothing has changed:\n  {}", flaws.join("\n  "))]
+    NotWhole {
+        /// The backup's location.
+        place: String,
+        /// What it lacks.
+        flaws: Vec<String>,
+    },
     /// The location, name or piece that the caller gave makes no sense.
     #[error("{0}")]
     Invalid(String),
@@ -32,7 +40,7 @@ impl From<StoreError> for ChoreError {
         let text = error.to_string();
         match error {
             StoreError::Unavailable { .. } => Self::Store(text),
-            StoreError::Damaged { .. } => Self::Damaged(text),
+            StoreError::Damaged { .. } | StoreError::NotWhole { .. } => Self::Damaged(text),
             StoreError::Invalid(_) => Self::Invalid(text),
         }
     }

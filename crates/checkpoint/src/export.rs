@@ -64,7 +64,7 @@ fn refusal(store: &Store, workspace: &str, why: &str) -> StoreError {
     StoreError::Invalid(format!("cannot export '{workspace}' from {}: {why}", store.location()))
 }
 
-/// A workspace as its newest manifest has it.
+/// A workspace as its newest manifest has it. The store must be [in its present life](Store::as_shown).
 pub async fn read_manifest(store: &Store, workspace: &str) -> Result<Metadata> {
     let mut gone = None;
     // A running cluster may replace the manifest between the listing and the reading.
@@ -89,6 +89,7 @@ impl Export {
         id: Option<&str>,
         selection: &Selection,
     ) -> Result<Self> {
+        let store = store.as_shown().await?;
         let metadata = read_manifest(&store, workspace).await?;
         let state =
             metadata.choose_checkpoint(id).map_err(|why| refusal(&store, workspace, &format!("it {why}")))?;

@@ -13,17 +13,16 @@ use std::sync::{Mutex, PoisonError};
 
 use rustix::fs::OFlags;
 use rustix::io::Errno;
-use stepwise_protocol::StoreId;
+use stepwise_protocol::StoreIdentity;
 
-use crate::bin::Bin;
 use crate::store::{Created, Fetched, MAX_RECORD_BYTES, Mode, buffer};
 use crate::stride::Disk;
 use crate::watchdog::{Watchdog, note_progress};
 use crate::{direct, identity};
 
 /// These end the name of a file that is being written, or whose writer died.
-const PART_DRAFT: &str = ".unfinished";
-const RECORD_DRAFT: &str = ".unpublished";
+pub(crate) const PART_DRAFT: &str = ".unfinished";
+pub(crate) const RECORD_DRAFT: &str = ".unpublished";
 
 pub(crate) const NO_FOLDER: &str = "the store's folder is not there; every machine must see the same one";
 
@@ -44,7 +43,7 @@ pub(crate) struct Held<'a> {
     root: PathBuf,
     handle: File,
     /// The identity that it must show.
-    identity: Option<StoreId>,
+    identity: Option<StoreIdentity>,
 }
 
 impl Folder {
@@ -60,7 +59,7 @@ impl Folder {
         folders.try_for_each(|folder| ignoring(folder.sync_all(), ErrorKind::InvalidInput))
     }
 
-    pub fn hold(&self, identity: Option<StoreId>) -> io::Result<Held<'_>> {
+    pub fn hold(&self, identity: Option<StoreIdentity>) -> io::Result<Held<'_>> {
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let handle = match rustix::fs::open(&self.root, flags, rustix::fs::Mode::empty()) {
             Err(Errno::NOENT | Errno::NOTDIR) => return Err(io::Error::other(NO_FOLDER)),
@@ -219,37 +218,11 @@ impl Held<'_> {
         self.require_root().and_then(|()| self.require_identity()).map(|()| names)
     }
 
-    /// Gives a bin that only a store with this file has, or none if this store lacks it.
-    pub fn open_bin(&self, required: &str) -> io::Result<Option<Bin>> {
-        self.require_identity()?;
-        // The bin comes first, so that a backup which comes back after the look takes it away.
-        let bin = Bin::new(&self.root);
-        match self.root.join(required).try_exists() {
-            Ok(true) => Ok(Some(bin)),
-            outcome => {
-                bin.close(&self.root);
-                outcome.map(|_| None)
-            }
-        }
-    }
-
-    /// Removes a bin, and says whether it had lasted. If not, files may have been spared.
-    pub fn close_bin(&self, bin: &Bin) -> io::Result<bool> {
-        self.require_identity().map(|()| bin.close(&self.root))
-    }
-
-    /// Durable, so that a manifest cannot come back after its parts are gone. Given a bin, it deletes nothing once that has gone.
-    pub fn delete(&self, name: &str, bin: Option<&Bin>) -> io::Result<()> {
+    /// Durable, so that a manifest cannot come back after its parts are gone.
+    pub fn delete(&self, name: &str) -> io::Result<()> {
         self.require_identity()?;
         let path = self.root.join(name);
-        ignoring(
-            bin.map_or_else(|| fs::remove_file(&path), |bin| bin.discard(&self.root, &path)),
-            ErrorKind::NotFound,
-        )?;
-        // An empty folder may then be one into which a backup is about to be copied.
-        if bin.map_or(Ok(false), |bin| bin.has_gone(&self.root))? {
-            return Ok(());
-        }
+        ignoring(fs::remove_file(&path), ErrorKind::NotFound)?;
         let gone = |folder| ignoring(fs::remove_dir(folder), ErrorKind::NotFound).is_ok();
         let kept = self.folders_above(&path).find(|&folder| !gone(folder)).unwrap_or(&self.root);
         ignoring(File::open(kept).and_then(|folder| folder.sync_all()), ErrorKind::NotFound)
@@ -271,14 +244,16 @@ mod tests {
 
     use super::*;
 
-    const MARK: &str = "manifests/night/1.whole";
+    const MANIFEST: &str = "manifests/night/1";
+    const OURS: Option<StoreIdentity> =
+        Some(StoreIdentity { store: stepwise_protocol::StoreId(1), life: None });
 
     /// Begins a write to a store at `root`, which suffers a `fault` just after it has been looked at.
     fn start_draft_as(root: &Path, fault: impl Fn()) -> io::Result<()> {
         fs::create_dir(root).unwrap();
         fs::write(root.join(identity::NAME), "1").unwrap();
         let (folder, has_gone) = (Folder::new(root.into()), Cell::new(false));
-        let held = folder.hold(Some(StoreId(1))).unwrap();
+        let held = folder.hold(OURS).unwrap();
         let look_and_go = || {
             let seen = held.require_identity();
             if !has_gone.replace(true) {
@@ -286,8 +261,8 @@ mod tests {
             }
             seen
         };
-        let outcome = held.start_draft(MARK, Mode::IfAbsent, look_and_go).map(drop);
-        assert!(folder.hold(Some(StoreId(1))).unwrap().put(MARK, &[], &[], Mode::IfAbsent).is_err());
+        let outcome = held.start_draft(MANIFEST, Mode::IfAbsent, look_and_go).map(drop);
+        assert!(folder.hold(OURS).unwrap().put(MANIFEST, &[], &[], Mode::IfAbsent).is_err());
         outcome
     }
 
@@ -313,10 +288,12 @@ mod tests {
     fn hold_and_replace(folder: &Folder) -> Held<'_> {
         let fill = || {
             fs::create_dir_all(folder.root.join("manifests/night")).unwrap();
-            [identity::NAME, MARK].iter().for_each(|name| fs::write(folder.root.join(name), "1").unwrap());
+            [identity::NAME, MANIFEST]
+                .iter()
+                .for_each(|name| fs::write(folder.root.join(name), "1").unwrap());
         };
         fill();
-        let (held, old) = (folder.hold(Some(StoreId(1))).unwrap(), folder.root.with_extension("old"));
+        let (held, old) = (folder.hold(OURS).unwrap(), folder.root.with_extension("old"));
         fs::rename(&folder.root, &old).unwrap();
         fill();
         fs::remove_dir_all(old.join("manifests")).unwrap();
@@ -328,7 +305,7 @@ mod tests {
         let parent = tempfile::tempdir().unwrap();
         let folder = Folder::new(parent.path().join("store"));
         let held = hold_and_replace(&folder);
-        assert!(held.fetch(MARK, 0..=1).is_err());
+        assert!(held.fetch(MANIFEST, 0..=1).is_err());
         assert!(held.list("manifests/").is_err() && held.list_folders("manifests/").is_err());
     }
 

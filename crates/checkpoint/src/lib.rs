@@ -4,7 +4,7 @@
 //! read by the tasks that hold the shards. *Records*, such as manifests, are opaque bytes that the leader
 //! creates only if absent. A write of either kind is durable once it returns, and never visible half done.
 
-mod bin;
+mod backup;
 mod bucket;
 mod direct;
 mod error;
@@ -22,6 +22,7 @@ mod store;
 mod stride;
 mod watchdog;
 
+pub use backup::{Backup, Findings};
 pub use bucket::Bucket;
 pub use error::{Result, StoreError};
 pub use export::{Export, read_manifest};

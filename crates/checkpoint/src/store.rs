@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use stepwise_protocol::{Part, Piece, StoreId};
+use stepwise_ledger::manifest::FENCES;
+use stepwise_protocol::store_identity::{file_of, path_of};
+use stepwise_protocol::{LifeId, Part, Piece, StoreId, StoreIdentity};
 use stepwise_tensor::{DType, Tensor};
 use url::Url;
 
-use crate::bin::Bin;
 use crate::bucket::Bucket;
 use crate::folder::{Folder, Held, NO_FOLDER};
 use crate::format::{
@@ -28,14 +29,17 @@ const PROOF_LASTS: Duration = Duration::from_secs(5);
 
 /// Where checkpoints are kept. Cheap to clone. Its methods need a Tokio runtime with time and I/O enabled.
 ///
-/// Names are relative paths with `/` between their segments.
+/// Names are relative paths with `/` between their segments. They mean the files of one [life](stepwise_protocol::store_identity) of
+/// the store, which [`Self::expecting`] or [`Self::as_shown`] chooses.
 #[derive(Clone)]
 pub struct Store {
     backend: Backend,
     /// For messages, so without the query that may hold credentials.
     location: Arc<str>,
+    /// The life whose files the names mean.
+    life: Option<LifeId>,
     /// The identity that it must show, and when it last did.
-    identity: Option<StoreId>,
+    identity: Option<StoreIdentity>,
     proved_at: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -98,6 +102,7 @@ impl Store {
         Ok(Self {
             backend,
             location: public.trim_end_matches('/').into(),
+            life: None,
             identity: None,
             proved_at: Arc::default(),
         })
@@ -105,21 +110,38 @@ impl Store {
 
     /// The same store, but unavailable whenever it does not show this identity.
     ///
-    /// Nothing is written to another store, and nothing that another store says is believed: not that a record has been
+    /// No file of another store is changed, and nothing that another store says is believed: not that a record has been
     /// created, nor that something is missing or damaged.
     #[must_use]
-    pub fn expecting(&self, identity: Option<StoreId>) -> Self {
+    pub fn expecting(&self, identity: Option<StoreIdentity>) -> Self {
         let proved_at = if identity == self.identity { self.proved_at.clone() } else { Arc::default() };
-        Self { identity, proved_at, ..self.clone() }
+        Self { life: identity.and_then(|it| it.life), identity, proved_at, ..self.clone() }
     }
 
-    /// The store's identity. A store that has none is given the one proposed.
-    pub async fn identify(&self, proposed: StoreId) -> Result<StoreId> {
-        if let Backend::Folder(folder) = &self.backend {
-            blocking(folder, Folder::make_root).await.map_err(|error| self.unavailable("", error))?;
-        }
+    /// The same store, expecting the identity that it shows now. This is how a tool that has no cluster opens one.
+    pub async fn as_shown(&self) -> Result<Self> {
+        Ok(self.expecting(self.shown_identity().await?))
+    }
+
+    /// The files of a life, whichever identity the store shows.
+    pub(crate) fn in_life(&self, life: Option<LifeId>) -> Self {
+        Self { life, ..self.expecting(None) }
+    }
+
+    /// The same store, in which names are those that [`Self::list_files`] gives.
+    pub(crate) fn by_real_names(&self) -> Self {
+        Self { life: None, ..self.clone() }
+    }
+
+    /// The store's identity. A store that has none is given the one proposed, in its first life.
+    pub async fn identify(&self, proposed: StoreId) -> Result<StoreIdentity> {
+        self.make_root().await?;
         if self.read_record(identity::NAME).await?.is_none() {
-            let _ = self.put(identity::NAME, identity::encode(proposed), None, Mode::IfAbsent).await?;
+            // A store that has lost only this file keeps the life of its newest fence.
+            let fences = self.in_life(None).list_files(FENCES).await?;
+            let life = fences.last().map_or(Some(identity::new_life()), |fence| path_of(fence).1);
+            let first = identity::encode(StoreIdentity { store: proposed, life });
+            let _ = self.put(identity::NAME, first, None, Mode::IfAbsent).await?;
         }
         let found = self.shown_identity().await?;
         found
@@ -127,8 +149,17 @@ impl Store {
     }
 
     /// The identity that the store has, if it has one. Nothing is written.
-    pub async fn shown_identity(&self) -> Result<Option<StoreId>> {
+    pub async fn shown_identity(&self) -> Result<Option<StoreIdentity>> {
         Ok(self.read_record(identity::NAME).await?.as_deref().and_then(identity::decode))
+    }
+
+    pub(crate) fn identity(&self) -> Option<StoreIdentity> {
+        self.identity
+    }
+
+    pub(crate) async fn make_root(&self) -> Result<()> {
+        let Backend::Folder(folder) = &self.backend else { return Ok(()) };
+        blocking(folder, Folder::make_root).await.map_err(|error| self.unavailable("", error))
     }
 
     /// The store's location, without any credentials.
@@ -154,31 +185,43 @@ impl Store {
     }
 
     async fn put_part(&self, name: &str, Encoded { head, values }: Encoded) -> Result<()> {
+        self.replace(name, head, Some(values)).await
+    }
+
+    /// Writes an object durably, in place of any of that name.
+    pub(crate) async fn replace(&self, name: &str, head: Vec<u8>, body: Option<Tensor>) -> Result<()> {
         parse(name)?;
         self.prove_identity_before_writing().await?;
-        self.put(name, head, Some(values), Mode::Replace).await.map(drop)
+        self.put(name, head, body, Mode::Replace).await.map(drop)
     }
 
     /// Reads a part, and makes sure that it is exactly what was written.
     pub async fn read_part(&self, part: &Part) -> Result<Piece> {
-        let (fetched, proof) = self.fetch(&part.path, part.bytes..=part.bytes).await?;
-        let piece = match fetched {
-            Fetched::Missing => Err("it is missing".into()),
-            Fetched::WrongSize(size) => Err(format!("it has {size} bytes, but {} were written", part.bytes)),
-            Fetched::Whole(file) => {
-                let expected = part.clone();
-                aside(part.bytes, move || verify(&expected, file)).await
+        let mut is_last_look = !self.is_doubted();
+        loop {
+            let (fetched, proof) = self.fetch(&part.path, part.bytes..=part.bytes).await?;
+            let piece = match fetched {
+                Fetched::Missing => Err("it is missing".into()),
+                Fetched::WrongSize(size) => {
+                    Err(format!("it has {size} bytes, but {} were written", part.bytes))
+                }
+                Fetched::Whole(file) => {
+                    let expected = part.clone();
+                    aside(part.bytes, move || verify(&expected, file)).await
+                }
+            };
+            if piece.is_err() {
+                self.prove_identity().await.and(proof)?;
             }
-        };
-        if piece.is_err() {
-            self.prove_identity().await.and(proof)?;
+            if piece.is_ok() || std::mem::replace(&mut is_last_look, true) {
+                return piece.map_err(|reason| StoreError::Damaged { place: self.place(&part.path), reason });
+            }
         }
-        piece.map_err(|reason| StoreError::Damaged { place: self.place(&part.path), reason })
     }
 
     /// Asks for a part's first byte and its last, which takes no memory. It shows only whether the store answers for that part.
     pub async fn try_part(&self, part: &Part) -> Result<()> {
-        let (path, offsets) = (parse(&part.path)?, [0, part.bytes.saturating_sub(1)]);
+        let (path, offsets) = (self.file(&part.path)?, [0, part.bytes.saturating_sub(1)]);
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
                 let own = folder.clone();
@@ -191,7 +234,7 @@ impl Store {
 
     /// These ranges of a part's bytes, one after another.
     pub(crate) async fn read_ranges(&self, name: &str, ranges: Vec<Range<u64>>) -> Result<Vec<u8>> {
-        let path = parse(name)?;
+        let path = self.file(name)?;
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
                 self.holding(folder, move |held| held.read_ranges(path.as_ref(), &ranges)).await
@@ -239,6 +282,12 @@ impl Store {
         if !matches!(contents, Err(StoreError::Unavailable { .. })) {
             self.prove_identity().await?;
         }
+        if contents == Ok(None)
+            && self.is_doubted()
+            && let Some(found) = self.read_record(name).await?
+        {
+            return self.prove_identity().await.map(|()| Some(found));
+        }
         contents
     }
 
@@ -258,16 +307,39 @@ impl Store {
     /// A part or a record that is half written shows under a longer name, so that whoever sweeps away unwanted
     /// ones also gets those whose writers died.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
-        parse(&format!("{prefix}*"))?;
-        let owned = prefix.to_string();
-        let names = match &self.backend {
-            Backend::Folder(folder) => self.holding(folder, move |held| held.list(&owned)).await,
-            Backend::Bucket(bucket) => bucket.list(prefix).await,
-        };
-        let mut names = names.map_err(|error| self.unavailable(prefix, error))?;
-        self.prove_identity().await?;
+        let files = self.list_files(prefix).await?;
+        let own = files.iter().map(|file| path_of(file)).filter(|(_, life)| *life == self.life);
+        let mut names: Vec<_> = own.map(|(name, _)| name).collect();
         names.sort_unstable();
         Ok(names)
+    }
+
+    /// The same for the files of every life, under the names that they really have.
+    pub async fn list_files(&self, prefix: &str) -> Result<Vec<String>> {
+        let mut pages = self.list_pages(prefix).await?;
+        self.prove_identity().await?;
+        let is_ours = |page: &Vec<String>| page.iter().any(|file| path_of(file).1 == self.life);
+        if self.is_doubted() && !pages.iter().all(is_ours) {
+            let again = self.list_pages(prefix).await?;
+            if again != pages {
+                self.prove_identity().await?;
+                pages.extend(again);
+            }
+        }
+        let mut files = pages.concat();
+        files.sort_unstable();
+        files.dedup();
+        Ok(files)
+    }
+
+    async fn list_pages(&self, prefix: &str) -> Result<Vec<Vec<String>>> {
+        parse(&format!("{prefix}*"))?;
+        let owned = prefix.to_string();
+        let pages = match &self.backend {
+            Backend::Folder(folder) => self.holding(folder, move |held| Ok(vec![held.list(&owned)?])).await,
+            Backend::Bucket(bucket) => bucket.list(prefix).await,
+        };
+        pages.map_err(|error| self.by_real_names().unavailable(prefix, error))
     }
 
     /// The folders directly under a `folder`, in order, as whole names. All end with a `/`.
@@ -287,54 +359,25 @@ impl Store {
     /// Removes those of these parts and records that are there, in any order.
     pub async fn delete(&self, names: Vec<String>) -> Result<()> {
         self.prove_identity_before_writing().await?;
-        self.delete_all(&names, None).await?;
+        let deletions = stream::iter(0..names.len()).map(|at| self.delete_one(&names[at]));
+        deletions.buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
         self.prove_identity().await
     }
 
-    /// The same, unless the store lacks the `manifest` that has made them obsolete, and that the caller has just seen there. The store
-    /// may since have been put back from a backup, which needs them.
-    ///
-    /// A folder loses nothing that comes back with a backup, however late that is. A bucket has only the caller's look.
-    /// False if any may have been spared.
-    pub async fn delete_obsolete(&self, names: Vec<String>, manifest: &str) -> Result<bool> {
-        self.prove_identity_before_writing().await?;
-        let was_there = match &self.backend {
-            Backend::Folder(folder) => self.delete_through_bin(folder, &names, manifest).await?,
-            Backend::Bucket(_) => self.delete_all(&names, None).await.map(|()| true)?,
-        };
-        self.prove_identity().await.map(|()| was_there)
-    }
-
-    async fn delete_through_bin(
-        &self,
-        folder: &Arc<Folder>,
-        names: &[String],
-        manifest: &str,
-    ) -> Result<bool> {
-        let path = parse(manifest)?;
-        let bin = self.holding(folder, move |held| held.open_bin(path.as_ref())).await;
-        let Some(bin) = bin.map_err(|error| self.unavailable(manifest, error))?.map(Arc::new) else {
-            return Ok(false);
-        };
-        let outcome = self.delete_all(names, Some(&bin)).await;
-        let has_lasted = self.holding(folder, move |held| held.close_bin(&bin)).await;
-        outcome.and(has_lasted.map_err(|error| self.unavailable(manifest, error)))
-    }
-
-    async fn delete_all(&self, names: &[String], bin: Option<&Arc<Bin>>) -> Result<()> {
-        let deletions = stream::iter(0..names.len()).map(|at| self.delete_one(&names[at], bin.cloned()));
-        deletions.buffer_unordered(DELETES_AT_ONCE).try_collect().await
-    }
-
-    async fn delete_one(&self, name: &str, bin: Option<Arc<Bin>>) -> Result<()> {
-        let path = parse(name)?;
+    async fn delete_one(&self, name: &str) -> Result<()> {
+        let path = self.file(name)?;
         let outcome = match &self.backend {
-            Backend::Folder(folder) => {
-                self.holding(folder, move |held| held.delete(path.as_ref(), bin.as_deref())).await
-            }
+            Backend::Folder(folder) => self.holding(folder, move |held| held.delete(path.as_ref())).await,
             Backend::Bucket(bucket) => bucket.delete(&path).await,
         };
         outcome.map_err(|error| self.unavailable(name, error))
+    }
+
+    /// Whether an answer that shows nothing of this life may have come from another store. A folder is held open, and a bucket cannot be.
+    ///
+    /// Rule: a bucket is believed to lack something only if it says so both before and after a proof of its identity.
+    fn is_doubted(&self) -> bool {
+        self.identity.is_some() && matches!(self.backend, Backend::Bucket(_))
     }
 
     /// Rule: a store proves that it is this cluster's to every process that writes to it or believes it.
@@ -349,16 +392,18 @@ impl Store {
     }
 
     /// This only keeps litter out of other stores. A write counts once a later call has found the identity too.
+    ///
+    /// A name with no life in it could be that of a file in another such store, so its write waits for a proof of its own.
     async fn prove_identity_before_writing(&self) -> Result<()> {
         let proved_at = *self.proved_at.lock().unwrap_or_else(PoisonError::into_inner);
         match (&self.backend, proved_at) {
-            (Backend::Bucket(_), Some(at)) if at.elapsed() < PROOF_LASTS => Ok(()),
+            (Backend::Bucket(_), Some(at)) if self.life.is_some() && at.elapsed() < PROOF_LASTS => Ok(()),
             _ => self.prove_identity().await,
         }
     }
 
     async fn put(&self, name: &str, head: Vec<u8>, body: Option<Tensor>, mode: Mode) -> Result<Created> {
-        let path = parse(name)?;
+        let path = self.file(name)?;
         let identity = self.identity.filter(|_| name != identity::NAME);
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
@@ -368,6 +413,7 @@ impl Store {
                 };
                 blocking(folder, put).await
             }
+            Backend::Bucket(bucket) if matches!(mode, Mode::IfAbsent) => bucket.create(&path, head).await,
             Backend::Bucket(bucket) => bucket.put(&path, head, body, mode).await,
         };
         outcome.map_err(|error| self.unavailable(name, error))
@@ -375,7 +421,7 @@ impl Store {
 
     /// Also gives whether the very folder that answered shows the identity.
     async fn fetch(&self, name: &str, sizes: RangeInclusive<u64>) -> Result<(Fetched, Result<()>)> {
-        let (path, is_identity) = (parse(name)?, name == identity::NAME);
+        let (path, is_identity) = (self.file(name)?, name == identity::NAME);
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
                 let fetch = move |held: &Held| {
@@ -402,8 +448,15 @@ impl Store {
         blocking(folder, move |folder| work(&folder.hold(identity)?)).await
     }
 
-    fn place(&self, name: &str) -> String {
-        format!("{}/{name}", self.location)
+    /// Rule: every request names a file of this life, except for the one that says which life counts.
+    fn file(&self, name: &str) -> Result<Path> {
+        parse(name)?;
+        parse(&file_of(name, self.life.filter(|_| name != identity::NAME)))
+    }
+
+    /// Where an object or a folder is.
+    pub(crate) fn place(&self, name: &str) -> String {
+        format!("{}/{}", self.location, self.file(name).map_or_else(|_| name.into(), String::from))
     }
 
     fn unavailable(&self, name: &str, error: io::Error) -> StoreError {

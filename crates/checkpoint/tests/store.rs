@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use stepwise_checkpoint::{Created, Store, StoreError};
+use stepwise_protocol::store_identity::file_of;
 use stepwise_protocol::{Part, Piece, Rows, StoreId};
 use stepwise_tensor::{DType, Tensor};
 use tempfile::TempDir;
@@ -135,13 +136,13 @@ async fn a_vanished_folder_is_not_an_empty_store() {
 #[tokio::test]
 async fn a_store_that_lacks_the_identity_is_neither_written_to_nor_believed() {
     let (root, store) = folder();
-    assert_eq!(store.identify(StoreId(7)).await, Ok(StoreId(7)));
-    assert_eq!(store.identify(StoreId(8)).await, Ok(StoreId(7)));
-    let store = store.expecting(Some(StoreId(7)));
+    let identity = store.identify(StoreId(7)).await.unwrap();
+    assert_eq!((identity.store, store.identify(StoreId(8)).await), (StoreId(7), Ok(identity)));
+    let store = store.expecting(Some(identity));
     let part = store.write_part("part", &small_piece()).await.unwrap();
-    fs::remove_file(root.path().join("part")).unwrap();
+    fs::remove_file(root.path().join(file_of("part", identity.life))).unwrap();
     let marker = root.path().join("identity");
-    for other in [Some("0000000000000008\n"), Some("nonsense"), None] {
+    for other in [Some("0000000000000008\n"), Some("7 1"), Some("7"), Some("nonsense"), None] {
         other.map_or_else(|| fs::remove_file(&marker), |text| fs::write(&marker, text)).unwrap();
         let errors = [
             store.read_part(&part).await.err(),
@@ -155,21 +156,46 @@ async fn a_store_that_lacks_the_identity_is_neither_written_to_nor_believed() {
         assert!(errors.iter().all(is_refusal), "{errors:?}");
         assert_eq!(fs::read_dir(root.path()).unwrap().count(), other.iter().len());
     }
-    fs::write(&marker, "7").unwrap();
+    fs::write(&marker, identity.to_string()).unwrap();
     assert!(matches!(store.read_part(&part).await, Err(StoreError::Damaged { .. })));
 }
 
 #[tokio::test]
 async fn a_part_that_a_working_store_cannot_give_fails_verification() {
     let (root, store) = folder();
-    let store = store.expecting(Some(store.identify(StoreId(7)).await.unwrap()));
-    let (part, path) = (store.write_part("part", &small_piece()).await.unwrap(), root.path().join("part"));
+    let identity = store.identify(StoreId(7)).await.unwrap();
+    let (store, path) = (store.expecting(Some(identity)), root.path().join(file_of("part", identity.life)));
+    let part = store.write_part("part", &small_piece()).await.unwrap();
     fs::remove_file(&path).unwrap();
     std::os::unix::fs::symlink(&path, &path).unwrap();
     assert!(matches!(store.read_part(&part).await, Err(StoreError::Unavailable { .. })));
     assert!(matches!(store.verify_part(&part).await, Err(StoreError::Damaged { .. })));
     fs::remove_file(root.path().join("identity")).unwrap();
     assert!(matches!(store.verify_part(&part).await, Err(StoreError::Unavailable { .. })));
+}
+
+#[tokio::test]
+async fn each_life_has_its_own_files_and_a_store_that_loses_its_identity_keeps_its_life() {
+    let (root, unknown) = folder();
+    fs::write(root.path().join("identity"), "7").unwrap();
+    let first = unknown.as_shown().await.unwrap();
+    assert_eq!(first.create("fences/1", "first").await, Ok(Created::New));
+    fs::write(root.path().join("identity"), "7 a").unwrap();
+    let second = unknown.as_shown().await.unwrap();
+    assert_eq!(second.list("fences/").await, Ok(Vec::new()));
+    for name in ["fences/1", "fences/2"] {
+        assert_eq!(second.create(name, "second").await, Ok(Created::New));
+    }
+    second.delete(vec!["fences/1".into()]).await.unwrap();
+    assert_eq!(second.list_files("fences/").await.unwrap(), ["fences/1", "fences/2_000000000000000a"]);
+
+    fs::remove_file(root.path().join("identity")).unwrap();
+    assert_eq!(unknown.identify(StoreId(9)).await.unwrap().to_string(), "0000000000000009 000000000000000a");
+    assert_eq!(unknown.delete_other_lives().await, Ok(1));
+    assert_eq!(
+        unknown.as_shown().await.unwrap().list_files("fences/").await.unwrap(),
+        ["fences/2_000000000000000a"]
+    );
 }
 
 /// Opening a pipe that no one writes to hangs just as a dead file server does.
@@ -300,8 +326,15 @@ async fn a_record_is_sent_again_if_its_connection_is_reset() {
         let mut sockets = Vec::new();
         loop {
             let (mut socket, _) = server.accept().await.unwrap();
-            let _ = socket.read(&mut [0; 4096]).await;
-            let _ = socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\netag: a\r\n\r\n").await;
+            let mut request = [0; 4096];
+            let _ = socket.read(&mut request).await;
+            let is_taken = !sockets.is_empty() && request.starts_with(b"PUT");
+            let status = if is_taken { "412 Precondition Failed" } else { "200 OK" };
+            let answer = format!(
+                "HTTP/1.1 {status}\r\ncontent-length: 0\r\netag: a\r\nconnection: close\r\n\
+                 last-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n\r\n"
+            );
+            let _ = socket.write_all(answer.as_bytes()).await;
             sockets.push(socket);
         }
     };
@@ -413,18 +446,4 @@ async fn a_peer_that_was_slow_to_take_a_write_has_a_little_longer_to_answer() {
         tokio::join!(proxy.write_part("part", &piece), stopped.write_part("part", &piece));
     written.unwrap();
     assert!(failed.unwrap_err().to_string().contains("does not answer"));
-}
-
-#[tokio::test]
-async fn what_a_manifest_has_made_obsolete_goes_only_from_a_folder_that_has_it() {
-    let (root, store) = folder();
-    let part = store.write_part("parts/old", &small_piece()).await.unwrap();
-    let names = || vec![part.path.clone(), "parts/absent".into()];
-    assert!(!store.delete_obsolete(names(), "manifests/new").await.unwrap());
-    store.read_part(&part).await.unwrap();
-
-    assert_eq!(store.create("manifests/new", "").await.unwrap(), Created::New);
-    assert!(store.delete_obsolete(names(), "manifests/new").await.unwrap());
-    let left = fs::read_dir(root.path()).unwrap().map(|entry| entry.unwrap().file_name());
-    assert_eq!(Vec::from_iter(left), ["manifests"]);
 }

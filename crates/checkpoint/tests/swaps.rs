@@ -1,14 +1,15 @@
 //! A store whose place is taken by another for a moment.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::future::poll_fn;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::{Arc, Mutex};
 
 use stepwise_checkpoint::{Created, Store, StoreError};
-use stepwise_protocol::{Part, Piece, Rows, StoreId};
+use stepwise_protocol::{Part, Piece, Rows, StoreId, StoreIdentity};
 use stepwise_tensor::Tensor;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -46,7 +47,10 @@ impl Case {
     async fn new(other: Other, away: u32) -> Self {
         let parent = tempfile::tempdir().unwrap();
         let store = Store::open(parent.path().join("store").to_str().unwrap()).unwrap();
-        let store = store.expecting(Some(store.identify(StoreId(7)).await.unwrap()));
+        // In a store that release 0.2 began, the names tell nothing.
+        fs::create_dir(parent.path().join("store")).unwrap();
+        fs::write(parent.path().join("store/identity"), "7").unwrap();
+        let store = store.as_shown().await.unwrap();
         let part = store.write_part("w/part", &piece()).await.unwrap();
         fs::write(parent.path().join("store/w/record"), "ours").unwrap();
         let folder = parent.path().join("other");
@@ -129,88 +133,146 @@ async fn nothing_is_written_to_it() {
 async fn nothing_is_deleted_from_it() {
     for case in cases() {
         let case = case.await;
-        let obsolete = case.store.delete_obsolete(vec!["w/part".into()], "w/record");
-        case.check(async { obsolete.await.map(drop) }, ()).await;
         case.check(case.store.delete(vec!["w/record".into()]), ()).await;
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: write_lands_in_a_bucket_that_has_just_been_replaced")]
-async fn nothing_is_written_to_a_bucket_that_has_just_replaced_the_store() {
-    let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let query =
-        format!("endpoint=http://{}&access_key_id=a&secret_access_key=b", server.local_addr().unwrap());
-    let store = Store::open(&format!("s3://bucket/run?{query}")).unwrap().expecting(Some(StoreId(7)));
-    let has_write = Cell::new(false);
-    // Another cluster's bucket takes the store's place as the first write arrives.
-    let serve = async {
-        let mut sockets = Vec::new();
-        loop {
-            let (mut socket, _) = server.accept().await.unwrap();
-            let mut verb = [0; 3];
-            let _ = socket.read_exact(&mut verb).await;
-            has_write.set(has_write.get() || &verb == b"PUT");
-            let identity = if has_write.get() { 8 } else { 7 };
-            let answer = format!(
-                "HTTP/1.1 200 OK\r\ncontent-length: 1\r\netag: a\r\nconnection: close\r\n\
-                 last-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n\r\n{identity}"
-            );
-            let _ = socket.write_all(answer.as_bytes()).await;
-            sockets.push(socket);
-        }
-    };
-    tokio::select! {
-        outcome = store.create("manifest", "x") => assert!(outcome.unwrap_err().to_string().contains("says 0000000000000008")),
-        () = serve => {}
-    }
-    assert!(!has_write.get(), "known issue: write_lands_in_a_bucket_that_has_just_been_replaced");
+type Objects = BTreeMap<String, Vec<u8>>;
+
+/// A small S3 server with two buckets, the store and another cluster's, behind one address.
+#[derive(Default)]
+struct Server {
+    buckets: [Objects; 2],
+    requests: u32,
+    /// The requests that reach the other bucket.
+    away: Range<u32>,
+    ignores_conditions: bool,
 }
 
-/// Writes a part to a bucket that has one of that name, and that shows this identity from the first write on.
-/// Also gives whether its part was overwritten.
-async fn write_over_part(later_identity: u8) -> (Result<Part, StoreError>, bool) {
-    let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let query =
-        format!("endpoint=http://{}&access_key_id=a&secret_access_key=b", server.local_addr().unwrap());
-    let store = Store::open(&format!("s3://bucket/run?{query}")).unwrap().expecting(Some(StoreId(7)));
-    let (piece, is_overwritten) = (piece(), Cell::new(false));
-    let serve = async {
-        let (mut sockets, mut identity) = (Vec::new(), 7);
-        loop {
-            let (mut socket, mut head) = (server.accept().await.unwrap().0, String::new());
-            while !head.ends_with("\r\n\r\n")
-                && let Ok(byte) = socket.read_u8().await
+impl Server {
+    fn answer(&mut self, head: &str, body: Vec<u8>) -> (&'static str, Vec<u8>) {
+        let objects = &mut self.buckets[usize::from(self.away.contains(&self.requests))];
+        self.requests += 1;
+        let words: Vec<_> = head.split(' ').collect();
+        let url = url::Url::parse(&format!("http://host{}", words[1])).unwrap();
+        let key = url.path().trim_start_matches("/bucket/").to_string();
+        match (words[0], url.query_pairs().find(|(name, _)| name == "prefix")) {
+            ("GET", Some((_, prefix))) => {
+                let time = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
+                let keys = objects.keys().filter(|key| key.starts_with(&*prefix));
+                let entries =
+                    keys.map(|key| format!("<Contents><Key>{key}</Key><Size>1</Size>{time}</Contents>"));
+                (
+                    "200 OK",
+                    format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(entries)).into(),
+                )
+            }
+            ("PUT", _)
+                if head.contains("if-none-match")
+                    && objects.contains_key(&key)
+                    && !self.ignores_conditions =>
             {
-                head.push(byte.into());
+                ("412 Precondition Failed", Vec::new())
             }
-            let is_refused = head.contains("if-none-match: *");
-            if head.starts_with("PUT") {
-                identity = later_identity;
-                is_overwritten.set(is_overwritten.get() || !is_refused);
+            ("PUT", _) => {
+                objects.insert(key, body);
+                ("200 OK", Vec::new())
             }
-            let status = if is_refused { "412 Precondition Failed" } else { "200 OK" };
-            let answer = format!(
-                "HTTP/1.1 {status}\r\ncontent-length: 1\r\netag: a\r\nconnection: close\r\n\
-                 last-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n\r\n{identity}"
-            );
-            let _ = socket.write_all(answer.as_bytes()).await;
-            sockets.push(socket);
+            ("DELETE", _) => {
+                objects.remove(&key);
+                ("204 No Content", Vec::new())
+            }
+            ("POST", _) => ("501 Not Implemented", Vec::new()),
+            _ => objects.get(&key).map_or(("404 Not Found", Vec::new()), |bytes| ("200 OK", bytes.clone())),
         }
-    };
-    tokio::select! {
-        outcome = store.write_part("part", &piece) => (outcome, is_overwritten.get()),
-        () = serve => unreachable!(),
+    }
+
+    async fn start() -> (Arc<Mutex<Self>>, Store) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let query =
+            format!("endpoint=http://{}&access_key_id=a&secret_access_key=b", listener.local_addr().unwrap());
+        let server = Arc::new(Mutex::new(Self::default()));
+        let shared = server.clone();
+        tokio::spawn(async move {
+            loop {
+                let (mut socket, mut head) = (listener.accept().await.unwrap().0, String::new());
+                while !head.ends_with("\r\n\r\n") {
+                    head.push(socket.read_u8().await.unwrap().into());
+                }
+                let length =
+                    head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+                let mut body = vec![0; length.unwrap_or(0)];
+                socket.read_exact(&mut body).await.unwrap();
+                let (status, body) = shared.lock().unwrap().answer(&head, body);
+                let head = format!(
+                    "HTTP/1.1 {status}\r\ncontent-length: {}\r\netag: a\r\nconnection: close\r\n\
+                     last-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n\r\n",
+                    body.len()
+                );
+                let _ = socket.write_all(&[head.as_bytes(), &body].concat()).await;
+            }
+        });
+        (server, Store::open(&format!("s3://bucket?{query}")).unwrap())
+    }
+}
+
+/// Two clusters that run the same program use the same paths. The other's bucket stands in for any stretch of a call's requests.
+#[tokio::test]
+async fn a_bucket_that_stands_in_keeps_its_files_and_is_not_believed_to_lack_ours() {
+    let (server, unknown) = Server::start().await;
+    let mut filled = Vec::new();
+    for (away, id) in [(0..u32::MAX, 8), (0..0, 7)] {
+        server.lock().unwrap().away = away;
+        let store = unknown.expecting(Some(unknown.identify(StoreId(id)).await.unwrap()));
+        assert_eq!(store.create("w/record", [id as u8]).await, Ok(Created::New));
+        filled.push((store.write_part("w/part", &piece()).await.unwrap(), store));
+    }
+    let ((part, store), (_, other), before) =
+        (&filled[1], &filled[0], server.lock().unwrap().buckets.clone());
+    let other_piece = Piece { rows: Rows::Range(1..2), ..piece() };
+    for (away, call) in (0..4)
+        .flat_map(|start| (1..5).map(move |count| start..start + count))
+        .flat_map(|it| (0..6).map(move |call| (it.clone(), call)))
+    {
+        *server.lock().unwrap() = Server { buckets: before.clone(), ..Server::default() };
+        // A write that follows a proof does not wait for another.
+        store.get("w/record").await.unwrap();
+        *server.lock().unwrap() = Server { buckets: before.clone(), away: away.clone(), ..Server::default() };
+        let is_right = match call {
+            0 => store.get("w/record").await.map(|found| found == Some(vec![7])),
+            1 => store.list("w/").await.map(|names| names == ["w/part", "w/record"]),
+            2 => store.read_part(part).await.map(|read| read == piece()),
+            3 => store.create("w/new", "x").await.map(|_| true),
+            4 => store.write_part("w/part", &other_piece).await.map(|_| true),
+            _ => store.delete(vec!["w/part".into(), "w/record".into()]).await.map(|()| true),
+        };
+        assert!(
+            matches!(is_right, Ok(true) | Err(StoreError::Unavailable { .. })),
+            "{away:?} {call}: {is_right:?}"
+        );
+        server.lock().unwrap().away = 0..u32::MAX;
+        assert_eq!(other.list("w/").await.unwrap(), ["w/part", "w/record"], "{away:?} {call}");
+        let after = server.lock().unwrap().buckets[1].clone();
+        assert!(before[1].iter().all(|(name, bytes)| after.get(name) == Some(bytes)), "{away:?} {call}");
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: write_lands_in_a_bucket_that_has_just_been_replaced")]
-async fn a_part_is_overwritten_in_the_store_but_not_in_such_a_bucket() {
-    assert!(matches!(write_over_part(7).await, (Ok(_), true)));
-    let (outcome, is_overwritten) = write_over_part(8).await;
-    assert!(!is_overwritten, "known issue: write_lands_in_a_bucket_that_has_just_been_replaced");
-    assert!(outcome.unwrap_err().to_string().contains("says 0000000000000008"));
+async fn a_server_that_ignores_conditional_writes_is_refused() {
+    let (server, store) = Server::start().await;
+    server.lock().unwrap().ignores_conditions = true;
+    for _ in 0..2 {
+        let error = store.create("fences/1", "x").await.unwrap_err();
+        assert!(error.to_string().contains("conditional writes"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_has_no_bulk_deletion_is_cleaned() {
+    let (server, store) = Server::start().await;
+    assert_eq!(store.create("record", "x").await, Ok(Created::New));
+    store.delete(vec!["record".into()]).await.unwrap();
+    assert!(server.lock().unwrap().buckets[0].is_empty());
 }
 
 #[tokio::test]
@@ -218,7 +280,8 @@ async fn a_part_whose_upload_stalls_is_sent_again_to_a_server_that_locks_names()
     let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let query =
         format!("endpoint=http://{}&access_key_id=a&secret_access_key=b", server.local_addr().unwrap());
-    let store = Store::open(&format!("s3://bucket/run?{query}")).unwrap().expecting(Some(StoreId(7)));
+    let store = Store::open(&format!("s3://bucket/run?{query}")).unwrap();
+    let store = store.expecting(StoreIdentity::parse("7"));
     let piece = piece();
     let serve = async {
         let (mut sockets, mut has_stalled, mut is_locked) = (Vec::new(), false, false);

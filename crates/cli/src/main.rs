@@ -12,8 +12,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use commands::{
-    allow, completion, credentials, export, inspect, launch, maintain, masters, nodes, python, up, watch,
-    workspaces,
+    allow, completion, credentials, export, inspect, launch, maintain, masters, nodes, python, store, up,
+    watch, workspaces,
 };
 use mimalloc::MiMalloc;
 
@@ -69,6 +69,8 @@ enum Command {
     Export(export::ExportCheckpoint),
     /// Bring an export up to date with a delta
     Apply(export::ApplyDelta),
+    /// Check a backup of the checkpoint store, or put one back, with or without a cluster
+    Store(store::StoreCommand),
     /// Take all shards and work off a machine, while training goes on
     Drain(maintain::Drain),
     /// Move a shard to another task, while training goes on
@@ -138,6 +140,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Dashboard(dashboard) => dashboard.run(),
         Command::Apply(apply) => apply.run(),
         Command::Export(export) => export.run(),
+        Command::Store(store) => store.run(),
         Command::Drain(drain) => drain.run(),
         Command::Move(request) => request.run(),
         Command::Allow(allow) => allow.run(),

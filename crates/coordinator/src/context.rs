@@ -21,7 +21,7 @@ use crate::cluster::shard_bytes::ShardBytes;
 use crate::durability::{Audit, Fence, Gate, Leases};
 use crate::health::Health;
 use crate::io::{Effect, StoreCall, StoreCallId};
-use crate::late_reads::LateReads;
+use crate::late_calls::LateCalls;
 use crate::outbox::Outbox;
 use crate::settings::{Leadership, Settings};
 use crate::sharing::lone_turn::LoneTurn;
@@ -59,7 +59,7 @@ pub(super) struct Context {
     pub chores: BTreeMap<ChoreId, WorkspaceId>,
     pub installs: BTreeMap<PlanId, WorkspaceId>,
     pub store_calls: BTreeMap<StoreCallId, Option<WorkspaceId>>,
-    pub late_reads: LateReads,
+    pub late_calls: LateCalls,
     /// How many installed plans use each task.
     pub plans_on: BTreeMap<TaskId, u32>,
     pub demand: Demand,
@@ -108,7 +108,7 @@ impl Context {
             chores: BTreeMap::new(),
             installs: BTreeMap::new(),
             store_calls: BTreeMap::new(),
-            late_reads: LateReads::default(),
+            late_calls: LateCalls::default(),
             plans_on: BTreeMap::new(),
             demand: Demand::default(),
             incoming: BTreeMap::new(),
@@ -196,7 +196,7 @@ impl Context {
         let exists = self.ledger.workspaces.contains_key(&workspace);
         let (tenant, priority) =
             if exists { (self.tenant_id(workspace), self.priority(workspace)) } else { Default::default() };
-        let (id, store) = (ChoreId(self.fresh_id()), self.ledger.store);
+        let (id, store) = (ChoreId(self.fresh_id()), self.ledger.store_identity());
         let order = ChoreOrder {
             id,
             task: task.index,
@@ -242,17 +242,30 @@ impl Context {
     ) -> StoreCallId {
         let id = self.store(workspace, call.clone());
         if is_small {
-            self.late_reads.watch(id, call, self.now);
+            self.late_calls.watch(id, call, self.now);
         }
         id
     }
 
-    pub fn repeat_late_reads(&mut self) {
+    /// Creates an object whose name nobody else can have. That too is done again if it is small and late.
+    pub fn create_in_store(
+        &mut self,
+        workspace: Option<WorkspaceId>,
+        path: String,
+        bytes: Vec<u8>,
+    ) -> StoreCallId {
+        if bytes.len() > crate::late_calls::SMALL_WRITE_BYTES {
+            return self.store(workspace, StoreCall::Create(path, bytes));
+        }
+        self.read_store(workspace, StoreCall::Create(path, bytes), true)
+    }
+
+    pub fn repeat_late_calls(&mut self) {
         let fresh_id = || {
             self.last_id += 1;
             StoreCallId(self.last_id)
         };
-        for (id, call) in self.late_reads.repeat(self.now, fresh_id) {
+        for (id, call) in self.late_calls.repeat(self.now, fresh_id) {
             self.out.after_log(Effect::Store(id, call));
         }
     }

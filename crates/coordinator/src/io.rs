@@ -6,7 +6,7 @@ use stepwise_ledger::packed::Packed;
 use stepwise_ledger::{Applied, Record};
 use stepwise_protocol::client::{CallId, Error, Reply, Request, Subject};
 use stepwise_protocol::control::{Command, Report};
-use stepwise_protocol::{Part, Piece, StoreId};
+use stepwise_protocol::{Part, Piece, StoreId, StoreIdentity};
 use stepwise_tensor::id;
 
 use crate::planner::job::{PlanJob, Planned};
@@ -89,9 +89,11 @@ pub enum Effect {
 /// A call to the checkpoint store. Paths are relative to its root, with `/` between their parts.
 #[derive(Clone, Debug, PartialEq)]
 pub enum StoreCall {
-    /// Asks for the store's identity, and gives it this one if it has none. Every other call must fail unless the store
-    /// shows [`Coordinator::store_identity`](crate::Coordinator::store_identity).
+    /// Asks for the store's identity, and gives it this one if it has none.
     Identify(StoreId),
+    /// Only asks. Every call but these two means the files of [`Coordinator::store_identity`](crate::Coordinator::store_identity),
+    /// and must fail unless the store shows that.
+    ReadIdentity,
     /// Durably writes an object, only if there is none at the path.
     Create(String, Vec<u8>),
     /// Durably writes a part, replacing any at the path.
@@ -106,31 +108,17 @@ pub enum StoreCall {
     List(String),
     /// Names the folders directly under this one, each with its `/`. Some may be empty.
     ListFolders(String),
+    /// Like [`Self::List`], for the files of every life and under their real names.
+    ListAllLives(String),
     /// Removes objects. One that is absent is no error.
-    Delete(Deletion),
-}
-
-/// Objects that are no longer needed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Deletion {
-    /// Where they are.
-    pub paths: Vec<String>,
-    /// The manifest that has made them obsolete, if a store without it may need them. They are spared in such a store,
-    /// as far as it can tell: a folder can, but a bucket deletes on no such condition.
-    pub obsoleted_by: Option<String>,
-}
-
-impl From<Vec<String>> for Deletion {
-    fn from(paths: Vec<String>) -> Self {
-        Self { paths, obsoleted_by: None }
-    }
+    Delete(Vec<String>),
 }
 
 /// What a [`StoreCall`] gave.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreOutput {
-    /// The identity that the store has.
-    Identified(StoreId),
+    /// The identity that the store has, if it has one.
+    Identified(Option<StoreIdentity>),
     /// Whether the object was written: false if there was one already, or if the piece was not the part's.
     Created(bool),
     /// The part is durable.
@@ -145,8 +133,6 @@ pub enum StoreOutput {
     Listed(Vec<String>),
     /// They are gone.
     Deleted,
-    /// The store lacks the manifest that has made them obsolete, or has been replaced meanwhile, so not all have been deleted.
-    Spared,
 }
 
 impl StoreOutput {

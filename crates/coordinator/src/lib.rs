@@ -27,7 +27,7 @@ mod context;
 mod durability;
 mod health;
 mod io;
-mod late_reads;
+mod late_calls;
 mod monitoring;
 mod outbox;
 mod planner;
@@ -45,14 +45,14 @@ mod workspace;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub use io::{ConnectionId, Deletion, Effect, Input, StoreCall, StoreCallId, StoreOutput};
+pub use io::{ConnectionId, Effect, Input, StoreCall, StoreCallId, StoreOutput};
 pub use planner::job::{PlanClaim, PlanJob, Planned};
 pub use settings::{Leadership, Settings};
 pub use sharing::strikes::Payer;
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
 use stepwise_protocol::client::Subject;
-use stepwise_protocol::{ClusterId, StoreId, WorkspaceId, without_file_names};
+use stepwise_protocol::{ClusterId, StoreIdentity, WorkspaceId, without_file_names};
 
 use self::cluster::members::Machine;
 use self::connections::clients::{Binding, Client};
@@ -103,6 +103,7 @@ impl Coordinator {
             cx.record(Change::Resumed { bootstrap: cx.leadership.bootstrap });
         }
         cx.members.room_owed_since = cx.ledger.has_unplaced_workspace().then_some(cx.now);
+        cx.store_error = cx.store_refusal();
         cx.inherit_absences();
         cx.members.machines.resize_with(cx.ledger.machines.len(), Machine::default);
         cx.members.by_name = cx.named_machines().map(|(id, entry)| (entry.name.clone(), id)).collect();
@@ -188,9 +189,9 @@ impl Coordinator {
         self.withhold_replies(effects)
     }
 
-    /// The identity that the store must show at every call, once it is known.
-    pub fn store_identity(&self) -> Option<StoreId> {
-        self.cx.ledger.store
+    /// The identity that the store must show at every call, once it is known. It then never changes.
+    pub fn store_identity(&self) -> Option<StoreIdentity> {
+        self.durability.store_identity()
     }
 
     /// Panics if the leader's state contradicts itself. This reads all of it, so only tests call it, after `effects`.
@@ -250,7 +251,7 @@ impl Coordinator {
         self.cx.precedence.tick(self.cx.now);
         self.cx.tenants.tick();
         self.cx.upkeep.tick();
-        self.cx.repeat_late_reads();
+        self.cx.repeat_late_calls();
         self.durability.tick(&mut self.cx);
         let is_proven = |id| self.workspaces.get(&id).is_some_and(|it| it.durability.is_store_proven());
         let is_saving = |id| self.workspaces.get(&id).is_some_and(|it| it.snapshots().has_saves());
@@ -268,7 +269,7 @@ impl Coordinator {
     }
 
     fn stored(&mut self, call: StoreCallId, outcome: Result<StoreOutput, String>) {
-        let Some(call) = self.cx.late_reads.take_answer(call, outcome.is_ok()) else { return };
+        let Some(call) = self.cx.late_calls.take_answer(call, outcome.is_ok()) else { return };
         // A store that can be listed may still refuse every write, so an audit says nothing of how it is.
         let is_audit = self.durability.is_check(&self.cx, call);
         if !is_audit {
@@ -277,7 +278,7 @@ impl Coordinator {
             }
             // Every user may hear of it.
             self.cx.store_error =
-                self.cx.fence.error().or_else(|| outcome.as_ref().err().map(|why| without_file_names(why)));
+                self.cx.store_refusal().or_else(|| outcome.as_ref().err().map(|why| without_file_names(why)));
         }
         match self.cx.store_calls.remove(&call).flatten() {
             Some(id) => self.visit(id, |workspace, cx| workspace.on_store_answer(cx, call, outcome)),

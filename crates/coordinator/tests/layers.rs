@@ -12,7 +12,7 @@ const LAYERS: &[&[&str]] = &[
         "sharing",
         "planner",
         "io",
-        "late_reads",
+        "late_calls",
         "outbox",
         "settings",
         "wait",

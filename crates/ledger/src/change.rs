@@ -23,6 +23,7 @@ use super::fragments::Fragment;
 use super::history::Request;
 use super::keeps::KeepEdit;
 use super::lineage::Lineage;
+use super::lives::LifeEdit;
 use super::manifest::{Serial, Token};
 use super::packed::Packed;
 use super::saving::SavingEdit;
@@ -37,6 +38,8 @@ pub enum Change {
     Found(ClusterId),
     /// The checkpoint store has this identity.
     Store(StoreId),
+    /// Something has happened to the store's life.
+    Life(LifeEdit),
     /// Says whether the ledger can be trusted. If not, the next coordinator founds a new cluster.
     Recovered(bool),
     /// A new leader starts a new epoch in every workspace.

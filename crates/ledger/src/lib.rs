@@ -18,6 +18,7 @@ pub mod keeps;
 pub mod lagging;
 pub mod layers;
 pub mod lineage;
+pub mod lives;
 pub mod manifest;
 pub mod packed;
 mod precedents;
@@ -35,7 +36,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stepwise_program::{TaskId, TaskSpec};
 use stepwise_protocol::client::{Allowance, Subject};
-use stepwise_protocol::{ClusterId, ShardId, StoreId, WorkspaceId};
+use stepwise_protocol::{ClusterId, ShardId, StoreId, StoreIdentity, WorkspaceId};
 
 use self::agents::Agents;
 use self::change::{Change, Edit};
@@ -44,7 +45,9 @@ use self::fragments::Fragment;
 use self::history::History;
 pub use self::invariants::Branch;
 use self::lineage::Lineage;
+use self::lives::{LifeEdit, Lives};
 use self::manifest::{Serial, Token, stem_of_name};
+use self::saving::{Repair, SavingEdit};
 use self::workspace::WorkspaceState;
 
 /// The newest version of the masters' log that this build reads. It rises once in each release that changes the ledger or its
@@ -65,6 +68,9 @@ pub struct Ledger {
     pub log: Option<ClusterId>,
     /// The identity of the checkpoint store, once it is known. No other store is ever used.
     pub store: Option<StoreId>,
+    /// Which of that store's files count.
+    #[serde(default)]
+    pub lives: Lives,
     /// Whether every workspace in the store has been found. Until then, none is served.
     pub recovered: bool,
     /// The masters' bootstrap, as of the last term.
@@ -206,6 +212,16 @@ impl Ledger {
         self.raised_log_version.unwrap_or(stepwise_encoding::FIRST_TAGGED_LOG_VERSION)
     }
 
+    /// What the store must show at every call, once that is known.
+    pub fn store_identity(&self) -> Option<StoreIdentity> {
+        self.store.map(|store| StoreIdentity { store, life: self.lives.present() })
+    }
+
+    /// The name under which an operator finds the file with this path.
+    pub fn file_of(&self, path: &str) -> String {
+        stepwise_protocol::store_identity::file_of(path, self.lives.present())
+    }
+
     /// The workspace that has this name now.
     pub fn workspace_named(&self, name: &str) -> Option<WorkspaceId> {
         self.workspaces.iter().find(|(_, state)| state.metadata.name == name).map(|(&id, _)| id)
@@ -298,6 +314,7 @@ impl Ledger {
             log: old.log.or(Some(cluster)),
             cluster,
             store: old.store,
+            lives: old.lives.without_log(),
             serial: old.serial,
             lineage: old.lineage,
             is_fenced_out: old.is_fenced_out,
@@ -322,6 +339,13 @@ impl Ledger {
             Change::Found(cluster) => self.found(*cluster),
             Change::LogVersion(version) => self.raised_log_version = Some(self.log_version().max(*version)),
             Change::Store(store) => self.store = Some(*store),
+            Change::Life(edit) => {
+                self.lives.edit(edit);
+                if let LifeEdit::WentBack(_) = edit {
+                    let unassessed = Edit::Saving(SavingEdit::Repair(Repair::Unassessed));
+                    self.workspaces.values_mut().for_each(|state| state.edit(&unassessed));
+                }
+            }
             Change::Recovered(recovered) => self.recovered = *recovered,
             Change::Term => {
                 self.recovering.values_mut().for_each(|history| *history = History::default());
@@ -350,6 +374,7 @@ impl Ledger {
                 self.serial = Serial { token, count: 0 };
                 self.claimed = self.claimed.max(Some(token));
                 self.lineage.clone_from(lineage);
+                self.lives.note_token(token);
                 // Each is about to be read again, and may have been repaired or removed.
                 self.damaged.clear();
                 self.recovering.clear();

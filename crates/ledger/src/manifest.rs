@@ -4,7 +4,7 @@
 //! fences/TOKEN                                   one for each leader, never deleted
 //! manifests/STEM/SERIAL                          the newest describes the workspace with that name,
 //! manifests/STEM/SERIAL.dropped                  or is a tombstone, which says that there is none
-//! manifests/STEM/SERIAL.whole                    says that one was whole, so that no older one passes for a backup's
+//! manifests/STEM/SERIAL.backup                   says that one was put back, and stands in until a later one is whole
 //! manifests/tombstones/SERIAL                    the newest drops every older workspace that it does not name
 //! manifests/allowances/SERIAL                    the newest has every quota and priority
 //! workspaces/FOLDER/history/SERIAL.FIRST-LAST    steps and their keys
@@ -14,7 +14,7 @@
 //!
 //! A `STEM` is made from a workspace's name, and a `FOLDER` from that and the serial number of its creation. Every
 //! name contains a fencing token, so none is ever used for two different things. [`super::format`] says what is in
-//! the objects.
+//! the objects. The drivers add the store's [life](stepwise_protocol::store_identity) to the name of each file.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -37,7 +37,7 @@ pub const ALLOWANCES: &str = "allowances";
 /// Takes the place of a stem for range tombstones, each of which stands for all the tombstones before it.
 pub const RANGE_TOMBSTONES: &str = "tombstones";
 const TOMBSTONE_SUFFIX: &str = ".dropped";
-const MARK_SUFFIX: &str = ".whole";
+const BACKUP_SUFFIX: &str = ".backup";
 /// The step numbers that a manifest reserves. More are asked for when half are left, so even at 10,000 steps
 /// a second the store can be away for minutes before a step waits for it.
 pub const RESERVED_STEPS: u64 = 10_000_000;
@@ -111,39 +111,47 @@ impl ManifestName {
         format!("{}{}{suffix}", manifests_of(&self.stem), self.serial)
     }
 
-    /// The empty object which says that this manifest was shown to be whole, and that any older one is only a leftover.
-    pub fn mark_path(&self) -> String {
-        self.path() + MARK_SUFFIX
+    /// The empty object which says that this manifest is a backup's. Only putting that back writes it, so no late write brings it back.
+    pub fn backup_mark(&self) -> String {
+        self.path() + BACKUP_SUFFIX
     }
 }
 
-/// For each stem, the newest of the manifests among these `paths` that has its mark beside it.
-pub fn newest_marked(paths: &[String]) -> BTreeMap<String, Serial> {
-    let marked: BTreeSet<_> = paths.iter().filter_map(|path| path.strip_suffix(MARK_SUFFIX)).collect();
+/// The newest range tombstone in a store.
+#[derive(Debug)]
+pub struct RangeTombstone {
+    /// It drops only what is older.
+    pub serial: Serial,
+    /// The folders and stems that it does not drop.
+    pub spared: BTreeSet<String>,
+}
+
+impl RangeTombstone {
+    /// Whether it drops the workspace with this folder, whose newest manifest has this serial number.
+    pub fn drops(&self, folder: &str, newest: Serial) -> bool {
+        newest < self.serial && !self.spared.contains(folder) && !self.spared.contains(stem_of_folder(folder))
+    }
+}
+
+/// By stem, the manifests among these `paths` that have a [backup's mark](ManifestName::backup_mark) beside them.
+pub fn backups_among(paths: &[String]) -> BTreeMap<String, ManifestName> {
+    let marked: BTreeSet<_> = paths.iter().filter_map(|path| path.strip_suffix(BACKUP_SUFFIX)).collect();
     let present = paths.iter().filter(|path| marked.contains(path.as_str()));
-    let names: BTreeSet<_> = present.filter_map(|path| ManifestName::parse(path)).collect();
-    names.into_iter().map(|name| (name.stem, name.serial)).collect()
+    present.filter_map(|path| ManifestName::parse(path)).map(|name| (name.stem.clone(), name)).collect()
 }
 
-/// Divides the `paths` that the `newest` manifest has made obsolete into batches, each to be deleted only once those before it have gone.
-///
-/// Rule: a manifest outlasts the older ones if it may be all that tells them from a backup's. That is the newest marked one, or else
-/// the newest that release 0.2 wrote, which was the last of an earlier leader's.
-pub fn deletion_batches(paths: Vec<String>, newest: &ManifestName) -> Vec<Vec<String>> {
-    let folder = manifests_of(&newest.stem);
-    let mut cuts: Vec<_> = newest_marked(&paths).into_values().collect();
-    if cuts.is_empty() {
-        let serials: BTreeSet<_> =
-            paths.iter().filter_map(|path| Some(ManifestName::parse(path)?.serial)).collect();
-        let earlier = serials.into_iter().filter(|serial| serial.token < newest.serial.token);
-        cuts.extend(earlier.map(|serial| (serial.token, serial)).collect::<BTreeMap<_, _>>().into_values());
+/// The folders among these `paths` with both history and parts. One or the other alone may have landed late, after a drop.
+pub fn saved_folders(paths: &[String]) -> BTreeSet<&str> {
+    let (mut with_history, mut with_parts) = (BTreeSet::new(), BTreeSet::new());
+    for path in paths.iter().filter_map(|path| path.strip_prefix(WORKSPACES)) {
+        match path.splitn(3, '/').collect::<Vec<_>>()[..] {
+            // A draft has further endings. One that an earlier release left may have outlasted its workspace.
+            [folder, "history", file] if file.matches('.').count() == 1 => with_history.insert(folder),
+            [folder, "parts", _] => with_parts.insert(folder),
+            _ => false,
+        };
     }
-    let mut batches = BTreeMap::<_, Vec<_>>::new();
-    for path in paths {
-        let serial = Serial::under(&folder, &path);
-        batches.entry(cuts.partition_point(|&cut| Some(cut) <= serial)).or_default().push(path);
-    }
-    batches.into_values().collect()
+    &with_history & &with_parts
 }
 
 /// The object whose creation claims this token.
@@ -206,6 +214,15 @@ pub fn history_of(folder: &str) -> String {
 /// The path of the file of history that starts just after this step.
 pub fn history_path(folder: &str, after: StepNumber, Archive { serial, last }: Archive) -> String {
     format!("{}{serial}.{:012}-{:012}", history_of(folder), after.0.saturating_add(1), last.0)
+}
+
+impl Metadata {
+    /// What the workspace cannot be recovered without: its history, its base checkpoint, and the first values of later variables.
+    pub fn vital_paths(&self) -> impl Iterator<Item = String> {
+        let saved = self.base().into_iter().flat_map(|base| base.needed_parts());
+        let parts = saved.chain(self.unsaved_parts()).map(|(_, part)| part.path.clone());
+        history_paths(self).into_iter().chain(parts)
+    }
 }
 
 /// The path of each file of a workspace's history, in order.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use stepwise_checkpoint::Store;
 use stepwise_data::{DataError, HeaderCache, HeaderRoom, Roots, TensorRead, TensorRows};
 use stepwise_protocol::control::{ChoreError, StoreShare};
-use stepwise_protocol::{Part, Piece, Rows, StoreId, without_file_names};
+use stepwise_protocol::{Part, Piece, Rows, StoreIdentity, without_file_names};
 use stepwise_worker::PartId;
 use tokio::runtime::Runtime;
 
@@ -80,7 +80,7 @@ impl Request for Write {
 
 pub(super) struct StoreThreads {
     location: String,
-    identity: Option<StoreId>,
+    identity: Option<StoreIdentity>,
     store: Option<Arc<Store>>,
     runtimes: BTreeMap<Niceness, Runtime>,
     outcomes: (mpsc::Sender<Timed>, mpsc::Receiver<Timed>),
@@ -146,7 +146,7 @@ impl StoreThreads {
         }
     }
 
-    pub(super) fn expect(&mut self, identity: StoreId) {
+    pub(super) fn expect(&mut self, identity: StoreIdentity) {
         self.identity = Some(identity);
         self.store = None;
     }

@@ -518,7 +518,7 @@ pub struct ChoreOrder {
     /// The version to make, or the committed and pinned version to read.
     pub version: Version,
     /// The identity that the checkpoint store must show, once the leader knows it.
-    pub store: Option<StoreId>,
+    pub store: Option<crate::StoreIdentity>,
     /// What to do.
     pub chore: Chore,
 }

@@ -26,6 +26,10 @@ pub enum Probe {
     FenceWasMissing,
     /// A workspace lost a shard that a store which had been put back lacked too, and went back to what that store held.
     FellBackToBackup,
+    /// The masters followed their store into a new life.
+    BackupWasPutBack,
+    /// The store went back within one life, and was left alone.
+    StoreWentBack,
     /// The store had a manifest that the masters' log lacked.
     StoreAheadOfLog,
     /// The simulator's store took a manifest after one with a later token, and the same stem.

@@ -10,6 +10,10 @@ id! {
     StoreId(u64)
 }
 id! {
+    /// One life of a checkpoint store: random, and new whenever a backup is put back.
+    LifeId(u64)
+}
+id! {
     /// Grows with each new leader.
     Term(u64)
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::{Tensor, id};
 
-use crate::{Part, Piece, Rows, StoreId};
+use crate::{Part, Piece, Rows, StoreIdentity};
 
 id! {
     /// An upload. The client draws it at random and keeps it secret, since it is all that an agent asks for.
@@ -35,7 +35,7 @@ pub struct UploadGrant {
     /// Where checkpoints go.
     pub store: String,
     /// The identity that the store must show.
-    pub identity: Option<StoreId>,
+    pub identity: Option<StoreIdentity>,
     /// Where the parts go in it, with a `/` at the end.
     pub folder: String,
     /// The bytes of values and row ids that the upload has.

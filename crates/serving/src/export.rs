@@ -71,6 +71,7 @@ pub fn export(order: &Order, progress: &Progress) -> Result<Summary> {
     if !order.store.contains("://") && !Path::new(&order.store).is_dir() {
         return Err(Error::Refused(format!("there is no store at {}", order.store)));
     }
+    let store = runtime.block_on(store.as_shown())?;
     let metadata = runtime.block_on(read_manifest(&store, &order.workspace))?;
     let new = Side::new(&metadata, order.checkpoint.as_deref(), order)?;
     order.selection.check(new.state)?;

@@ -216,14 +216,14 @@ class MixedFaults(Faults):
 
     def put_back_store(self) -> None:
         with self.damaging():
-            self.operator.call("damage", lambda: inject.exchange(self.store, self.backup), kind="put_back")
+            self.operator.call("damage", lambda: inject.put_back(self.store, self.backup), kind="put_back")
         self.back_up()
 
     def put_back_store_and_kill_leader(self) -> None:
         """The new leader finds a store that lacks the newest fences and manifests."""
         with self.damaging():
             self.kill_leader()
-            self.operator.call("damage", lambda: inject.exchange(self.store, self.backup), kind="put_back")
+            self.operator.call("damage", lambda: inject.put_back(self.store, self.backup), kind="put_back")
         self.back_up()
 
     def put_back_store_and_wipe(self) -> None:

@@ -101,7 +101,12 @@ def backups(site: Site) -> None:
             new = Model(site, f"new-{index}")
             for model in (old, new, old):
                 model.train()
-            inject.exchange(cluster.store, backup)
+            if index % 2:
+                inject.exchange(cluster.store, backup)
+                said = outcome(site.ask(lambda old=old: (time.sleep(7), old.session.save(progress=False))))
+                site.expect("saved", "stepwise store put-back" in said, f"a save to a copy by hand: {said}")
+                backup = cluster.store
+            inject.put_back(cluster.store, backup)
             time.sleep(site.rng.uniform(0, 4))
             second_fault()
             site.settle()
@@ -121,14 +126,14 @@ def damaged_stores(site: Site) -> None:
     for _ in range(7):
         model.train()
     with site.phase("a cluster starts on a backup"):
-        restart_on(site, cluster, lambda: inject.exchange(cluster.store, backup))
+        restart_on(site, cluster, lambda: inject.put_back(cluster.store, backup))
         time.sleep(10)
         model.expect(1, "the backup's checkpoint")
     model.session.close(wait=False)
     sound = folders.copy(cluster.store, site.folder / "sound")
 
     def manifests() -> list:
-        return [it for it in folders.files(cluster.store, "manifests/model-*/*") if it.suffix != ".whole"]
+        return list(folders.files(cluster.store, "manifests/model-*/*"))
 
     def raise_the_version() -> None:
         for path in manifests():

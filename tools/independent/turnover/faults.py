@@ -186,8 +186,12 @@ class Faults:
         first.close()
 
     def _exchange_store(self, *restarts: inject.Heal) -> dict:
-        """Returns the moment until which what was confirmed may have been erased."""
-        inject.exchange(self._store, self._backup)
+        """Keeps the lost store as the backup. Returns the moment until which confirmations may be erased."""
+        revived = self._store.with_name("revived")
+        inject.put_back(revived, self._backup)
+        inject.exchange(self._store, revived)
+        shutil.rmtree(self._backup)
+        revived.rename(self._backup)
         erased = time.monotonic()
         inject.together(restarts)()
         return {"until": erased}

@@ -266,9 +266,11 @@ fn the_promises_hold_among_uploads_and_imports() {
 
 #[test]
 fn a_store_that_is_put_back_from_a_backup_is_mended() {
-    let summary = kept_promises(Backups.cases(0..180));
+    let summary = kept_promises(Backups.cases(0..240));
     assert!(summary.faults > 600 && summary.rollbacks >= 180, "{summary:?}");
-    assert_reached(&summary, Probe::FellBackToBackup);
+    for probe in [Probe::FellBackToBackup, Probe::BackupWasPutBack, Probe::StoreWentBack] {
+        assert_reached(&summary, probe);
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ pub mod maintain;
 pub mod masters;
 pub mod nodes;
 pub mod python;
+pub mod store;
 pub mod up;
 pub mod watch;
 pub mod workspaces;

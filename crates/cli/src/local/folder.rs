@@ -168,7 +168,7 @@ pub(super) fn identity_of(location: &str) -> Option<StoreId> {
             async { timeout(STORE_PATIENCE, Store::open(location).ok()?.shown_identity()).await.ok()?.ok()? };
         let identity = runtime.block_on(asked);
         runtime.shutdown_background();
-        identity
+        identity.map(|identity| identity.store)
     };
     // The caller may be in a runtime of its own.
     std::thread::scope(|scope| scope.spawn(ask).join().ok()?)

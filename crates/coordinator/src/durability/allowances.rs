@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::{decode_allowances, encode_allowances};
+use stepwise_ledger::lives::LifeEdit;
 use stepwise_ledger::manifest::{ALLOWANCES, ManifestName, Serial, manifests_of};
 use stepwise_protocol::client::{Allowance, Error, Reply, Subject};
 
@@ -140,7 +141,7 @@ impl AllowanceWriter {
             Progress::Done => {
                 cx.record(Change::AllowancesStored(write.name().serial));
                 cx.gate.release_stored(&Awaited::Allowances, write.name().serial, &mut cx.out);
-                self.sweeps.push(Sweep::start(cx, Garbage::manifests_before(write.name())));
+                self.sweeps.push(Sweep::start(cx, None, Garbage::manifests_before(write.name())));
             }
             Progress::Failed => {
                 self.is_stale = true;
@@ -173,6 +174,7 @@ impl AllowanceWriter {
         if unread.is_none() {
             // A later leader then knows that the store lacks the log's allowances.
             cx.record(Change::AllowancesStored(damaged));
+            cx.record(Change::Life(LifeEdit::AllowancesDeleted(damaged)));
             self.is_stale = true;
         }
     }

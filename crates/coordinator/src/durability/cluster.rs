@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
+use stepwise_ledger::lives::Regression;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Allowance, Error, Reply, Subject};
 use stepwise_protocol::control::Memo;
-use stepwise_protocol::{ChangeCount, Epoch, StepKey, WorkspaceId};
+use stepwise_protocol::{ChangeCount, Epoch, StepKey, StoreIdentity, WorkspaceId};
 
 use super::StoreResult;
 use super::allowances::AllowanceWriter;
 use super::fence::identity::Identification;
+use super::fence::regression::note_regression;
 use super::garbage::tombstones::Tombstones;
 use super::reconcile::audit::{self, Gaps};
 use super::reconcile::new_names::NewNames;
@@ -44,7 +46,7 @@ impl ClusterDurability {
     /// Takes the ledger as the last term left it.
     pub fn new(ledger: &Ledger) -> Self {
         Self {
-            identification: Identification::default(),
+            identification: Identification::new(ledger),
             recovery: Recovery::default(),
             tombstones: Tombstones::default(),
             allowances: AllowanceWriter::default(),
@@ -68,6 +70,10 @@ impl ClusterDurability {
         self.memos.spread(cx);
     }
 
+    pub fn store_identity(&self) -> Option<StoreIdentity> {
+        self.identification.known()
+    }
+
     /// Lists the manifests, if that is due or a save has asked for it.
     pub fn advance_audit(&self, cx: &mut Context) {
         audit::advance(cx);
@@ -75,7 +81,10 @@ impl ClusterDurability {
 
     /// Whether this call only checks what the store holds.
     pub fn is_check(&self, cx: &Context, call: StoreCallId) -> bool {
-        cx.audit.awaits(call) || self.allowances.is_reading_back(call) || self.new_names.is_surveying(call)
+        cx.audit.awaits(call)
+            || self.identification.is_watching(call)
+            || self.allowances.is_reading_back(call)
+            || self.new_names.is_surveying(call)
     }
 
     /// Whether the store has lost saves since the last call.
@@ -113,7 +122,10 @@ impl ClusterDurability {
             return self.tick(cx);
         }
         if cx.audit.awaits(call) {
-            return audit::on_answer(cx, call, answer).into_iter().for_each(|gaps| self.mend(cx, gaps));
+            return match audit::on_answer(cx, call, answer) {
+                Some(gaps) => self.mend(cx, gaps),
+                None => _ = self.identification.advance(cx),
+            };
         }
         self.new_names.on_answer(cx, &self.recovery, call, answer);
         self.recovery.on_answer(cx, &self.memos, call, answer);
@@ -133,11 +145,11 @@ impl ClusterDurability {
         }
     }
 
-    fn mend(
-        &mut self,
-        cx: &mut Context,
-        Gaps { lacks_allowances, lacks_manifest, revived, tombstones }: Gaps,
-    ) {
+    fn mend(&mut self, cx: &mut Context, gaps: Gaps) {
+        let Gaps { regression, lacks_allowances, lacks_manifest, revived, tombstones } = gaps;
+        if let Some(lacks) = regression {
+            return note_regression(cx, Regression { lacks, is_hidden: false });
+        }
         self.tombstones.note_listed(tombstones);
         if lacks_allowances || lacks_manifest || !revived.is_empty() {
             tracing::warn!(

@@ -48,18 +48,18 @@ struct Reading {
     unread: Vec<String>,
     /// When a read may be made again after a failure.
     due_at: Duration,
-    /// The manifests to fall back on, oldest first.
-    older: Vec<ManifestName>,
+    /// The manifest to fall back on.
+    backup: Option<ManifestName>,
     /// Why the newest manifest will not do, if the store lacks its history.
     flaw: Option<String>,
 }
 
 impl Histories {
-    /// Begins on a workspace. If the store lacks some of its history, the `older` manifests are tried, the last first.
-    pub fn begin(&mut self, cx: &mut Context, metadata: Metadata, older: Vec<ManifestName>) {
+    /// Begins on a workspace. If the store lacks some of its history, the `backup` is tried.
+    pub fn begin(&mut self, cx: &mut Context, metadata: Metadata, backup: Option<ManifestName>) {
         let (unread, due_at) = Default::default();
         cx.members.room_owed_since = Some(cx.now);
-        self.read_from_start(cx, Reading { metadata, unread, due_at, older, flaw: None });
+        self.read_from_start(cx, Reading { metadata, unread, due_at, backup, flaw: None });
     }
 
     /// The workspaces that have yet to be taken in, with no shard at home.
@@ -99,9 +99,6 @@ impl Histories {
             }
             Ok(StoreOutput::Got(Some(bytes))) => match decode_predecessor(bytes, &reading.metadata) {
                 Ok(mut metadata) => {
-                    if format::may_have_left_older_manifests(bytes) {
-                        reading.older.clear();
-                    }
                     carry_over(reading.metadata, &mut metadata);
                     self.read_from_start(cx, Reading { metadata, ..reading });
                 }
@@ -109,7 +106,7 @@ impl Histories {
             },
             // Only a later leader deletes a manifest, so the next coordinator starts by reading the fences.
             Ok(StoreOutput::Got(None)) if ManifestName::parse(&path).is_some() => resign(cx),
-            Ok(StoreOutput::Got(None)) => self.try_older_manifest(cx, reading, &path),
+            Ok(StoreOutput::Got(None)) => self.try_backup(cx, reading, &path),
             Ok(StoreOutput::Unreadable(flaw)) => self.give_up(cx, reading, &path, flaw),
             _ => {
                 reading.unread.push(path);
@@ -142,13 +139,12 @@ impl Histories {
         self.readings.insert(stem, reading);
     }
 
-    /// Follows a manifest whose history is missing. Once it has been shown to be whole it is marked, and no older one is tried. So if
-    /// there is one to try, the store went back as this one was written, and that one is what the store holds.
-    fn try_older_manifest(&mut self, cx: &mut Context, mut reading: Reading, path: &str) {
+    /// Follows a manifest whose history is missing. If a backup's is still beside it, it has never been whole in this life of the store.
+    fn try_backup(&mut self, cx: &mut Context, mut reading: Reading, path: &str) {
         const FLAW: &str = "it is missing";
-        let Some(older) = reading.older.pop() else { return self.give_up(cx, reading, path, FLAW) };
+        let Some(older) = reading.backup.take() else { return self.give_up(cx, reading, path, FLAW) };
         self.forget_reads(&reading.stem());
-        reading.flaw.get_or_insert_with(|| describe_damage(path, FLAW));
+        reading.flaw.get_or_insert_with(|| describe_damage(cx, path, FLAW));
         reading.unread = vec![older.path()];
         self.go_on(cx, reading);
     }
@@ -156,7 +152,7 @@ impl Histories {
     fn give_up(&mut self, cx: &mut Context, reading: Reading, path: &str, flaw: &str) {
         let stem = reading.stem();
         self.forget_reads(&stem);
-        record_damage(cx, stem, reading.flaw.unwrap_or_else(|| describe_damage(path, flaw)));
+        record_damage(cx, stem, reading.flaw.unwrap_or_else(|| describe_damage(cx, path, flaw)));
     }
 
     fn forget_reads(&mut self, stem: &str) {

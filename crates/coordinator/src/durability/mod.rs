@@ -7,7 +7,8 @@
 //!   `claim`, and `recovery` then compares the log with the store, and reads the `histories` that it lacks. The `publisher`, `tombstones` and `allowances` write new ones,
 //!   and each then has a `sweep` delete what is obsolete and under none of the `leases`. `compaction` bounds the tombstones.
 //! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know. A write that follows only evaluations has a manifest too.
-//! - *Has the store been put back from a backup?* The `audit` asks the log. If that is lost too, agents bring `memos`.
+//! - *Has the store gone back?* The `identity` tells of a backup that was put back, and the `audit` of what that lacks. If the log is lost too,
+//!   agents bring `memos`. A store that goes back by other means is a `regression`, and is left alone.
 //! - *Does the store hold what a manifest names?* The log is never trusted for that. An `inspection` follows each manifest, a
 //!   `restore_check` comes before each restore, and both record what is `missing`. `new_names` are looked up before they are used.
 //! - *When may a reply leave?* The `gate` holds each until the store or the witnesses know what it says.

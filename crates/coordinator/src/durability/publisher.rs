@@ -7,6 +7,7 @@ use stepwise_ledger::format::{encode_history, encode_manifest};
 use stepwise_ledger::manifest::{
     ManifestName, RESERVED_STEPS, Serial, {self},
 };
+use stepwise_ledger::saving::Repair;
 use stepwise_ledger::workspace::{Activity, Archive, WorkspaceState};
 use stepwise_protocol::{StepNumber, WorkspaceId};
 
@@ -18,7 +19,7 @@ use super::replies::gate::{
 };
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::{StoreCallId, StoreOutput};
 use crate::wait::{BULK_BYTES, UNREPORTED};
 
 /// Changes that no one waits for are gathered for this long.
@@ -41,8 +42,6 @@ pub(super) struct Publisher {
     id: WorkspaceId,
     /// Whether the metadata has changed since the last manifest was begun.
     has_changed: bool,
-    /// Whether a mark has failed since then.
-    is_mark_owed: bool,
     /// Whether there may be parts that nothing needs.
     has_garbage: bool,
     /// When that may next be swept, and whether a manifest has come too soon for it.
@@ -96,7 +95,6 @@ impl Publisher {
         Self {
             id,
             has_changed: true,
-            is_mark_owed: false,
             has_garbage: true,
             sweep_at: Duration::ZERO,
             is_sweep_owed: false,
@@ -155,10 +153,9 @@ impl Publisher {
     }
 
     fn follow_setback(&mut self, cx: &mut Context, setback: Setback) {
-        let Setback { missing_history, needs_manifest, needs_mark } = setback;
+        let Setback { missing_history, needs_manifest } = setback;
         self.keep_garbage();
         self.has_changed |= needs_manifest;
-        self.is_mark_owed |= needs_mark;
         for path in missing_history {
             self.rewrite_history(cx, &path);
         }
@@ -202,10 +199,6 @@ impl Publisher {
     pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
         if let Some(setback) = self.inspector.on_answer(cx, call, answer) {
             self.follow_setback(cx, setback);
-        }
-        // Either the store has gone back, or a later manifest has overtaken the deletion.
-        if matches!(answer, Ok(StoreOutput::Spared)) {
-            self.follow_setback(cx, Setback { needs_manifest: true, ..Setback::default() });
         }
         let progress = match &mut self.writing {
             // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
@@ -257,13 +250,11 @@ impl Publisher {
         let (state, age) = (cx.state(self.id), cx.now - self.begun_at);
         let unused_numbers = state.reserved.0.saturating_sub(state.metadata.committed.0);
         let has_run = unused_numbers < RESERVED_STEPS;
-        let is_save_waiting = || cx.gate.awaits_store_since(&Awaited::Inspection(self.id)).is_some();
-        let is_mark_due = || age >= self.inspector.mark_pause() || is_save_waiting();
+        let is_first_after_backup = self.begun_at.is_zero() && *state.saving.repair() == Repair::Unassessed;
         !is_generation_published(state)
             || matches!(state.activity, Activity::Waking(_))
             || unused_numbers < RESERVED_STEPS / 2
-            || (self.has_changed && age >= GATHER)
-            || (self.is_mark_owed && age >= GATHER && is_mark_due())
+            || (self.has_changed && (age >= GATHER || is_first_after_backup))
             || (self.is_sweep_owed && cx.now >= self.sweep_at && age >= GATHER)
             || (has_run && age >= HEARTBEAT)
     }
@@ -289,7 +280,7 @@ impl Publisher {
         let path = manifest::history_path(&metadata.folder, after, archive);
         let bytes = encode_history(stretches);
         let is_long = bytes.len() as u64 >= BULK_BYTES;
-        let call = cx.store(Some(self.id), StoreCall::Create(path, bytes));
+        let call = cx.create_in_store(Some(self.id), path, bytes);
         Some(Writing::History { call, kept, archive, is_long })
     }
 
@@ -310,10 +301,9 @@ impl Publisher {
         }
         garbage.extend(std::mem::take(&mut self.has_old_history).then(|| Garbage::history(metadata)));
         self.has_changed = false;
-        self.is_mark_owed = false;
         self.begun_at = cx.now;
         // After a start from the disks there is none, since a record that they forgot may have had the last one deleted.
-        let replaced = *published;
+        let replaced = published.filter(|&serial| cx.ledger.lives.must_have(serial));
         let candidate = Box::new(Candidate { metadata: metadata.clone(), replaced, garbage });
         let published = Edit::Published {
             serial,

@@ -9,8 +9,9 @@ use stepwise_ledger::format::{
 };
 use stepwise_ledger::fragments::Fragment;
 use stepwise_ledger::lineage::Lineage;
+use stepwise_ledger::lives::Regression;
 use stepwise_ledger::manifest::{
-    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, {self},
+    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, RangeTombstone, {self},
 };
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::Generation;
@@ -18,10 +19,10 @@ use stepwise_protocol::coverage::Probe;
 
 use super::allowances::adopt_allowances;
 use super::fence::claim::{Claim, Outcome, leave_lineage};
+use super::fence::regression::note_regression;
 use super::fence::resign;
-use super::garbage::compaction::RangeTombstone;
 use super::histories::Histories;
-use super::reconcile::audit::{self, Gaps};
+use super::reconcile::audit::{self, Expected, Gaps};
 use super::reconcile::failed_reads::FailedReads;
 use super::replies::memos::Memos;
 use super::{STORE_RETRY, StoreResult};
@@ -48,8 +49,8 @@ pub(super) struct Recovery {
     range_tombstone: Option<RangeTombstone>,
     /// The manifests that were listed, by stem.
     listed: BTreeMap<String, BTreeSet<ManifestName>>,
-    /// For some stems, the serial number before which the manifests are only leftovers.
-    marked: BTreeMap<String, Serial>,
+    /// Those of them that came back with a backup.
+    backups: BTreeMap<String, ManifestName>,
     histories: Histories,
 }
 
@@ -121,25 +122,25 @@ impl Recovery {
         let answer = reviewed.as_ref().unwrap_or(answer);
         self.stage = match (std::mem::take(&mut self.stage), answer) {
             (Stage::ListManifests(lineage), Ok(StoreOutput::Listed(paths))) => {
-                self.gaps = audit::find_gaps(&cx.ledger, &audit::expected_manifests(&cx.ledger), paths);
+                self.gaps = audit::find_gaps(&cx.ledger, &Expected::of(&cx.ledger), paths);
                 self.compare(cx, lineage, paths)
             }
             (Stage::ReadManifests(mut rest), Ok(StoreOutput::Got(Some(bytes)))) => {
                 let name = rest.pop().expect("one is being read");
-                if format::may_have_left_older_manifests(bytes) {
-                    self.marked.insert(name.stem.clone(), name.serial);
-                }
                 match take_in(cx, &name, bytes, &mut self.range_tombstone) {
-                    Ok(Some(metadata)) => self.histories.begin(cx, metadata, self.fallbacks(&name)),
+                    Ok(Some(metadata)) => {
+                        let backup = self.backups.remove(&name.stem).filter(|backup| *backup != name);
+                        self.histories.begin(cx, metadata, backup)
+                    }
                     Ok(None) => {}
                     // An older manifest could bring back less than the store holds, and so is not tried.
-                    Err(flaw) => record_damage(cx, name.stem, describe_damage(&path, &flaw)),
+                    Err(flaw) => record_damage(cx, name.stem, describe_damage(cx, &path, &flaw)),
                 }
                 Stage::ReadManifests(rest)
             }
             (Stage::ReadManifests(mut rest), Ok(StoreOutput::Unreadable(flaw))) => {
                 let name = rest.pop().expect("one is being read");
-                record_damage(cx, name.stem, describe_damage(&path, flaw));
+                record_damage(cx, name.stem, describe_damage(cx, &path, flaw));
                 Stage::ReadManifests(rest)
             }
             // Only a later leader deletes the newest manifest.
@@ -213,6 +214,10 @@ impl Recovery {
             leave_lineage(cx);
             return Stage::Done;
         }
+        if let Some(lacks) = self.gaps.regression.take() {
+            note_regression(cx, Regression { lacks, is_hidden: false });
+            return Stage::Done;
+        }
         // A drop deletes the older manifests last, so a tombstone that is alone needs nothing more.
         let is_wanted = |name: &&ManifestName| {
             !known.contains(name.stem.as_str()) && (!name.is_tombstone || by_stem[&name.stem].len() > 1)
@@ -221,19 +226,9 @@ impl Recovery {
         wanted.sort_by_key(|name| (name.stem == RANGE_TOMBSTONES, name.stem == ALLOWANCES));
         self.range_tombstone = None;
         self.listed = by_stem;
-        self.marked = manifest::newest_marked(paths);
+        self.backups = manifest::backups_among(paths);
         cx.record(Change::Fenced(lineage));
         Stage::ReadManifests(wanted)
-    }
-
-    /// The manifests that may stand in for one whose history is missing, oldest first.
-    fn fallbacks(&self, newest: &ManifestName) -> Vec<ManifestName> {
-        let is_leftover = |name: &ManifestName| Some(&name.serial) < self.marked.get(&newest.stem);
-        let older = self.listed[&newest.stem].iter().rev().filter(|name| name.serial < newest.serial);
-        let mut usable: Vec<_> =
-            older.take_while(|name| !name.is_tombstone && !is_leftover(name)).cloned().collect();
-        usable.reverse();
-        usable
     }
 
     fn finish(&mut self, cx: &mut Context) {
@@ -312,8 +307,8 @@ pub(super) fn record_damage(cx: &mut Context, stem: String, reason: String) {
     cx.record(Change::Damaged { stem, reason });
 }
 
-pub(super) fn describe_damage(path: &str, flaw: &str) -> String {
-    format!("'{path}' is damaged: {flaw}")
+pub(super) fn describe_damage(cx: &Context, path: &str, flaw: &str) -> String {
+    format!("'{}' is damaged: {flaw}", cx.ledger.file_of(path))
 }
 
 /// Rule: no record grows with a recovered workspace, or the log could not take it and no workspace would be served.

@@ -127,7 +127,7 @@ impl Context {
 
     /// What an operator has to do, if the only copy of the allowances is damaged.
     pub fn damage_to_allowances(&self) -> Option<String> {
-        let path = ManifestName::of_allowances(self.ledger.damaged_allowances?).path();
+        let path = self.ledger.file_of(&ManifestName::of_allowances(self.ledger.damaged_allowances?).path());
         Some(format!(
             "'{path}' in the checkpoint store is damaged, so users are kept out until an operator has put a sound copy there, \
              or has set every revocation and quota again and then deleted it"

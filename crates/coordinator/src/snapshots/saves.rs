@@ -27,7 +27,7 @@ use super::{Snapshots, Voided};
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
 use crate::io::StoreCall;
-use crate::late_reads::is_small_folder;
+use crate::late_calls::is_small_folder;
 use crate::outbox::Caller;
 use crate::shards::Shards;
 use crate::wait::Wait;
@@ -263,6 +263,9 @@ impl Snapshots {
     ) -> Option<Result<Arc<SavedState>, Error>> {
         loop {
             let save = self.saves.queue.front_mut()?;
+            if let Err(error) = cx.check_store_has_not_gone_back() {
+                return Some(Err(error));
+            }
             let next = match &mut save.stage {
                 Stage::Waiting => self.begin_writing(cx, None),
                 &mut Stage::Inherited(serial) => self.begin_writing(cx, Some(serial)),
@@ -410,7 +413,7 @@ impl Snapshots {
             } else if !present.contains(part.path.as_str()) {
                 let reason = format!(
                     "the part {} is not in the checkpoint store. Every machine must see the same store",
-                    part.path
+                    cx.ledger.file_of(&part.path)
                 );
                 flaw = Some(reason.clone());
                 if part.path.starts_with(&own_folder) {

@@ -137,7 +137,9 @@ impl Scrubber {
             durability.note_change();
         }
         for Waiting { caller, .. } in callers {
-            let damaged = cx.state(self.workspace).saving.damaged().values().cloned().collect();
+            let as_file =
+                |part: &DamagedPart| DamagedPart { path: cx.ledger.file_of(&part.path), ..part.clone() };
+            let damaged = cx.state(self.workspace).saving.damaged().values().map(as_file).collect();
             cx.out.reply(caller, Ok(Reply::Scrubbed(damaged)));
         }
         self.due_at = cx.now + unsaved_for.clamp(SHORTEST_PAUSE, LONGEST_PAUSE);

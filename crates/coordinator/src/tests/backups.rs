@@ -5,6 +5,7 @@ use stepwise_protocol::client::{Error, Request};
 
 use super::fence::lose_log;
 use super::old_disks::{busy, resting};
+use super::world::backups::in_new_life;
 use super::world::{Client, World, seconds};
 
 pub(super) fn lose_log_and_agents(world: &mut World) {
@@ -41,7 +42,7 @@ fn a_dropped_workspace_stays_dropped_and_its_files_go_again() {
         let backup = world.store.clone();
         world.call(&mut client, Request::DropWorkspace).unwrap();
         world.pass(seconds(1));
-        world.store = backup;
+        world.put_back(backup);
         aftermath(&mut world);
         assert!(world.ledger.workspaces.is_empty());
         world.pass(seconds(1));
@@ -81,11 +82,11 @@ fn a_drop_that_is_made_again_in_a_backup_spares_its_namesake_in_the_real_store()
         let backup = world.store.clone();
         world.call(&mut client, Request::DropWorkspace).unwrap();
         save_step(&mut world, "new");
-        let real = std::mem::replace(&mut world.store, backup);
+        let real = std::mem::replace(&mut world.store, in_new_life(backup));
         world.store_is_full = !has_mended_the_backup;
         lose_log(&mut world);
         assert!(world.ledger.workspaces.is_empty());
-        (world.store, world.store_is_full) = (real, false);
+        (world.store, world.store_is_full) = (in_new_life(real), false);
         world.pass(seconds(10));
         lose_log_and_agents(&mut world);
         assert_recovers(&mut world, &["new"]);
@@ -111,7 +112,7 @@ fn a_memo_that_comes_late_drops_nothing_that_was_saved_since_the_backup_came_bac
         world.pass(seconds(1));
         let memo = world.agents[0].memo.clone();
 
-        world.store = backup;
+        world.put_back(backup);
         lose_log_and_agents(&mut world);
         save_step(&mut world, "new");
         world.agents[0].memo = memo;
@@ -135,7 +136,7 @@ fn a_session_does_not_take_one_recovery_for_another_that_had_the_same_generation
     let mut other = client.clone();
     (other.open.session.0, other.open.run) = (0, "unnamed-other".into());
     let step = recover_and_run(&mut world, &mut client);
-    world.store = backup;
+    world.put_back(backup);
     assert_eq!(recover_and_run(&mut world, &mut other), step);
     assert!(matches!(world.open(&mut client), Err(Error::Invalid(why)) if why.contains("not the workspace")));
 }
@@ -146,7 +147,7 @@ fn a_revoked_user_stays_out() {
         let (mut world, mut operator) = resting();
         let backup = world.store.clone();
         revoke(&mut world, &mut operator, "eve");
-        world.store = backup;
+        world.put_back(backup);
         aftermath(&mut world);
         assert!(is_shut_out(&mut world, "eve"));
         world.pass(seconds(1));
@@ -160,7 +161,7 @@ fn a_new_cluster_waits_for_an_agent_that_may_know_of_a_revocation() {
     let (mut world, mut operator) = resting();
     let backup = world.store.clone();
     revoke(&mut world, &mut operator, "eve");
-    world.store = backup;
+    world.put_back(backup);
     world.agents.iter_mut().for_each(|agent| agent.connection = None);
     lose_log(&mut world);
     world.pass(seconds(3));
@@ -179,8 +180,8 @@ fn no_save_is_acknowledged_by_a_store_that_has_forgotten_a_revocation() {
     let (mut world, mut operator) = busy();
     let backup = world.store.clone();
     revoke(&mut world, &mut operator, "eve");
-    world.store = backup;
-    world.call(&mut operator, Request::Save).unwrap();
+    world.put_back(backup);
+    world.call_in_any_life(&mut operator, Request::Save).unwrap();
     lose_log_and_agents(&mut world);
     assert!(is_shut_out(&mut world, "eve"));
 }
@@ -220,8 +221,8 @@ fn many_tombstones_are_compacted_and_a_save_still_finds_what_the_store_has_forgo
     let backup = world.store.clone();
     revoke(&mut world, &mut operator, "eve");
     world.call(&mut other, Request::DropWorkspace).unwrap();
-    world.store = backup;
-    world.call(&mut operator, Request::Save).unwrap();
+    world.put_back(backup);
+    world.call_in_any_life(&mut operator, Request::Save).unwrap();
 
     lose_log_and_agents(&mut world);
     assert!(world.ledger.folders().all(|folder| !folder.starts_with("other")));
@@ -237,7 +238,7 @@ fn tokens_that_the_store_has_forgotten_are_not_used_again() {
         world.pass(seconds(1));
     }
     let token = world.ledger.serial.token;
-    world.store = backup;
+    world.put_back(backup);
     lose_log(&mut world);
     assert!(world.ledger.serial.token > token);
 }
@@ -256,7 +257,7 @@ fn an_idle_workspace_is_saved_again_unasked() {
         let (mut world, mut client) = busy();
         let backup = world.store.clone();
         world.call(&mut client, Request::Save).unwrap();
-        world.store = backup;
+        world.put_back(backup);
         if is_leader_new {
             world.elect();
         }
@@ -271,7 +272,7 @@ fn and_so_is_one_whose_store_was_put_back_while_the_masters_were_stopped() {
         let (mut world, mut client) = busy();
         let backup = world.store.clone();
         world.call(&mut client, Request::Save).unwrap();
-        world.store = backup;
+        world.put_back(backup);
         for left in (0..restarts).rev() {
             world.store_is_down = left > 0;
             world.resume(world.ledger.clone());
@@ -286,7 +287,7 @@ fn and_so_is_one_whose_leader_changes_before_the_save_can_begin() {
     let (mut world, mut client) = busy();
     let backup = world.store.clone();
     world.call(&mut client, Request::Save).unwrap();
-    world.store = backup;
+    world.put_back(backup);
     world.agents.iter_mut().for_each(|agent| agent.connection = None);
     world.elect();
     world.pass(seconds(2));
@@ -302,7 +303,7 @@ fn and_so_is_one_whose_leader_changes_while_its_log_is_in_doubt() {
     let backup = world.store.clone();
     world.call(&mut client, Request::Save).unwrap();
     world.run(&mut client, "c").unwrap();
-    world.store = backup;
+    world.put_back(backup);
     world.agents.iter_mut().for_each(|agent| agent.connection = None);
     world.resume(world.ledger.clone());
     world.pass(seconds(6));
@@ -328,7 +329,7 @@ fn and_so_is_one_that_writes_a_manifest_before_the_next_audit() {
         world.call(&mut client, Request::Save).unwrap();
         world.run(&mut client, "c").unwrap();
         world.pass(seconds(wait));
-        world.store = backup;
+        world.put_back(backup);
         world.pass(seconds(6));
         assert_recovers(&mut world, &["a", "b", "c"]);
     }
@@ -339,7 +340,7 @@ fn a_workspace_still_opens_if_the_log_is_lost_before_it_has_been_saved_again() {
     let (mut world, mut client) = busy();
     let backup = world.store.clone();
     world.call(&mut client, Request::Save).unwrap();
-    world.store = backup;
+    world.put_back(backup);
     world.agents.iter_mut().for_each(|agent| agent.connection = None);
     world.elect();
     world.pass(seconds(2));
@@ -356,7 +357,7 @@ fn and_so_is_one_whose_backup_is_older_than_the_masters_log() {
         let backup = world.store.clone();
         (0..lost_logs).for_each(|_| lose_log_and_agents(&mut world));
         save_step(&mut world, "b");
-        world.store = backup;
+        world.put_back(backup);
         world.pass(seconds(12));
         assert_recovers(&mut world, &["a", "b"]);
     }

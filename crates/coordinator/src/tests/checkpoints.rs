@@ -10,7 +10,7 @@ use stepwise_protocol::{Epoch, StepKey, StepNumber, Ticket, WorkspaceId};
 use stepwise_tensor::Tensor;
 
 use super::old_disks::still_on_their_way;
-use super::repairs::{assert_one_marked_manifest, is_manifest};
+use super::repairs::{assert_one_manifest, is_manifest};
 use super::world::{Client, PARAMETER, World, adding, seconds};
 use crate::StoreCall;
 
@@ -75,7 +75,7 @@ fn old_parts_go_once_all_their_rows_have_been_rewritten() {
         (save(&mut world, &mut client).bytes, paths(&world, "/parts/").len())
     });
     assert_eq!(sizes, [(2000, 2), (2000, 4), (2000, 4), (2000, 4), (2000, 4)]);
-    assert_one_marked_manifest(&world);
+    assert_one_manifest(&world);
 }
 
 #[test]

@@ -324,7 +324,7 @@ fn a_store_that_is_put_back_from_a_backup_undoes_no_allowance() {
         }
         let backup = world.store.clone();
         world.call(&mut client, Request::Allow(Subject::EachUser, quota(1 << 20))).unwrap();
-        world.store = backup;
+        world.put_back(backup);
         if is_leader_new {
             world.elect();
         }

@@ -8,7 +8,7 @@ use super::backups::lose_log_and_agents;
 use super::old_disks::{busy, resting};
 use super::repairs::{recovered_history, save_steps};
 use super::world::{World, seconds};
-use crate::{Effect, Input, TICK};
+use crate::{Effect, Input, StoreCall, TICK};
 
 /// How many orders are tried for each fault at each stage.
 const ORDERS: u64 = 4;
@@ -19,6 +19,8 @@ struct Shuffler {
     answers: Vec<Input>,
     /// The calls of earlier leaders, which may still take effect.
     strays: Vec<Effect>,
+    /// Whether the manifests have been listed with the one that saves "b" among them.
+    has_had_last_look: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,7 +39,7 @@ enum Fault {
 impl Shuffler {
     fn new(world: &mut World, order: u64) -> Self {
         world.holds_call = |_| true;
-        Self { state: order, answers: Vec::new(), strays: Vec::new() }
+        Self { state: order, answers: Vec::new(), strays: Vec::new(), has_had_last_look: false }
     }
 
     fn below(&mut self, end: usize) -> usize {
@@ -50,6 +52,9 @@ impl Shuffler {
         let at = self.below(calls + answers + strays + 1);
         if at < calls {
             let call = world.held_calls.remove(at);
+            let is_look =
+                matches!(&call, Effect::Store(_, StoreCall::List(it)) if it.starts_with("manifests/w-"));
+            self.has_had_last_look |= is_look && saved_steps(world).contains(&2);
             self.answers.push(world.perform_unheard(call));
         } else if at < calls + answers {
             world.input(self.answers.remove(at - calls));
@@ -97,7 +102,6 @@ fn save_with_fault(fault: Fault, order: u64, stage: usize) -> bool {
     let (mut world, mut client) = busy();
     let allowance = Allowance { memory_bytes: Some(1 << 40), ..Allowance::default() };
     world.call(&mut client, Request::Allow(Subject::EachUser, allowance)).unwrap();
-    world.store_is_folder = true;
     let (backup, mut shuffler) = (world.store.clone(), Shuffler::new(&mut world, order));
     let call = world.send(&mut client, Request::Save);
     (0..stage).for_each(|_| shuffler.step(&mut world));
@@ -105,9 +109,9 @@ fn save_with_fault(fault: Fault, order: u64, stage: usize) -> bool {
     let (steps, is_answered) = (saved_steps(&world), world.reply(&client, call).is_some());
     match fault {
         _ if is_answered => return false,
-        Fault::Backup if !steps.contains(&1) => return false,
+        Fault::Backup if shuffler.has_had_last_look => return false,
         Fault::LostParts | Fault::LostHistory | Fault::LaterFence if steps.contains(&2) => return false,
-        Fault::Backup => world.store = backup,
+        Fault::Backup => world.put_back(backup),
         Fault::LostParts => {
             world.store.retain(|path, _| backup.contains_key(path) || !path.contains("/parts/"))
         }

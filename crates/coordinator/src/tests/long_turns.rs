@@ -13,7 +13,7 @@ use stepwise_protocol::stalls::{Headway, Waiter, Work};
 use stepwise_protocol::{Part, StepNumber, Ticket, WorkspaceId};
 use stepwise_tensor::{DType, Tensor};
 
-use super::repairs::{writes_manifest, writes_mark};
+use super::repairs::writes_manifest;
 use super::world::{Client, PARAMETER, World, seconds};
 use crate::{Effect, Input, StoreCall, TICK};
 
@@ -61,6 +61,7 @@ pub(super) fn add_workspaces(world: &mut World, count: u32) {
         copy.metadata.folder = new_folder(&copy.metadata.name, copy.metadata.serial);
         (copy.published, copy.last_published) = (None, None);
         world.ledger.workspaces.insert(id, copy);
+        world.copy_shards(WorkspaceId(0), id);
         world.ledger.next_workspace = id.next();
     }
 }
@@ -432,8 +433,9 @@ fn a_long_history_is_no_excuse_for_parts_that_hang() {
 }
 
 #[test]
-fn nor_for_a_manifest_or_a_mark_that_hangs_after_it() {
-    let holds: [fn(&StoreCall) -> bool; 2] = [writes_manifest, writes_mark];
+fn nor_for_a_manifest_or_a_listing_that_hangs_after_it() {
+    let holds: [fn(&StoreCall) -> bool; 2] =
+        [writes_manifest, |call| matches!(call, StoreCall::List(it) if it.starts_with("manifests/w"))];
     for (hangs, rows) in holds.into_iter().flat_map(|hangs| [(hangs, 4), (hangs, 1 << 20)]) {
         let (mut world, mut client) = with_unsaved_history(60_000, rows);
         let call = world.send(&mut client, Request::Save);

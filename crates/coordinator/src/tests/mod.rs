@@ -3,6 +3,7 @@
 mod access;
 mod backups;
 mod checkpoints;
+mod copied_over;
 mod copies;
 mod departures;
 mod drops;

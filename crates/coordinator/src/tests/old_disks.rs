@@ -274,8 +274,7 @@ fn witnesses_remember_a_dropped_workspace_until_it_has_its_tombstone() {
 pub fn still_on_their_way(world: &mut World, before: BTreeMap<String, Vec<u8>>) -> BTreeMap<String, Vec<u8>> {
     let mut late = std::mem::replace(&mut world.store, before);
     world.store.extend(late.extract_if(.., |path, _| path.starts_with(FENCES)));
-    // A manifest that has not landed has no mark.
-    late.retain(|path, _| !world.store.contains_key(path) && !path.ends_with(".whole"));
+    late.retain(|path, _| !world.store.contains_key(path));
     late
 }
 

@@ -4,10 +4,9 @@
 //! shows that the checkpoint was whole.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use stepwise_ledger::manifest::{MANIFESTS, ManifestName, deletion_batches, fence_path};
+use stepwise_ledger::manifest::{MANIFESTS, ManifestName};
 use stepwise_ledger::saved;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{Allowance, Checkpoint, CompiledId, Error, Reply, Request, Subject};
@@ -16,10 +15,10 @@ use stepwise_tensor::Tensor;
 
 use super::backups::{lose_log_and_agents, open_other};
 use super::old_disks::{busy, resting};
+use super::world::backups::{Store, in_new_life};
 use super::world::{Client, PARAMETER, World, adding, seconds};
-use crate::{Deletion, Effect, Input, StoreCall};
+use crate::StoreCall;
 
-type Store = BTreeMap<String, Vec<u8>>;
 type Fault = fn(&mut World);
 
 fn save(world: &mut World, client: &mut Client) -> Checkpoint {
@@ -55,7 +54,7 @@ fn put_back_before(
     world.before_store_call = Some(Box::new(move |call, store| {
         if !flag.get() && is_next(call) {
             flag.set(true);
-            store.clone_from(&backup);
+            *store = in_new_life(backup.clone());
         }
     }));
     has_happened
@@ -69,18 +68,13 @@ pub(super) fn writes_manifest(call: &StoreCall) -> bool {
     matches!(call, StoreCall::Create(path, _) if is_manifest(path))
 }
 
-pub(super) fn writes_mark(call: &StoreCall) -> bool {
-    matches!(call, StoreCall::Create(path, _) if path.ends_with(".whole"))
-}
-
 fn deletes(call: &StoreCall) -> bool {
     matches!(call, StoreCall::Delete(_))
 }
 
-pub(super) fn assert_one_marked_manifest(world: &World) {
+pub(super) fn assert_one_manifest(world: &World) {
     let paths: Vec<_> = world.store.keys().filter(|path| path.starts_with(MANIFESTS)).collect();
-    let name = ManifestName::parse(paths[0]).unwrap();
-    assert_eq!(paths, [&name.path(), &name.mark_path()]);
+    assert!(paths.len() == 1 && is_manifest(paths[0]), "{paths:?}");
 }
 
 fn restart_everything(world: &mut World) {
@@ -130,7 +124,7 @@ fn a_cluster_that_starts_on_a_backup_goes_back_to_it_and_says_so() {
     let (mut world, mut client) = resting();
     let backup = world.store.clone();
     save_steps(&mut world, &mut client, &["b", "c", "d", "e", "f", "g"]);
-    world.store = backup;
+    world.put_back(backup);
     restart_everything(&mut world);
     world.pass(seconds(10));
 
@@ -148,7 +142,7 @@ fn a_backup_is_gone_back_to_although_a_scrub_had_missed_its_parts() {
     let (mut world, mut client, backup) = saved_since_backup();
     world.store.retain(|path, _| !path.contains("/parts/"));
     world.call(&mut client, Request::Scrub).unwrap();
-    world.store = backup;
+    world.put_back(backup);
     restart_everything(&mut world);
     assert_eq!(loaded_history(&mut world), ["a"]);
 }
@@ -159,7 +153,7 @@ fn a_backup_stays_whole_for_as_long_as_nothing_replaces_it() {
     let backup = world.store.clone();
     save_steps(&mut world, &mut client, &["b", "c", "d", "e", "f", "g"]);
     world.disconnect(PARAMETER);
-    world.store = backup.clone();
+    world.put_back(backup.clone());
     for _ in 0..3 {
         world.pass(seconds(8));
         world.elect();
@@ -168,7 +162,7 @@ fn a_backup_stays_whole_for_as_long_as_nothing_replaces_it() {
 
     world.join(PARAMETER);
     world.pass(seconds(10));
-    assert_one_marked_manifest(&world);
+    assert_one_manifest(&world);
     assert_eq!(recovered_history(&mut world).len(), 7);
 }
 
@@ -186,15 +180,12 @@ const SECOND_FAULTS: [(Fault, bool); 6] = [
 #[test]
 fn whenever_the_store_goes_back_and_whatever_follows_the_best_that_is_left_is_loaded() {
     for (fault, costs_shards) in SECOND_FAULTS {
-        for first in 0..14 {
+        for first in 0..13 {
             for calls_between in (0..46).chain([usize::MAX]) {
                 let (mut world, mut client, backup) = saved_since_backup();
                 world.run(&mut client, "c").unwrap();
                 let mut calls = 0..;
-                // A deletion that is already on its way lands in the backup, and nothing can stop it.
-                let is_next = move |call: &StoreCall| {
-                    calls.next() >= Some(first) && !matches!(call, StoreCall::Delete(_))
-                };
+                let is_next = move |_: &StoreCall| calls.next() >= Some(first);
                 let has_gone_back = put_back_before(&mut world, backup, is_next);
                 world.store_calls_left = Some(calls_between.saturating_add(first + 1));
                 world.send(&mut client, Request::Save);
@@ -216,10 +207,9 @@ fn a_save_is_not_acknowledged_if_the_store_goes_back_between_its_listing_and_its
     let (mut world, mut client) = busy();
     let backup = world.store.clone();
     let has_gone_back = put_back_before(&mut world, backup, writes_manifest);
-    let outcome = world.call(&mut client, Request::Save);
-    assert!(has_gone_back.get());
-    assert!(matches!(&outcome, Err(Error::SaveUnfinished(why)) if why.contains("missing")), "{outcome:?}");
+    let call = world.send(&mut client, Request::Save);
     world.pass(seconds(3));
+    assert!(has_gone_back.get() && world.reply(&client, call).is_none());
     assert_eq!(recovered_history(&mut world), ["a", "b"]);
 }
 
@@ -238,7 +228,7 @@ fn a_sweep_deletes_nothing_from_a_backup_that_came_back_before_its_listing() {
 #[test]
 fn a_repair_that_fails_is_tried_again() {
     let (mut world, _, backup) = saved_since_backup();
-    (world.store, world.saves) = (backup, Some(Vec::new()));
+    (world.store, world.saves) = (in_new_life(backup), Some(Vec::new()));
     world.pass(seconds(7));
     let (machine, order) = world.saves.take().unwrap().remove(0);
     world.report(machine, Report::Chore(order.id, Err(ChoreError::Invalid("it has no room".into()))));
@@ -249,7 +239,7 @@ fn a_repair_that_fails_is_tried_again() {
 #[test]
 fn a_manifest_of_the_backup_that_cannot_be_read_holds_up_no_repair() {
     let (mut world, _, backup) = saved_since_backup();
-    (world.store, world.failing) = (backup, Some(MANIFESTS));
+    (world.store, world.failing) = (in_new_life(backup), Some(MANIFESTS));
     world.pass(seconds(12));
     world.failing = None;
     assert_eq!(recovered_history(&mut world), ["a", "b"]);
@@ -258,9 +248,12 @@ fn a_manifest_of_the_backup_that_cannot_be_read_holds_up_no_repair() {
 #[test]
 fn a_repair_outlasts_a_leader_that_wrote_a_manifest_before_any_audit() {
     let (mut world, mut client, backup) = saved_since_backup();
-    (world.store, world.listings, world.saves) = (backup, Some(Vec::new()), Some(Vec::new()));
-    world.call(&mut client, Request::Share(Vec::new())).unwrap();
-    (world.listings, world.saves) = (None, None);
+    (world.store, world.listings, world.saves) = (in_new_life(backup), Some(Vec::new()), Some(Vec::new()));
+    world.send(&mut client, Request::Share(Vec::new()));
+    world.listings = None;
+    world.pass(seconds(3));
+    assert!(world.store.keys().filter(|path| is_manifest(path)).count() > 1);
+    world.saves = None;
     world.elect();
     world.pass(seconds(5));
     assert_eq!(recovered_history(&mut world), ["a", "b"]);
@@ -288,7 +281,7 @@ fn a_shard_whose_checkpoint_is_damaged_is_waited_for() {
 fn a_machine_that_stays_away_from_a_store_that_went_back_costs_only_what_the_backup_lacks() {
     let (mut world, _, backup) = saved_since_backup();
     world.disconnect(PARAMETER);
-    world.store = backup;
+    world.put_back(backup);
     world.pass(seconds(50));
     assert_eq!(loaded_history(&mut world), ["a"]);
 }
@@ -300,9 +293,9 @@ fn a_restore_of_a_checkpoint_that_went_with_the_store_is_refused() {
         let backup = world.store.clone();
         let middle = save(&mut world, &mut client);
         save_steps(&mut world, &mut client, &["c"]);
-        world.store = backup;
+        world.put_back(backup);
         world.pass(seconds(wait));
-        let outcome = world.call(&mut client, Request::Restore(middle.id));
+        let outcome = world.call_in_any_life(&mut client, Request::Restore(middle.id));
         assert!(
             matches!(&outcome, Err(Error::Checkpoint(why)) if why.contains("nothing has changed")),
             "{outcome:?}"
@@ -332,7 +325,7 @@ fn a_checkpoint_that_is_whole_is_not_repaired() {
     world.pass(seconds(2));
     let backup = world.store.clone();
     save(&mut world, &mut other);
-    world.store = backup;
+    world.put_back(backup);
     world.pass(seconds(70));
     assert_eq!(exported(&world).unwrap(), ["v"]);
 }
@@ -346,7 +339,7 @@ fn a_repair_keeps_the_variables_that_were_dropped_after_the_save() {
     let backup = world.store.clone();
     save(&mut world, &mut client);
     world.call(&mut client, Request::DropVariable("dropped".into())).unwrap();
-    world.store = backup;
+    world.put_back(backup);
     world.pass(seconds(10));
     assert_eq!(exported(&world).unwrap(), ["v", "dropped"]);
 }
@@ -370,7 +363,7 @@ fn a_repair_is_made_if_only_a_variable_that_a_rollback_would_bring_back_lacks_pa
 fn no_empty_checkpoint_hides_that_a_dropped_variable_went_with_the_store() {
     let (mut world, mut client, backup) = saved_since_backup();
     world.call(&mut client, Request::DropVariable("v".into())).unwrap();
-    world.store = backup.clone();
+    world.put_back(backup.clone());
     world.pass(seconds(70));
     assert_eq!(exported(&world), None);
     assert!(backup.keys().all(|path| world.store.contains_key(path)));
@@ -384,9 +377,10 @@ fn a_first_value_that_went_with_the_store_is_saved_from_the_shards() {
     let init = Tensor::from_slice(&[100_000], &vec![7i64; 100_000]).unwrap();
     compile(&mut world, &mut client, "large", init, 100_000);
     world.pass(seconds(2));
-    world.store = backup;
+    world.put_back(backup);
     world.pass(seconds(10));
     world.restart_task(PARAMETER);
+    world.reconnect(&mut client);
     save(&mut world, &mut client);
     assert_eq!(exported(&world).unwrap(), ["v", "large"]);
 }
@@ -414,31 +408,25 @@ fn a_first_value_that_is_lost_for_good_holds_up_no_repair_of_the_other_variables
     let step = adding("large", Tensor::from_slice(&[100_000], &vec![7i64; 100_000]).unwrap(), 100_000);
     world.send(&mut client, Request::Compile(CompiledId(1), Box::new(step), Placer::Cost));
     world.pass(seconds(2));
-    world.store = backup;
+    world.put_back(backup);
     world.release_loads();
     world.pass(seconds(10));
     assert_eq!(recovered_history(&mut world), ["a", "b"]);
 }
 
 #[test]
-fn no_deletion_from_a_folder_lands_in_a_backup_that_comes_back() {
+fn a_deletion_that_is_on_its_way_spares_a_backup_that_comes_back() {
     for folder in [MANIFESTS, "/parts/", "/history/"] {
         let (mut world, mut client) = busy();
-        world.store_is_folder = true;
         let (backup, needed) = (world.store.clone(), world.store.clone());
         let is_next = move |call: &StoreCall| {
-            let StoreCall::Delete(deletion) = call else { return false };
-            deletion.paths.iter().any(|path| path.contains(folder) && needed.contains_key(path))
+            let StoreCall::Delete(paths) = call else { return false };
+            paths.iter().any(|path| path.contains(folder) && needed.contains_key(path))
         };
         let has_gone_back = put_back_before(&mut world, backup.clone(), is_next);
         for key in (0..20).take_while(|_| !has_gone_back.get()) {
             world.run(&mut client, &key.to_string()).unwrap();
-            let call = world.send(&mut client, Request::Save);
-            match world.reply(&client, call) {
-                // It waits for the next manifest, since the store no longer has its own.
-                outcome if folder == MANIFESTS => assert_eq!(outcome, None),
-                outcome => assert!(matches!(outcome, Some(Ok(Reply::Saved(_)))), "{outcome:?}"),
-            }
+            save(&mut world, &mut client);
         }
         assert!(has_gone_back.get(), "{folder}");
         assert!(backup.keys().all(|path| world.store.contains_key(path)), "{folder}");
@@ -446,75 +434,67 @@ fn no_deletion_from_a_folder_lands_in_a_backup_that_comes_back() {
     }
 }
 
+/// It was decided on in the old life, and goes out only after the leader has learnt of the new one.
 #[test]
-fn a_save_is_not_acknowledged_by_a_deletion_that_finds_its_manifest_gone() {
-    let (mut world, mut client) = busy();
-    world.store_is_folder = true;
-    let backup = world.store.clone();
-    let has_gone_back = put_back_before(&mut world, backup, |call| matches!(call, StoreCall::Delete(_)));
-    let outcome = world.call(&mut client, Request::SaveFull);
-    assert!(has_gone_back.get());
-    assert!(matches!(outcome, Err(Error::SaveUnfinished(_))), "{outcome:?}");
-    save(&mut world, &mut client);
-    assert_eq!(recovered_history(&mut world), ["a", "b"]);
+fn so_does_one_that_was_waiting_for_the_log() {
+    let (mut world, _, backup) = saved_since_backup();
+    let old = world.coordinator.store_identity();
+    world.put_back(backup);
+    world.holds_call = |call| *call == StoreCall::ReadIdentity;
+    world.pass(seconds(7));
+    world.stalled = Some(Vec::new());
+    world.release_calls();
+    assert!(world.stalled.iter().flatten().any(|record| format!("{record:?}").contains("Begun")));
+    assert_eq!(world.coordinator.store_identity(), old);
 }
 
+/// A backup is copied over the store before each call of a save in turn, and a second copy of the save's manifest then lands in it.
 #[test]
-fn a_long_sweep_goes_on_after_a_later_manifest_and_stops_at_a_backup() {
-    for goes_back in [false, true] {
+fn a_second_copy_of_a_manifest_confirms_no_save_that_the_store_lacks() {
+    for first in 0.. {
         let (mut world, mut client) = busy();
-        let part = world.store.keys().find(|path| path.contains("/parts/")).unwrap().clone();
-        world.store.extend((0..2000).map(|number| (format!("{part}.litter-{number}"), Vec::new())));
-        let litter = |world: &World| world.store.keys().filter(|path| path.contains("litter")).count();
-        let backup = world.store.clone();
-        world.store_is_folder = !goes_back;
-        world.holds_call = |call| matches!(call, StoreCall::Delete(it) if it.paths.iter().any(|path| path.contains("litter")));
-        save(&mut world, &mut client);
-        world.pass(seconds(3));
-        world.run(&mut client, "c").unwrap();
-        world.pass(seconds(11));
-        assert_eq!(litter(&world), 2000);
-        if goes_back {
-            world.store = backup;
+        let (backup, has_gone_back) = (world.store.clone(), Rc::new(Cell::new(false)));
+        let (mut calls, flag, kept) = (0.., has_gone_back.clone(), backup.clone());
+        world.before_store_call = Some(Box::new(move |call, store| {
+            // After the last listing of its files, the save has been whole, and the backup has erased it like any other.
+            let has_manifest = store.keys().any(|path| is_manifest(path) && !backup.contains_key(path));
+            let lists_files = matches!(call, StoreCall::List(it) if it.contains("/parts/0"));
+            if calls.next() == Some(first) && (!has_manifest || lists_files) {
+                store.retain(|path, _| is_manifest(path));
+                store.extend(backup.clone());
+                flag.set(true);
+            }
+        }));
+        let call = world.send(&mut client, Request::Save);
+        if has_gone_back.get() && matches!(world.reply(&client, call), Some(Ok(_))) {
+            assert_eq!(recovered_history(&mut world), ["a", "b"], "{first}");
+        } else if has_gone_back.get() {
+            assert!(
+                exported(&world).is_some() || kept.keys().all(|it| world.store.contains_key(it)),
+                "{first}"
+            );
+        } else if first > 12 {
+            return;
         }
-        world.holds_call = |_| false;
-        world.release_calls();
-        assert_eq!(litter(&world), if goes_back { 2000 - 256 } else { 0 });
     }
 }
 
-/// The store is a bucket.
 #[test]
-#[should_panic(expected = "known issue: deletion_lands_in_a_backup")]
-fn a_deletion_that_is_on_its_way_spares_a_backup_that_comes_back() {
-    let (mut world, mut client) = busy();
-    let backup = world.store.clone();
-    let has_gone_back = put_back_before(&mut world, backup, |call| matches!(call, StoreCall::Delete(_)));
+fn no_save_is_acknowledged_while_a_backup_could_stand_in_for_it() {
+    let (mut world, mut client, backup) = saved_since_backup();
+    world.put_back(backup);
+    world.refuses_deletions = true;
+    world.pass(seconds(10));
+    world.reconnect(&mut client);
+    assert!(matches!(world.call(&mut client, Request::Save), Err(Error::SaveUnfinished(_))));
+    world.refuses_deletions = false;
     save(&mut world, &mut client);
-    assert!(has_gone_back.get());
-    assert!(exported(&world).is_some(), "known issue: deletion_lands_in_a_backup");
-}
-
-/// The backup comes back as the mark is written, and then a second copy of the manifest lands in it. The driver's look finds that.
-#[test]
-#[should_panic(expected = "known issue: deletion_lands_in_a_backup")]
-fn so_does_one_whose_manifest_lands_in_the_backup_a_second_time() {
-    let (mut world, mut client) = busy();
-    let backup = world.store.clone();
-    (world.store_is_folder, world.holds_call) = (true, writes_mark);
-    world.send(&mut client, Request::Save);
-    let manifest = world.store.clone().into_iter().rfind(|(path, _)| is_manifest(path));
-    world.store = backup.clone();
-    world.store.extend(manifest);
-    world.holds_call = |_| false;
-    world.release_calls();
-    let is_spared = backup.keys().all(|path| world.store.contains_key(path));
-    assert!(is_spared, "known issue: deletion_lands_in_a_backup");
+    assert_one_manifest(&world);
 }
 
 /// The backup comes back after a save, and a second copy of that save's manifest lands in it before the leader has looked.
 #[test]
-fn a_manifest_that_lands_in_a_backup_without_its_mark_vouches_for_no_file() {
+fn a_manifest_that_lands_in_a_backup_vouches_for_no_file() {
     for (fault, costs_shards) in SECOND_FAULTS {
         let (mut world, mut client, backup) = saved_since_backup();
         let manifest = world.store.clone().into_iter().rfind(|(path, _)| is_manifest(path));
@@ -526,6 +506,7 @@ fn a_manifest_that_lands_in_a_backup_without_its_mark_vouches_for_no_file() {
 
         if costs_shards {
             world.saves = None;
+            world.put_back(world.store.clone());
         } else {
             world.release_saves();
         }
@@ -599,18 +580,6 @@ fn a_workspace_whose_manifest_is_missing_is_refused_until_that_is_back() {
     }
 }
 
-/// An older manifest that was left would pass for a backup's, if the mark and a part of the acknowledged checkpoint then went missing.
-#[test]
-fn a_save_is_acknowledged_only_once_the_manifests_from_before_it_are_deleted() {
-    let (mut world, mut client) = busy();
-    world.deletions = Some(Vec::new());
-    let call = world.send(&mut client, Request::Save);
-    world.pass(seconds(2));
-    assert_eq!(world.reply(&client, call), None);
-    world.release_deletions();
-    assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
-}
-
 /// A world where "a" and then "b" were saved, in a store that takes no deletion.
 fn saved_without_deletions() -> World {
     let mut world = World::new();
@@ -636,10 +605,9 @@ fn a_manifest_that_could_not_be_deleted_does_not_pass_for_a_backup() {
     }
 }
 
-/// Leaves the store as release 0.2 would have, which wrote no marks and did not wait for deletions.
+/// Gives the manifests the oldest version that is read.
 fn as_in_version_3(store: &mut Store) {
-    store.retain(|path, _| !path.ends_with(".whole"));
-    for bytes in store.values_mut().filter(|bytes| bytes.starts_with(b"stepwise manifest 4")) {
+    for bytes in store.values_mut().filter(|bytes| bytes.starts_with(b"stepwise manifest ")) {
         bytes["stepwise manifest ".len()] = b'3';
     }
 }
@@ -667,7 +635,7 @@ fn nor_does_one_that_an_earlier_release_left_behind() {
 fn a_backup_that_an_earlier_release_made_is_gone_back_to() {
     let (mut world, _, mut backup) = saved_since_backup();
     as_in_version_3(&mut backup);
-    world.store = backup;
+    world.put_back(backup);
     restart_everything(&mut world);
     assert_eq!(loaded_history(&mut world), ["a"]);
 }
@@ -676,7 +644,9 @@ fn a_backup_that_an_earlier_release_made_is_gone_back_to() {
 fn so_it_is_after_many_manifests_and_a_lost_log() {
     let (mut world, mut client, mut backup) = saved_since_backup();
     as_in_version_3(&mut backup);
-    (world.store, world.saves) = (backup, Some(Vec::new()));
+    (world.store, world.saves) = (in_new_life(backup), Some(Vec::new()));
+    world.pass(seconds(7));
+    world.reconnect(&mut client);
     for key in 0..12 {
         world.run(&mut client, &key.to_string()).unwrap();
         world.pass(seconds(11));
@@ -705,214 +675,12 @@ fn a_leftover_does_not_pass_for_the_newest_manifest_while_that_cannot_be_read() 
     assert_eq!(recovered_history(&mut world), ["a", "b"]);
 }
 
-/// The files of one batch go in any order. Here all have gone but one when the leader dies.
 #[test]
-fn nor_after_a_deletion_of_leftovers_that_was_cut_short() {
-    for (is_of_earlier_release, elections) in [(true, 0), (true, 2), (false, 0), (false, 2)] {
-        for left in 0.. {
-            let mut world = saved_without_deletions();
-            if is_of_earlier_release {
-                as_in_version_3(&mut world.store);
-            }
-            world.refuses_deletions = false;
-            world.holds_call = |call| matches!(call, StoreCall::Delete(_));
-            lose_log_and_agents(&mut world);
-            for _ in 0..elections {
-                world.pass(seconds(1));
-                world.elect();
-            }
-            world.pass(seconds(1));
-            let Effect::Store(_, StoreCall::Delete(deletion)) = world.held_calls.remove(0) else { panic!() };
-            let Deletion { paths, obsoleted_by } = deletion;
-            let Some(left) = paths.get(left).cloned() else { break };
-            for batch in deletion_batches(paths, &ManifestName::parse(&obsoleted_by.unwrap()).unwrap()) {
-                world.store.retain(|path, _| *path == left || !batch.contains(path));
-                if batch.contains(&left) {
-                    break;
-                }
-            }
-            world.holds_call = |_| false;
-            let part = world.store.keys().rfind(|path| path.contains("/parts/")).unwrap().clone();
-            let file = world.store.remove_entry(&part);
-            lose_log_and_agents(&mut world);
-            world.pass(seconds(20));
-            world.store.extend(file);
-            assert_eq!(recovered_history(&mut world), ["a", "b"], "{left}");
-        }
-    }
-}
-
-/// The next manifest is proven while the save's deletion or its mark is on its way. One leftover can never be deleted.
-#[test]
-fn a_save_is_acknowledged_by_no_mark_whose_manifest_a_later_deletion_may_take_first() {
-    for (is_late, calls_left) in [(deletes as fn(&StoreCall) -> bool, 1), (writes_mark, 2)] {
-        let (mut world, mut client) = busy();
-        let leftover = world.store.keys().rfind(|path| is_manifest(path)).unwrap().clone();
-        (world.refuses_deletions, world.holds_call) = (true, is_late);
-        let call = world.send(&mut client, Request::Save);
-        let late = world.held_calls.remove(0);
-        world.holds_call = deletes;
-        let mut other = world.client("other");
-        let step = Box::new(adding("later", Tensor::scalar(0i64), 4));
-        world.send(&mut other, Request::Compile(CompiledId(1), step, Placer::Cost));
-        world.pass(seconds(1));
-        let mut deletions = std::mem::replace(&mut world.held_calls, vec![late]);
-        for _ in 0..calls_left {
-            deletions.extend(world.held_calls.split_off(1));
-            world.release_calls();
-        }
-        world.pass(seconds(1));
-        deletions.append(&mut world.held_calls);
-        assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
-        assert!(!deletions.is_empty(), "the next manifest is to have been proven");
-        for effect in deletions {
-            let Effect::Store(_, StoreCall::Delete(deletion)) = effect else { panic!() };
-            let newest = ManifestName::parse(&deletion.obsoleted_by.unwrap()).unwrap();
-            let first = deletion_batches(deletion.paths, &newest).remove(0);
-            world
-                .store
-                .retain(|path, _| *path == leftover || !path.starts_with(MANIFESTS) || !first.contains(path));
-        }
-        world.refuses_deletions = false;
-        world.holds_call = |_| false;
-        let part = world.store.keys().rfind(|path| path.contains("/parts/")).unwrap().clone();
-        let file = world.store.remove_entry(&part);
-        lose_log_and_agents(&mut world);
-        world.pass(seconds(20));
-        world.store.extend(file);
-        assert_eq!(recovered_history(&mut world), ["a", "b"]);
-    }
-}
-
-#[test]
-fn a_stream_of_manifests_does_not_put_off_a_saves_mark() {
-    let (mut world, mut client) = busy();
-    (world.refuses_deletions, world.holds_call) = (true, deletes);
-    let (call, mut other) = (world.send(&mut client, Request::Save), world.client("other"));
-    let is_saved = (1..10).any(|number| {
-        let step = Box::new(adding(&format!("later-{number}"), Tensor::scalar(0i64), 4));
-        world.send(&mut other, Request::Compile(CompiledId(number), step, Placer::Cost));
-        world.pass(seconds(1));
-        let oldest = world.held_calls.remove(0);
-        let rest = std::mem::replace(&mut world.held_calls, vec![oldest]);
-        world.release_calls();
-        world.held_calls.splice(..0, rest);
-        matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_))))
-    });
-    assert!(is_saved);
-}
-
-#[test]
-fn once_a_deletion_has_failed_no_save_waits_for_one_that_hangs() {
-    let mut world = saved_without_deletions();
-    let mut client = world.client("run");
+fn no_save_waits_for_a_deletion() {
+    let (mut world, mut client, _) = saved_since_backup();
     world.holds_call = deletes;
     save_steps(&mut world, &mut client, &["c", "d"]);
     assert_eq!(recovered_history(&mut world), ["a", "b", "c", "d"]);
-}
-
-#[test]
-fn a_mark_that_hangs_holds_up_saves_only_until_it_fails() {
-    let mut world = saved_without_deletions();
-    let mut client = world.client("run");
-    world.holds_call = writes_mark;
-    world.run(&mut client, "c").unwrap();
-    let began = world.now;
-    assert!(matches!(world.call(&mut client, Request::Save), Err(Error::SaveUnfinished(_))));
-    assert!(world.now - began < seconds(30));
-    world.holds_call = |_| false;
-    world.store_is_full = true;
-    world.release_calls();
-    world.store_is_full = false;
-    save_steps(&mut world, &mut client, &["d"]);
-}
-
-#[test]
-fn manifests_do_not_pile_up_in_a_store_that_refuses_their_marks() {
-    let (mut world, mut client, _) = saved_since_backup();
-    let marked: Store = world.store.clone().extract_if(.., |path, _| path.starts_with(MANIFESTS)).collect();
-    world.holds_call = writes_mark;
-    world.run(&mut client, "c").unwrap();
-    let call = world.send(&mut client, Request::Save);
-    for _ in 0..40 {
-        for effect in std::mem::take(&mut world.held_calls) {
-            let Effect::Store(id, _) = effect else { panic!() };
-            world.input(Input::Stored(id, Err("access is denied".into())));
-        }
-        world.pass(seconds(1));
-    }
-    assert!(matches!(world.reply(&client, call), Some(Err(Error::SaveUnfinished(_)))));
-    let manifests = world.store.keys().filter(|path| is_manifest(path)).count();
-    assert!(manifests <= 4, "{manifests}");
-    assert!(marked.keys().all(|path| world.store.contains_key(path)), "the newest mark is to stay");
-
-    world.holds_call = |_| false;
-    world.release_calls();
-    world.pass(seconds(5));
-    assert_one_marked_manifest(&world);
-    assert_eq!(recovered_history(&mut world), ["a", "b", "c"]);
-}
-
-/// Lets some seconds pass, and refuses the calls that are held in each.
-fn refuse_held_calls(world: &mut World, count: u32) {
-    for _ in 0..count {
-        for effect in std::mem::take(&mut world.held_calls) {
-            let Effect::Store(id, _) = effect else { panic!() };
-            world.input(Input::Stored(id, Err("access is denied".into())));
-        }
-        world.pass(seconds(1));
-    }
-}
-
-#[test]
-fn manifests_come_ever_more_rarely_to_a_store_that_refuses_deletions_too() {
-    let (mut world, mut client, _) = saved_since_backup();
-    (world.refuses_deletions, world.holds_call) = (true, writes_mark);
-    world.run(&mut client, "c").unwrap();
-    refuse_held_calls(&mut world, 300);
-    let manifests = world.store.keys().filter(|path| is_manifest(path)).count();
-    assert!(manifests <= 15, "{manifests}");
-
-    // A save does not wait for the pause to end.
-    let call = world.send(&mut client, Request::Save);
-    refuse_held_calls(&mut world, 1);
-    world.refuses_deletions = false;
-    world.holds_call = |_| false;
-    refuse_held_calls(&mut world, 3);
-    assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Saved(_)))));
-    world.pass(seconds(5));
-    assert_one_marked_manifest(&world);
-    assert_eq!(recovered_history(&mut world), ["a", "b", "c"]);
-}
-
-#[test]
-fn such_a_store_is_tidied_once_it_is_mended_though_nobody_saves() {
-    let (mut world, mut client, _) = saved_since_backup();
-    (world.refuses_deletions, world.holds_call) = (true, writes_mark);
-    world.run(&mut client, "c").unwrap();
-    refuse_held_calls(&mut world, 40);
-    world.refuses_deletions = false;
-    world.holds_call = |_| false;
-    refuse_held_calls(&mut world, 80);
-    assert_one_marked_manifest(&world);
-}
-
-#[test]
-fn garbage_goes_from_a_store_that_refuses_every_mark() {
-    let (mut world, mut client, _) = saved_since_backup();
-    let saved = world.store.clone();
-    let part = saved.keys().find(|path| path.contains("/parts/")).unwrap();
-    world.holds_call = writes_mark;
-    world.run(&mut client, "c").unwrap();
-    refuse_held_calls(&mut world, 15);
-    let garbage = format!("{part}.0123.unfinished");
-    world.store.insert(garbage.clone(), Vec::new());
-    refuse_held_calls(&mut world, 15);
-    assert!(!world.store.contains_key(&garbage));
-    assert!(
-        saved.keys().all(|path| world.store.contains_key(path)),
-        "the acknowledged save is to stay whole"
-    );
 }
 
 #[test]
@@ -922,60 +690,26 @@ fn the_drafts_of_records_are_swept() {
     let drafts: Store = records.map(|path| (format!("{path}.0123.unpublished"), Vec::new())).collect();
     world.store.extend(drafts);
     save_steps(&mut world, &mut client, &["c"]);
-    assert_one_marked_manifest(&world);
+    assert_one_manifest(&world);
     world.elect();
     world.pass(seconds(5));
     assert!(!world.store.keys().any(|path| path.ends_with(".unpublished")));
     assert_eq!(recovered_history(&mut world), ["a", "b", "c"]);
 }
 
-#[test]
-fn a_draft_does_not_pass_for_the_last_manifest_of_an_earlier_leader() {
-    let path = |count: u32| format!("manifests/w/0000000001-{count:010}");
-    let newest = ManifestName::parse("manifests/w/0000000002-0000000001").unwrap();
-    let draft = path(3) + ".0123.unpublished";
-    let batches = deletion_batches(vec![path(1), path(2), draft.clone()], &newest);
-    assert_eq!(batches, [vec![path(1)], vec![path(2), draft]]);
-}
-
 fn count_parts(world: &World) -> usize {
     world.store.keys().filter(|path| path.contains("/parts/")).count()
 }
 
-/// The last save's sweep fails together with its mark, and the workspace is then left alone.
 #[test]
-fn a_mark_that_fails_leaves_no_garbage_in_an_idle_workspace() {
-    let (mut world, mut client) = resting();
-    save_steps(&mut world, &mut client, &["b", "c", "d", "e", "f", "g", "h"]);
-    world.pass(seconds(5));
-    let needed = count_parts(&world);
-    world.run(&mut client, "i").unwrap();
-    (world.refuses_deletions, world.holds_call) = (true, writes_mark);
-    let call = world.send(&mut client, Request::Save);
-    assert!(count_parts(&world) > needed);
-
-    world.holds_call = |_| false;
-    world.store_is_full = true;
-    world.release_calls();
-    (world.store_is_full, world.refuses_deletions) = (false, false);
-    assert!(matches!(world.wait(&client, call), Ok(Reply::Saved(_))));
-    world.pass(seconds(5));
-    assert_eq!(count_parts(&world), needed);
-    assert_one_marked_manifest(&world);
-
-    let settled = world.store.clone();
-    world.pass(seconds(60));
-    assert!(world.store == settled, "manifests go on being written");
-}
-
-#[test]
-fn a_store_without_marks_is_swept_like_any_other_and_not_taken_for_a_backup() {
+fn the_marks_of_an_earlier_release_are_swept_and_stand_for_no_backup() {
     for restart in [World::elect, restart_everything, lose_log_and_agents, |_: &mut World| {}] {
         let (mut world, mut client) = resting();
         save_steps(&mut world, &mut client, &["b", "c", "d", "e", "f", "g", "h"]);
         world.pass(seconds(5));
         let needed = count_parts(&world);
-        world.store.retain(|path, _| !path.ends_with(".whole"));
+        let manifest = world.store.keys().find(|path| is_manifest(path)).unwrap().clone();
+        world.store.insert(manifest + ".whole", Vec::new());
         restart(&mut world);
         world.pass(seconds(10));
 
@@ -983,7 +717,7 @@ fn a_store_without_marks_is_swept_like_any_other_and_not_taken_for_a_backup() {
         save_steps(&mut world, &mut client, &["i"]);
         world.pass(seconds(5));
         assert_eq!(count_parts(&world), needed);
-        assert_one_marked_manifest(&world);
+        assert_one_manifest(&world);
         let settled = world.store.clone();
         world.pass(seconds(60));
         assert!(world.store == settled, "manifests go on being written");
@@ -991,34 +725,11 @@ fn a_store_without_marks_is_swept_like_any_other_and_not_taken_for_a_backup() {
     }
 }
 
-/// A later leader may have listed the manifests without the mark, and a backup has only the mark and not its manifest.
-#[test]
-fn a_mark_acknowledges_nothing_in_a_store_that_has_been_taken_over_or_found_to_have_gone_back() {
-    for is_taken_over in [true, false] {
-        let (mut world, mut client) = busy();
-        let backup = world.store.clone();
-        (world.refuses_deletions, world.holds_call) = (true, writes_mark);
-        let call = world.send(&mut client, Request::Save);
-        let mark = std::mem::take(&mut world.held_calls);
-        if is_taken_over {
-            world.store.insert(fence_path(world.ledger.serial.token.next()), Vec::new());
-        } else {
-            world.store = backup;
-            world.holds_call = writes_manifest;
-            world.pass(seconds(7));
-        }
-        world.held_calls = mark;
-        world.holds_call = |_| false;
-        world.release_calls();
-        assert!(!matches!(world.reply(&client, call), Some(Ok(_))), "{is_taken_over}");
-    }
-}
-
 /// A second copy of the manifest before a save lands after that save. So much later, the cluster restarts while a file is away.
 fn history_after_a_late_manifest(pause: u64, folder: &str, restart: Fault) -> Vec<String> {
     let (mut world, _, mut late) = saved_since_backup();
     world.pass(seconds(20));
-    assert_one_marked_manifest(&world);
+    assert_one_manifest(&world);
     world.store.extend(late.extract_if(.., |path, _| is_manifest(path)));
     world.pass(seconds(pause));
     let newest = world.store.keys().rfind(|path| path.contains(folder)).unwrap().clone();
@@ -1090,17 +801,6 @@ fn a_backup_that_is_copied_over_the_store_costs_no_later_save() {
 }
 
 #[test]
-fn a_mark_that_lands_in_a_backup_without_its_manifest_does_not_hide_the_backup() {
-    for restart in [lose_log_and_agents as Fault, restart_everything] {
-        let (mut world, _, backup) = saved_since_backup();
-        world.store.retain(|path, _| path.ends_with(".whole"));
-        world.store.extend(backup);
-        restart(&mut world);
-        assert_eq!(loaded_history(&mut world), ["a"]);
-    }
-}
-
-#[test]
 fn a_backup_from_any_stage_of_a_save_can_be_put_back_or_copied_over_the_store() {
     for calls in 0..16 {
         for restart in [lose_log_and_agents as Fault, restart_everything] {
@@ -1114,33 +814,20 @@ fn a_backup_from_any_stage_of_a_save_can_be_put_back_or_copied_over_the_store() 
                 world.store_calls_left = None;
                 world.pass(seconds(10));
                 save_steps(&mut world, &mut client, &["c", "d"]);
-                world.store.retain(|_, _| is_copied_over);
-                world.store.extend(backup);
+                if is_copied_over {
+                    world.store.extend(backup);
+                } else {
+                    world.put_back(backup);
+                }
                 restart(&mut world);
                 let (history, all) = (loaded_history(&mut world), ["a", "b", "c", "d"]);
                 let least = if is_copied_over { 4 } else { 1 + usize::from(is_saved) };
                 assert_eq!(history, all[..history.len().max(least)], "after {calls} calls");
                 world.pass(seconds(20));
-                assert_one_marked_manifest(&world);
+                assert_one_manifest(&world);
             }
         }
     }
-}
-
-#[test]
-fn marks_do_not_put_off_the_look_for_a_backup() {
-    let (mut world, _) = resting();
-    for count in 0..900 {
-        let name = ManifestName::parse(&format!("{MANIFESTS}other/0000000000-{count:010}")).unwrap();
-        world.store.extend([name.path(), name.mark_path()].map(|path| (path, Vec::new())));
-    }
-    let listings = Rc::new(Cell::new(0));
-    let counter = listings.clone();
-    world.before_store_call = Some(Box::new(move |call, _| {
-        counter.set(counter.get() + u32::from(matches!(call, StoreCall::List(it) if it == MANIFESTS)));
-    }));
-    world.pass(seconds(31));
-    assert!(listings.get() >= 6, "{listings:?}");
 }
 
 #[test]
@@ -1150,27 +837,9 @@ fn the_backup_of_a_store_that_takes_no_deletions_is_gone_back_to() {
     save_steps(&mut world, &mut client, &["c", "d", "e", "f", "g", "h", "i", "j"]);
     let backup = world.store.clone();
     save_steps(&mut world, &mut client, &["k", "l", "m", "n", "o", "p"]);
-    world.store = backup;
+    world.put_back(backup);
     restart_everything(&mut world);
     assert_eq!(loaded_history(&mut world).len(), 10);
-}
-
-#[test]
-fn a_save_waits_while_the_store_takes_neither_a_deletion_nor_a_mark() {
-    let (mut world, mut client) = busy();
-    (world.refuses_deletions, world.holds_call) = (true, writes_mark);
-    let call = world.send(&mut client, Request::Save);
-    world.pass(seconds(1));
-    world.store_is_full = true;
-    world.holds_call = |_| false;
-    world.release_calls();
-    assert_eq!(world.reply(&client, call), None);
-    world.store_is_full = false;
-    assert!(matches!(world.wait(&client, call), Ok(Reply::Saved(_))));
-
-    world.refuses_deletions = false;
-    save_steps(&mut world, &mut client, &["c"]);
-    assert_one_marked_manifest(&world);
 }
 
 #[test]
@@ -1181,7 +850,7 @@ fn a_backup_that_is_tried_after_an_older_one_keeps_its_checkpoint() {
     let (wanted, newer) = (save(&mut world, &mut client), world.store.clone());
     save_steps(&mut world, &mut client, &["d", "e", "f", "g", "h", "i", "j"]);
     for backup in [older, newer] {
-        world.store = backup;
+        world.put_back(backup);
         restart_everything(&mut world);
         world.pass(seconds(15));
     }
@@ -1217,7 +886,7 @@ fn going_back_to_a_backup_undoes_no_drop_that_came_before_the_lost_steps() {
     let backup = world.store.clone();
     world.call(&mut client, Request::DropVariable("dropped".into())).unwrap();
     save_steps(&mut world, &mut client, &["c"]);
-    world.store = backup;
+    world.put_back(backup);
     restart_everything(&mut world);
     assert_eq!(loaded_history(&mut world), ["a", "b"]);
     let mut reader = world.client("reader");
@@ -1230,7 +899,7 @@ fn going_back_to_a_backup_undoes_no_drop_that_came_before_the_lost_steps() {
 
 /// On a slow store, a save takes as long as the requests that it makes one after another.
 #[test]
-fn a_save_waits_for_seven_rounds_of_requests_after_its_parts() {
+fn a_save_waits_for_five_rounds_of_requests_after_its_parts() {
     let (mut world, mut client) = busy();
     world.pass(seconds(2));
     world.holds_call = |_| true;
@@ -1238,7 +907,7 @@ fn a_save_waits_for_seven_rounds_of_requests_after_its_parts() {
     let call = world.send(&mut client, Request::Save);
     world.release_calls();
     world.release_saves();
-    for _ in 0..7 {
+    for _ in 0..5 {
         assert_eq!(world.reply(&client, call), None);
         world.release_calls();
     }
@@ -1254,7 +923,7 @@ fn a_save_does_not_wait_for_reads_that_straggle() {
     world.pass(seconds(2));
     world.holds_call = |call| matches!(call, StoreCall::Get(_) | StoreCall::List(_));
     let (call, mut stragglers) = (world.send(&mut client, Request::Save), Vec::new());
-    for _ in 0..5 {
+    for _ in 0..4 {
         assert_eq!(world.reply(&client, call), None);
         stragglers.append(&mut world.held_calls);
         world.pass(seconds(2));

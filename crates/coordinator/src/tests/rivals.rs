@@ -2,8 +2,6 @@
 //!
 //! The simulator has one cluster and no memos, so these are drawn at random here instead. Each seed always does the same.
 
-use std::collections::BTreeMap;
-
 use stepwise_ledger::Ledger;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CallId, CompiledId, Reply, Request};
@@ -12,12 +10,11 @@ use stepwise_tensor::Tensor;
 use twox_hash::XxHash3_64;
 
 use super::fence::lose_log;
+use super::world::backups::{Store, in_new_life};
 use super::world::{Client, Outcome, World, adding, seconds, step};
 use crate::TICK;
 
 const ACTIONS: u64 = 24;
-
-type Store = BTreeMap<String, Vec<u8>>;
 
 struct Cluster {
     world: World,
@@ -86,7 +83,8 @@ fn run(seed: u64) -> usize {
             8 => world.pass(seconds(6)),
             9 | 10 => {
                 saved.clear();
-                world.store = backups[below(backups.len())].clone();
+                let backup = backups[below(backups.len())].clone();
+                world.store = if below(3) == 0 { backup } else { in_new_life(backup) };
             }
             _ => {
                 if let Some(mut world) = second.take() {

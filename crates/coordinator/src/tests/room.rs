@@ -316,7 +316,7 @@ fn a_variable_that_a_fault_brings_back_and_that_has_no_room_holds_up_no_repair()
     let (mut client, backup) = (world.client("other"), world.store.clone());
     world.run(&mut client, "b").unwrap();
     world.call(&mut client, Request::Save).unwrap();
-    world.store = backup;
+    world.put_back(backup);
     world.pass(seconds(20));
 
     recover(&mut world);

@@ -120,7 +120,6 @@ fn a_save_that_has_not_begun_goes_with_its_client() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: small_saves_crawl_on_a_slow_store")]
 fn a_small_save_does_not_wait_for_one_write_that_straggles() {
     let (mut world, mut client) = busy();
     world.holds_call = |call| matches!(call, StoreCall::Create(..));
@@ -129,7 +128,7 @@ fn a_small_save_does_not_wait_for_one_write_that_straggles() {
     world.holds_call = |_| false;
     world.pass(seconds(10));
     let outcome = world.reply(&client, call);
-    assert!(matches!(outcome, Some(Ok(Reply::Saved(_)))), "known issue: small_saves_crawl_on_a_slow_store");
+    assert!(matches!(outcome, Some(Ok(Reply::Saved(_)))), "{outcome:?}");
 }
 
 /// A step ends a rest, on a store whose every request takes so long. Gives its outcome and how long that took.

@@ -265,14 +265,15 @@ fn a_successor_is_kept_if_the_only_checkpoint_that_has_it_went_with_the_store() 
     let (later, backup) = (id_of_u(&world), world.store.clone());
     use_u(&mut world, &mut client, "c");
     let Ok(Reply::Saved(with)) = world.call(&mut client, Request::SaveFull) else { panic!() };
-    let complete = std::mem::replace(&mut world.store, backup);
+    let complete = world.store.clone();
+    world.put_back(backup);
     (0..3).for_each(|machine| world.reboot(machine));
     world.resume(world.ledger.clone());
     world.pass(seconds(20));
     assert_eq!(names(&world), ["v", "u.replaced-1"]);
 
     // It has its name again if that checkpoint comes back and is restored.
-    world.store = complete;
+    world.put_back(complete);
     world.pass(seconds(20));
     let mut client = world.client("again");
     restore(&mut world, &mut client, &with);

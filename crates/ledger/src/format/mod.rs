@@ -32,7 +32,7 @@ pub use self::history::{decode_history, encode_history};
 pub use self::workspace::{decode_manifest, encode_manifest};
 
 /// The version of the stored format that this build writes.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// The oldest version that it reads, which release 0.2 wrote.
 const OLDEST_VERSION: u32 = 3;
 /// How objects began in versions 1 and 2, which were never released and cannot be read.
@@ -85,12 +85,6 @@ fn encode(kind: &str, value: &impl Serialize) -> Vec<u8> {
 fn decode<T: DeserializeOwned>(kind: &str, bytes: &[u8]) -> Result<T, Flaw> {
     serde_json::from_slice(checked_body(kind, bytes)?)
         .map_err(|error| format!("it cannot be decoded: {error}"))
-}
-
-/// Whether release 0.2 wrote this manifest. That acknowledged saves while older manifests were still in the store, so those beside it
-/// are no sign that the store has gone back.
-pub fn may_have_left_older_manifests(manifest: &[u8]) -> bool {
-    manifest.starts_with(b"stepwise manifest 3 ")
 }
 
 /// Checks that a file of history is what was written, which is far quicker than decoding it.

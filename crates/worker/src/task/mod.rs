@@ -20,7 +20,7 @@ use stepwise_program::{Action, Instruction};
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ShardAssignment, StoreShare};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::Watermark;
-use stepwise_protocol::{Epoch, Part, Piece, ShardId, StoreId, VariableId, WorkspaceId};
+use stepwise_protocol::{Epoch, Part, Piece, ShardId, StoreIdentity, VariableId, WorkspaceId};
 use stepwise_tensor::account::Charging;
 
 use self::chores::Chores;
@@ -40,7 +40,7 @@ pub enum TaskOutput {
     /// Use this store from now on.
     UseStore(String),
     /// The store must show this identity from now on.
-    ExpectStore(StoreId),
+    ExpectStore(StoreIdentity),
     /// Use no more of the store than this for one workspace.
     ShareStore(StoreShare),
     /// Write a piece under this name, and then call [`Task::part_written`].
@@ -90,7 +90,7 @@ pub struct Task {
     reads: Reads,
     streams: Streams,
     uploads: UploadReads,
-    store: Option<StoreId>,
+    store: Option<StoreIdentity>,
     lagging: LaggingCopies,
     /// Watermarks that shards have yet to hear of. During a save they then copy old rows, so that waits with the chores.
     unfolded: Vec<(WorkspaceId, Watermark)>,

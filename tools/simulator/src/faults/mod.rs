@@ -130,6 +130,20 @@ pub const BACKUPS_AND_FREEZES: &[Fault] = &[
     tasks::FREEZE,
 ];
 
+/// Those that copy a backup over the store by hand before they put it back, among losses of leaders and shards.
+pub const BACKUPS_BY_HAND: &[Fault] = &[
+    store::COPY_OVER,
+    store::COPY_OVER,
+    store::COPY_OVER,
+    store::COPY_OVER,
+    store::PUT_USABLE_BACK,
+    store::SLOW,
+    masters::CRASH,
+    masters::DEPOSE,
+    machines::FREEZE,
+    tasks::CRASH_PARAMETER,
+];
+
 /// Those that put the store back, and take shards away too.
 pub const BACKUPS_AND_CRASHES: &[Fault] = &[
     store::PUT_USABLE_BACK,

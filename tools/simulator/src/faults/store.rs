@@ -103,11 +103,31 @@ pub const PUT_USABLE_BACK: Fault = Fault {
     },
 };
 
+/// The first time it only makes the backup. The store is then refused, until the repair puts the same backup back by the command.
+pub const COPY_OVER: Fault = Fault {
+    name: "back the whole store up, or else copy that backup over it by hand",
+    harm: Harm::Time,
+    strike: |world, _| {
+        let (now, store) = (world.env.now(), &mut world.env.store);
+        let Some(backup) = store.kept_backup.take() else {
+            let has_all = world.workspaces.iter().all(|name| store.has_manifest_of(name));
+            store.kept_backup = store.back_up(now).filter(|_| has_all);
+            return None;
+        };
+        store.copy_over(backup.clone(), &BTreeSet::new(), now);
+        let put_back = move |world: &mut World| {
+            let now = world.env.now();
+            world.env.store.put_back(backup, &BTreeSet::new(), now)
+        };
+        Some(Injection::new("the store", put_back)?.causing([Injury::Store, Injury::Damage]))
+    },
+};
+
 fn put_all_back(world: &mut World, lost_first_values: fn(&World) -> BTreeSet<String>) -> Option<Injection> {
-    let put_back = world.env.store.back_up(world.env.now());
+    let backup = world.env.store.back_up(world.env.now())?;
     damaging(Injection::new("the store", move |world| {
         let (lost, now) = (lost_first_values(world), world.env.now());
-        put_back(&mut world.env.store, &lost, now)
+        world.env.store.put_back(backup, &lost, now)
     }))
 }
 

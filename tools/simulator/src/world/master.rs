@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stepwise_coordinator::{ConnectionId, Coordinator, Effect, Input, Leadership, Settings, StoreCall, TICK};
+use stepwise_coordinator::{ConnectionId, Coordinator, Effect, Input, Leadership, Settings, TICK};
 use stepwise_ledger::Ledger;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::control::Command;
@@ -13,7 +13,6 @@ use super::env::ProcessId;
 use super::log::LeaderTerm;
 use super::network::Socket;
 use super::signal::{Message, Signal};
-use super::store::Listing;
 
 /// As in a real master, the coordinator's clock all but stands still while the process does.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
@@ -32,8 +31,6 @@ struct Leading {
     sockets: BTreeSet<Socket>,
     clock: Duration,
     clock_read: Duration,
-    /// The listings that the coordinator has been given, in order.
-    listings: Vec<Listing>,
 }
 
 fn connection(socket: Socket) -> ConnectionId {
@@ -61,12 +58,6 @@ impl Master {
                 self.step_down(env)
             }
             (Signal::Input(leader_term, input), Some(leading)) if leading.leader_term == leader_term => {
-                leading.handle(input, env)
-            }
-            (Signal::Listed(leader_term, input, listing), Some(leading))
-                if leading.leader_term == leader_term =>
-            {
-                leading.listings.push(listing);
                 leading.handle(input, env)
             }
             (Signal::Tick, Some(leading)) => {
@@ -116,9 +107,8 @@ impl Master {
             store: "store".into(),
         };
         let coordinator = Coordinator::new(ledger, leadership, self.settings.clone(), Duration::ZERO);
-        let (sockets, clock, listings) = Default::default();
-        self.leading =
-            Some(Leading { leader_term, coordinator, sockets, clock, clock_read: env.now(), listings });
+        let (sockets, clock) = Default::default();
+        self.leading = Some(Leading { leader_term, coordinator, sockets, clock, clock_read: env.now() });
         if !std::mem::replace(&mut self.is_ticking, true) {
             env.post(self.me, Duration::ZERO, Signal::Tick);
         }
@@ -171,21 +161,11 @@ impl Master {
                 let delay = env.delay(env.pace.planner);
                 env.post(self.me, delay, Signal::Input(leader_term, Input::Planned(job.run())));
             }
-            Effect::Store(id, StoreCall::List(prefix)) => {
-                env.list_store(self.me, prefix, move |outcome| match outcome {
-                    Ok((paths, listing)) => {
-                        Signal::Listed(leader_term, Input::Stored(id, Ok(paths)), listing)
-                    }
-                    Err(why) => Signal::Input(leader_term, Input::Stored(id, Err(why))),
+            Effect::Store(id, call) => {
+                env.call_store((self.me, leading.coordinator.store_identity()), call, move |outcome| {
+                    Signal::Input(leader_term, Input::Stored(id, outcome))
                 })
             }
-            Effect::Store(id, StoreCall::Delete(deletion)) => {
-                let answer = move |outcome| Signal::Input(leader_term, Input::Stored(id, outcome));
-                env.delete_from_store(self.me, deletion, &leading.listings, answer)
-            }
-            Effect::Store(id, call) => env.call_store(self.me, call, move |outcome| {
-                Signal::Input(leader_term, Input::Stored(id, outcome))
-            }),
             Effect::Resign => {
                 env.trace_at(self.me.node, format_args!("resigns"));
                 self.step_down(env);

@@ -12,7 +12,6 @@ use stepwise_worker::{PartId, PeerMessage};
 use super::Cue;
 use super::log::LeaderTerm;
 use super::network::Socket;
-use super::store::Listing;
 
 /// What connections carry.
 #[derive(Debug, serde::Serialize)]
@@ -51,8 +50,6 @@ pub enum Signal {
     Deposed(LeaderTerm),
     /// From the log, the planner or the store, for the coordinator of this term.
     Input(LeaderTerm, Input),
-    /// The same, for the store's answer to a listing.
-    Listed(LeaderTerm, Input, Listing),
     /// For one incarnation of one of a machine's tasks.
     Task(u16, Incarnation, TaskSignal),
 }

@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
+use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::{decode_fence, encode_fence};
 use stepwise_ledger::lineage::{Holder, Lineage};
+use stepwise_ledger::lives::{LifeEdit, Regression};
 use stepwise_ledger::manifest::{FENCES, MANIFESTS, ManifestName, Serial, Token, fence_path, fence_token};
 use stepwise_protocol::coverage::Probe;
 
+use super::regression::note_regression;
 use crate::context::Context;
 use crate::durability::fence::yield_store;
+use crate::durability::reconcile::audit::{self, Expected};
 use crate::durability::recovery::distrust_log;
 use crate::durability::replies::memos::Memos;
 use crate::durability::{STORE_RETRY, StoreResult};
@@ -32,8 +36,10 @@ pub(in crate::durability) struct Head {
     leader: String,
     /// That of the highest fence.
     lineage: Lineage,
-    /// The highest count in a manifest of that leader's. It is looked up only if the log could lack that manifest.
+    /// The highest count in a manifest of that leader's. It matters only if the log could lack that manifest.
     count: u64,
+    /// A file that the store has had in its present life, and lacks.
+    lacks: Option<String>,
 }
 
 /// How a claim has ended.
@@ -97,7 +103,16 @@ impl Claim {
                 leave_lineage(cx);
                 return Some(Outcome::GivenUp);
             }
+            Stage::Judge(Head { lacks: Some(path), .. }) => {
+                note_regression(cx, Regression { lacks: path.clone(), is_hidden: false });
+                (self.stage, self.retry_at) = (Stage::ListFences, cx.now + STORE_RETRY);
+                return None;
+            }
             Stage::Judge(head) => {
+                if cx.ledger.lives.regression().is_some() {
+                    tracing::warn!("the checkpoint store has all that it had again");
+                    cx.record(Change::Life(LifeEdit::Returned));
+                }
                 let highest = head.lineage.last;
                 // Agents may know of drops, and of a higher token, that the store has lost.
                 if cx.ledger.claimed.is_none() && highest > Token(0) && memos.is_too_soon(cx.now) {
@@ -124,21 +139,19 @@ impl Claim {
         self.stage = match (std::mem::take(&mut self.stage), answer) {
             (Stage::ListFences, Ok(StoreOutput::Listed(paths))) => {
                 let highest = paths.iter().filter_map(|path| fence_token(path)).max();
-                highest.map_or(Stage::Judge(Head::default()), Stage::ReadFence)
+                highest.map_or_else(|| look_further(cx, Head::default()), Stage::ReadFence)
             }
             // A fence works by being there, so a damaged one only says less.
             (Stage::ReadFence(token), Ok(StoreOutput::Got(Some(bytes)))) => {
                 let unknown = |_| (String::new(), Lineage::unknown(token));
                 let (leader, lineage) = decode_fence(token, bytes).unwrap_or_else(unknown);
-                let is_ours =
-                    cx.ledger.claimed.is_some() && lineage.last_holder().map(|it| it.log) == cx.ledger.log;
-                let head = Head { leader, lineage, count: 0 };
-                if is_ours { Stage::Judge(head) } else { Stage::ListManifests(head) }
+                look_further(cx, Head { leader, lineage, ..Head::default() })
             }
             (Stage::ListManifests(head), Ok(StoreOutput::Listed(paths))) => {
                 let serials = paths.iter().filter_map(|path| Some(ManifestName::parse(path)?.serial));
                 let newest = serials.filter(|serial| serial.token == head.lineage.last).max();
-                Stage::Judge(Head { count: newest.unwrap_or_default().count, ..head })
+                let count = if is_ours(cx, &head) { 0 } else { newest.unwrap_or_default().count };
+                Stage::Judge(Head { count, lacks: find_lack(&cx.ledger, &head, paths), ..head })
             }
             (Stage::ReadFence(_), Ok(_)) => {
                 self.retry_at = cx.now + STORE_RETRY;
@@ -162,6 +175,26 @@ impl Claim {
             }
         };
     }
+}
+
+/// Lists the manifests before a fence is written, unless they could say nothing.
+fn look_further(cx: &Context, head: Head) -> Stage {
+    let is_new_store = head.lineage.last == Token(0) && !cx.ledger.lives.has_had(cx.ledger.serial.token);
+    if is_new_store { Stage::Judge(head) } else { Stage::ListManifests(head) }
+}
+
+/// Whether a whole log has written the highest fence.
+fn is_ours(cx: &Context, head: &Head) -> bool {
+    cx.ledger.claimed.is_some() && head.lineage.last_holder().map(|it| it.log) == cx.ledger.log
+}
+
+/// A file that shows the store to have gone back within its life, given the `paths` of its manifests.
+fn find_lack(ledger: &Ledger, head: &Head, paths: &[String]) -> Option<String> {
+    let last = ledger.lineage.last;
+    let fence = (ledger.lives.has_had(last) && head.lineage.last < last).then(|| fence_path(last));
+    let hidden = ledger.lives.regression().filter(|it| it.is_hidden && !paths.contains(&it.lacks));
+    let manifest = || audit::find_gaps(ledger, &Expected::of(ledger), paths).regression;
+    fence.or(hidden.map(|it| it.lacks.clone())).or_else(manifest)
 }
 
 /// Gives up a log that the store has parted from. The next coordinator recovers from the store.

@@ -8,18 +8,22 @@
 //! 5. After the masters restart, a workspace opens only once it has such a manifest.
 //! 6. A store that is put back from a backup gives tokens out again. So each fence has its token's lineage, a log is believed
 //!    only if its own lineage agrees with the store's, fences leave no gap, and a leader writes only to a store that has its fence.
+//! 7. Within one life a store never goes back. One that has is left alone.
 //!
 //! Fences are never deleted, since a deleted one could be created again. `tests/fence_model` checks these rules.
 
 pub(super) mod claim;
 pub(super) mod identity;
+pub(super) mod regression;
 
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::encode_fence;
-use stepwise_ledger::manifest::{ManifestName, Token, fence_path};
+use stepwise_ledger::lives::Regression;
+use stepwise_ledger::manifest::{ManifestName, Token, fence_path, manifests_of};
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::coverage::Probe;
 
+use self::regression::note_regression;
 use crate::context::Context;
 use crate::durability::{Progress, StoreResult};
 use crate::io::{Effect, StoreCall, StoreCallId, StoreOutput};
@@ -52,7 +56,9 @@ pub(in crate::durability) struct FencedWrite {
     listener: Option<WorkspaceId>,
     /// What it holds, until that is sent.
     unsent: Option<Vec<u8>>,
-    call: StoreCallId,
+    call: Option<StoreCallId>,
+    /// The listing that must show the manifest before it, or a later one, before it is sent.
+    look_back: Option<(StoreCallId, ManifestName)>,
 }
 
 impl Fence {
@@ -93,11 +99,7 @@ pub(in crate::durability) fn resign(cx: &mut Context) {
     cx.is_resigning = true;
 }
 
-pub(in crate::durability) fn read_fence(
-    cx: &mut Context,
-    listener: Option<WorkspaceId>,
-    token: Token,
-) -> StoreCallId {
+fn read_fence(cx: &mut Context, listener: Option<WorkspaceId>, token: Token) -> StoreCallId {
     cx.read_store(listener, StoreCall::Get(fence_path(token)), true)
 }
 
@@ -111,8 +113,15 @@ impl FencedWrite {
         let token = cx.fence.token().expect("only a leader that holds a token writes");
         let is_new = name.serial.token == token && name.serial == cx.ledger.serial;
         assert!(is_new || name.is_tombstone, "a manifest takes a serial number of its own");
-        let call = read_fence(cx, listener, token);
-        Self { name, token, listener, unsent: Some(bytes), call }
+        let call = Some(read_fence(cx, listener, token));
+        let last = listener
+            .and_then(|id| cx.state(id).last_published)
+            .filter(|&last| cx.ledger.lives.must_have(last));
+        let look_back = last.map(|serial| {
+            let call = cx.read_store(listener, StoreCall::List(manifests_of(&name.stem)), true);
+            (call, ManifestName { serial, ..name.clone() })
+        });
+        Self { name, token, listener, unsent: Some(bytes), call, look_back }
     }
 
     pub fn name(&self) -> &ManifestName {
@@ -120,42 +129,46 @@ impl FencedWrite {
     }
 
     pub fn awaits(&self, call: StoreCallId) -> bool {
-        self.call == call
+        self.call == Some(call) || self.look_back.as_ref().is_some_and(|(awaited, _)| *awaited == call)
     }
 
+    /// Takes the answer to a call that it awaits.
     pub fn on_answer(&mut self, cx: &mut Context, answer: &StoreResult) -> Progress {
-        if let Some(bytes) = self.unsent.take() {
-            return self.send(cx, bytes, answer);
-        }
         match answer {
-            // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
-            Ok(StoreOutput::Created(_)) => {
-                self.call = read_fence(cx, self.listener, self.token.next());
-                Progress::Pending
+            Ok(StoreOutput::Listed(paths)) => {
+                let (_, last) = self.look_back.take().expect("only that call lists");
+                // Rule: a manifest is written only to a store that has the one before it, or it would hide that the store has gone back.
+                if paths.iter().filter_map(|path| ManifestName::parse(path)).all(|name| name < last) {
+                    note_regression(cx, Regression { lacks: last.path(), is_hidden: false });
+                }
             }
+            // Rule: a leader writes only to a store that has its fence. Any other may have been taken over with a lower token, so it is
+            // left to the next coordinator, which starts by reading the fences.
+            Ok(StoreOutput::Got(fence)) if self.unsent.is_some() => {
+                self.call = None;
+                if *fence
+                    != Some(encode_fence(&cx.leadership.address, cx.leadership.term, &cx.ledger.lineage))
+                {
+                    Probe::FenceWasMissing.hit();
+                    tracing::warn!("the checkpoint store has lost this leader's fence");
+                    resign(cx);
+                }
+            }
+            // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
+            Ok(StoreOutput::Created(_)) => self.call = Some(read_fence(cx, self.listener, self.token.next())),
             // Rule: a manifest counts only if the next fence is still absent after it was written.
-            Ok(StoreOutput::Got(None)) => Progress::Done,
+            Ok(StoreOutput::Got(None)) => return Progress::Done,
             Ok(StoreOutput::Got(Some(_))) => {
                 yield_store(cx);
-                Progress::Failed
+                return Progress::Failed;
             }
-            _ => Progress::Failed,
+            _ => return Progress::Failed,
         }
-    }
-
-    /// Writes the manifest if the store's answer is this leader's own fence.
-    ///
-    /// Rule: a leader writes only to a store that has its fence. Any other may have been taken over with a lower token, so it is
-    /// left to the next coordinator, which starts by reading the fences.
-    fn send(&mut self, cx: &mut Context, bytes: Vec<u8>, answer: &StoreResult) -> Progress {
-        let Ok(StoreOutput::Got(fence)) = answer else { return Progress::Failed };
-        if *fence != Some(encode_fence(&cx.leadership.address, cx.leadership.term, &cx.ledger.lineage)) {
-            Probe::FenceWasMissing.hit();
-            tracing::warn!("the checkpoint store has lost this leader's fence, so it will claim another");
-            resign(cx);
-            return Progress::Pending;
+        if let Some(bytes) =
+            self.unsent.take_if(|_| self.call.is_none() && self.look_back.is_none() && !cx.is_resigning)
+        {
+            self.call = Some(cx.create_in_store(self.listener, self.name.path(), bytes));
         }
-        self.call = cx.store(self.listener, StoreCall::Create(self.name.path(), bytes));
         Progress::Pending
     }
 }

@@ -38,20 +38,6 @@ enum Stage {
     Delete(StoreCallId, Vec<String>),
 }
 
-/// The newest range tombstone in the store.
-#[derive(Debug)]
-pub(in crate::durability) struct RangeTombstone {
-    pub serial: Serial,
-    pub spared: BTreeSet<String>,
-}
-
-impl RangeTombstone {
-    /// Whether it drops the workspace with this folder, whose newest manifest has this serial number.
-    pub fn drops(&self, folder: &str, newest: Serial) -> bool {
-        newest < self.serial && !self.spared.contains(folder) && !self.spared.contains(stem_of_folder(folder))
-    }
-}
-
 impl Compaction {
     /// Takes the number that a listing has found.
     pub fn note_listed(&mut self, tombstones: usize) {
@@ -146,5 +132,5 @@ fn lone_tombstones(names: &[ManifestName]) -> impl Iterator<Item = &ManifestName
 
 fn delete_some(cx: &mut Context, mut paths: Vec<String>) -> Option<Stage> {
     let some = paths.split_off(paths.len().saturating_sub(DELETIONS_A_CALL));
-    (!some.is_empty()).then(|| Stage::Delete(cx.store(None, StoreCall::Delete(some.into())), paths))
+    (!some.is_empty()).then(|| Stage::Delete(cx.store(None, StoreCall::Delete(some)), paths))
 }

@@ -13,10 +13,7 @@ use stepwise_protocol::coverage::count_work;
 
 use crate::context::Context;
 use crate::durability::{Progress, StoreResult};
-use crate::io::{Deletion, StoreCall, StoreCallId, StoreOutput};
-
-/// A sweep looks again for the manifest that has made its garbage obsolete, after it has deleted each so many files.
-const DELETIONS_A_LOOK: usize = 256;
+use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
 /// What may go from a folder, once a manifest counts and has been shown to be whole.
 ///
@@ -30,32 +27,21 @@ pub(in crate::durability) struct Garbage {
     /// These paths stay, and so does all that is under these serial numbers.
     needed: FxHashSet<String>,
     being_written: BTreeSet<Serial>,
-    /// For [`Deletion::obsoleted_by`]. A drop that a backup undoes is made again, so a tombstone is never that.
-    obsoleted_by: Option<String>,
 }
 
-/// The sweeps of a workspace that exists.
-#[derive(Debug, Default)]
-pub(in crate::durability) struct Sweeps {
-    listing: BTreeMap<StoreCallId, Garbage>,
-    /// The path of the manifest that the store must still have, and the garbage that has been found.
-    confirming: BTreeMap<StoreCallId, (String, Vec<String>)>,
-    /// The deletions that are on their way, each with the garbage that is to follow it.
-    deleting: BTreeMap<StoreCallId, (Deletion, Vec<String>)>,
-}
-
-/// Lists a folder that belongs to no workspace in the ledger, and deletes its garbage.
+/// Lists a folder, and deletes its garbage.
 #[derive(Debug)]
 pub(in crate::durability) struct Sweep {
     garbage: Garbage,
+    /// The workspace that hears the store's answers, or else the cluster does.
+    listener: Option<WorkspaceId>,
     call: StoreCallId,
 }
 
 impl Garbage {
     pub fn manifests_before(newest: &ManifestName) -> Self {
         let folder = manifest::manifests_of(&newest.stem);
-        let obsoleted_by = (!newest.is_tombstone).then(|| newest.path());
-        Self { folder, before: Some(newest.serial), obsoleted_by, ..Self::default() }
+        Self { folder, before: Some(newest.serial), ..Self::default() }
     }
 
     /// No other workspace ever has a dropped one's folder.
@@ -91,7 +77,6 @@ impl Garbage {
             before: Some(metadata.serial),
             needed,
             being_written,
-            obsoleted_by: None,
         }
     }
 
@@ -128,9 +113,9 @@ impl Garbage {
 }
 
 impl Sweep {
-    pub fn start(cx: &mut Context, garbage: Garbage) -> Self {
-        let call = cx.store(None, StoreCall::List(garbage.folder.clone()));
-        Self { garbage, call }
+    pub fn start(cx: &mut Context, listener: Option<WorkspaceId>, garbage: Garbage) -> Self {
+        let call = cx.store(listener, StoreCall::List(garbage.folder.clone()));
+        Self { garbage, listener, call }
     }
 
     pub fn awaits(&self, call: StoreCallId) -> bool {
@@ -144,8 +129,7 @@ impl Sweep {
                 if paths.is_empty() {
                     return Progress::Done;
                 }
-                let obsoleted_by = self.garbage.obsoleted_by.clone();
-                self.call = cx.store(None, StoreCall::Delete(Deletion { paths, obsoleted_by }));
+                self.call = cx.store(self.listener, StoreCall::Delete(paths));
                 Progress::Pending
             }
             Ok(_) => Progress::Done,
@@ -163,51 +147,4 @@ pub(in crate::durability) fn advance_sweeps(
     answer: &StoreResult,
 ) {
     sweeps.retain_mut(|sweep| !sweep.awaits(call) || sweep.on_answer(cx, answer) == Progress::Pending);
-}
-
-impl Sweeps {
-    pub fn start(&mut self, cx: &mut Context, id: WorkspaceId, garbage: Garbage) {
-        self.listing.insert(cx.store(Some(id), StoreCall::List(garbage.folder.clone())), garbage);
-    }
-
-    /// Takes any answer of the store's. Garbage that one sweep fails to delete is left for the next.
-    ///
-    /// Rule: garbage is deleted only if the store still has the `proven` manifest after that garbage was listed. Otherwise the
-    /// listing may be of a backup, which needs it.
-    pub fn on_answer(
-        &mut self,
-        cx: &mut Context,
-        id: WorkspaceId,
-        proven: &ManifestName,
-        call: StoreCallId,
-        answer: &StoreResult,
-    ) {
-        let (garbage, found) = (self.listing.remove(&call), self.confirming.remove(&call));
-        match (self.deleting.remove(&call), answer) {
-            (Some((_, rest)), Ok(StoreOutput::Deleted)) => self.confirm(cx, id, proven, rest),
-            // A later manifest has overtaken the deletion.
-            (Some((spared, rest)), Ok(StoreOutput::Spared)) if spared.obsoleted_by != Some(proven.path()) => {
-                self.confirm(cx, id, proven, [rest, spared.paths].concat());
-            }
-            _ => {}
-        }
-        let Ok(StoreOutput::Listed(paths)) = answer else { return };
-        if let Some(garbage) = garbage {
-            self.confirm(cx, id, proven, garbage.among(paths));
-        }
-        if let Some((proven_then, mut found)) = found
-            && let Some(manifest) = [proven.path(), proven_then].into_iter().find(|it| paths.contains(it))
-        {
-            let paths = found.split_off(found.len().saturating_sub(DELETIONS_A_LOOK));
-            let deletion = Deletion { paths, obsoleted_by: Some(manifest) };
-            self.deleting.insert(cx.store(Some(id), StoreCall::Delete(deletion.clone())), (deletion, found));
-        }
-    }
-
-    fn confirm(&mut self, cx: &mut Context, id: WorkspaceId, proven: &ManifestName, found: Vec<String>) {
-        if !found.is_empty() {
-            let call = cx.store(Some(id), StoreCall::List(manifest::manifests_of(&proven.stem)));
-            self.confirming.insert(call, (proven.path(), found));
-        }
-    }
 }

@@ -98,7 +98,7 @@ impl Tombstones {
             (Progress::Done, Stage::DeleteData(_)) => {
                 let serial = cx.ledger.dropped[&folder].expect("nothing is deleted before the tombstone");
                 let garbage = Garbage::manifests_before(&tombstone_name(&folder, serial));
-                Stage::DeleteManifests(Sweep::start(cx, garbage))
+                Stage::DeleteManifests(Sweep::start(cx, None, garbage))
             }
             (Progress::Done, _) => {
                 self.drops.remove(&folder);
@@ -132,7 +132,7 @@ fn delete_data(cx: &mut Context, folder: &str) -> Stage {
     if cx.leases.paths_in(folder).next().is_some() {
         return Stage::RetryAt(cx.now + STORE_RETRY);
     }
-    Stage::DeleteData(Sweep::start(cx, Garbage::dropped_workspace(folder)))
+    Stage::DeleteData(Sweep::start(cx, None, Garbage::dropped_workspace(folder)))
 }
 
 fn tombstone_name(folder: &str, serial: Serial) -> ManifestName {

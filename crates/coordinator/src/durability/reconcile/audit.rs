@@ -1,23 +1,26 @@
-//! Notices a store that has been put back from a backup, by comparing its manifests with what the log knows it to have had.
+//! Compares the store's manifests with what the log knows it to have had.
 //!
-//! The leader lists them every few seconds, and for each save, so that no save is acknowledged by a store that has
-//! forgotten a revocation or a drop. Whatever the store lacks is then written again.
+//! The leader lists them every few seconds, and for each save, so that no save is acknowledged by a store that has forgotten a
+//! revocation or a drop. What a backup lacks of an earlier life is written again. What the store lacks of its present life shows that it
+//! has gone back by other means.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_ledger::Ledger;
-use stepwise_ledger::manifest::{ALLOWANCES, MANIFESTS, ManifestName, Serial, stem_of_folder};
+use stepwise_ledger::manifest::{
+    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, stem_of_folder,
+};
 
 use crate::context::Context;
 use crate::durability::garbage::compaction::count_tombstones;
 use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
-use crate::late_reads::SMALL_LISTING_NAMES;
+use crate::late_calls::SMALL_LISTING_NAMES;
 
 /// The pause after a listing, for each so many manifests in it.
 const PAUSE: Duration = Duration::from_secs(5);
-/// How many manifests in a listing earn one pause. With their marks, they fill two pages in S3.
+/// How many manifests in a listing earn one pause. They fill a page in S3.
 const MANIFESTS_A_PAUSE: usize = 1000;
 
 /// The listings of the manifests, for one term.
@@ -37,16 +40,34 @@ pub struct Audit {
 #[derive(Debug)]
 struct Listing {
     number: u64,
-    /// The newest manifest of each stem that counted when it began.
-    expected: BTreeMap<String, Serial>,
-    /// The folders of the drops that counted when it began.
-    drops: BTreeSet<String>,
+    expected: Expected,
     call: StoreCallId,
+}
+
+/// What had counted when a listing began. Anything younger need not be in it.
+#[derive(Debug)]
+pub(in crate::durability) struct Expected {
+    /// The newest manifest of each stem.
+    manifests: BTreeMap<String, Serial>,
+    /// The folders and tombstones of the last drops.
+    drops: Vec<(String, Serial)>,
+}
+
+impl Expected {
+    pub fn of(ledger: &Ledger) -> Self {
+        let workspaces = ledger.workspaces.values();
+        let published = workspaces
+            .filter_map(|it| Some((stem_of_folder(&it.metadata.folder).into(), it.last_published?)));
+        let manifests = published.chain(ledger.allowances_stored.map(|serial| (ALLOWANCES.into(), serial)));
+        Self { manifests: manifests.collect(), drops: ledger.past_drops.iter().cloned().collect() }
+    }
 }
 
 /// What the store has forgotten, and what it need no longer keep.
 #[derive(Debug, Default)]
 pub(in crate::durability) struct Gaps {
+    /// A file that it has had in its present life. If there is one, nothing is written again.
+    pub regression: Option<String>,
     pub lacks_allowances: bool,
     /// Whether it lacks the newest manifest of any workspace. If so, it may lack parts of all of them.
     pub lacks_manifest: bool,
@@ -91,12 +112,11 @@ pub(in crate::durability) fn advance(cx: &mut Context) {
 }
 
 fn begin_listing(cx: &mut Context) {
-    let expected = expected_manifests(&cx.ledger);
-    let drops = cx.ledger.past_drops.iter().map(|(folder, _)| folder.clone()).collect();
-    let is_small = expected.len() + cx.ledger.past_drops.iter().count() <= SMALL_LISTING_NAMES;
+    let expected = Expected::of(&cx.ledger);
+    let is_small = expected.manifests.len() + expected.drops.len() <= SMALL_LISTING_NAMES;
     let call = cx.read_store(None, StoreCall::List(MANIFESTS.into()), is_small);
     cx.audit.begun += 1;
-    cx.audit.listings.push(Listing { number: cx.audit.begun, expected, drops, call });
+    cx.audit.listings.push(Listing { number: cx.audit.begun, expected, call });
 }
 
 /// Takes the answer to a call that the audit awaits. It gives nothing if the store has failed.
@@ -106,16 +126,14 @@ pub(in crate::durability) fn on_answer(
     answer: &StoreResult,
 ) -> Option<Gaps> {
     let at = cx.audit.listings.iter().position(|listing| listing.call == call).expect("it is awaited");
-    let Listing { number, expected, drops, .. } = cx.audit.listings.remove(at);
+    let Listing { number, expected, .. } = cx.audit.listings.remove(at);
     cx.audit.due_at = cx.now + STORE_RETRY;
     cx.audit.failure = answer.as_ref().err().cloned();
     let Ok(StoreOutput::Listed(paths)) = answer else { return None };
-    let mut gaps = find_gaps(&cx.ledger, &expected, paths);
-    // A tombstone that is younger than the listing need not be in it. The next listing looks for it.
-    gaps.revived.retain(|folder| drops.contains(folder));
+    let gaps = find_gaps(&cx.ledger, &expected, paths);
     let mut past_drops = cx.ledger.past_drops.iter();
     let is_dropping = past_drops.any(|(folder, _)| cx.ledger.dropped.get(folder) == Some(&None));
-    if !gaps.lacks_allowances && gaps.revived.is_empty() && !is_dropping {
+    if gaps.regression.is_none() && !gaps.lacks_allowances && gaps.revived.is_empty() && !is_dropping {
         cx.audit.passed = cx.audit.passed.max(number);
         if cx.has_passed_audit(cx.audit.wanted) {
             let manifests = paths.iter().filter_map(|path| ManifestName::parse(path)).count();
@@ -125,34 +143,39 @@ pub(in crate::durability) fn on_answer(
     Some(gaps)
 }
 
-/// The newest manifest of each stem that has counted.
-pub(in crate::durability) fn expected_manifests(ledger: &Ledger) -> BTreeMap<String, Serial> {
-    let workspaces = ledger.workspaces.values();
-    let published =
-        workspaces.filter_map(|it| Some((stem_of_folder(&it.metadata.folder).into(), it.last_published?)));
-    published.chain(ledger.allowances_stored.map(|serial| (ALLOWANCES.into(), serial))).collect()
-}
-
 /// Compares the `paths` of the manifests with what was `expected` before they were listed.
-pub(in crate::durability) fn find_gaps(
-    ledger: &Ledger,
-    expected: &BTreeMap<String, Serial>,
-    paths: &[String],
-) -> Gaps {
+pub(in crate::durability) fn find_gaps(ledger: &Ledger, expected: &Expected, paths: &[String]) -> Gaps {
     let mut names: Vec<_> = paths.iter().filter_map(|path| ManifestName::parse(path)).collect();
     names.sort();
     let newest: BTreeMap<_, _> = names.iter().map(|name| (name.stem.as_str(), name)).collect();
-    let is_lacking = |stem: &str| newest.get(stem).map(|name| &name.serial) < expected.get(stem);
+    let is_lacking = |stem: &str| newest.get(stem).map(|name| &name.serial) < expected.manifests.get(stem);
     let is_revived = |(folder, tombstone): &&(String, Serial)| {
         let stem = stem_of_folder(folder);
-        newest.get(stem).is_some_and(|name| !name.is_tombstone && name.serial < *tombstone)
+        ledger.past_drops.tombstone_of(folder) == Some(*tombstone)
+            && newest.get(stem).is_some_and(|name| !name.is_tombstone && name.serial < *tombstone)
             && ledger.unrecovered().all(|other| other != stem)
             && ledger.folders().all(|other| stem_of_folder(other) != stem)
     };
+    let revived: Vec<_> = expected.drops.iter().filter(is_revived).collect();
+
+    // A range tombstone takes the place of what drops have left, even of drops that the log does not know.
+    let compacted = newest.get(RANGE_TOMBSTONES).map(|name| name.serial);
+    let stems = ledger.workspaces.values().map(|it| stem_of_folder(&it.metadata.folder));
+    let stems = stems.filter(|stem| compacted <= Some(ledger.serial) || newest.contains_key(stem));
+    // An operator is told to delete a damaged file of allowances.
+    let stems = stems.chain(ledger.damaged_allowances.is_none().then_some(ALLOWANCES));
+    let lacking = stems.filter(|stem| is_lacking(stem)).map(|stem| (stem, expected.manifests[stem], false));
+    let lacks_manifest = ledger.workspaces.values().any(|it| is_lacking(stem_of_folder(&it.metadata.folder)));
+    let undone = revived.iter().filter(|(_, tombstone)| compacted < Some(*tombstone));
+    let undone = undone.map(|(folder, tombstone)| (stem_of_folder(folder), *tombstone, true));
+    let lost = lacking.chain(undone).find(|&(_, serial, _)| ledger.lives.must_have(serial));
     Gaps {
+        regression: lost.map(|(stem, serial, is_tombstone)| {
+            ManifestName { stem: stem.into(), serial, is_tombstone }.path()
+        }),
         lacks_allowances: is_lacking(ALLOWANCES),
-        lacks_manifest: ledger.workspaces.values().any(|it| is_lacking(stem_of_folder(&it.metadata.folder))),
-        revived: ledger.past_drops.iter().filter(is_revived).map(|(folder, _)| folder.clone()).collect(),
+        lacks_manifest,
+        revived: revived.into_iter().map(|(folder, _)| folder.clone()).collect(),
         tombstones: count_tombstones(ledger, &names),
     }
 }

@@ -1,46 +1,39 @@
 //! Shows that the store holds what a manifest names, after that manifest has counted.
 //!
-//! Rule: until then no save is acknowledged and nothing is deleted. So whenever the store is put back from a backup, the backup's own
-//! manifest and parts stay until a newer checkpoint is whole beside them.
+//! Rule: until then no save is acknowledged and nothing is deleted. So a backup that has been put back keeps its manifest and its parts
+//! until a newer checkpoint is whole beside them.
 //!
-//! An inspection lists files first and manifests last. If the last manifest that was proven is still there with its mark, so is all that
-//! it named, and only the files that are new since then need be listed. Otherwise the whole folder is. If something is missing, a repair is
-//! owed, and the older manifests are read for a checkpoint to fall back on. Otherwise it is marked, and then they are deleted.
+//! An inspection lists files first and manifests last. If the last manifest that was proven is still there, so is all that it named, and
+//! only the files that are new since then need be listed. Otherwise the whole folder is. If something is missing, a repair is owed, and
+//! the backup's manifest is read for a checkpoint to fall back on. Otherwise the older manifests are deleted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_ledger::catalog::{SavedState, disown};
-use stepwise_ledger::change::{Change, Edit};
-use stepwise_ledger::format::{decode_manifest, may_have_left_older_manifests};
-use stepwise_ledger::manifest::{
-    ManifestName, Serial, {self},
-};
-use stepwise_ledger::saving::{Fallback, Repair, SavingEdit};
+use stepwise_ledger::catalog::SavedState;
+use stepwise_ledger::change::Edit;
+use stepwise_ledger::format::decode_manifest;
+use stepwise_ledger::lives::Regression;
+use stepwise_ledger::manifest::{self, ManifestName, Serial};
+use stepwise_ledger::saving::{Repair, SavingEdit};
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::{VariableId, WorkspaceId};
 
-use super::missing::{
-    Listing, {self},
-};
+use super::missing::{self, Listing};
+use super::salvage::{Salvage, may_lack_later_checkpoint};
 use crate::context::Context;
-use crate::durability::fence::read_fence;
-use crate::durability::garbage::sweep::{Garbage, Sweeps};
-use crate::durability::recovery::record_fragments;
+use crate::durability::fence::regression::note_regression;
+use crate::durability::garbage::sweep::{Garbage, Sweep, advance_sweeps};
 use crate::durability::{STORE_RETRY, StoreResult};
-use crate::io::{Deletion, StoreCall, StoreCallId, StoreOutput};
-use crate::late_reads::{SMALL_LISTING_NAMES, is_small_folder};
+use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::late_calls::{SMALL_LISTING_NAMES, is_small_folder};
 
-/// How many of the store's oldest manifests are read for a checkpoint to fall back on. The later ones were written since it went back.
-const MANIFESTS_READ: usize = 8;
-/// An older manifest is passed over once this many reads of such manifests have failed, so that it cannot hold up the repair.
+/// A backup's manifest is passed over once this many reads of it have failed, so that it cannot hold up the repair.
 const MOST_FAILED_READS: u32 = 3;
 /// If the new files are in more folders than this, one listing of the workspace's whole folder takes the place of theirs.
 const MOST_LISTINGS: usize = 8;
-/// The longest pause before a manifest that is written only for the sake of its mark.
-const MOST_MARK_PAUSE: Duration = Duration::from_secs(600);
 
 /// One workspace's inspections and sweeps, for one term.
 #[derive(Debug)]
@@ -51,27 +44,20 @@ pub(in crate::durability) struct Inspector {
     waiting: Option<Candidate>,
     head_start: Option<HeadStart>,
     retry_at: Duration,
-    /// How many reads of older manifests have failed since a search of them last ended.
+    /// How many reads of a backup's manifest have failed in a row.
     failed_reads: u32,
-    sweeps: Sweeps,
-    /// The calls that delete older manifests, each with the proven one whose saves wait for it.
-    deletions: BTreeMap<StoreCallId, ManifestName>,
-    /// Whether the last of those to be answered has failed.
-    has_deletion_failed: bool,
-    /// The newest manifest whose mark counts, and the newest that no longer waits for the older ones to be deleted.
-    marked: Option<Serial>,
+    sweeps: Vec<Sweep>,
+    /// The last call that deletes the manifests before a proven one.
+    deletion: Option<(StoreCallId, Serial)>,
+    /// The newest manifest for which such a call has succeeded.
     cleared: Option<Serial>,
-    /// The last call that deletes manifests whose marks have failed.
-    tidying: Option<StoreCallId>,
-    /// This doubles whenever such a call fails, since each further try then leaves a manifest behind.
-    mark_pause: Duration,
 }
 
 /// A manifest that counts.
 #[derive(Debug)]
 pub(in crate::durability) struct Candidate {
     pub metadata: Metadata,
-    /// The manifest before it. Only a store that has been put back from a backup has this one without that.
+    /// The manifest before it in this life of the store. Only a store that has gone back has this one without that.
     pub replaced: Option<Serial>,
     /// What may go once it is proven, beside the older manifests.
     pub garbage: Vec<Garbage>,
@@ -82,8 +68,6 @@ pub(in crate::durability) struct Candidate {
 pub(in crate::durability) struct Setback {
     pub missing_history: Vec<String>,
     pub needs_manifest: bool,
-    /// Whether a manifest must follow because the last has no mark.
-    pub needs_mark: bool,
 }
 
 /// The last manifest that has been shown to be whole.
@@ -92,12 +76,6 @@ struct Proven {
     name: ManifestName,
     newest_checkpoint: Option<Serial>,
     next_variable: VariableId,
-    /// The call that writes its mark, or then looks for the next fence. No inspection begins meanwhile.
-    marking: Option<StoreCallId>,
-    /// Whether that call has failed. It then vouches for nothing.
-    has_mark_failed: bool,
-    /// The older manifests and their marks, until its own has been written.
-    older: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -123,52 +101,32 @@ struct HeadStart {
 enum Stage {
     ListFiles,
     ListManifests,
-    ReadOlder(Salvage),
-}
-
-/// The search for a checkpoint to fall back on.
-#[derive(Debug, Default)]
-struct Salvage {
-    unread: Vec<ManifestName>,
-    /// Whether the store is known to have gone back. If it has only lost a part, no older checkpoint stands in unasked.
-    has_gone_back: bool,
-    /// Whether release 0.2 may have written a manifest that is newer than the unread ones.
-    may_be_leftovers: bool,
-    /// Whether it has a manifest from before the first save.
-    was_unsaved: bool,
-    /// The newest whole checkpoint in the manifests that have been read.
-    best: Option<Arc<SavedState>>,
-    /// Whether no repair will bring another inspection, so that a manifest must follow even if nothing is found.
-    needs_manifest: bool,
+    /// With whether no repair will bring another inspection, so that a manifest must follow even if nothing is found.
+    ReadBackup(Salvage, bool),
+    /// With the paths of the manifests.
+    DeleteBackupMark(Vec<String>),
 }
 
 impl Inspector {
     pub fn new(id: WorkspaceId) -> Self {
-        let (proven, inspection, waiting, retry_at, failed_reads, sweeps, deletions) = Default::default();
+        let (proven, inspection, waiting, head_start, retry_at, failed_reads, sweeps, deletion, cleared) =
+            Default::default();
         Self {
             id,
             proven,
             inspection,
             waiting,
-            head_start: None,
+            head_start,
             retry_at,
             failed_reads,
             sweeps,
-            deletions,
-            has_deletion_failed: false,
-            marked: None,
-            cleared: None,
-            tidying: None,
-            mark_pause: Duration::ZERO,
+            deletion,
+            cleared,
         }
     }
 
     pub fn is_proven(&self) -> bool {
         self.proven.is_some()
-    }
-
-    pub fn mark_pause(&self) -> Duration {
-        self.mark_pause
     }
 
     /// Takes a manifest that has just counted. It stands for any earlier one that is still waiting.
@@ -179,7 +137,7 @@ impl Inspector {
         self.waiting = Some(candidate);
     }
 
-    /// Records that the store has gone back, since the next manifest may leave a later leader nothing else to tell that by.
+    /// Records that a backup has been put back, since the next manifest may leave a later leader nothing else to tell that by.
     pub fn note_gone_back(&mut self, cx: &mut Context) {
         self.set_repair(cx, Repair::Unassessed);
         self.forget_proof();
@@ -187,8 +145,7 @@ impl Inspector {
 
     /// Begins the next inspection, if one is due.
     pub fn advance(&mut self, cx: &mut Context) {
-        let is_marking = self.proven.as_ref().is_some_and(|proven| proven.marking.is_some());
-        if self.inspection.is_some() || is_marking || cx.now < self.retry_at {
+        if self.inspection.is_some() || cx.now < self.retry_at {
             return;
         }
         let Some(candidate) = self.waiting.take() else { return };
@@ -220,11 +177,7 @@ impl Inspector {
 
     /// The files of a manifest that are not known to be in the store, unless its whole folder must be listed.
     fn new_files(&self, metadata: &Metadata) -> Option<Vec<String>> {
-        let new_files = self
-            .proven
-            .as_ref()
-            .filter(|proven| !proven.has_mark_failed)
-            .map(|proven| proven.new_files(metadata));
+        let new_files = self.proven.as_ref().map(|proven| proven.new_files(metadata));
         new_files.filter(|paths| folders_of(paths).len() <= MOST_LISTINGS)
     }
 
@@ -251,19 +204,10 @@ impl Inspector {
         call: StoreCallId,
         answer: &StoreResult,
     ) -> Option<Setback> {
-        if let Some(manifest) = self.deletions.remove(&call) {
-            self.follow_deletion(cx, &manifest, answer);
+        if let (Some((_, serial)), Ok(_)) = (self.deletion.take_if(|(awaited, _)| *awaited == call), answer) {
+            self.cleared = Some(serial);
         }
-        if self.tidying.take_if(|tidying| *tidying == call).is_some() {
-            let longer = (2 * self.mark_pause).clamp(STORE_RETRY, MOST_MARK_PAUSE);
-            self.mark_pause = if answer.is_err() { longer } else { Duration::ZERO };
-        }
-        if self.proven.as_ref().is_some_and(|proven| proven.marking == Some(call)) {
-            return self.follow_mark(cx, answer);
-        }
-        if let Some(proven) = &self.proven {
-            self.sweeps.on_answer(cx, self.id, &proven.name, call, answer);
-        }
+        advance_sweeps(cx, &mut self.sweeps, call, answer);
         // After a failure, the inspection makes its own listings.
         if let Some(mut head_start) = self.head_start.take_if(|it| it.calls.remove(&call))
             && let Ok(StoreOutput::Listed(paths)) = answer
@@ -279,85 +223,28 @@ impl Inspector {
                 None
             }
             (Stage::ListManifests, Ok(StoreOutput::Listed(paths))) => self.judge(cx, inspection, paths),
-            (Stage::ReadOlder(mut salvage), Ok(output)) => {
-                if let StoreOutput::Got(Some(bytes)) = output
-                    && let Ok(older) = decode_manifest(bytes)
+            (Stage::ReadBackup(mut salvage, needs_manifest), _)
+                if answer.is_ok() || self.failed_reads >= MOST_FAILED_READS =>
+            {
+                if let Ok(StoreOutput::Got(Some(bytes))) = answer
+                    && let Ok(backup) = decode_manifest(bytes)
                 {
-                    if !salvage.passes_over(bytes) {
-                        salvage.consider(cx.state(self.id), &inspection, &older);
-                    }
-                } else {
-                    salvage.may_be_leftovers = true;
+                    salvage.consider(
+                        cx.state(self.id),
+                        &inspection.listing,
+                        &inspection.candidate.metadata,
+                        &backup,
+                    );
                 }
-                self.salvage(cx, inspection, salvage)
+                Some(self.owe_repair(cx, &inspection, salvage, needs_manifest))
             }
-            (Stage::ReadOlder(salvage), Err(_)) if self.failed_reads >= MOST_FAILED_READS => {
-                self.salvage(cx, inspection, Salvage { may_be_leftovers: true, ..salvage })
-            }
+            (Stage::DeleteBackupMark(paths), Ok(_)) => self.prove(cx, inspection.candidate, &paths),
             (stage, _) => {
-                self.failed_reads += u32::from(matches!(stage, Stage::ReadOlder(_)));
+                self.failed_reads += u32::from(matches!(stage, Stage::ReadBackup(..)));
                 self.retry_at = cx.now + STORE_RETRY;
                 self.put_back(inspection.candidate);
                 None
             }
-        }
-    }
-
-    fn follow_deletion(&mut self, cx: &mut Context, manifest: &ManifestName, answer: &StoreResult) {
-        self.has_deletion_failed = answer.is_err();
-        if !matches!(answer, Ok(StoreOutput::Spared)) {
-            self.cleared = self.cleared.max(Some(manifest.serial));
-        } else if let Some(proven) = self.proven.as_mut().filter(|it| it.name == *manifest) {
-            // The store no longer has this manifest, so its saves wait for the next.
-            (proven.marking, self.marked) = (None, None);
-        }
-        self.confirm_saves(cx);
-    }
-
-    /// Like a manifest, a mark counts only if the next fence is still absent after it was written. Later leaders then know of it.
-    ///
-    /// Rule: the older manifests are deleted only once the mark is written, so the store never loses its newest mark. Only those that this
-    /// leader has failed to mark since may go sooner.
-    fn follow_mark(&mut self, cx: &mut Context, answer: &StoreResult) -> Option<Setback> {
-        let Proven { name, marking, has_mark_failed, older, .. } = self.proven.as_mut()?;
-        *marking = None;
-        match answer {
-            Ok(StoreOutput::Created(_)) => {
-                *marking = Some(read_fence(cx, Some(self.id), name.serial.token.next()));
-                if older.is_empty() {
-                    self.cleared = Some(name.serial);
-                } else {
-                    let deletion = Deletion { paths: std::mem::take(older), obsoleted_by: Some(name.path()) };
-                    self.deletions.insert(cx.store(Some(self.id), StoreCall::Delete(deletion)), name.clone());
-                }
-            }
-            Ok(StoreOutput::Got(None)) => {
-                self.marked = Some(name.serial);
-                (self.tidying, self.mark_pause) = (None, Duration::ZERO);
-                self.confirm_saves(cx);
-            }
-            _ => {
-                *has_mark_failed = true;
-                // Otherwise a store that refuses every mark would gain a manifest at each try.
-                let paths = unmarked_of_own_term(name, older);
-                if !paths.is_empty() {
-                    let deletion = Deletion { paths, obsoleted_by: Some(name.path()) };
-                    self.tidying = Some(cx.store(Some(self.id), StoreCall::Delete(deletion)));
-                }
-                return Some(Setback { needs_mark: true, ..Setback::default() });
-            }
-        }
-        None
-    }
-
-    /// Rule: a save waits for its manifest's mark. An older manifest may stay, or land again at any time, and without the mark it would
-    /// pass for a backup's if a file then went missing.
-    ///
-    /// It also waits for the older ones to be deleted, unless the store refuses deletions.
-    fn confirm_saves(&self, cx: &mut Context) {
-        let newest = if self.has_deletion_failed { self.marked } else { self.marked.min(self.cleared) };
-        if let Some(manifest) = newest {
-            self.answer_saves(cx, manifest, None);
         }
     }
 
@@ -378,38 +265,37 @@ impl Inspector {
     }
 
     /// Goes on once the `paths` of the manifests have been listed too.
-    fn judge(&mut self, cx: &mut Context, mut inspection: Inspection, paths: &[String]) -> Option<Setback> {
+    fn judge(&mut self, cx: &mut Context, inspection: Inspection, paths: &[String]) -> Option<Setback> {
         let Candidate { metadata, replaced, .. } = &inspection.candidate;
         let names: BTreeSet<_> = paths.iter().filter_map(|path| ManifestName::parse(path)).collect();
         let has = |serial: Serial| names.iter().any(|name| name.serial == serial);
         if let Some(stranger) = names.last().filter(|name| name.serial > cx.metadata(self.id).serial) {
-            let why = format!("the store has '{}', which this cluster did not write", stranger.path());
+            let why = format!(
+                "the store has '{}', which this cluster did not write",
+                cx.ledger.file_of(&stranger.path())
+            );
             log_in!(error, cx.state(self.id), why, "a manifest is outranked");
             self.answer_saves(cx, metadata.serial, Some(&why));
             self.forget_proof();
             return Some(Setback::default());
         }
-        if !has(metadata.serial) {
-            self.note_gone_back(cx);
-            return Some(Setback { needs_manifest: true, ..Setback::default() });
-        }
         let proven = self.proven.as_ref().map(|proven| proven.name.serial);
-        if !replaced.iter().chain(&proven).all(|&serial| has(serial)) {
-            self.note_gone_back(cx);
-            inspection.candidate.garbage.clear();
-        }
-        let Some(new_files) = &inspection.new_files else {
-            return self.judge_whole(cx, inspection, &names, paths);
-        };
-        // A second copy of a manifest can land in a backup, and then lacks its mark.
-        let is_vouched_for = self.proven.as_ref().is_some_and(|it| paths.contains(&it.name.mark_path()));
-        if is_vouched_for && new_files.iter().all(|path| inspection.listing.has(path)) {
-            self.prove(cx, inspection.candidate, paths);
+        if let Some(serial) =
+            [*replaced, proven, Some(metadata.serial)].into_iter().flatten().find(|&it| !has(it))
+        {
+            let lacks = ManifestName { serial, ..inspection.candidate.name() }.path();
+            note_regression(cx, Regression { lacks, is_hidden: has(metadata.serial) });
             return None;
+        }
+        let Some(new_files) = &inspection.new_files else { return self.judge_whole(cx, inspection, paths) };
+        // If a deleted manifest is back, the later ones may be second copies that have landed in a backup.
+        let is_vouched_for = names.first().map(|oldest| oldest.serial) >= self.cleared;
+        if is_vouched_for && new_files.iter().all(|path| inspection.listing.has(path)) {
+            return self.prove(cx, inspection.candidate, paths);
         }
         self.put_back(inspection.candidate);
         self.forget_proof();
-        // With only a mark missing, no repair brings the later manifest that the garbage is left for.
+        // If the store turns out to be whole, no repair brings the later manifest that the garbage is left for.
         Some(Setback { needs_manifest: !is_vouched_for, ..Setback::default() })
     }
 
@@ -417,79 +303,78 @@ impl Inspector {
     fn judge_whole(
         &mut self,
         cx: &mut Context,
-        inspection: Inspection,
-        names: &BTreeSet<ManifestName>,
+        mut inspection: Inspection,
         paths: &[String],
     ) -> Option<Setback> {
         let Inspection { candidate: Candidate { metadata, .. }, listing, .. } = &inspection;
         listing.record(cx, self.id, metadata);
-        if let Some(part) = listing.first_missing(metadata) {
-            self.answer_saves(cx, metadata.serial, Some(&missing::reason(&part.path)));
-            self.forget_proof();
-            let salvage = Salvage::new(cx.state(self.id), listing).with_unread(metadata, names, paths);
-            return self.salvage(cx, inspection, salvage);
+        let (backup, missing) =
+            (manifest::backups_among(paths).into_values().next(), listing.first_missing(metadata));
+        if let Some(part) = missing {
+            self.answer_saves(cx, metadata.serial, Some(&missing::reason(cx, &part.path)));
         }
-        if may_lack_later_checkpoint(cx.state(self.id)) {
+        if missing.is_some() || may_lack_later_checkpoint(cx.state(self.id)) {
             self.forget_proof();
-            let salvage = Salvage::new(cx.state(self.id), listing).with_unread(metadata, names, paths);
-            return self.salvage(cx, inspection, Salvage { needs_manifest: true, ..salvage });
+            let (salvage, needs_manifest) = (Salvage::new(cx.state(self.id), listing), missing.is_none());
+            let Some(backup) = backup.filter(|_| !salvage.is_settled()) else {
+                return Some(self.owe_repair(cx, &inspection, salvage, needs_manifest));
+            };
+            inspection.candidate.garbage.clear();
+            self.go_on(
+                cx,
+                inspection,
+                StoreCall::Get(backup.path()),
+                Stage::ReadBackup(salvage, needs_manifest),
+            );
+            return None;
         }
         let missing_history = inspection.missing_history();
         if !missing_history.is_empty() {
             self.forget_proof();
-            return Some(Setback { missing_history, needs_manifest: true, needs_mark: false });
+            return Some(Setback { missing_history, needs_manifest: true });
         }
+        // Rule: no save is acknowledged while a backup could still stand in for it.
+        let Some(backup) = backup else { return self.prove(cx, inspection.candidate, paths) };
+        let deletion = StoreCall::Delete(vec![backup.backup_mark()]);
+        self.go_on(cx, inspection, deletion, Stage::DeleteBackupMark(paths.to_vec()));
+        None
+    }
+
+    fn go_on(&mut self, cx: &mut Context, mut inspection: Inspection, call: StoreCall, stage: Stage) {
+        inspection.calls.insert(cx.store(Some(self.id), call));
+        self.inspection = Some(Inspection { stage, ..inspection });
+    }
+
+    /// Acknowledges a whole manifest's saves, and deletes what it has made obsolete.
+    fn prove(&mut self, cx: &mut Context, candidate: Candidate, manifests: &[String]) -> Option<Setback> {
+        let (name, Candidate { metadata, garbage, .. }) = (candidate.name(), candidate);
         let was_owed = cx.state(self.id).saving.is_repair_owed();
-        self.prove(cx, inspection.candidate, paths);
+        self.set_repair(cx, Repair::NotOwed);
+        self.answer_saves(cx, name.serial, None);
+        let older = Garbage::manifests_before(&name).among(manifests);
+        if !older.is_empty() {
+            self.deletion = Some((cx.store(Some(self.id), StoreCall::Delete(older)), name.serial));
+        }
+        self.sweeps.extend(garbage.into_iter().map(|garbage| Sweep::start(cx, Some(self.id), garbage)));
+        let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);
+        self.proven = Some(Proven { name, newest_checkpoint, next_variable: metadata.next_variable });
         // What became garbage meanwhile has been left for a later manifest.
         was_owed.then(|| Setback { needs_manifest: true, ..Setback::default() })
     }
 
-    fn prove(&mut self, cx: &mut Context, candidate: Candidate, manifests: &[String]) {
-        let (name, Candidate { metadata, garbage, .. }) = (candidate.name(), candidate);
-        self.set_repair(cx, Repair::NotOwed);
-        let older = Garbage::manifests_before(&name).among(manifests);
-        let marking = Some(cx.store(Some(self.id), StoreCall::Create(name.mark_path(), Vec::new())));
-        garbage.into_iter().for_each(|garbage| self.sweeps.start(cx, self.id, garbage));
-        let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);
-        self.proven = Some(Proven {
-            name,
-            newest_checkpoint,
-            next_variable: metadata.next_variable,
-            marking,
-            has_mark_failed: false,
-            older,
-        });
-    }
-
-    /// Reads the next older manifest, or else records the repair that is owed.
-    fn salvage(
+    fn owe_repair(
         &mut self,
         cx: &mut Context,
-        mut inspection: Inspection,
+        inspection: &Inspection,
         mut salvage: Salvage,
-    ) -> Option<Setback> {
-        if let Some(name) = salvage.unread.pop() {
-            inspection.calls.insert(cx.store(Some(self.id), StoreCall::Get(name.path())));
-            inspection.candidate.garbage.clear();
-            self.inspection = Some(Inspection { stage: Stage::ReadOlder(salvage), ..inspection });
-            return None;
-        }
+        needs_manifest: bool,
+    ) -> Setback {
         self.failed_reads = 0;
-        let found =
-            salvage.best.take().filter(|best| cx.metadata(self.id).checkpoint(Some(best.serial)).is_none());
-        let needs_manifest = found.is_some() || salvage.needs_manifest;
-        if let Some(mut state) = found {
-            // Its machines may be those of an earlier cluster.
-            Arc::make_mut(&mut state).variables.values_mut().for_each(|saved| disown(&mut saved.homes));
-            let (outline, fragments) = Metadata { checkpoints: vec![state], ..Metadata::default() }.split();
-            record_fragments(cx, fragments);
-            cx.record(Change::Salvaged(self.id, Box::new(outline)));
-        }
+        let has_kept = salvage.keep_best(cx, self.id);
         let fallback = salvage.choose_fallback(cx.state(self.id), &inspection.listing);
         self.set_repair(cx, Repair::Owed(fallback));
         self.forget_proof();
-        Some(Setback { missing_history: inspection.missing_history(), needs_manifest, needs_mark: false })
+        Setback { missing_history: inspection.missing_history(), needs_manifest: needs_manifest || has_kept }
     }
 
     /// Answers the saves that this manifest was to confirm, given what it lacks.
@@ -521,9 +406,8 @@ impl Inspector {
     /// Trusts nothing that was shown so far, and gives up all garbage, since a checkpoint that is salvaged may need some of it.
     fn forget_proof(&mut self) {
         self.proven = None;
-        self.marked = None;
         self.head_start = None;
-        self.sweeps = Sweeps::default();
+        self.sweeps.clear();
         let inspected = self.inspection.iter_mut().map(|inspection| &mut inspection.candidate);
         inspected.chain(&mut self.waiting).for_each(|candidate| candidate.garbage.clear());
     }
@@ -564,87 +448,6 @@ impl Inspection {
         paths.retain(|path| !self.listing.has(path));
         paths
     }
-}
-
-impl Salvage {
-    /// Starts from what an earlier inspection has found, if the store still holds that.
-    fn new(WorkspaceState { metadata, saving, .. }: &WorkspaceState, listing: &Listing) -> Self {
-        let Repair::Owed(Some(fallback)) = saving.repair() else {
-            return Self { has_gone_back: *saving.repair() == Repair::Unassessed, ..Self::default() };
-        };
-        let best = metadata.checkpoint(fallback.checkpoint).filter(|state| listing.holds(state)).cloned();
-        Self { has_gone_back: true, was_unsaved: fallback.checkpoint.is_none(), best, ..Self::default() }
-    }
-
-    /// Chooses the manifests to read, unless an earlier search has settled the matter. Those before a marked one tell nothing.
-    fn with_unread(mut self, newer: &Metadata, names: &BTreeSet<ManifestName>, paths: &[String]) -> Self {
-        if self.best.is_none() && !self.was_unsaved {
-            let serials =
-                manifest::newest_marked(paths).into_values().max().unwrap_or_default()..newer.serial;
-            let mut older = names.iter().filter(|name| serials.contains(&name.serial) && !name.is_tombstone);
-            self.unread = older.by_ref().take(MANIFESTS_READ).cloned().collect();
-            self.may_be_leftovers = older.next().is_some();
-        }
-        self
-    }
-
-    /// Whether the next manifest may be one that release 0.2 left behind, and so must not be taken for a backup's. Its newest is not.
-    fn passes_over(&mut self, manifest: &[u8]) -> bool {
-        // Release 0.2 wrote no manifest after one that a later release wrote.
-        let is_old = may_have_left_older_manifests(manifest);
-        std::mem::replace(&mut self.may_be_leftovers, is_old) && is_old && !self.has_gone_back
-    }
-
-    /// Takes in an older manifest. If its base is whole where the newer one's is not, the store went back before that was proven.
-    fn consider(
-        &mut self,
-        state: &WorkspaceState,
-        Inspection { candidate, listing, .. }: &Inspection,
-        older: &Metadata,
-    ) {
-        let newer = &candidate.metadata;
-        if older.folder != newer.folder || older.next_variable > newer.next_variable {
-            return;
-        }
-        self.was_unsaved |= older.base.is_none();
-        self.has_gone_back |= older.base().is_none_or(|base| listing.holds(base));
-        let is_in_history = |it: &SavedState| it.step.0 == 0 || state.history.get(it.step).is_some();
-        let mut usable = older.base().into_iter().chain(older.checkpoints.iter().rev());
-        let found = usable.find(|it| is_in_history(it) && listing.holds(it)).filter(|_| self.has_gone_back);
-        self.best = self.best.iter().chain(found).max_by_key(|it| it.serial).cloned();
-    }
-
-    /// The newest whole checkpoint that led to the present state, or else the newest whole one of all.
-    fn choose_fallback(&self, state: &WorkspaceState, listing: &Listing) -> Option<Fallback> {
-        let WorkspaceState { metadata, saving, history, .. } = state;
-        let stands = |it: &SavedState| history.undone_numbers(it.step, metadata.head).next().is_none();
-        let mut kept: Vec<_> =
-            metadata.checkpoints.iter().filter(|it| saving.damage_in(it).is_none()).collect();
-        kept.sort_by_key(|it| (stands(it), it.serial));
-        let whole = kept.into_iter().rfind(|it| listing.holds(it));
-        if !self.has_gone_back || whole.is_none() && !self.was_unsaved {
-            return None;
-        }
-        let is_stranded = |id: &VariableId| whole.is_none_or(|whole| !whole.variables.contains_key(id));
-        let missing = missing::first_values(metadata).filter(|(_, part)| !listing.has(&part.path));
-        let stranded = missing.map(|(id, _)| id).filter(is_stranded).collect();
-        Some(Fallback { checkpoint: whole.map(|whole| whole.serial), stranded })
-    }
-}
-
-/// Whether a backup has come back after the workspace had gone back to an older checkpoint, as when the first backup to be tried was
-/// the wrong one. The base checkpoint may be whole in it, and yet it may have a later one that must be kept.
-fn may_lack_later_checkpoint(WorkspaceState { metadata, saving, .. }: &WorkspaceState) -> bool {
-    *saving.repair() == Repair::Unassessed && metadata.checkpoints.last().map(|it| it.serial) > metadata.base
-}
-
-/// Those `older` manifests that follow the newest marked one, and that the writer of the `proven` one wrote. None has confirmed a save.
-fn unmarked_of_own_term(proven: &ManifestName, older: &[String]) -> Vec<String> {
-    let marked = manifest::newest_marked(older).into_values().max();
-    let names = older.iter().filter_map(|path| ManifestName::parse(path)).filter(|name| !name.is_tombstone);
-    let unmarked =
-        names.filter(|name| name.serial.token == proven.serial.token && Some(name.serial) > marked);
-    unmarked.map(|name| name.path()).collect()
 }
 
 fn folders_of(paths: &[String]) -> BTreeSet<String> {

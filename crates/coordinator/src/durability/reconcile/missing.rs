@@ -60,7 +60,7 @@ impl Listing {
             path: part.path.clone(),
             variable: names[&variable].into(),
             rows: part.span.clone(),
-            reason: reason(&part.path),
+            reason: reason(cx, &part.path),
         };
         let missing: Vec<_> = missing.into_values().map(describe).collect();
         for parts in missing.chunks(PARTS_A_RECORD) {
@@ -80,8 +80,8 @@ pub(in crate::durability) fn first_values(metadata: &Metadata) -> impl Iterator<
 }
 
 /// What clients are told of a missing part.
-pub(in crate::durability) fn reason(path: &str) -> String {
-    format!("the part {path} is missing from the checkpoint store")
+pub(in crate::durability) fn reason(cx: &Context, path: &str) -> String {
+    format!("the part {} is missing from the checkpoint store", cx.ledger.file_of(path))
 }
 
 /// Whether a part was absent when an inspection, a scrub or a save looked for it. A listing says nothing of any other damage.

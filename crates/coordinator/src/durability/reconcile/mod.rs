@@ -6,3 +6,4 @@ pub(super) mod inspection;
 pub(super) mod missing;
 pub(super) mod new_names;
 pub(super) mod restore_check;
+mod salvage;

@@ -138,8 +138,9 @@ impl NewNames {
             (Lookup::Manifests(_), Ok(StoreOutput::Listed(paths))) => {
                 match paths.iter().filter_map(|path| ManifestName::parse(path)).max() {
                     None => {
-                        *lookup =
-                            Lookup::Files(cx.store(None, StoreCall::List(manifest::namesakes_of(stem))));
+                        *lookup = Lookup::Files(
+                            cx.store(None, StoreCall::ListAllLives(manifest::namesakes_of(stem))),
+                        );
                         return;
                     }
                     // Recovery passes over only the manifests of workspaces that have been dropped.
@@ -154,9 +155,9 @@ impl NewNames {
                     }
                 }
             }
-            (_, Ok(StoreOutput::Listed(paths))) => {
-                saved_folder(paths).map_or(Finding::Free, Finding::Orphaned)
-            }
+            (_, Ok(StoreOutput::Listed(paths))) => manifest::saved_folders(paths)
+                .first()
+                .map_or(Finding::Free, |&it| Finding::Orphaned(it.into())),
             _ => Finding::Unknown,
         };
         if let Survey::LookingUp { stems, has_failed } = &mut self.survey {
@@ -176,7 +177,8 @@ impl Lookup {
 /// What is wrong with a folder that has no manifest, and what to do about it.
 pub fn describe_orphan(folder: &str) -> String {
     format!(
-        "the store has its files, and no manifest in '{}'. Put that back, or delete '{}' to start afresh",
+        "the store has its files, and no manifest in '{}'. Put that back, or delete '{}' to start afresh. \
+         Files from another store, or from before a backup was put back, count only once `stepwise store copy` has brought them",
         manifest::manifests_of(manifest::stem_of_folder(folder)),
         manifest::data_of(folder)
     )
@@ -200,15 +202,4 @@ fn record_finding(cx: &mut Context, stem: &str, finding: &Finding) {
         folder.inspect(|it| tracing::error!(reason = describe_orphan(it), "a workspace cannot be recovered"));
         cx.record(Change::Orphaned(stem.into(), folder.cloned()));
     }
-}
-
-/// A folder with both history and parts. One or the other alone may have landed late, after its workspace was dropped.
-fn saved_folder(paths: &[String]) -> Option<String> {
-    let mut folders: Vec<_> = paths.iter().filter_map(|path| path.split('/').nth(1)).collect();
-    folders.dedup();
-    let files = |prefix: String| paths.iter().filter_map(move |path| path.strip_prefix(&prefix));
-    // A draft has further endings. One that an earlier release left may have outlasted its workspace.
-    let has_history = |folder| files(manifest::history_of(folder)).any(|file| file.matches('.').count() == 1);
-    let is_saved = |&folder: &_| has_history(folder) && files(manifest::parts_of(folder)).next().is_some();
-    folders.into_iter().find(is_saved).map(Into::into)
 }

@@ -32,6 +32,9 @@ impl RestoreCheck {
     pub fn advance(&mut self, cx: &mut Context, id: WorkspaceId, is_due: bool) {
         match self.stage {
             _ if !is_due => self.stage = Stage::Idle,
+            Stage::Idle if let Err(error) = cx.check_store_has_not_gone_back() => {
+                self.stage = Stage::Ended(Err(error))
+            }
             Stage::Idle => {
                 self.began_at = cx.now;
                 self.list(cx, id);

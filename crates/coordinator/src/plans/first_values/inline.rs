@@ -111,6 +111,7 @@ impl InlineValues {
         if start >= value.rows() {
             return Ok(writing.parts.clone());
         }
+        cx.check_store_has_not_gone_back().map_err(Wait::Hopeless)?;
         if let Some(failed_at) = writing.failed_at.filter(|&at| cx.now - at < STORE_RETRY) {
             return Err(Wait::Trouble(failed_at, cx.store_trouble()));
         }

@@ -99,6 +99,9 @@ impl FirstValues {
                 Err(Wait::Hopeless(Error::Unavailable(why)))
             }
             _ => {
+                if variable.import().is_some() {
+                    cx.check_store_has_not_gone_back().map_err(Wait::Hopeless)?;
+                }
                 sources::await_source(cx, &variable)?;
                 self.resolve(cx, compiled.fingerprint, variable, users).map_err(Wait::Hopeless)
             }

@@ -55,6 +55,7 @@ impl Rewrites {
                 }
             }
         }
+        wanted.retain(|_| cx.check_store_has_not_gone_back().is_ok());
         for (part, values) in wanted {
             let (path, piece) = (part.path.clone(), Piece { rows: Rows::Range(part.span.clone()), values });
             let call = cx.store(Some(workspace), StoreCall::RewritePart(part, piece));

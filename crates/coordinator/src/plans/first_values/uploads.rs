@@ -275,13 +275,21 @@ fn check_new_upload(cx: &Context, workspace: WorkspaceId, id: UploadId, bytes: u
     if open.len() >= UPLOADS_A_USER || open.into_iter().fold(bytes, u64::saturating_add) > most {
         return Err(Error::Overloaded("too many of the user's arrays are being sent already".into()));
     }
+    cx.check_store_has_not_gone_back()?;
     Ok(cx.check_store_bytes(workspace, bytes)?)
 }
 
 fn grant_of(cx: &Context, workspace: WorkspaceId, id: UploadId, lease: Duration) -> UploadGrant {
     let state = cx.state(workspace);
     let (folder, bytes) = (folder_of(state, id).expect("it has begun"), state.uploads[&id].bytes);
-    UploadGrant { id, store: cx.leadership.store.clone(), identity: cx.ledger.store, folder, bytes, lease }
+    UploadGrant {
+        id,
+        store: cx.leadership.store.clone(),
+        identity: cx.ledger.store_identity(),
+        folder,
+        bytes,
+        lease,
+    }
 }
 
 fn folder_of(state: &WorkspaceState, id: UploadId) -> Option<String> {

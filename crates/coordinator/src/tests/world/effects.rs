@@ -35,9 +35,6 @@ impl World {
                 Some(held) => held.push(Input::Planned(job.run())),
                 None => self.inputs.push_back(Input::Planned(job.run())),
             },
-            Effect::Store(_, StoreCall::Delete(_)) if let Some(held) = &mut self.deletions => {
-                held.push(effect)
-            }
             Effect::Store(_, ref call) if (self.holds_call)(call) => self.held_calls.push(effect),
             Effect::Store(..) if self.store_is_hung => {}
             Effect::Store(id, call) => {
@@ -53,7 +50,7 @@ impl World {
                     {
                         Err("input/output error".into())
                     }
-                    call => Ok(self.call_store(call)),
+                    call => self.call_store(call),
                 };
                 match &mut self.listings {
                     Some(held) if lists_all => held.push(Input::Stored(id, outcome)),
@@ -64,11 +61,14 @@ impl World {
         }
     }
 
-    fn call_store(&mut self, call: StoreCall) -> StoreOutput {
+    fn call_store(&mut self, call: StoreCall) -> Result<StoreOutput, String> {
         self.store_calls_left.iter_mut().for_each(|left| *left -= 1);
         self.before_store_call.iter_mut().for_each(|hook| hook(&call, &mut self.store));
-        match call {
-            StoreCall::Identify(_) => StoreOutput::Identified(stepwise_protocol::StoreId(7)),
+        Ok(match call {
+            StoreCall::Identify(_) | StoreCall::ReadIdentity => {
+                StoreOutput::Identified(Some(backups::identity_of(&self.store)))
+            }
+            _ if !self.is_in_leaders_life() => return Err("it is in another life".into()),
             StoreCall::Create(path, _) if self.store.contains_key(&path) => StoreOutput::Created(false),
             StoreCall::Create(path, bytes) => StoreOutput::Created(self.store.insert(path, bytes).is_none()),
             StoreCall::WritePart(path, piece) => {
@@ -93,7 +93,7 @@ impl World {
                 count_work(before as usize);
                 history
             }
-            StoreCall::List(folder) => StoreOutput::Listed(
+            StoreCall::List(folder) | StoreCall::ListAllLives(folder) => StoreOutput::Listed(
                 self.store.keys().filter(|path| path.starts_with(&folder)).cloned().collect(),
             ),
             StoreCall::ListFolders(folder) => {
@@ -101,14 +101,11 @@ impl World {
                 let folders: BTreeSet<_> = names.map(|(name, _)| format!("{folder}{name}/")).collect();
                 StoreOutput::Listed(folders.into_iter().collect())
             }
-            StoreCall::Delete(crate::Deletion { paths, obsoleted_by }) => {
-                if self.store_is_folder && obsoleted_by.is_some_and(|it| !self.store.contains_key(&it)) {
-                    return StoreOutput::Spared;
-                }
+            StoreCall::Delete(paths) => {
                 self.store.retain(|path, _| !paths.contains(path));
                 StoreOutput::Deleted
             }
-        }
+        })
     }
 
     fn write_part(&mut self, path: String, span: std::ops::Range<usize>, bytes: u64) -> Part {
@@ -121,14 +118,17 @@ impl World {
             _ if self.agents[machine].is_deaf => {}
             Command::Enter(NewEpoch { workspace, epoch, shards }) => {
                 let agent = &mut self.agents[machine];
-                let is_wanted = |id: &ShardId, versions: &mut BTreeSet<Version>| {
-                    shards.iter().any(|(_, charge)| charge.shard == *id && versions.contains(&charge.version))
+                let is_wanted = |(owner, id): &(WorkspaceId, ShardId), versions: &mut BTreeSet<Version>| {
+                    *owner != workspace
+                        || shards
+                            .iter()
+                            .any(|(_, charge)| charge.shard == *id && versions.contains(&charge.version))
                 };
                 agent.versions.retain(is_wanted);
                 let missing = shards
                     .iter()
                     .map(|(_, charge)| charge.shard)
-                    .filter(|id| !agent.versions.contains_key(id));
+                    .filter(|id| !agent.versions.contains_key(&(workspace, *id)));
                 let (incarnation, missing) = (Incarnation(agent.life), missing.collect());
                 self.queue_report(machine, Report::Entered(workspace, epoch));
                 if !self.agents[machine].is_slow_to_enter {
@@ -192,8 +192,15 @@ impl World {
 
     pub fn chore(&mut self, machine: usize, order: ChoreOrder) {
         self.chores.push(order.clone());
-        let ChoreOrder { id, shard, version, chore, .. } = order;
+        let is_in_other_life = order.store.is_some_and(|it| it != backups::identity_of(&self.store));
+        let ChoreOrder { id, workspace, shard, version, chore, .. } = order;
         let outcome = match chore {
+            Chore::Load(ref recipe) if is_in_other_life && parts_of(recipe).next().is_some() => {
+                Err(ChoreError::Store("it is in another life".into()))
+            }
+            Chore::Save(_) | Chore::Verify(_) | Chore::Import(_) if is_in_other_life => {
+                Err(ChoreError::Store("it is in another life".into()))
+            }
             Chore::Copy(ref pass) if pass.is_last && self.fails_last_passes => Err(ChoreError::Gone),
             Chore::Load(ref recipe) | Chore::LoadSuccessor(ref recipe)
                 if let Some(part) = parts_of(recipe).find(|part| !self.store.contains_key(&part.path)) =>
@@ -201,11 +208,11 @@ impl World {
                 Err(ChoreError::Damaged(format!("{} is missing", part.path)))
             }
             Chore::LoadSuccessor(_) => {
-                self.agents[machine].versions.entry(shard).or_default().insert(version);
+                self.agents[machine].versions.entry((workspace, shard)).or_default().insert(version);
                 Ok(ChoreOutput::Loaded)
             }
             Chore::Load(_) => {
-                self.agents[machine].versions.insert(shard, [version].into());
+                self.agents[machine].versions.insert((workspace, shard), [version].into());
                 Ok(ChoreOutput::Loaded)
             }
             Chore::Save { .. } if self.store_is_down => Err(ChoreError::Store("it is down".into())),
@@ -228,7 +235,9 @@ impl World {
                 })
             }
             Chore::Copy(pass) => {
-                self.agents[machine].versions.extend(pass.is_last.then(|| (shard, [version].into())));
+                self.agents[machine]
+                    .versions
+                    .extend(pass.is_last.then(|| ((workspace, shard), [version].into())));
                 Ok(ChoreOutput::Copied)
             }
             Chore::Verify(part) if self.store.contains_key(&part.path) => Ok(ChoreOutput::Verified),

@@ -2,6 +2,7 @@
 //!
 //! The agents compute nothing. They keep only which versions each shard has had.
 
+pub mod backups;
 mod effects;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -69,7 +70,7 @@ pub struct Agent {
     cluster: Option<ClusterId>,
     pub memo: Option<Box<Memo>>,
     pub change_counts: BTreeMap<WorkspaceId, ChangeCount>,
-    versions: BTreeMap<ShardId, BTreeSet<Version>>,
+    versions: BTreeMap<(WorkspaceId, ShardId), BTreeSet<Version>>,
 }
 
 pub struct World {
@@ -92,8 +93,6 @@ pub struct World {
     pub store_is_hung: bool,
     /// It can be read and fenced, and takes no manifest.
     pub store_is_full: bool,
-    /// It is a folder, and so honours the condition of a deletion.
-    pub store_is_folder: bool,
     /// It fails every deletion.
     pub refuses_deletions: bool,
     /// The objects whose paths start with this are too large to read.
@@ -114,8 +113,6 @@ pub struct World {
     pub crowded_reads: usize,
     /// While listings of all the manifests are slow, their answers wait here.
     pub listings: Option<Vec<Input>>,
-    /// While deletions are held, they wait here.
-    pub deletions: Option<Vec<Effect>>,
     /// The calls to the store that this picks wait in `held_calls`.
     pub holds_call: fn(&StoreCall) -> bool,
     pub held_calls: Vec<Effect>,
@@ -198,7 +195,6 @@ impl World {
             store_is_down: false,
             store_is_hung: false,
             store_is_full: false,
-            store_is_folder: false,
             refuses_deletions: false,
             unreadable: None,
             failing: None,
@@ -209,7 +205,6 @@ impl World {
             crowded_reads: 0,
             loads: None,
             listings: None,
-            deletions: None,
             holds_call: |_| false,
             held_calls: Vec::new(),
             plans: None,
@@ -259,6 +254,14 @@ impl World {
         world.last_id = self.last_id << 16;
         world.elect();
         world
+    }
+
+    /// Gives the agents a workspace's shards under another id too.
+    pub fn copy_shards(&mut self, from: WorkspaceId, to: WorkspaceId) {
+        for Agent { versions, .. } in &mut self.agents {
+            let own = versions.iter().filter(|((workspace, _), _)| *workspace == from);
+            versions.extend(Vec::from_iter(own.map(|(&(_, shard), held)| ((to, shard), held.clone()))));
+        }
     }
 
     /// The machine forgets everything. Only the next leader hears of it.
@@ -335,11 +338,6 @@ impl World {
 
     pub fn release_loads(&mut self) {
         self.loads.take().into_iter().flatten().for_each(|(machine, order)| self.chore(machine, order));
-        self.settle();
-    }
-
-    pub fn release_deletions(&mut self) {
-        self.deletions.take().into_iter().flatten().for_each(|deletion| self.perform(deletion));
         self.settle();
     }
 

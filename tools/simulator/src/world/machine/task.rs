@@ -35,6 +35,8 @@ pub struct TaskProcess {
     threads: Threads,
     machine: ProcessId,
     index: u16,
+    /// What it expects the store to show.
+    store: Option<stepwise_protocol::StoreIdentity>,
     turn_time: Duration,
     kind: TaskKind,
     state: State,
@@ -71,6 +73,7 @@ impl TaskProcess {
             incarnation: Incarnation(env.random.bits()),
             machine,
             index,
+            store: None,
             turn_time: env.pace.process.div_f64(spec.speed),
             kind: spec.kind,
             state: State::Running,
@@ -222,25 +225,30 @@ impl TaskProcess {
                 self.said.push(message);
             }
             TaskOutput::Bulk(_, transfer) => self.perform(*transfer, env),
-            TaskOutput::UseStore(_) | TaskOutput::ExpectStore(_) | TaskOutput::ShareStore(_) => {}
+            TaskOutput::ExpectStore(identity) => self.store = Some(identity),
+            TaskOutput::UseStore(_) | TaskOutput::ShareStore(_) => {}
             TaskOutput::ReadBatch(_) | TaskOutput::ReadFile(..) => {
                 unreachable!("no simulated workload reads files")
             }
             TaskOutput::WritePart(id, path, piece) => {
-                env.call_store(self.machine, StoreCall::WritePart(path, piece), move |outcome| {
-                    signal(TaskSignal::Written(
-                        id,
-                        match outcome {
-                            Ok(StoreOutput::Written(part)) => Ok(part),
-                            Ok(other) => unreachable!("a write gave {other:?}"),
-                            Err(reason) => Err(ChoreError::Store(reason)),
-                        },
-                    ))
-                });
+                env.call_store(
+                    (self.machine, self.store),
+                    StoreCall::WritePart(path, piece),
+                    move |outcome| {
+                        signal(TaskSignal::Written(
+                            id,
+                            match outcome {
+                                Ok(StoreOutput::Written(part)) => Ok(part),
+                                Ok(other) => unreachable!("a write gave {other:?}"),
+                                Err(reason) => Err(ChoreError::Store(reason)),
+                            },
+                        ))
+                    },
+                );
             }
-            TaskOutput::ReadPart(id, part) => {
-                env.read_part(self.machine, part, move |piece| signal(TaskSignal::Read(id, piece)))
-            }
+            TaskOutput::ReadPart(id, part) => env.read_part((self.machine, self.store), part, move |piece| {
+                signal(TaskSignal::Read(id, piece))
+            }),
         }
     }
 

@@ -1,0 +1,362 @@
+//! Checks backups of a store, and puts them back.
+//!
+//! A backup is any copy of a store's files. Putting it back copies them into a new life of the store, and changes `identity` last.
+//! No request that is on its way can name a file of that life, and the store is as it was until the copy is whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use stepwise_ledger::format::{self, Flaw};
+use stepwise_ledger::manifest::{
+    self, ALLOWANCES, FENCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, WORKSPACES,
+};
+use stepwise_ledger::workspace::Metadata;
+use stepwise_protocol::store_identity::path_of;
+use stepwise_protocol::{Part, StoreIdentity};
+
+use crate::{Result, Store, StoreError, identity};
+
+/// How many files of a backup are copied at once.
+const COPIES_AT_ONCE: usize = 8;
+
+/// What is wrong with a backup.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Findings {
+    /// Each of these keeps a workspace's last save, or the allowances, from being recovered.
+    pub flaws: Vec<String>,
+    /// These concern only older checkpoints.
+    pub notes: Vec<String>,
+}
+
+/// A copy of a store, and what putting it back would take from it.
+pub struct Backup {
+    source: Store,
+    identity: StoreIdentity,
+    /// All but the manifests, each with what it must hold, if that is known.
+    files: BTreeMap<String, Option<Need>>,
+    manifests: Vec<(ManifestName, Vec<u8>)>,
+    /// For each workspace, the one of them that a cluster may fall back on.
+    marked: Vec<ManifestName>,
+    findings: Findings,
+}
+
+struct Need {
+    workspace: String,
+    /// There is none for a file of history.
+    part: Option<Part>,
+    /// Whether the last save needs it, and not only an older one.
+    is_vital: bool,
+}
+
+impl Backup {
+    /// Lists a backup, and reads its manifests.
+    pub async fn open(store: &Store) -> Result<Self> {
+        Self::open_stems(store, None).await
+    }
+
+    /// The same for just one of its workspaces.
+    pub async fn open_workspace(store: &Store, workspace: &str) -> Result<Self> {
+        let backup = Self::open_stems(store, Some(&manifest::stem_of_name(workspace))).await?;
+        if backup.manifests.last().is_none_or(|(newest, _)| newest.is_tombstone) {
+            return Err(StoreError::Invalid(format!("{} has no workspace '{workspace}'", store.location())));
+        }
+        Ok(backup)
+    }
+
+    async fn open_stems(store: &Store, only: Option<&str>) -> Result<Self> {
+        let source = store.as_shown().await?;
+        let Some(identity) = source.identity() else {
+            let why = format!("{} is no checkpoint store: it has no sound file 'identity'", store.location());
+            return Err(StoreError::Invalid(why));
+        };
+        // A manifest is written after all that it names, so a store that is in use has those files when they are listed.
+        let mut by_stem = BTreeMap::<_, BTreeSet<_>>::new();
+        for name in source.list(MANIFESTS).await?.iter().filter_map(|path| ManifestName::parse(path)) {
+            by_stem.entry(name.stem.clone()).or_default().insert(name);
+        }
+        let mut paths = source.list(&only.map_or(WORKSPACES.into(), manifest::namesakes_of)).await?;
+        if only.is_none() {
+            paths.extend(source.list(FENCES).await?);
+        }
+        let files = paths.into_iter().filter(|path| !is_draft(path)).map(|path| (path, None)).collect();
+        let (manifests, marked, findings) = Default::default();
+        let mut backup = Self { source, identity, files, manifests, marked, findings };
+        let range_tombstone = backup.range_tombstone(by_stem.get(RANGE_TOMBSTONES)).await?;
+        for (_, names) in by_stem.iter().filter(|(stem, _)| only.is_none_or(|only| only == *stem)) {
+            backup.choose_manifests(names, range_tombstone.as_ref()).await?;
+        }
+        let paths: Vec<_> = backup.files.keys().cloned().collect();
+        for folder in manifest::saved_folders(&paths) {
+            if !by_stem.contains_key(manifest::stem_of_folder(folder)) {
+                backup.findings.flaws.push(format!("'{}' has no manifest", manifest::data_of(folder)));
+            }
+        }
+        Ok(backup)
+    }
+
+    async fn range_tombstone(
+        &self,
+        names: Option<&BTreeSet<ManifestName>>,
+    ) -> Result<Option<manifest::RangeTombstone>> {
+        let Some(name) = names.and_then(BTreeSet::last) else { return Ok(None) };
+        let spared = format::decode_range_tombstone(&self.read(name).await?).ok();
+        Ok(spared.map(|spared| manifest::RangeTombstone { serial: name.serial, spared }))
+    }
+
+    async fn read(&self, name: &ManifestName) -> Result<Vec<u8>> {
+        self.source.get(&name.path()).await?.ok_or_else(|| StoreError::Unavailable {
+            place: self.source.place(&name.path()),
+            reason: "it has just been deleted, so a cluster is using the backup".into(),
+        })
+    }
+
+    /// Takes the newest manifest of a stem. If that is not whole, it notes why, and takes the newest whole one too.
+    async fn choose_manifests(
+        &mut self,
+        names: &BTreeSet<ManifestName>,
+        range_tombstone: Option<&manifest::RangeTombstone>,
+    ) -> Result<()> {
+        let newest = names.last().expect("a stem has a manifest");
+        let bytes = self.read(newest).await?;
+        let flaw = match newest.stem.as_str() {
+            ALLOWANCES => format::decode_allowances(&bytes).err(),
+            RANGE_TOMBSTONES => format::decode_range_tombstone(&bytes).err(),
+            _ if newest.is_tombstone => {
+                // One manifest beside it has the next leader finish the drop.
+                if let Some(older) = names.iter().nth_back(1) {
+                    self.manifests.push((older.clone(), self.read(older).await?));
+                }
+                format::decode_tombstone(&bytes).err()
+            }
+            _ => return self.choose_for_workspace(names, bytes, range_tombstone).await,
+        };
+        self.findings.flaws.extend(flaw.map(|flaw| self.describe_damage(newest, &flaw)));
+        self.manifests.push((newest.clone(), bytes));
+        Ok(())
+    }
+
+    async fn choose_for_workspace(
+        &mut self,
+        names: &BTreeSet<ManifestName>,
+        newest_bytes: Vec<u8>,
+        range_tombstone: Option<&manifest::RangeTombstone>,
+    ) -> Result<()> {
+        let newest = names.last().expect("a stem has a manifest");
+        let mut usable = Vec::new();
+        for name in names.iter().rev().take_while(|name| !name.is_tombstone) {
+            let bytes = if name == newest { newest_bytes.clone() } else { self.read(name).await? };
+            let metadata = match format::decode_manifest(&bytes) {
+                Ok(it) if range_tombstone.is_some_and(|range| range.drops(&it.folder, newest.serial)) => {
+                    return Ok(());
+                }
+                Ok(metadata) => metadata,
+                Err(flaw) => {
+                    self.findings.flaws.extend((name == newest).then(|| self.describe_damage(name, &flaw)));
+                    continue;
+                }
+            };
+            let lacking = metadata.vital_paths().find(|path| !self.files.contains_key(path));
+            if let Some(path) = lacking.as_ref().filter(|_| name == newest) {
+                self.findings.flaws.push(format!(
+                    "'{}' needs {}, and it is missing",
+                    metadata.name,
+                    self.source.place(path)
+                ));
+            }
+            if usable.is_empty() || lacking.is_none() {
+                usable.push((name.clone(), bytes, metadata));
+            }
+            if lacking.is_none() {
+                break;
+            }
+        }
+        match usable.last() {
+            Some((name, _, metadata)) => {
+                self.note_needs(metadata);
+                self.marked.push(name.clone());
+            }
+            // The cluster then refuses the workspace, and says why, in place of starting it afresh.
+            None => self.manifests.push((newest.clone(), newest_bytes)),
+        }
+        self.manifests.extend(usable.into_iter().rev().map(|(name, bytes, _)| (name, bytes)));
+        Ok(())
+    }
+
+    fn describe_damage(&self, name: &ManifestName, flaw: &Flaw) -> String {
+        format!("{} is damaged: {flaw}", self.source.place(&name.path()))
+    }
+
+    fn note_needs(&mut self, metadata: &Metadata) {
+        let (workspace, vital) = (&metadata.name, BTreeSet::from_iter(metadata.vital_paths()));
+        let parts = metadata.needed_parts().chain(metadata.unsaved_parts());
+        let parts = parts.map(|(_, part)| (part.path.clone(), Some(part.clone())));
+        let history = manifest::history_paths(metadata).into_iter().map(|path| (path, None));
+        let mut missing = BTreeSet::new();
+        for (path, part) in parts.chain(history) {
+            match self.files.get_mut(&path) {
+                Some(need) => {
+                    *need = Some(Need { workspace: workspace.clone(), part, is_vital: vital.contains(&path) })
+                }
+                None => missing.extend((!vital.contains(&path)).then_some(path)),
+            }
+        }
+        if !missing.is_empty() {
+            self.findings
+                .notes
+                .push(format!("older checkpoints of '{workspace}' lack {} parts", missing.len()));
+        }
+    }
+
+    /// How many workspaces it has.
+    pub fn workspaces(&self) -> usize {
+        self.marked.len()
+    }
+
+    /// Reads every file that a manifest names, and says what is wrong. Nothing is written.
+    pub async fn check(&self) -> Result<Findings> {
+        self.copy_files(None).await
+    }
+
+    /// Makes this backup what a store holds, unless it has flaws and must be whole. The store may be empty, or be the backup itself.
+    /// It keeps the files of its earlier lives, until [`Store::delete_other_lives`].
+    pub async fn put_back(&self, store: &Store, must_be_whole: bool) -> Result<Findings> {
+        self.require(&self.findings, must_be_whole)?;
+        store.make_root().await?;
+        self.require_same_store(store).await?;
+        let life = Some(identity::new_life());
+        let target = store.in_life(life);
+        let findings = self.copy_files(Some(&target)).await?;
+        if let Err(error) = self.require(&findings, must_be_whole) {
+            // What stays is only litter.
+            let _ = target.delete(self.files.keys().cloned().collect()).await;
+            return Err(error);
+        }
+        self.copy_manifests(&target).await?;
+        for name in &self.marked {
+            target.replace(&name.backup_mark(), Vec::new(), None).await?;
+        }
+        self.require_same_store(store).await?;
+        // Rule: a life counts only once all its files are durable.
+        let identity = identity::encode(StoreIdentity { life, ..self.identity });
+        target.replace(identity::NAME, identity, None).await.map(|()| findings)
+    }
+
+    /// Adds its workspace to the present life of a store that has never had that name. A cluster takes it in when it is first opened.
+    pub async fn add_to(&self, store: &Store) -> Result<Findings> {
+        self.require(&self.findings, true)?;
+        let target = store.as_shown().await?;
+        let refuse = |why| Err(StoreError::Invalid(format!("cannot copy to {}: {why}", store.location())));
+        if target.identity().is_none() {
+            return refuse("it is no checkpoint store yet. Start a cluster on it first");
+        }
+        let (newest, _) = self.manifests.last().expect("it has a workspace");
+        let is_taken = async || Ok(!target.list(&manifest::manifests_of(&newest.stem)).await?.is_empty());
+        if is_taken().await? {
+            return refuse("it has or has had a workspace of that name");
+        }
+        if let Some(path) = target.list(&manifest::manifests_of(RANGE_TOMBSTONES)).await?.last()
+            && ManifestName::parse(path).is_some_and(|name| name.serial > newest.serial)
+        {
+            return refuse(
+                "its leader would take the workspace for a dropped one. Delete manifests/tombstones/ there first",
+            );
+        }
+        let findings = self.copy_files(Some(&target)).await?;
+        self.require(&findings, true)?;
+        if is_taken().await? {
+            return refuse("a workspace of that name has just been made there");
+        }
+        self.copy_manifests(&target).await.map(|()| findings)
+    }
+
+    fn require(&self, findings: &Findings, must_be_whole: bool) -> Result<()> {
+        if must_be_whole && !findings.flaws.is_empty() {
+            return Err(StoreError::NotWhole {
+                place: self.source.location().into(),
+                flaws: findings.flaws.clone(),
+            });
+        }
+        Ok(())
+    }
+
+    async fn require_same_store(&self, store: &Store) -> Result<()> {
+        match store.shown_identity().await? {
+            Some(shown) if shown.store != self.identity.store => Err(StoreError::Invalid(format!(
+                "{} is a backup of another store than {}. Put it back into an empty folder or prefix",
+                self.source.location(),
+                store.location()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    async fn copy_manifests(&self, target: &Store) -> Result<()> {
+        let write = |(name, bytes): &(ManifestName, Vec<u8>)| {
+            let (path, bytes) = (name.path(), bytes.clone());
+            async move { target.replace(&path, bytes, None).await }
+        };
+        stream::iter(&self.manifests).map(write).buffer_unordered(COPIES_AT_ONCE).try_collect().await
+    }
+
+    /// A damaged file is left out, so that a cluster finds it missing at its first listing.
+    async fn copy_files(&self, target: Option<&Store>) -> Result<Findings> {
+        let wanted = self.files.iter().filter(|(_, need)| need.is_some() || target.is_some());
+        let copies = stream::iter(wanted).map(|(path, need)| async move {
+            Ok((path, need, self.copy_file(path, need.as_ref(), target).await?))
+        });
+        let (mut copies, mut findings) = (copies.buffered(COPIES_AT_ONCE), self.findings.clone());
+        while let Some((path, need, flaw)) = copies.try_next().await? {
+            if let (Some(Need { workspace, is_vital, .. }), Some(flaw)) = (need, flaw) {
+                let list = if *is_vital { &mut findings.flaws } else { &mut findings.notes };
+                list.push(format!("'{workspace}' needs {}, and {flaw}", self.source.place(path)));
+            }
+        }
+        Ok(findings)
+    }
+
+    /// Gives what is wrong with it, if anything.
+    async fn copy_file(
+        &self,
+        path: &str,
+        need: Option<&Need>,
+        target: Option<&Store>,
+    ) -> Result<Option<String>> {
+        let bytes = match self.source.get(path).await {
+            Ok(Some(bytes)) => bytes,
+            Ok(None) => return Ok(Some("it is missing".into())),
+            Err(StoreError::Damaged { reason, .. }) => return Ok(Some(reason)),
+            Err(error) => return Err(error),
+        };
+        let flaw = need.and_then(|need| match &need.part {
+            Some(part) => {
+                (crate::format::checksum(&[&bytes]) != part.checksum).then(|| "its checksum is wrong".into())
+            }
+            None => format::verify_history(&bytes).err().map(|flaw| flaw.to_string()),
+        });
+        if let (None, Some(target)) = (&flaw, target) {
+            target.replace(path, bytes, None).await?;
+        }
+        Ok(flaw)
+    }
+}
+
+impl Store {
+    /// Deletes the files of every life but the present one, and says how many there were. No backup may be on its way back.
+    pub async fn delete_other_lives(&self) -> Result<usize> {
+        let store = self.as_shown().await?;
+        let Some(identity) = store.identity() else {
+            return Err(StoreError::Invalid(format!("{} is no checkpoint store", self.location())));
+        };
+        let mut others = Vec::new();
+        for folder in [MANIFESTS, WORKSPACES, FENCES] {
+            let files = store.list_files(folder).await?;
+            others.extend(files.into_iter().filter(|file| path_of(file).1 != identity.life));
+        }
+        let count = others.len();
+        store.by_real_names().delete(others).await.map(|()| count)
+    }
+}
+
+fn is_draft(path: &str) -> bool {
+    [crate::folder::PART_DRAFT, crate::folder::RECORD_DRAFT].iter().any(|ending| path.ends_with(ending))
+}

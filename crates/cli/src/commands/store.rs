@@ -1,0 +1,120 @@
+//! `stepwise store`.
+
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+use stepwise_checkpoint::{Backup, Findings, Store, StoreError};
+
+use super::inspect::show;
+use crate::local::{DEFAULT_DATA, Folder};
+
+#[derive(Args)]
+pub struct StoreCommand {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Read all that a backup's checkpoints need, and say whether it is whole
+    Check {
+        /// A folder or an s3:// URL
+        backup: String,
+    },
+    /// Make a backup what the store holds. A running cluster follows, and saves again from its shards
+    PutBack {
+        /// A folder or an s3:// URL. It is only read, and may be the store itself
+        backup: String,
+        #[command(flatten)]
+        target: Target,
+        /// Go on if the backup is not whole, with each workspace's newest whole manifest if it has one
+        #[arg(long)]
+        incomplete: bool,
+    },
+    /// Copy one workspace from a backup or another store, under a name that this store has never had
+    Copy {
+        /// The workspace
+        workspace: String,
+        /// A folder or an s3:// URL
+        #[arg(long, value_name = "LOCATION")]
+        from: String,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Delete what the store held before a backup was put back. Never run this beside `put-back`
+    Clean {
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(Args)]
+struct Target {
+    /// A folder or an s3:// URL [default: the store of the cluster that `up` ran]
+    #[arg(long, value_name = "LOCATION")]
+    store: Option<String>,
+    /// The folder that `up` was given
+    #[arg(long, value_name = "FOLDER", env = "STEPWISE_DATA", default_value = DEFAULT_DATA)]
+    data: PathBuf,
+}
+
+impl Target {
+    fn open(self) -> anyhow::Result<Store> {
+        Ok(Store::open(&self.store.map_or_else(|| Folder::new(&self.data)?.store(), Ok)?)?)
+    }
+}
+
+impl StoreCommand {
+    pub fn run(self) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        show(runtime.block_on(self.action.perform())?)
+    }
+}
+
+impl Action {
+    async fn perform(self) -> anyhow::Result<String> {
+        Ok(match self {
+            Self::Check { backup } => {
+                let backup = Backup::open(&Store::open(&backup)?).await?;
+                let findings = backup.check().await?;
+                anyhow::ensure!(
+                    findings.flaws.is_empty(),
+                    "the backup is not whole:\n{}",
+                    lines(&findings).trim_end()
+                );
+                format!("{}The backup is whole. Workspaces: {}\n", lines(&findings), backup.workspaces())
+            }
+            Self::PutBack { backup, target, incomplete } => {
+                let (store, backup) = (target.open()?, Backup::open(&Store::open(&backup)?).await?);
+                let findings = match backup.put_back(&store, !incomplete).await {
+                    Err(error @ StoreError::NotWhole { .. }) => {
+                        anyhow::bail!(
+                            "{error}\nUse another backup, or add --incomplete to put back what is whole"
+                        )
+                    }
+                    outcome => outcome?,
+                };
+                format!(
+                    "{}The backup is now what {} holds. Workspaces: {}\n\
+                     What the store held before takes room until you run `stepwise store clean`\n",
+                    lines(&findings),
+                    store.location(),
+                    backup.workspaces()
+                )
+            }
+            Self::Copy { workspace, from, target } => {
+                let store = target.open()?;
+                let findings =
+                    Backup::open_workspace(&Store::open(&from)?, &workspace).await?.add_to(&store).await?;
+                format!("{}Copied '{workspace}' to {}\n", lines(&findings), store.location())
+            }
+            Self::Clean { target } => {
+                format!("Deleted {} files\n", target.open()?.delete_other_lives().await?)
+            }
+        })
+    }
+}
+
+fn lines(Findings { flaws, notes }: &Findings) -> String {
+    flaws.iter().chain(notes).map(|line| format!("  {line}\n")).collect()
+}

@@ -1,0 +1,61 @@
+# The lives of a store
+
+Two bugs could lose a save, and neither could be narrowed any further: [a deletion that lands in a backup](bugs/deletion_lands_in_a_backup.md), and
+[a write that lands in another cluster's bucket](bugs/write_lands_in_a_bucket_that_has_just_been_replaced.md). Both have one root. S3 is atomic for one name only, and the
+same name could mean a file in two places: in a store and its backup, or in two stores that ran the same program.
+
+## The decision
+
+Every file's name carries a random *life*, and `identity` says which life counts. A backup is put back by a command, which checks it, copies it into a new life, and
+changes `identity` last. Within one life a store never goes back, so the leader that finds a fence or a manifest missing has nothing to mend, and leaves the store alone.
+
+| Where the life goes | Why not, or why |
+|---|---|
+| A folder above everything | The plainest. But every path that operators, scripts and bucket policies know would move, and stores of earlier releases would need a second layout |
+| In the workspace's folder and the serial numbers | Putting back must rename everything, and would then have to rewrite every manifest |
+| **In the last segment, added by the driver** | Folders, order and endings stay. Manifests, the log and the coordinator know only paths, so a copy is byte for byte. An earlier release's store is the life with no name |
+
+The cost is that a listing also passes over earlier lives until `stepwise store clean`. `put-back` never deletes, since the old life may hold the only copy of later saves.
+
+The masters follow any life of their store that they have never used, with one record, and the leader then hands over. A coordinator keeps one life for good. The first
+version let the driver read the life from the ledger, and a deletion that was waiting for the log would then have gone to the new life.
+
+## What went
+
+- The bin through which a folder's deletions passed, the condition on a deletion, the sweep's looks, and the order in which manifests were deleted.
+- The `.whole` mark of every manifest, with its retries, and the rules for release 0.2's leftovers. They told a late manifest from a backup's. Now only the command writes a mark,
+  `.backup`, so no late write can bring one back. The leader deletes it before it acknowledges the first save, so a store that refuses deletions cannot finish a repair.
+  Acknowledging anyway was weighed: a part that then went missing for a while would have cost the save.
+
+The repair from the shards, the fallback on the backup's checkpoint, lineages and memos all stay.
+
+## A bucket that stands in for a moment
+
+Its answer "there is no such file" could be believed, if the proof of identity that followed reached the real store. A listing that goes on past its prefix until it shows a file of
+ours would prove absence in one request, but a long run of another life's files defeats it. Instead an answer that shows nothing of ours is asked for again after the proof. One spell
+of another bucket cannot cover both answers and not the proof. Two spells in just that rhythm still could. It costs one request for each absence, as at the next fence.
+
+## What is left
+
+- **A copy by hand** can be spoilt by requests until the leader notices, within 5 s. Each manifest first looks for the one before it, and if one lands all the same, the log keeps
+  the name of the missing one. If a second copy of the newest manifest lands in such a copy, it looks well, and the missing parts are mended as damage at the next manifest or save.
+- **A store that an earlier release began** keeps its bare names, since it must open with no step, and an old cluster that is still running looks for bare fences. Two such buckets can
+  still harm each other, now only between one proof and its write. Tagging only new files was weighed: every read would take two requests, and the old files would still be exposed.
+
+## Small saves
+
+A save waited for seven rounds after its parts. The mark and the deletion are gone from that path, which leaves five. A late manifest is now only a leftover, so a small
+manifest or file of history is sent again after 2 s, as reads were.
+
+## Programs that the rule made invalid
+
+These put a backup into place by hand, and expected the cluster to mend it. `tests/cluster/test_backups.py` shows the refusal, and that nothing is lost once the command has run.
+
+| The case | With the command |
+|---|---|
+| A first value is not written again | `a_first_value_that_went_with_the_store_is_saved_from_the_shards`, `test_a_backup_that_is_copied_into_place_is_untouched_and_nothing_is_lost` |
+| A repair after a backup is dropped | `a_repair_that_fails_is_tried_again`, `a_repair_outlasts_a_leader_that_wrote_a_manifest_before_any_audit` |
+| A repair hides a saved model behind an empty checkpoint | `a_checkpoint_that_is_whole_is_not_repaired` |
+| A restore gives up the shards for parts that are gone | `a_restore_of_a_checkpoint_that_went_with_the_store_is_refused`, and the same Python test |
+
+The tests of marks, bins and the order of deletions went with them. The simulator no longer leaves out any deletion, and its `backups` family also copies backups over the store by hand.

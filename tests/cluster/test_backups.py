@@ -1,0 +1,230 @@
+"""`stepwise store`, in a folder and in a real S3 server, and a store that is put back without it."""
+
+import shutil
+import subprocess
+import tarfile
+import urllib.request
+from pathlib import Path
+
+import numpy as np
+import pytest
+from probes import state
+from trainer import Trainer, state_after
+from waiting import eventually
+
+import stepwise as sw
+from harness import folders, inject
+from harness.seaweed import BUCKET, Seaweed
+from stepwise._local import executable
+
+
+@pytest.fixture(scope="module")
+def seaweed(tmp_path_factory):
+    server = Seaweed(tmp_path_factory.mktemp("s3") / "seaweed")
+    try:
+        server.start()
+        yield server
+    finally:
+        server.stop()
+
+
+def store_command(*arguments, succeeds=True):
+    done = subprocess.run([executable(), "store", *map(str, arguments)], capture_output=True, text=True)
+    assert (done.returncode == 0) == succeeds, done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+def contents(folder):
+    return {path.relative_to(folder): path.read_bytes() for path in folders.files(folder)}
+
+
+def recovered(store):
+    with sw.local(2, 2, store=store) as cluster, cluster.session("night") as session:
+        return state(session)
+
+
+def save_batches(store, stop):
+    """Saves after every batch, on a cluster that then stops."""
+    with sw.local(2, 2, store=store) as cluster, cluster.session("night") as session:
+        trainer = Trainer(session)
+        for batch in range(len(session.history()), stop):
+            trainer.run(batch, batch + 1)
+            session.save()
+
+
+def is_refused(cluster):
+    return "stepwise store put-back" in (cluster.status()["store_error"] or "")
+
+
+@pytest.mark.parametrize("kind", ["folder", "s3"])
+def test_a_running_cluster_follows_a_backup_and_saves_again_unasked(request, tmp_path, kind):
+    store, backup = tmp_path / "store", tmp_path / "backup"
+    if kind == "s3":
+        store = request.getfixturevalue("seaweed").url("followed")
+    save_batches(store, 2)
+    store_command("put-back", store, "--store", backup)
+    before = contents(backup)
+    with sw.local(2, 2, store=store) as cluster, cluster.session("night") as session:
+        Trainer(session).run(2, 6)
+        session.save()
+        store_command("put-back", backup, "--store", store)
+        assert "Deleted 0" not in store_command("clean", "--store", store)
+        export = [executable(), "export", "night", tmp_path / "model", "--store", store]
+        newest = f"step-{session.checkpoints()[-1].step}.".encode()
+        eventually(lambda: newest in subprocess.run(export, capture_output=True).stdout)
+        assert len(session.losses()) == 1, "only that of the lost log"
+    assert recovered(store) == state_after(6) and contents(backup) == before
+
+
+def test_a_cluster_that_starts_on_a_backup_goes_back_to_it_and_says_so(tmp_path):
+    store, data = tmp_path / "store", tmp_path / "data"
+    with sw.local(2, 2, data=data, store=store) as cluster, cluster.session("night", "run") as session:
+        trainer = Trainer(session)
+        trainer.run(0, 2)
+        kept = session.save()
+        eventually(lambda: len(folders.files(store, "manifests/*/*")) == 1)
+        with cluster.session("other"):
+            backup = folders.copy(store, tmp_path / "backup")
+        for batch in range(2, 9):
+            trainer.run(batch, batch + 1)
+            session.save()
+    shutil.rmtree(store)
+    shutil.copytree(backup, store)
+    with sw.local(2, 2, data=data, store=store) as cluster:
+        with pytest.raises(sw.Unavailable, match="stepwise store put-back"):
+            cluster.session("night", "run")
+        assert contents(store) == contents(backup)
+
+        store_command("put-back", store, "--store", store)
+        with cluster.session("night", "run") as session:
+            with pytest.raises(sw.StepsLost, match="backup") as lost:
+                session.read("counter")
+            assert lost.value.restored_step == kept.step
+            session.acknowledge(lost.value)
+            assert state(session) == state_after(2)
+
+
+def test_a_backup_that_is_copied_into_place_is_untouched_and_nothing_is_lost(tmp_path):
+    store, first = tmp_path / "store", np.arange(160_000).reshape(-1, 8)
+    save_batches(store, 2)
+    backup = folders.copy(store, tmp_path / "backup")
+    with sw.local(2, 2, store=store) as cluster, cluster.session("night") as session:
+        trainer, unsaved = Trainer(session), cluster.session("unsaved")
+        unsaved.read(sw.Graph().variable("first", first.shape, "int64", first, shards=2))
+        trainer.run(2, 3)
+        middle = session.save()
+        trainer.run(3, 4)
+        inject.exchange(store, backup)
+        eventually(lambda: is_refused(cluster))
+        before = contents(store)
+        for call in (session.save, lambda: session.restore(middle)):
+            with pytest.raises(sw.CheckpointError, match="stepwise store put-back"):
+                call()
+        trainer.run(4, 5)
+        assert contents(store) == before
+
+        store_command("put-back", store, "--store", store)
+        eventually(lambda: not is_refused(cluster))
+        with pytest.raises(sw.CheckpointError, match="nothing has changed"):
+            session.restore(middle)
+        session.save()
+        unsaved.save()
+    assert recovered(store) == state_after(5)
+    with sw.local(2, 2, store=store) as cluster, cluster.session("unsaved") as session:
+        assert np.array_equal(session.read("first"), first)
+
+
+@pytest.fixture(scope="module")
+def saved(tmp_path_factory):
+    store = tmp_path_factory.mktemp("saved") / "store"
+    save_batches(store, 3)
+    return store
+
+
+@pytest.mark.parametrize(
+    ("pattern", "is_deleted", "complaint"),
+    [
+        ("workspaces/*/parts/*/*", True, "it is missing"),
+        ("workspaces/*/parts/*/*", False, "checksum"),
+        ("workspaces/*/history/*", True, "it is missing"),
+        ("workspaces/*/history/*", False, "checksum"),
+        ("manifests/*/*", True, "has no manifest"),
+        ("manifests/*/*", False, "is damaged"),
+        ("identity", True, "no checkpoint store"),
+    ],
+)
+def test_a_backup_that_is_not_whole_changes_nothing(saved, tmp_path, pattern, is_deleted, complaint):
+    store, backup = (shutil.copytree(saved, tmp_path / name) for name in ("store", "backup"))
+    assert "is whole" in store_command("check", backup)
+    for path, size in folders.files(backup, pattern).items():
+        path.unlink() if is_deleted else inject.flip_bit(path, lambda _, size=size: size - 2)
+    assert complaint in store_command("check", backup, succeeds=False)
+    assert complaint in store_command("put-back", backup, "--store", store, succeeds=False)
+    assert contents(store) == contents(saved)
+
+
+def test_an_incomplete_backup_gives_its_newest_whole_checkpoint_when_asked(saved, tmp_path):
+    backup, store = shutil.copytree(saved, tmp_path / "backup"), tmp_path / "store"
+    shutil.rmtree(max(backup.glob("workspaces/*/parts/*")))
+    assert "--incomplete" in store_command("put-back", backup, "--store", store, succeeds=False)
+    store_command("put-back", backup, "--store", store, "--incomplete")
+    with sw.local(2, 2, store=store) as cluster, cluster.session("night") as session:
+        eventually(lambda: any("backup" in loss.reason for loss in session.losses()))
+    assert recovered(store) == state_after(2)
+
+
+def test_a_backup_does_not_replace_another_store(saved, tmp_path):
+    save_batches(tmp_path, 1)
+    before = contents(tmp_path)
+    assert "another store" in store_command("put-back", saved, "--store", tmp_path, succeeds=False)
+    assert contents(tmp_path) == before
+
+
+def test_a_workspace_is_copied_by_the_command_and_refused_if_by_hand(saved, tmp_path):
+    with sw.local(2, 2, store=tmp_path) as cluster:
+        cluster.session("other").close()
+        for folder in ("workspaces", "manifests"):
+            shutil.copytree(saved / folder, tmp_path / folder, dirs_exist_ok=True)
+        with pytest.raises(sw.CheckpointError, match="stepwise store copy"):
+            cluster.session("night")
+        store_command("copy", "night", "--from", saved, "--store", tmp_path)
+        store_command("clean", "--store", tmp_path)
+        for name, complaint in [("night", "has had"), ("day", "no workspace")]:
+            said = store_command("copy", name, "--from", saved, "--store", tmp_path, succeeds=False)
+            assert complaint in said
+
+        def opened():
+            try:
+                return cluster.session("night")
+            except sw.CheckpointError:
+                return None
+
+        with eventually(opened) as session:
+            assert state(session) == state_after(3)
+
+
+@pytest.mark.parametrize("kind", ["folder", "s3"])
+@pytest.mark.parametrize("version", [4])
+def test_a_store_that_an_earlier_build_wrote_opens_whole(request, tmp_path, version, kind):
+    """`old_stores/make.py` wrote them."""
+    with tarfile.open(Path(__file__).with_name("old_stores") / f"format-{version}.tar.gz") as archive:
+        archive.extractall(store := tmp_path / "store", filter="data")
+    assert "is whole. Workspaces: 1" in store_command("check", store)
+    if kind == "s3":
+        seaweed = request.getfixturevalue("seaweed")
+        for name, data in contents(store).items():
+            url = f"http://127.0.0.1:{seaweed.ports['filer.port']}/buckets/{BUCKET}/old-{version}/{name}"
+            urllib.request.urlopen(urllib.request.Request(url, data, method="PUT")).close()
+        store = seaweed.url(f"old-{version}")
+    expected = np.arange(40_000).reshape(-1, 4) % 7
+    expected[[1, 9000]] += 3
+    for turn in range(3):
+        with sw.local(2, 2, store=store) as cluster, cluster.session("night") as session:
+            assert np.array_equal(session.read("table"), expected + turn)
+            assert len(session.history()) == 3 + turn and not cluster.session("dropped").history()
+            table = sw.Graph().variable("table", expected.shape, "int64", shards=2)
+            session.compile(updates=table.add(1)).run()
+            session.save()
+        if turn == 1:
+            store_command("put-back", store, "--store", store)
+            store_command("clean", "--store", store)
