@@ -11,6 +11,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Sums that do not depend on the sharding](whole-sharded-variables.md)
 - [Control flow and cancelling](control-flow.md)
 - [A batch as a function of its position](data-order.md)
+- [Evaluating on fixed weights](evaluating.md)
 - [Importing ONNX](onnx-import.md)
 - [A warm start is exact unless it is told otherwise](warm-starts-by-default.md)
 - [Importing ONNX](onnx-import.md), and [the gradients that a file cannot vouch for](onnx-gradients.md)

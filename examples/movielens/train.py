@@ -8,7 +8,6 @@ import sys
 import tempfile
 from pathlib import Path
 
-import numpy as np
 import ratings
 from ratings import GENRE_BUCKETS, HIDDEN, MOVIES, USERS, WIDTH
 
@@ -55,14 +54,12 @@ def held_out_auc(folder: Path, logdir: str | None) -> float:
 
     loss = sw.nn.sigmoid_cross_entropy(*sw.replicate(lambda: model(train), TOWERS)()).mean()
     update = sw.optim.Adagrad(ratings.RATE, ratings.INITIAL_ACCUMULATOR).minimize(loss)
-    scored = sw.replicate(lambda: model(test), TOWERS)()
+    logits, labels = sw.replicate(lambda: model(test), TOWERS)()
 
     with sw.local(2, TOWERS, machines=2, read_roots=folder) as cluster, cluster.session("films") as session:
         sw.fit(session.compile({"loss": loss}, update), train, logdir=logdir)
-        score = session.compile(list(scored))
-        batches = [score.run().value for _ in range(test.steps)]
-    logits, labels = map(np.concatenate, zip(*batches, strict=True))
-    return sw.metrics.auc(labels, logits)
+        score = session.compile({"logits": logits, "labels": labels})
+        return sw.evaluate(score, test, [sw.metrics.AUC()], logdir=logdir)["auc"]
 
 
 def main(logdir: str | None = None) -> None:

@@ -4,6 +4,7 @@ import importlib as _importlib
 
 from stepwise import data, init, launch, layers, metrics, nn, optim, random, schedules, serving
 from stepwise._core import __version__
+from stepwise._evaluate.evaluate import Evaluation, evaluate
 from stepwise._fit.fit import fit
 from stepwise._fit.report import FitReport
 from stepwise._graph import habits as _habits
@@ -143,7 +144,11 @@ __all__ = [
     "when",
     "while_loop",
 ]  # fmt: skip
+<<<<<<< HEAD
 __all__ += ["Cause", "Keyed", "SlowStep"]
+=======
+__all__ += ["Cause", "Evaluation", "SlowStep", "evaluate"]
+>>>>>>> f37e23fb (Add sw.evaluate, with exact metrics on fixed weights)
 __all__ += _creation.__all__
 __all__ += _einsum.__all__
 __all__ += _elementwise.__all__

@@ -5,9 +5,10 @@ from __future__ import annotations
 from typing import Any
 
 import stepwise as sw
+from stepwise._evaluate.measures import AUC, Calibration, LogLoss, Measure, NormalizedEntropy
 from stepwise._graph import conditions
 
-__all__ = ["StreamingAUC", "auc"]
+__all__ = ["AUC", "Calibration", "LogLoss", "Measure", "NormalizedEntropy", "StreamingAUC", "auc"]
 
 _MIDDLE_LOGIT = 16.0
 """Half of the bins are for logits nearer to 0 than this. The others widen to cover every float."""

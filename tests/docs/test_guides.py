@@ -18,6 +18,7 @@ from stepwise._local import executable
         "docs/tutorial.md",
         "docs/from-tensorflow.md",
         "docs/data.md",
+        "docs/evaluating.md",
         "docs/warm-starts.md",
         "docs/keyed-tables.md",
         "docs/placement.md",

@@ -67,6 +67,9 @@ class Session(ABC):
             raise TypeError("make a session with sw.serial(), sw.local().session() or sw.connect(...)")
         return super().__new__(cls)
 
+    _owner: str | None = None
+    """The workspace's owner, if the program named one."""
+
     def __init__(self, workspace: str, run: str | None) -> None:
         self._token = secrets.token_hex(5)
         self._made_up_keys: dict[str, Iterator[int]] = {}
@@ -218,6 +221,10 @@ class Session(ABC):
         """
         wanted = None if checkpoint is None else _id_of(checkpoint, "saved_variables")
         return self._contents(self.workspace if workspace is None else workspace, wanted, owner)[1]
+
+    @abstractmethod
+    def _open_fork(self, workspace: str, checkpoint: Checkpoint) -> Session:
+        """A session of the same user, on a new fork of one of this workspace's checkpoints."""
 
     @abstractmethod
     def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint: ...

@@ -79,8 +79,9 @@ class Connection:
         credentials: Folder | None,
         is_named: bool = False,
     ) -> None:
+        self.masters = _masters(addresses)
         self.native = _core.Connection(
-            _masters(addresses),
+            self.masters,
             names,
             credentials or os.environ.get("STEPWISE_CREDENTIALS") or None,
             is_named,

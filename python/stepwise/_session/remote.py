@@ -107,6 +107,7 @@ class RemoteSession(Session):
         self._shares_run, self._owner = self._is_named, owner
         self._connection = Connection(addresses, (workspace, self.run, owner), credentials, run is not None)
         self._native = self._connection.native
+        self._addresses, self._credentials, self._owner = self._connection.masters, credentials, owner
         self._cluster: object = None
         """The local cluster that opened it, if one did, which it keeps alive."""
         try:
@@ -161,6 +162,11 @@ class RemoteSession(Session):
 
     def _start_save(self, full: bool, name: str | None, ends_loop: bool) -> Future[Checkpoint]:
         return control.start_save(self._connection, full=full, name=name, ends_loop=ends_loop)
+
+    def _open_fork(self, workspace: str, checkpoint: Checkpoint) -> Session:
+        source = self.workspace, checkpoint
+        fork = source if self._owner is None else (*source, self._owner)
+        return connect(self._addresses, workspace, credentials=self._credentials, fork=fork)
 
     def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint:
         return control.name_checkpoint(self._connection, checkpoint, name, replace=replace)

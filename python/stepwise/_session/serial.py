@@ -150,6 +150,12 @@ class SerialSession(Session):
             except CheckpointError as error:
                 return failed(error)
 
+    def _open_fork(self, workspace: str, checkpoint: Checkpoint) -> Session:
+        # Another session may have taken this one's name since.
+        fork = SerialSession(workspace, None)
+        fork._interpreter = _saved_in(self, self.workspace, checkpoint.id).variables.copy()
+        return fork
+
     def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint:
         with self._turn():
             self._check_open()

@@ -334,13 +334,21 @@ class Dataset:
         first = passes.first_pass(self._wanted())
         position, *chosen = self._address(first)
         self._first_pages = [self._page(number, page) for number, page in enumerate(first.ledger.encode())]
-        with self._graph.after(self._advance):
-            lane = self._graph.constant(0, "int64") if self._lanes is None else replicas.replica_index()
-            outputs = iter(emit_all(spec("read_batch", dataset=dataset), [position, lane, *chosen]))
+        with self._graph.place(), self._graph.after(self._advance):
+            self._taken = pure("identity", position)
+        lane = self._graph.constant(0, "int64") if self._lanes is None else replicas.replica_index()
+        outputs = iter(emit_all(spec("read_batch", dataset=dataset), [self._taken, lane, *chosen]))
         return {
             name: Bag(next(outputs), next(outputs)) if kind.length == "any" else next(outputs)
             for name, kind in self.columns.items()
         }
+
+    def _index(self) -> Tensor:
+        """Which batch a step reads. One that is fed this neither reads nor moves the position."""
+        self._check_is_read()
+        if self._options.only_new:
+            raise self._error("with only_new no file is read again, so it cannot be a held-out set")
+        return self._taken
 
     def _address(self, first: Plan) -> list[Tensor]:
         """The position, and with `only_new` the bits that choose the files in which it is counted.

@@ -1,0 +1,1 @@
+"""`sw.evaluate`, and the measures that it takes."""
