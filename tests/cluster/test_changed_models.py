@@ -191,6 +191,16 @@ def test_one_call_starts_a_model_that_has_gained_a_feature(nights):
     assert new.read("b/weight").all()
 
 
+def test_a_warm_model_goes_on_after_its_source_has_gone(nights):
+    (old, new), optimizer = nights, OPTIMIZERS[3]
+    trained(old, RANDOM, optimizer, 2)
+    old.save()
+    trained(new, warm := sw.init.from_checkpoint(old.workspace), optimizer, 2)
+    expected = trained(old, RANDOM, optimizer, 4)
+    old.drop_workspace()
+    assert bits(trained(new, warm, optimizer, 2)) == bits(expected)
+
+
 def test_one_error_lists_all_that_does_not_fit(nights):
     old, new = nights
     old.compile(ranker(sw.Graph(), "a")[0])

@@ -253,6 +253,15 @@ def test_a_plain_table_is_no_source_for_one_by_key():
             Model(new, init=sw.init.from_checkpoint("plain"))
 
 
+def test_a_table_by_key_is_no_source_for_a_plain_one(cluster):
+    with cluster.session("by key") as old, cluster.session("by row") as new:
+        Model(old).train([1, 2])
+        old.save()
+        rows = sw.Graph(init=sw.init.warm("by key")).variable("items", (64, 2))[np.array([1, 2])]
+        with pytest.raises(sw.GraphError, match="starts from a table by key"):
+            new.compile(rows).run()
+
+
 def test_it_takes_at_most_24_more_bytes_a_row():
     model = Model(sw.serial(), 1024, admit_after=2, evict_idle=5)
     extra = [it for it in model.session.variables() if it.name != "items"]

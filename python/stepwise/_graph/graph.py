@@ -74,7 +74,11 @@ class Graph:
         """A digest of what each variable was declared to start as."""
         self._older_initializers: dict[str, Callable[..., bool]] = {}
         """For some variables, whether a session has them as an older release declared them, given a step."""
-        self._compile_checks: list[Callable[..., None]] = [self._warm_starts.refuse_cold, refuse_other_hashes]
+        self._compile_checks: list[Callable[..., None]] = [
+            self._warm_starts.refuse_cold,
+            self._warm_starts.refuse_lost_keys,
+            refuse_other_hashes,
+        ]
         """Each may refuse a step, given the session that has compiled it, the step and its explanation."""
         self._write_checks: list[Callable[[Mapping[str, Any]], None]] = []
         """Each may refuse a change of variables, given the values written to each, or None for a step."""

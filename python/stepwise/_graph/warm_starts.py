@@ -6,6 +6,9 @@ Only then is it known what state an optimizer has added, and which tables are lo
 from __future__ import annotations
 
 import dataclasses
+import functools
+import json
+from collections import defaultdict
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -15,6 +18,7 @@ from stepwise._graph import dtypes
 from stepwise._graph.hashed_tables import RECORD, hashes_of
 from stepwise._graph.nodes import encode
 from stepwise._graph.origin import graph_error
+from stepwise.errors import CheckpointError, Denied, InvalidRequest
 from stepwise.init import REPEAT, Columns, Import, Initializer, Warm
 
 if TYPE_CHECKING:
@@ -100,6 +104,29 @@ class WarmStarts:
                 f"the warm start of {cold!r:.400} cannot be made: the workspace has them already, and "
                 "they began cold. Use another workspace or session.drop(name), or remove the warm start",
             )
+
+    def refuse_lost_keys(self, session: Any, step: Any, _: object) -> None:
+        """Refuses a step that would look rows up by number, if they come from a table by key."""
+        sources: dict[tuple[Any, ...], dict[str, str]] = defaultdict(dict)
+        operations = functools.cache(lambda: {name for name, _ in step.native.operations()})
+        for name, _origin, source in step.native.imports():
+            saved, table = json.loads(source).get("Checkpoint"), self._graph.variables[name]
+            is_plain = saved and table.ndim == 2 and f"{name}/keys" not in self._graph.variables
+            if is_plain and f"gather from '{name}'" in operations():
+                source = saved["checkpoint"], saved["workspace"], saved["owner"]
+                sources[source][f"{saved['variable']}/keys"] = name
+        for (checkpoint, workspace, owner), tables in sources.items():
+            # A job that goes on from its own state may have outlived its source.
+            try:
+                contents = session.saved_variables(checkpoint, workspace=workspace, owner=owner)
+            except (CheckpointError, Denied, InvalidRequest):
+                continue
+            for name in (tables[it.name] for it in contents if it.name in tables and it.dtype == "int64"):
+                raise graph_error(
+                    f"variable {name!r}",
+                    "it starts from a table by key, whose rows mean nothing without their keys. Declare "
+                    "it with sw.nn.KeyedEmbedding or keyed=, in another workspace or after session.drop",
+                )
 
     def _native(self, name: str, rest: Any) -> str | np.ndarray:
         variable = self._graph.variables[name]

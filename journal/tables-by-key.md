@@ -1,0 +1,44 @@
+# Tables by key, out of ordinary variables
+
+## The problem
+
+Hashed ids collide, a hashed table cannot forget, and every id costs a row at its first sighting. Other systems keep a hash map in each shard, whose contents depend on the order of arrival.
+Here a failure must leave the same bits. The targets were 85% of a hashed table's rate on the main job, and at most 24 more bytes a row.
+
+## The design
+
+An 8-way set-associative index in ordinary variables, so the shards, the commit protocol and the store know nothing of it. It takes 20 bytes a row.
+
+- **A lookup** gathers each key's bucket, and `find_keys` gives the slots of those that are there. Only those are gathered from the values. Sending absent keys to some row and masking them
+  would have let momentum and weight decay change that row.
+- **Admission** is an *implied* effect, made when a step is built. So its updates follow every optimizer's, and it knows all their state. All replicas' absent keys go to one task, where `admit_keys` sorts them by bucket.
+  The prototype admitted in each replica, one key a bucket a step, which left a backlog and made the keys depend on the replicas. Now 655,000 new keys are settled in one step.
+- **Only a row that has had a key is reset.** Any other still has its initial value, unless a dense update has touched it, and then all are reset. So a cold start sends no rows.
+- **A new row is random,** and not zero as in the prototype, since two towers of zeroes never get a gradient.
+- **Counters have 20 bits of their key's hash.** A plain count-min row would soon admit everything. They are halved lazily, by a count of halvings in each bucket.
+- **A free way holds one arbitrary constant.** Zero, -1 and the least int64 are all ids that users have.
+
+## Growth
+
+A key outside its home bucket counts as absent, so repeating the buckets changes no lookup. `session.grow` saves, makes stand-ins by a warm start with `Fit::Repeat`, and sends `Request::Replace`. In one turn
+the leader checks that no step has written the old variables since that save, drops both, and creates the old name from the stand-in's parts. It needed no new edit of the ledger.
+
+Dropping the table and then making it again from the checkpoint would need no request. But a crash between the two leaves no table, and the next run would start one cold, in silence.
+
+Doubling 131,072 rows of 32 floats with Adagrad took 0.7 s, and ten times as many 1.9 s, once each on a shared box.
+
+## Speed: the target is missed
+
+`stepwise bench larkspur --parameter-tasks 8 --compute-tasks 40 --steps 600`, without and with `--keyed 2`, alternately. That is a tenth of the main job, from an empty table. The box's 32 cores were shared, under a load of 65 to 100,
+so the rates are rough and the processor times less so. The full size has not been timed.
+
+| | Steps a minute | Processor seconds |
+|---|---|---|
+| Hashed | 2,771, 3,321, 3,090 | 23.1, 23.7, 24.4 |
+| By key | 2,090, 2,204, 2,358 | 28.3, 30.8, 32.0 |
+| By key, with no stamps of last use unless it evicts | 2,881, 2,434, 2,084 | 28.2, 32.8, 32.6 |
+
+That is 66% to 76% of the rate. The third row gained nothing, and was dropped. The profile is flat, and neither new kernel is among its top thirty. A step has 326 messages in place of 190: a second gather for every replica, and
+seven small gathers and scatters between the admitting task and every shard.
+
+What is left to try is in the planner. Finding keys *at* the shards would make one round trip of two, and admission could run there too, by bucket. Owners also cannot take such a table between hosts, since its ids are not known early.
