@@ -17,6 +17,8 @@ use crate::Replicated;
 
 /// The fields of release 0.2's log that are no longer needed, or that have another name and an alias.
 const DROPPED_SINCE_0_2: &[&str] = &[];
+/// The operations that a later release has changed, by their file and how they begin. The changelog tells users to finish those loops first.
+const CHANGED_OPERATIONS: &[(&str, &str)] = &[("10", "Pure(ReadBatch(")];
 
 fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("golden").join(name)
@@ -67,10 +69,17 @@ fn every_operation_that_was_ever_released_keeps_its_bytes() {
         std::fs::write(own, Encoding::Compact.to_vec(&Vec::from_iter(each))).unwrap();
     }
     for file in std::fs::read_dir(path("operations")).unwrap() {
-        let bytes = std::fs::read(file.unwrap().path()).unwrap();
+        let file = file.unwrap();
+        let bytes = std::fs::read(file.path()).unwrap();
         let operations: Vec<(String, Vec<u8>, Vec<u8>)> = Encoding::Compact.read(&bytes).unwrap();
         assert!(operations.len() > 100);
         for (shown, compact, tagged) in operations {
+            if CHANGED_OPERATIONS
+                .iter()
+                .any(|&(name, start)| file.file_name() == name && shown.starts_with(start))
+            {
+                continue;
+            }
             let op: Op = Encoding::Tagged.read(&tagged).unwrap_or_else(|error| panic!("{shown}: {error}"));
             assert!(
                 Encoding::Compact.to_vec(&op) == compact,
