@@ -4,7 +4,6 @@
 //! take effect in the order sent; replies come in any order.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{GraphError, Initializer, Step, TaskKind};
@@ -38,9 +37,6 @@ id! {
     /// A pinned state of the workspace, good until it is released or its connection ends.
     SnapshotId(u64)
 }
-
-/// For this long after a fault or a wait for the store, a call's wait is not yet taken for honest work.
-pub const STEADY: Duration = Duration::from_secs(10);
 
 /// Starts the name of a run that the user did not name, and so will not resume. Nothing is kept of it but the keys
 /// of its steps, so there is nothing to clear away, even after a client that crashed. A user may give such a name too: see

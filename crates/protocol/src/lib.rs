@@ -14,6 +14,7 @@ pub mod stalls;
 pub mod step;
 pub mod store_identity;
 pub mod succession;
+pub mod timing;
 pub mod upload;
 pub mod watch;
 

@@ -12,22 +12,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{CallId, CompiledId};
+use crate::timing::{LEAST_WAIT, LONG_ATTEMPT, SILENCES_ADD_UP_FOR, STALLS_ADD_UP_FOR};
 
-/// Stalls add up over this long, however calm the time between them. Older ones are forgotten, so that work of hours outlasts them.
-pub const STALLS_ADD_UP_FOR: Duration = Duration::from_secs(300);
-/// Silences, which only pause the work, add up over no more than this. So a call outlasts any number of them while all that it needs is
-/// within reach for most of the time.
-pub const SILENCES_ADD_UP_FOR: Duration = Duration::from_secs(40);
-/// Work that is undone after this long is a setback for its call. Work that is undone sooner counts as a stall.
-pub const LONG_ATTEMPT: Duration = Duration::from_secs(12);
-/// A fault may have been holding a step up for this long when it is noticed. A step's first restart is charged with no more.
-pub const UNNOTICED: Duration = Duration::from_secs(5);
 /// A call fails at this many setbacks, since it may well outlast every lull between faults.
 pub const MOST_SETBACKS: usize = 10;
 /// A step fails if faults keep restarting it, and one more attempt would take its repeated work past this.
 const REPEATS_FOR: Duration = Duration::from_secs(30);
-/// No call is given up until it is this old. The leader goes by this, and the client allows a little more.
-pub const LEAST_WAIT: Duration = Duration::from_secs(24);
 /// A step is stuck once it has been stalled for this long since the last commit ahead of it, and for nearly all of that time.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// This much of that time may have passed without a stall, since a fault takes a moment to notice and to report.

@@ -6,7 +6,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_protocol::client::CallId;
-use stepwise_protocol::stalls::{EVERY_CALL, Headway, LONG_ATTEMPT, Stalls, UNNOTICED, Work};
+use stepwise_protocol::stalls::{EVERY_CALL, Headway, Stalls, Work};
+use stepwise_protocol::timing::{LONG_ATTEMPT, UNNOTICED};
 
 /// This much of each link after the first goes on taking up the calls again, whatever its leader says.
 const RESUMING: Duration = Duration::from_millis(2500);

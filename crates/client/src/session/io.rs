@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stepwise_protocol::client::{CallId, Error, Reply, Request, SessionId};
+use stepwise_protocol::timing::CLIENT_PATIENCE;
 
 /// One connection to one master. Never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,6 +53,6 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { patience: Duration::from_secs(25), calls: 512, feed_bytes: 128 << 20 }
+        Self { patience: CLIENT_PATIENCE, calls: 512, feed_bytes: 128 << 20 }
     }
 }

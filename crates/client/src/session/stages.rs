@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_protocol::client::CallId;
-use stepwise_protocol::stalls::SILENCES_ADD_UP_FOR;
+use stepwise_protocol::timing::SILENCES_ADD_UP_FOR;
 
 /// One call of the user's that has several stages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

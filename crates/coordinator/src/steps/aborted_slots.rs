@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use stepwise_protocol::client::Request;
-use stepwise_protocol::stalls::LONG_ATTEMPT;
+use stepwise_protocol::timing::LONG_ATTEMPT;
 use stepwise_protocol::{PlanId, VariableId};
 
 use super::Steps;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
-use stepwise_protocol::stalls::LONG_ATTEMPT;
+use stepwise_protocol::timing::LONG_ATTEMPT;
 
 use super::Steps;
 use super::order::{Attempt, Slot};

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Error, Reply, Request, STEADY, SaveProgress};
+use stepwise_protocol::client::{CompiledId, Error, Reply, Request, SaveProgress};
 use stepwise_protocol::control::{ChoreError, Report};
 use stepwise_protocol::stalls::Work;
+use stepwise_protocol::timing::STEADY;
 use stepwise_tensor::Tensor;
 
 use super::old_disks::{busy, resting};

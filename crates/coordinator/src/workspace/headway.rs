@@ -8,9 +8,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_protocol::PlanId;
-use stepwise_protocol::client::{CallId, Error, STEADY, SessionId};
-use stepwise_protocol::stalls::{
-    ArrivingSteps, EVERY_CALL, Headway, LEAST_WAIT, LONG_ATTEMPT, Stalls, UNNOTICED, Waiter,
+use stepwise_protocol::client::{CallId, Error, SessionId};
+use stepwise_protocol::stalls::{ArrivingSteps, EVERY_CALL, Headway, Stalls, Waiter};
+use stepwise_protocol::timing::{
+    LEAST_WAIT, LONG_ATTEMPT, LONGEST_RECOVERY, MOST_STALLED, STEADY, UNNOTICED,
 };
 
 use super::Workspace;
@@ -22,11 +23,6 @@ use crate::planner::Fingerprint;
 use crate::plans::Route;
 use crate::wait::{Stall, Wait};
 
-/// The leader gives a call up once it has been stalled for this long. That is a little less than its client allows, since only the
-/// leader can say that the call changed nothing.
-const MOST_STALLED: Duration = Duration::from_secs(19);
-/// A wait that goes on for this long after the last fault is for work, and not for the recovery from that fault.
-const LONGEST_RECOVERY: Duration = Duration::from_secs(15);
 /// The queued steps are checked for shards that are out of reach at every tick, unless their feeds are so large that the leader
 /// would go through more than this in a second.
 const CHECKED_BYTES_A_SECOND: f64 = 64e6;

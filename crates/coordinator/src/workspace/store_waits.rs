@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_protocol::client::{CallId, STEADY};
+use stepwise_protocol::client::CallId;
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
 use stepwise_protocol::stalls::{EVERY_CALL, Work};
+use stepwise_protocol::timing::STEADY;
 
 use super::Workspace;
 use crate::context::Context;
