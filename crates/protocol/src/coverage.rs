@@ -68,6 +68,8 @@ pub enum Probe {
     CopyReinstated,
     /// A copy that was on a compute task only for want of any other was made again on a parameter task.
     CopyLeftComputeTask,
+    /// A simulated machine that had been given notice was told that it may stop.
+    MachineReleased,
     /// Shards were moved to even them out.
     ShardsLevelled,
     /// A shard got a copy in another zone, because all of its copies were in one.

@@ -59,6 +59,7 @@ fn the_promises_hold_and_every_copy_finds_its_place_under_churn() {
     assert!(summary.steps > 3_000 && summary.faults > 500, "{summary:?}");
     assert_reached(&summary, Probe::CopyLeftComputeTask);
     assert_reached(&summary, Probe::ShardsLevelled);
+    assert_reached(&summary, Probe::MachineReleased);
 }
 
 #[test]

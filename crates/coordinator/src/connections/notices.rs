@@ -1,10 +1,16 @@
 //! Tells the machines that have been given notice when they may go, and those that have come when they are ready.
 
+use std::time::Duration;
+
+use stepwise_ledger::{MachineEntry, Presence};
 use stepwise_program::MachineId;
 use stepwise_protocol::control::Command;
 
 use crate::Coordinator;
 use crate::cluster::members::Machine;
+
+/// How long a machine that is away counts as one that could take the shards of those that are leaving.
+const RETURN_AWAITED: Duration = Duration::from_secs(30);
 
 impl Coordinator {
     /// The machine is drained from now on.
@@ -21,11 +27,16 @@ impl Coordinator {
     /// A machine may go once it is drained. So may all, if none is staying to take their shards.
     pub(super) fn release_leavers(&mut self) {
         let mut leavers = self.connected(|machine| machine.is_leaving);
-        // Those that are staying may have yet to find this leader.
-        if leavers.is_empty() || !self.cx.members.assembled {
+        if leavers.is_empty() {
             return;
         }
-        if leavers.len() < self.cx.members.by_connection.len() {
+        let is_staying = |(id, entry): (MachineId, &MachineEntry)| {
+            let machine = &self.cx.members.machines[id.index()];
+            let is_expected = entry.presence == Presence::Present
+                || self.cx.now - machine.heard.unwrap_or_default() < RETURN_AWAITED;
+            is_expected && !machine.is_leaving
+        };
+        if self.cx.machines().any(is_staying) {
             let in_use = self.cx.machines_in_use();
             leavers.retain(|id| !in_use.contains(id));
         }

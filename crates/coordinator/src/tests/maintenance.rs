@@ -189,3 +189,17 @@ fn a_machine_that_comes_back_is_ready_only_once_no_shard_lacks_a_copy() {
     world.pass(seconds(5));
     assert!(world.agents[PARAMETER].is_ready);
 }
+
+#[test]
+fn a_machine_with_an_only_copy_is_not_released_because_the_others_are_cut_off_for_a_moment() {
+    let (mut world, mut client) = opened();
+    world.call(&mut client, compiling(1)).unwrap();
+    world.run(&mut client, "a").unwrap();
+    (1..3).for_each(|machine| world.disconnect(machine));
+    world.report(PARAMETER, Report::Leaving);
+    world.pass(seconds(5));
+    assert!(!is_released(&world, PARAMETER));
+    (1..3).for_each(|machine| world.join(machine));
+    world.pass(seconds(5));
+    assert!(is_released(&world, PARAMETER) && !holds_a_shard(&world, PARAMETER));
+}

@@ -60,6 +60,26 @@ pub const REFILL: Fault = Fault {
     ..JOIN
 };
 
+/// The machine is given notice, and reboots when that is over. Never one of those that are always there to take its shards.
+pub const PREEMPT: Fault = Fault {
+    name: "preempt a machine",
+    harm: Harm::Steps,
+    strike: |world, random| {
+        let first = &world.nodes(|role| matches!(role, Role::Machine(_)))[..world.steadfast];
+        let node = random.pick(&running_machines(world)).filter(|machine| !first.contains(machine))?;
+        world.machine(node).into_iter().for_each(|(machine, env)| machine.give_notice(env));
+        let reboot = move |world: &mut World| {
+            if world.env.is_running(node) {
+                world.crash(node, false);
+                world.start(node);
+            }
+        };
+        let injection = Injection::new(world.env.name(node), reboot)?.causing([Injury::Death(node, None)]);
+        // It dies only at the repair.
+        Some(Injection { lag: Duration::from_millis(1), ..injection })
+    },
+};
+
 /// Never the first, which can do everything by itself.
 pub const LEAVE: Fault = Fault {
     name: "destroy a machine",

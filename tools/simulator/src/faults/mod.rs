@@ -176,6 +176,8 @@ pub const CHURN: &[Fault] = &[
     machines::CRASH,
     machines::CRASH,
     machines::LEAVE,
+    machines::PREEMPT,
+    machines::PREEMPT,
     machines::REFILL,
     machines::REFILL,
     tasks::CRASH_PARAMETER,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::control::{Command, Health, Host, Join, Report};
+use stepwise_protocol::coverage::Probe;
 use stepwise_trace::downtime::Downtime;
 use stepwise_worker::{Agent, AgentOutput, Task};
 
@@ -39,6 +40,7 @@ pub struct Machine {
     downtime: Downtime,
     has_turn_coming: bool,
     has_worked: bool,
+    has_notice: bool,
 }
 
 impl Machine {
@@ -83,6 +85,7 @@ impl Machine {
             downtime: Downtime::default(),
             has_turn_coming: false,
             has_worked: false,
+            has_notice: false,
         }
     }
 
@@ -109,6 +112,12 @@ impl Machine {
 
     pub fn set_task_frozen(&mut self, index: usize, frozen: bool, env: &mut Env) {
         self.tasks[index].set_frozen(frozen, env);
+    }
+
+    /// As SIGTERM does. The machine goes on running after it is released.
+    pub fn give_notice(&mut self, env: &mut Env) {
+        self.has_notice = true;
+        self.leader.report(Report::Leaving, env);
     }
 
     /// Has each of its tasks take this much longer over every turn.
@@ -176,6 +185,17 @@ impl Machine {
                 self.mesh.identify(cluster, machine, env);
                 self.speak(env);
                 self.heartbeat(false, env);
+                if self.has_notice {
+                    self.give_notice(env);
+                }
+            }
+            LeaderEvent::Command(Command::Shutdown) => {
+                Probe::MachineReleased.hit();
+                let mut holders = env.log.ledger().copies().flat_map(|copies| copies.holders);
+                assert!(
+                    holders.all(|(name, _)| name != self.join.name),
+                    "a machine was released with a live copy"
+                );
             }
             LeaderEvent::Replaced(welcome) => {
                 self.hear_leader(LeaderEvent::Lost, env);
