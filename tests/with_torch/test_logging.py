@@ -1,6 +1,7 @@
 """Loading shows a module no count and no value that is not real, so none reaches a log."""
 
 import contextlib
+import cProfile
 import csv
 import functools
 import gzip
@@ -129,8 +130,13 @@ def test_a_log_that_needs_the_number_itself_is_refused(tmp_path, name, is_caught
     assert not os.listdir(tmp_path)
 
 
-def test_a_forward_pass_that_saves_is_refused(tmp_path):
-    assert_refused(reporting(lambda h: torch.save(h, tmp_path / "h")), "calls torch.save")
+@pytest.mark.parametrize("is_caught", [False, True])
+def test_a_forward_pass_that_saves_is_refused(tmp_path, is_caught):
+    def save(h):
+        with contextlib.suppress(*[Exception] * is_caught):
+            torch.save(h, tmp_path / "h")
+
+    assert_refused(reporting(save), "calls torch.save")
     assert not os.listdir(tmp_path)
 
 
@@ -157,3 +163,10 @@ def test_another_thread_still_logs(capsys):
     logger.addHandler(logging.StreamHandler())
     load(Around(middle))
     assert capsys.readouterr().err == "logged\nprinted\n" * calls.qsize() != ""
+
+
+def test_a_profiler_goes_on_after_a_load():
+    with cProfile.Profile() as profile:
+        load(reporting(id))
+        os.getppid()
+    assert any("getppid" in str(it.code) for it in profile.getstats())

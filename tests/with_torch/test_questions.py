@@ -452,6 +452,11 @@ def test_a_later_call_that_cannot_be_traced_is_not_taken_to_be_the_same(middle):
     assert_refused(guarded(after_the_first, middle), "later calls differ")
 
 
+@pytest.mark.parametrize("middle", [assign_data, clip_gradient])
+def test_what_has_no_translation_is_refused_even_in_a_try(middle):
+    assert_refused(guarded(in_a_try, middle), "after catching an error")
+
+
 def test_an_item_is_a_float():
     assert_trains_as_in_pytorch(lambda: Around(lambda _, h: h if isinstance(h.sum().item(), float) else -h))
 

@@ -85,6 +85,25 @@ def test_one_that_asks_is_fake_trains_on_pytorchs_branch(middle):
     assert_trains_as_in_pytorch(lambda: Around(middle))
 
 
+@pytest.mark.parametrize(
+    "middle",
+    [
+        lambda _, h: torch.vmap(torch.sin)(h),
+        lambda self, h: torch.utils.checkpoint.checkpoint(self.above, h, use_reentrant=False),
+        lambda _, h: torch.profiler.record_function("middle")(torch.sin)(h),
+        lambda _, h: h / max((h > 0).sum().item(), 1) * h.size(0) ** -0.5,
+    ],
+)
+def test_what_pytorch_itself_does_otherwise_when_traced_is_no_difference(middle):
+    assert_trains_as_in_pytorch(lambda: Around(middle))
+
+
+def test_a_huge_table_may_be_used_whole():
+    module = Function(lambda ids: (module.table(ids) @ module.table.weight.T).logsumexp(1))
+    module.table = nn.Embedding(10**9, 16, device="meta")
+    assert sw.torch.load(module, torch.arange(64), sw.Graph(), shards=8).variables["table.weight"].shards == 8
+
+
 def test_one_that_pytorch_cannot_run_is_refused():
     assert_refused(Function(lambda x: x[(x.long() + 99)]), "cannot be run in PyTorch.*IndexError")
 

@@ -35,7 +35,7 @@ from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._rules import RULES
 from stepwise.torch._script import given_copies, unoptimized
 from stepwise.torch._selections import SQUEEZED_IN_SCRIPT, SqueezedSelections, Squeezes
-from stepwise.torch._short_lengths import NotingCalls, TracedCall, agree
+from stepwise.torch._shapes import NotingCalls, TracedCall
 from stepwise.torch._state import Assignments, in_mode, reshaped_buffer
 from stepwise.torch._transcript import Entry, Recording
 from stepwise.torch._untraced import READS_VALUES, Untraced, is_for_want_of_values, pytorch_raises
@@ -79,8 +79,12 @@ def export(
     arguments: Mapping[str, Any],
     specs: Sequence[Spec],
     foldable: Collection[str],
+    agree: Callable[[Program, Program], bool],
 ) -> Exported:
-    """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`."""
+    """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`.
+
+    `agree` says whether two programs are seen to give the same numbers.
+    """
 
     def retrace(poisoned: Collection[str] | None, **options: Any) -> Trace:
         return _trace(_Forward(module, arguments, poisoned, **options), weights, specs, foldable)
@@ -100,7 +104,7 @@ def export(
         except UnsupportedModel as refusal:
             return pytorch_raises(refusal)
         with contextlib.suppress(UnsupportedModel):
-            return agree(squeezed(Squeezes.ONE_ROW_KEPT), exact, arguments, specs, weights)
+            return agree(squeezed(Squeezes.ONE_ROW_KEPT), exact)
         return False
 
     forward = _Forward(module, arguments, None)

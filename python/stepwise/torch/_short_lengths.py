@@ -12,13 +12,11 @@ import contextvars
 import itertools
 import math
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import torch
 from torch._subclasses import FakeTensorMode
-from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_leaves
 
 import stepwise as sw
 from stepwise._graph.nodes import ambient, setting
@@ -28,11 +26,11 @@ from stepwise.torch._inputs import placeholders
 from stepwise.torch._program import Expression, Program, UnsupportedModel, evaluate, refs_in
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.embeddings import TABLE_OPERATIONS
+from stepwise.torch._shapes import Shaped, TracedCall, map_leaves, shapes_in
 from stepwise.torch._translate import translate
 from stepwise.torch._untraced import pytorch_raises
-from stepwise.torch._weights import Weight, dtype_name, storage_of, to_array
+from stepwise.torch._weights import Weight, dtype_name, to_array
 
-_COPIES_IF_NEED_BE = ("contiguous", "flatten", "ravel", "reshape", "reshape_as")
 _LOOKUPS = (*TABLE_OPERATIONS, "aten.index.Tensor", "aten.index_select.default", "aten.sym_size.int")
 # The lengths at which a slice such as `x[1:]`, `x[::2]` or `x[3:]` may have one element.
 _SLICED_TO_ONE = range(2, 6)
@@ -40,59 +38,6 @@ _SLICED_TO_ONE = range(2, 6)
 _MOST_ELEMENTS = 1 << 27
 # How far two results may be apart, as a share of the largest element.
 _TOLERANCE = 1e-4
-
-
-class _Shaped(NamedTuple):
-    """Stands for a tensor."""
-
-    dtype: torch.dtype
-    shape: tuple[Any, ...]
-
-
-class TracedCall(NamedTuple):
-    """A call of one of PyTorch's functions in which some length varies."""
-
-    function: Any
-    arguments: Any
-    shapes: list[tuple[Any, ...]]
-    """Those of its results."""
-    lengths: list[torch.SymInt]
-    """All that vary in its arguments."""
-    copy: torch.Tensor | None
-    """Its result, if that is a copy which would be a view if an axis had a length of 1."""
-
-
-class NotingCalls(TorchFunctionMode):
-    """Adds to `calls` each that the module makes."""
-
-    def __init__(self, calls: list[TracedCall], has_script: bool) -> None:
-        super().__init__()
-        self._calls, self._has_script = calls, has_script
-
-    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        lengths: list[Any] = []
-        named = getattr(function, "overloadpacket", function) if self._has_script else function
-        if named is not function and "align_corners" in (
-            keys := [it.name for it in function._schema.arguments]
-        ):
-            args, kwargs = (), dict(zip(keys, args, strict=False)) | (kwargs or {})
-
-        def described(x: Any) -> Any:
-            is_dense = torch.is_tensor(x) and not x.is_nested
-            lengths.extend(n for n in (x.shape if is_dense else [x]) if isinstance(n, torch.SymInt))
-            return _Shaped(x.dtype, tuple(x.shape)) if is_dense else x
-
-        with torch._C.DisableTorchFunction():
-            arguments = _map(described, (args, kwargs or {}))
-        result = function(*args, **(kwargs or {}))
-        with torch._C.DisableTorchFunction():
-            if lengths and (shapes := _shapes_in(result)):
-                may_be_view = getattr(named, "__name__", "") in _COPIES_IF_NEED_BE
-                is_copy = may_be_view and args and storage_of(result) != storage_of(args[0])
-                self._calls.append(
-                    TracedCall(function, arguments, shapes, lengths, result if is_copy else None)
-                )
-        return result
 
 
 def wrong_lengths(
@@ -181,7 +126,7 @@ def _is_misjudged(call: TracedCall, lengths: Mapping[str, int]) -> bool:
     """Whether the exporter's account of a call may be untrue for these lengths."""
 
     def made(x: Any) -> Any:
-        if isinstance(x, _Shaped):
+        if isinstance(x, Shaped):
             return torch.empty([made(n) for n in x.shape], dtype=x.dtype, device="cpu")
         if not isinstance(x, torch.SymInt | torch.SymFloat):
             return x
@@ -194,25 +139,11 @@ def _is_misjudged(call: TracedCall, lengths: Mapping[str, int]) -> bool:
         return True
     try:
         with FakeTensorMode():
-            args, kwargs = _map(made, call.arguments)
-            return _shapes_in(call.function(*args, **kwargs)) != _map(made, call.shapes)
+            args, kwargs = map_leaves(made, call.arguments)
+            return shapes_in(call.function(*args, **kwargs)) != map_leaves(made, call.shapes)
     except Exception:
         # PyTorch has no answer, or one whose shape depends on the data and is left to the step.
         return False
-
-
-def _map(function: Callable[[Any], Any], value: Any) -> Any:
-    if isinstance(value, list | tuple) and not isinstance(value, _Shaped):
-        return (list if isinstance(value, list) else tuple)(_map(function, item) for item in value)
-    if isinstance(value, dict):
-        return {key: _map(function, item) for key, item in value.items()}
-    if isinstance(value, slice):
-        return slice(*map(function, (value.start, value.stop, value.step)))
-    return function(value)
-
-
-def _shapes_in(result: Any) -> list[tuple[Any, ...]]:
-    return [tuple(x.shape) for x in tree_leaves(result) if torch.is_tensor(x) and not x.is_nested]
 
 
 def agree(

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import contextvars
+import functools
 import inspect
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
@@ -28,7 +29,7 @@ from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._rules import Context
 from stepwise.torch._rules.embeddings import TABLE_OPERATIONS
 from stepwise.torch._script import script_state
-from stepwise.torch._short_lengths import needed_guards, wrong_lengths
+from stepwise.torch._short_lengths import agree, needed_guards, wrong_lengths
 from stepwise.torch._state import in_mode
 from stepwise.torch._translate import accepts, translate
 from stepwise.torch._untraced_run import differences_when_run
@@ -188,7 +189,8 @@ class Tracer:
         return self._modes(), arguments, [spec.dtype for spec in specs]
 
     def _exported(self, arguments: Any, specs: list[Spec]) -> Exported:
-        return export(self._module, self.weights, arguments, specs, self._foldable)
+        are_alike = functools.partial(agree, arguments=arguments, specs=specs, weights=self.weights)
+        return export(self._module, self.weights, arguments, specs, self._foldable, are_alike)
 
     def _export(self, arguments: Any, specs: list[Spec]) -> Exported:
         exported = self._exported(arguments, specs)

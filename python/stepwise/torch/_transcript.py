@@ -27,6 +27,8 @@ _UNRECORDED = re.compile(
     r"storage_offset|data_ptr|untyped_storage|result_type|_record_function_\w+"
 )
 _TRACER = re.compile(r"torch\.(fx|_subclasses|_decomp|_meta_registrations|_prims|_refs)")
+# These are steps of `torch.vmap`, which shows them only to a tracer.
+_VMAP = "torch._functorch.predispatch"
 _UNKNOWN = "a tensor from elsewhere"
 
 
@@ -50,7 +52,7 @@ class Recording(TorchFunctionMode):
         super().__init__()
         self._module, self._stand_ins = module, stand_ins
         self._entries: list[Entry] = []
-        self._is_inside = False
+        self._is_inside = self._has_raised = False
         self._sources: dict[int, tuple[torch.Tensor, set[Any]]] = {}
         """By a tensor's id, which it keeps from being used again. A call may give back its argument."""
         for source, x in itertools.chain(
@@ -68,7 +70,11 @@ class Recording(TorchFunctionMode):
     def finish(self, results: Any, outputs: Sequence[Any]) -> list[Entry]:
         """Adds what the pass returned, and the buffers that it left."""
         buffers = dict(self._module.named_buffers(remove_duplicate=False))
-        self.add(Entry("return", list(self._described((rebuild(results, outputs), buffers))), "its end"))
+        self.add(
+            Entry(
+                self._named("return"), list(self._described((rebuild(results, outputs), buffers))), "its end"
+            )
+        )
         return self._entries
 
     def add(self, entry: Entry) -> int:
@@ -80,7 +86,7 @@ class Recording(TorchFunctionMode):
         name = getattr(function, "__name__", "")
         if name in ("__get__", "__set__"):
             name = f"{function.__self__.__name__}{' =' * (name == '__set__')}"
-        if _TRACER.match(module_of(find_caller())):
+        if _TRACER.match(module_of(find_caller())) or getattr(function, "__module__", "") == _VMAP:
             return self.compute(function, args, kwargs or {})
         if _UNRECORDED.fullmatch(name.partition(".")[0]):
             return self.compute(function, args, kwargs or {})
@@ -95,10 +101,13 @@ class Recording(TorchFunctionMode):
         # The message of an assertion may spell out a length.
         given = args[:1] if name == "_assert" else (args, kwargs)
         is_operator = isinstance(function, torch._ops.OpOverload | torch._ops.OpOverloadPacket)
-        position = self.add(Entry(name, list(self._described(given)), line_of(find_caller()), is_operator))
-        self._is_inside = True
+        position = self.add(
+            Entry(self._named(name), list(self._described(given)), line_of(find_caller()), is_operator)
+        )
+        self._is_inside = self._has_raised = True
         try:
             result = self.compute(function, args, kwargs)
+            self._has_raised = False
         finally:
             self._is_inside = False
         for at, x in enumerate(_tensors_in(result)):
@@ -106,6 +115,10 @@ class Recording(TorchFunctionMode):
             if is_operator:
                 self._add_source(x, _UNKNOWN)
         return result
+
+    def _named(self, name: str) -> str:
+        """A call that fails on one side only has no effect there, even if the module catches the error."""
+        return f"{name} after catching an error" if self._has_raised else name
 
     def _add_source(self, x: torch.Tensor, source: Any) -> None:
         self._sources.setdefault(id(x), (x, set()))[1].add(source)

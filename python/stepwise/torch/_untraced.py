@@ -114,7 +114,8 @@ class Untraced(TorchFunctionMode):
     def _on_call(self, frame: FrameType, _event: str, _: Any) -> Any:
         code = frame.f_code
         if code is torch.save.__code__:
-            raise NotImplementedError(_SAVES.format(line_of(frame)))
+            self._problems.append(_SAVES.format(line_of(frame)))
+            raise NotImplementedError(self._problems[-1])
         if code is random.Random.seed.__code__ and frame.f_locals["a"] is None and _is_for_module(frame):
             self._problems.append(_DRAWS)
         if package_of(frame) in _TRACERS or is_standard(frame):
