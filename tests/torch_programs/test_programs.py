@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 
 import stepwise as sw
-from stepwise.torch._calls import Calls
 from stepwise.torch._program import Node, Program, Ref, Type
+from stepwise.torch._translate.calls import Calls
 
 FIXTURES = Path(__file__).parent / "fixtures"
 NAMES = ["attention", "bags", "convolutions", "embeddings", "masked", "normalized", "recurrent", "stopped"]

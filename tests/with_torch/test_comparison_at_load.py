@@ -12,8 +12,8 @@ from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint
 
 import stepwise as sw
-from stepwise.torch import _comparison as comparison
-from stepwise.torch._rules import RULES
+from stepwise.torch._translate.rules import RULES
+from stepwise.torch._verify import comparison
 
 
 def load(module, example=None):

@@ -19,7 +19,7 @@ from test_idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pyt
 from torch import nn
 
 import stepwise as sw
-from stepwise.torch._attributes import Attributes
+from stepwise.torch._capture.attributes import Attributes
 
 CALLS = 0
 

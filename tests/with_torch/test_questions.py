@@ -19,7 +19,7 @@ from torch.compiler import is_exporting
 from transformers.utils import is_torchdynamo_compiling
 
 import stepwise as sw
-from stepwise.torch._answers import _REVIEWED
+from stepwise.torch._capture.answers import _REVIEWED
 
 log = logging.getLogger(__name__).debug
 

@@ -15,10 +15,10 @@ import stepwise as sw
 from stepwise._graph import dtypes
 from stepwise._graph.origin import graph_error
 from stepwise.torch import _keyed
-from stepwise.torch._calls import Calls
 from stepwise.torch._padding import OldPadding, draws_as_before
 from stepwise.torch._program import UnsupportedModel
-from stepwise.torch._rules import RULES
+from stepwise.torch._translate.calls import Calls
+from stepwise.torch._translate.rules import RULES
 
 if TYPE_CHECKING:
     import torch
@@ -119,7 +119,7 @@ class Model:
 
         A step that uses a call in training mode also updates the module's buffers, such as BatchNorm's.
         """
-        from stepwise.torch._state import in_mode
+        from stepwise.torch._capture.state import in_mode
 
         is_modules_own = "training" in inspect.signature(self._module.forward).parameters
         mode = self._training if is_modules_own else kwargs.pop("training", self._training)

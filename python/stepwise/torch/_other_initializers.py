@@ -12,7 +12,7 @@ from collections.abc import Iterator
 
 import torch
 
-from stepwise.torch._attributes import names_in
+from stepwise.torch._capture.attributes import names_in
 
 _INITIALIZERS = re.compile(
     r"(\w*normal|\w*uniform|constant|zeros?|ones|eye|dirac|orthogonal|sparse|fill|copy|mul|div)_"

@@ -15,7 +15,7 @@ import numpy as np
 import stepwise as sw
 from stepwise._graph.origin import graph_error
 from stepwise._session.built import BuiltStep, build_step
-from stepwise.torch._rules.embeddings import old_padding_message
+from stepwise.torch._translate.rules.embeddings import old_padding_message
 
 if TYPE_CHECKING:
     from stepwise._session.records import Explanation

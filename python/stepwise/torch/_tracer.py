@@ -20,19 +20,19 @@ import stepwise as sw
 from stepwise._graph import dtypes, replicas
 from stepwise._graph.nodes import ambient, setting
 from stepwise._graph.origin import graph_error
-from stepwise.torch._arguments import Flattener, Spec, bind, rebuild, split_example
-from stepwise.torch._comparison import can_compare, differences
-from stepwise.torch._export import Exported, export, for_tracing
-from stepwise.torch._gradients import fused_optimizers
-from stepwise.torch._inputs import inputs_to_run, resized
+from stepwise.torch._capture.arguments import Flattener, Spec, bind, rebuild, split_example
+from stepwise.torch._capture.export import Exported, export, for_tracing
+from stepwise.torch._capture.gradients import fused_optimizers
+from stepwise.torch._capture.script import script_state
+from stepwise.torch._capture.state import in_mode
 from stepwise.torch._program import Program, UnsupportedModel
-from stepwise.torch._rules import Context
-from stepwise.torch._rules.embeddings import TABLE_OPERATIONS
-from stepwise.torch._script import script_state
-from stepwise.torch._short_lengths import agree, needed_guards, wrong_lengths
-from stepwise.torch._state import in_mode
-from stepwise.torch._translate import accepts, translate
-from stepwise.torch._untraced_run import differences_when_run
+from stepwise.torch._translate.rules import Context
+from stepwise.torch._translate.rules.embeddings import TABLE_OPERATIONS
+from stepwise.torch._translate.translator import accepts, translate
+from stepwise.torch._verify.comparison import can_compare, differences
+from stepwise.torch._verify.inputs import inputs_to_run, resized
+from stepwise.torch._verify.short_lengths import agree, needed_guards, wrong_lengths
+from stepwise.torch._verify.untraced_run import differences_when_run
 from stepwise.torch._weights import dtype_name, to_array, weights_of
 
 

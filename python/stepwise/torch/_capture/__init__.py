@@ -1,0 +1,1 @@
+"""From a module to a `Program`, by `torch.export`. What tracing would lose is refused."""

@@ -1,0 +1,1 @@
+"""From a `Program` to a graph's operations. Nothing here needs PyTorch."""

@@ -1,0 +1,1 @@
+"""Holds a trace and its translation to what PyTorch itself does."""

@@ -1,0 +1,214 @@
+"""Finds the lengths of 0 and 1 for which a program is wrong, since the exporter takes each to be at least 2.
+
+PyTorch's own functions rely on that and leave no record. So each call that the module made is repeated on
+short shapes. If one gives another shape, the module is traced for that length, and both programs are run:
+their forms nearly always differ, but their results need not, as when a module ends in `squeeze()`.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import contextvars
+import itertools
+import math
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from torch._subclasses import FakeTensorMode
+
+import stepwise as sw
+from stepwise._graph.nodes import ambient, setting
+from stepwise.torch._capture.arguments import Spec
+from stepwise.torch._capture.convert import length_of
+from stepwise.torch._capture.shapes import Shaped, TracedCall, map_leaves, shapes_in
+from stepwise.torch._capture.untraced import pytorch_raises
+from stepwise.torch._program import Expression, Program, UnsupportedModel, evaluate, refs_in
+from stepwise.torch._translate.rules import Context
+from stepwise.torch._translate.rules.embeddings import TABLE_OPERATIONS
+from stepwise.torch._translate.translator import translate
+from stepwise.torch._verify.inputs import placeholders
+from stepwise.torch._weights import Weight, dtype_name, to_array
+
+_LOOKUPS = (*TABLE_OPERATIONS, "aten.index.Tensor", "aten.index_select.default", "aten.sym_size.int")
+# The lengths at which a slice such as `x[1:]`, `x[::2]` or `x[3:]` may have one element.
+_SLICED_TO_ONE = range(2, 6)
+# Programs are not run if the weights that they use whole have more elements than this.
+_MOST_ELEMENTS = 1 << 27
+# How far two results may be apart, as a share of the largest element.
+_TOLERANCE = 1e-4
+
+
+def wrong_lengths(
+    program: Program,
+    calls: Sequence[TracedCall],
+    arguments: Any,
+    specs: Sequence[Spec],
+    weights: Mapping[str, Weight],
+    trace: Callable[[list[Spec]], Program],
+) -> list[Expression]:
+    """A comparison for each short length that must fail a step. `trace` exports for fixed shapes."""
+    usual, varying = _lengths(program, specs)
+    wrong = []
+    for name in sorted(varying):
+        affected = [it for it in calls if any(name in map(str, n.node.expr.free_symbols) for n in it.lengths)]
+        for lengths in (usual | {name: 0}, usual | {name: 1}):
+            if not any(_is_misjudged(call, lengths) for call in affected):
+                continue
+            short = _fixed_specs(program, specs, lengths)
+            try:
+                exact = trace(short)
+            except UnsupportedModel as refusal:
+                is_right = pytorch_raises(refusal)
+            else:
+                is_right = agree(program, exact, arguments, short, weights)
+            if not is_right:
+                wrong.append(("eq", name, lengths[name]))
+    return wrong
+
+
+def needed_guards(
+    program: Program,
+    arguments: Any,
+    specs: Sequence[Spec],
+    weights: Mapping[str, Weight],
+    trace: Callable[[list[Spec]], Program],
+) -> list[Expression]:
+    """The guards, but for those by which PyTorch only chose how to lay out a slice of one element.
+
+    Such a guard looks like one that changes a result, as a bare `squeeze()` does, so both programs are run.
+    """
+    usual, varying = _lengths(program, specs)
+    guards = list(program.guards)
+    for name, length in itertools.product(sorted(varying), _SLICED_TO_ONE):
+        lengths = usual | {name: length}
+        broken = [it for it in guards if not evaluate(it, lengths)]
+        if not broken or not all(_is_about_one(it, name) for it in broken):
+            continue
+        # The module's own code must take the same path.
+        if any(evaluate(it, lengths) != evaluate(it, usual) for it in program.comparisons):
+            continue
+        relaxed = [("or_", it, ("eq", name, length)) if it in broken else it for it in guards]
+        short = _fixed_specs(program, specs, lengths)
+        with contextlib.suppress(UnsupportedModel):
+            if agree(program._replace(guards=relaxed), trace(short), arguments, short, weights):
+                guards = relaxed
+    return guards
+
+
+def _is_about_one(guard: Expression, name: str) -> bool:
+    """Whether it rules out single values of that length alone."""
+    return guard[0] in ("ne", "or_") and evaluate(guard, {name: 2}) is not None
+
+
+def _lengths(program: Program, specs: Sequence[Spec]) -> tuple[dict[str, int], set[str]]:
+    """What each of the program's lengths usually is, and the names of those that vary in these inputs."""
+    usual: dict[str, int] = {}
+    varying = set()
+    for ty, spec in zip(program.inputs.values(), specs, strict=True):
+        named = [it for it in zip(ty.shape, spec.shape, spec.varies, strict=True) if isinstance(it[0], str)]
+        usual |= {name: length for name, length, _ in named}
+        varying |= {name for name, _, varies in named if varies}
+    return usual, varying
+
+
+def _fixed_specs(program: Program, specs: Sequence[Spec], lengths: Mapping[str, int]) -> list[Spec]:
+    fixed = []
+    for ty, spec in zip(program.inputs.values(), specs, strict=True):
+        values = (evaluate(expression, lengths) for expression in ty.shape)
+        shape = tuple(usual if n is None else max(n, 0) for n, usual in zip(values, spec.shape, strict=True))
+        fixed.append(Spec(spec.dtype, shape, (False,) * len(shape)))
+    return fixed
+
+
+def _is_misjudged(call: TracedCall, lengths: Mapping[str, int]) -> bool:
+    """Whether the exporter's account of a call may be untrue for these lengths."""
+
+    def made(x: Any) -> Any:
+        if isinstance(x, Shaped):
+            return torch.empty([made(n) for n in x.shape], dtype=x.dtype, device="cpu")
+        if not isinstance(x, torch.SymInt | torch.SymFloat):
+            return x
+        # A length that depends on the data may be anything.
+        return evaluate(length_of(x), {str(it): 2 for it in x.node.expr.free_symbols} | dict(lengths))
+
+    is_written = call.copy is not None and call.copy._version > 0
+    # Aligning corners treats a length of 1 apart in its values, and not in its shape.
+    if (is_written or call.arguments[1].get("align_corners")) and 1 in lengths.values():
+        return True
+    try:
+        with FakeTensorMode():
+            args, kwargs = map_leaves(made, call.arguments)
+            return shapes_in(call.function(*args, **kwargs)) != map_leaves(made, call.shapes)
+    except Exception:
+        # PyTorch has no answer, or one whose shape depends on the data and is left to the step.
+        return False
+
+
+def agree(
+    general: Program, exact: Program, arguments: Any, specs: Sequence[Spec], weights: Mapping[str, Weight]
+) -> bool:
+    """Whether two programs are seen to give the same numbers, for made-up weights and inputs."""
+    # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
+    return contextvars.Context().run(_agree, general, exact, arguments, specs, weights)
+
+
+def _agree(
+    general: Program, exact: Program, arguments: Any, specs: Sequence[Spec], weights: Mapping[str, Weight]
+) -> bool:
+    whole = _used_whole(general) | _used_whole(exact)
+    if sum(weights[name].tensor.numel() for name in whole) > _MOST_ELEMENTS:
+        return False
+    g, used = sw.Graph(), sorted({*general.weights.values(), *exact.weights.values()})
+    variables = {name: _made_up_weight(g, name, weights[name].tensor) for name in used}
+    outcomes = []
+    with setting(ambient, g._nodes), sw.serial("a comparison of short lengths") as session:
+
+        def compiled(program: Program, shapes: Sequence[Sequence[int | None]]) -> Any:
+            side = "exact" if program is exact else "general"
+            pairs = enumerate(zip(shapes, specs, strict=True))
+            inputs = [g.input(f"{side} {at}", shape, spec.dtype) for at, (shape, spec) in pairs]
+            outputs, buffers, _ = translate(program, inputs, variables, Context(0, list, is_steady=True))
+            step = session.compile([*map(sw.asarray, outputs), *(buffers[it] for it in sorted(buffers))])
+            return lambda arrays: step.run(dict(zip(inputs, arrays, strict=True))).value
+
+        try:
+            run_exact = compiled(exact, [spec.shape for spec in specs])
+            free = [[n if isinstance(n, int) else None for n in ty.shape] for ty in general.inputs.values()]
+            run_general = compiled(general, free)
+            for arrays in placeholders(arguments, specs):
+                try:
+                    expected = run_exact(arrays)
+                except sw.StepFailed:
+                    continue
+                actual = run_general(arrays)
+                outcomes.append(len(actual) == len(expected) and all(map(_is_close, actual, expected)))
+        except sw.Error:
+            return False
+    return bool(outcomes) and all(outcomes)
+
+
+def _used_whole(program: Program) -> set[str]:
+    arguments = [node.args[1:] if node.op in _LOOKUPS else node.args for node in program.nodes]
+    used = refs_in([arguments, program.outputs])
+    return {program.weights[name] for name in used if name in program.weights}
+
+
+def _made_up_weight(g: sw.Graph, name: str, tensor: torch.Tensor) -> sw.Variable:
+    """Parameters are random, since first values such as zeroes would hide a difference."""
+    init: Any = 0
+    if not tensor.is_meta and not isinstance(tensor, torch.nn.Parameter):
+        init = to_array(tensor)
+    elif tensor.is_floating_point() and tensor.ndim > 1:
+        init = sw.init.normal(std=1 / math.sqrt(max(1, tensor.shape[1:].numel())))
+    elif tensor.is_floating_point():
+        init = sw.init.uniform(0.1, 0.9)
+    return g.variable(name, tuple(tensor.shape), dtype_name(tensor.dtype), init)
+
+
+def _is_close(actual: np.ndarray, expected: np.ndarray) -> bool:
+    """Axes of length 1 are ignored, as a step's results cannot change their number of axes."""
+    actual, expected = (np.squeeze(x).astype(np.float64) for x in (actual, expected))
+    tolerance = _TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=0) + 1e-7
+    return actual.shape == expected.shape and np.allclose(actual, expected, 0, tolerance, equal_nan=True)
