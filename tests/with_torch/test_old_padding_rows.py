@@ -67,7 +67,7 @@ def test_a_warm_start_from_such_a_row_fails_until_it_is_zeroed(old, name, decay,
 
 
 def test_so_does_one_on_a_cluster_whatever_the_new_table_is_like(tmp_path):
-    warm = sw.init.from_checkpoint("old")
+    warm = sw.init.from_checkpoint("old", rest=0)
     with sw.local(1, 1) as cluster, cluster.session("old") as old:
         make_table(old, decay=0.9)
         for at, changes in enumerate([{}, {"shape": (300_001, 5)}, {"device": "cpu"}]):
