@@ -284,3 +284,22 @@ def test_mistakes_are_refused_as_the_graph_is_built(mistake, message):
     table = sw.nn.KeyedEmbedding(graph := sw.Graph(), "t", 8, 2)
     with pytest.raises(sw.GraphError, match=message):
         mistake(graph, table)
+
+
+def test_a_server_finds_new_and_evicted_keys_in_a_delta(cluster, tmp_path):
+    with cluster.session("served") as session:
+        model, keys = Model(session, 64, OPTIMIZERS[1], evict_idle=1, init=None), []
+        for name, steps in ("monday", range(4)), ("tuesday", range(4, 12)):
+            for number in steps:
+                keys += list(batch(number))
+                model.train(batch(number))
+            session.save(keep=name)
+        sw.serving.export(cluster.store, "served", tmp_path / "base", "monday", weights_only=True)
+        sw.serving.export(
+            cluster.store, "served", tmp_path / "delta", "tuesday", since="monday", weights_only=True
+        )
+        sw.serving.apply(tmp_path / "base", tmp_path / "delta")
+        weights = sw.serving.load(tmp_path / "base")
+        slots = sw.nn.key_slots(weights["items/keys"], keys)
+        assert set(weights) == {"items", "items/keys"} and model.counts().evicted
+        assert bits(np.where(slots[:, None] >= 0, weights["items"][slots], 0)) == bits(model.look(keys))
