@@ -144,11 +144,7 @@ __all__ = [
     "when",
     "while_loop",
 ]  # fmt: skip
-<<<<<<< HEAD
-__all__ += ["Cause", "Keyed", "SlowStep"]
-=======
-__all__ += ["Cause", "Evaluation", "SlowStep", "evaluate"]
->>>>>>> f37e23fb (Add sw.evaluate, with exact metrics on fixed weights)
+__all__ += ["Cause", "Evaluation", "Keyed", "SlowStep", "evaluate"]
 __all__ += _creation.__all__
 __all__ += _einsum.__all__
 __all__ += _elementwise.__all__
