@@ -41,3 +41,29 @@ Reading them through `deltalake` or `pyiceberg` gives a list of files, but delet
 
 An operation's bytes are in its keys' fingerprints. `Reading` and `Sequence` replace two `Option<u64>` fields and begin with the same two variants, so an unchanged dataset's step is the same work.
 A workspace of the last release has no ledger, so on its first night a late file cannot be told from a new set.
+A loop that `1ba85748` had left at batch 7 of 20 was resumed by this code, and each row came once.
+
+## Warm starts and durations
+
+A job that begins each night in a new workspace has a new ledger. So the first page of the source's ledger is copied with the model, and `fit` compares the columns' kinds with it.
+Its test found that stating `ids=` for unchanged files was not recorded. A duration's unit is only in the Arrow schema, of which the client reads three kinds of table by hand, since it need not have pyarrow.
+
+## CSV
+
+pyarrow's own inference drops leading zeroes, takes `NA` for a null and goes by the first block. So it reads everything as text, and a first pass sorts each column's distinct values into forms.
+It also drops stray quotes, so a file with any quote is first checked by Python's strict `csv`. Of 71 variants of one sample, 33 gave the same rows, and the rest were mostly refused with their cause or kept as text.
+Four were then mended: a line of spaces, a space after each delimiter, full-width digits, and a spreadsheet's error among numbers.
+
+## Cost
+
+Instructions under `Window::load`, by callgrind, for 320,000 rows of 25 values with Zipf ids. The batches' bytes are the same in all.
+
+| Build | Millions |
+|---|---|
+| `1ba85748` | 1,948 |
+| With the new kinds of column | 2,008 |
+| The same with a plain tag for `Reading`, a wrong guess that was taken out | 2,016 |
+| With the hash inlined, so that an integer's length is known | 1,942 |
+
+Wall times on a busy box are rough. Making a dataset of 3.2 million rows in 8 files fell from 0.15 to 0.19 s to under 0.05 s. With `only_new`, 1,000 and 10,000 small files took 0.3 and 2 to 2.7 s to make,
+and 0.1 and 1.4 to 2.2 s to fit. Converting a million rows of CSV (29 MB) took about 4 s of CPU, and a tenth of that file 3 s, most of it in starting.

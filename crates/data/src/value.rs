@@ -63,6 +63,7 @@ pub(crate) fn instant(x: &Int96) -> Raw<'_> {
 }
 
 /// The hash of a string's UTF-8 bytes, or of an integer's eight little-endian ones.
+#[inline(always)]
 pub fn hash_of(bytes: &[u8]) -> u64 {
     XxHash3_64::oneshot(bytes)
 }
