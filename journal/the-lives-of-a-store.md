@@ -39,13 +39,14 @@ of another bucket cannot cover both answers and not the proof. Two spells in jus
 
 - **A copy by hand** can be spoilt by requests until the leader notices, within 5 s. Each manifest first looks for the one before it, and if one lands all the same, the log keeps
   the name of the missing one. If a second copy of the newest manifest lands in such a copy, it looks well, and the missing parts are mended as damage at the next manifest or save.
+- **The refusal has a price.** The cluster used to mend a copy by hand unasked. Now, until the command has run, the shards are the only copy of what that lacks, and losing one loses it.
 - **A store that an earlier release began** keeps its bare names, since it must open with no step, and an old cluster that is still running looks for bare fences. Two such buckets can
   still harm each other, now only between one proof and its write. Tagging only new files was weighed: every read would take two requests, and the old files would still be exposed.
 
 ## Small saves
 
 A save waited for seven rounds after its parts. The mark and the deletion are gone from that path, which leaves five. A late manifest is now only a leftover, so a small
-manifest or file of history is sent again after 2 s, as reads were.
+manifest or file of history is sent again after 2 s, as reads were. That is [not yet the whole fix](bugs/small_saves_crawl_on_a_slow_store.md).
 
 ## Programs that the rule made invalid
 
@@ -57,5 +58,7 @@ These put a backup into place by hand, and expected the cluster to mend it. `tes
 | A repair after a backup is dropped | `a_repair_that_fails_is_tried_again`, `a_repair_outlasts_a_leader_that_wrote_a_manifest_before_any_audit` |
 | A repair hides a saved model behind an empty checkpoint | `a_checkpoint_that_is_whole_is_not_repaired` |
 | A restore gives up the shards for parts that are gone | `a_restore_of_a_checkpoint_that_went_with_the_store_is_refused`, and the same Python test |
+
+The third also reads its export as one file, which a name with no `.safetensors` no longer gives.
 
 The tests of marks, bins and the order of deletions went with them. The simulator no longer leaves out any deletion, and its `backups` family also copies backups over the store by hand.

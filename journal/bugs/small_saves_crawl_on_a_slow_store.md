@@ -18,7 +18,11 @@ listing that a save waits for, if it should have no more than 1,000 names. Eithe
 that the rules need. Writes and deletions are not repeated. The slower copy of a manifest could land after a later one had been proven, and
 [pass for a backup's](missing_part_passes_for_a_backup.md), and a deletion would rest on [an older look](deletion_lands_in_a_backup.md).
 
-**Fixed** once [each file had a life](../the-lives-of-a-store.md#small-saves), which took two rounds off a save and made it safe to repeat writes. What follows is from before that. A save ended unconfirmed with no fault in 4 of 800 seeds of `flaky-stores` before, and in about 6 of 10,000 after. A save still waits in full for
+**Still open.** In part. [Giving each file a life](../the-lives-of-a-store.md#small-saves) took two rounds off a save, and made it safe to repeat a manifest or history. Then 2 of 6,000 fresh seeds of
+`flaky-stores` failed (73003257 and 73003608), where 13 of 10,000 had. In both the save was queued behind several others, each of which waits for its slowest part. Only S3's driver sends a part again,
+and the simulator does not. `nor_for_a_part_of_the_save_ahead_of_it`, in the coordinator's `tests/store_waits.rs`, is expected to fail.
+
+What follows is from before that. A save ended unconfirmed with no fault in 4 of 800 seeds of `flaky-stores` before, and in about 6 of 10,000 after. A save still waits in full for
 its parts, its manifest, one deletion and, as a seventh round since those figures, [a mark](late_manifest_passes_for_a_backup.md). One that is queued is also charged with the time of those ahead of it, though they are acknowledged. Promise 5 has always
 allowed that, since a store that needs 25 s for so small a workspace counts as silent. A step that needs a manifest [now has as long](step_gives_up_on_a_store_that_answers.md), unless one request takes 12 s, as in 520001616.
 
@@ -42,8 +46,8 @@ To repeat history and marks seems safe, but gains next to nothing. To repeat a m
 The last row is roughly what S3's driver does already, and neither the simulator nor a folder does. It would give a folder that bug too. Nor can the answer leave sooner. Without the mark
 [a late manifest](late_manifest_passes_for_a_backup.md) passes for a backup's, and the deletion, which already overlaps the last look at the fence, covers a mark that goes missing.
 
-**Test.** In the coordinator's `tests/repairs.rs`, `a_save_waits_for_seven_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
-They take the place of the pinned seed. In `tests/store_waits.rs`, `a_small_save_does_not_wait_for_one_write_that_straggles` is expected to fail.
+**Test.** In the coordinator's `tests/repairs.rs`, `a_save_waits_for_five_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
+They take the place of the pinned seed. In `tests/store_waits.rs`, `a_small_save_does_not_wait_for_one_write_that_straggles` passes now.
 `tests/interleavings.rs` has the calls of a save take effect and be answered in shuffled orders, with one of eight faults at each stage.
 
 **Cost.** A save that fails may leave a file of history that no checkpoint needs yet. A slow store gets up to 16 more small reads at a time.

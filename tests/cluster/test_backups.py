@@ -53,7 +53,8 @@ def save_batches(store, stop):
 
 
 def is_refused(cluster):
-    return "stepwise store put-back" in (cluster.status()["store_error"] or "")
+    status = subprocess.run([executable(), "status", "--connect", cluster.address], capture_output=True)
+    return b"stepwise store put-back" in status.stdout
 
 
 @pytest.mark.parametrize("kind", ["folder", "s3"])
@@ -69,7 +70,7 @@ def test_a_running_cluster_follows_a_backup_and_saves_again_unasked(request, tmp
         session.save()
         store_command("put-back", backup, "--store", store)
         assert "Deleted 0" not in store_command("clean", "--store", store)
-        export = [executable(), "export", "night", tmp_path / "model", "--store", store]
+        export = [executable(), "export", "night", tmp_path / "model.safetensors", "--store", store]
         newest = f"step-{session.checkpoints()[-1].step}.".encode()
         eventually(lambda: newest in subprocess.run(export, capture_output=True).stdout)
         assert len(session.losses()) == 1, "only that of the lost log"
@@ -173,6 +174,17 @@ def test_an_incomplete_backup_gives_its_newest_whole_checkpoint_when_asked(saved
     assert recovered(store) == state_after(2)
 
 
+def test_a_backup_is_not_whole_without_a_named_checkpoint(tmp_path):
+    with sw.local(1, 1, store=tmp_path) as cluster, cluster.session("night") as session:
+        step = session.compile(updates=sw.Graph().variable("count", (4,)).add(1))
+        step.run()
+        session.save(keep="best")
+        step.run()
+        session.save(full=True)
+    shutil.rmtree(min(tmp_path.glob("workspaces/*/parts/*")))
+    assert "'best'" in store_command("check", tmp_path, succeeds=False)
+
+
 def test_a_backup_does_not_replace_another_store(saved, tmp_path):
     save_batches(tmp_path, 1)
     before = contents(tmp_path)
@@ -204,7 +216,7 @@ def test_a_workspace_is_copied_by_the_command_and_refused_if_by_hand(saved, tmp_
 
 
 @pytest.mark.parametrize("kind", ["folder", "s3"])
-@pytest.mark.parametrize("version", [4])
+@pytest.mark.parametrize("version", [3, 4])
 def test_a_store_that_an_earlier_build_wrote_opens_whole(request, tmp_path, version, kind):
     """`old_stores/make.py` wrote them."""
     with tarfile.open(Path(__file__).with_name("old_stores") / f"format-{version}.tar.gz") as archive:

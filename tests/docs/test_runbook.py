@@ -286,7 +286,7 @@ def store_gone_back(site):
     inject.exchange(store, shutil.copytree(backup, store.with_name("copy")))
     site.follow(until="stepwise store put-back")
     site.follow(BACKUP=str(backup), STORE=str(store))
-    eventually(lambda: not site.cluster.status()["store_error"])
+    eventually(lambda: "put-back" not in site.shell("stepwise status"))
     site.session.save()
     site.follow(STORE=str(store))
     site.goes_on_from(8)

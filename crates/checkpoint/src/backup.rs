@@ -22,9 +22,9 @@ const COPIES_AT_ONCE: usize = 8;
 /// What is wrong with a backup.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Findings {
-    /// Each of these keeps a workspace's last save, or the allowances, from being recovered.
+    /// Each of these keeps a workspace's last save, a named checkpoint or the allowances from being recovered.
     pub flaws: Vec<String>,
-    /// These concern only older checkpoints.
+    /// These concern only older checkpoints that have no name.
     pub notes: Vec<String>,
 }
 
@@ -44,7 +44,7 @@ struct Need {
     workspace: String,
     /// There is none for a file of history.
     part: Option<Part>,
-    /// Whether the last save needs it, and not only an older one.
+    /// Whether the last save or a named one needs it.
     is_vital: bool,
 }
 
@@ -187,7 +187,18 @@ impl Backup {
     }
 
     fn note_needs(&mut self, metadata: &Metadata) {
-        let (workspace, vital) = (&metadata.name, BTreeSet::from_iter(metadata.vital_paths()));
+        let (workspace, mut vital) = (&metadata.name, BTreeSet::from_iter(metadata.vital_paths()));
+        for state in &metadata.checkpoints {
+            let Some(name) = metadata.keeps.names_of(state.serial).next() else { continue };
+            let paths: Vec<_> = state.needed_parts().map(|(_, part)| part.path.clone()).collect();
+            if let Some(path) = paths.iter().find(|&path| !self.files.contains_key(path)) {
+                let place = self.source.place(path);
+                self.findings.flaws.push(format!(
+                    "the checkpoint '{name}' of '{workspace}' needs {place}, and it is missing"
+                ));
+            }
+            vital.extend(paths);
+        }
         let parts = metadata.needed_parts().chain(metadata.unsaved_parts());
         let parts = parts.map(|(_, part)| (part.path.clone(), Some(part.clone())));
         let history = manifest::history_paths(metadata).into_iter().map(|path| (path, None));
@@ -236,6 +247,7 @@ impl Backup {
             target.replace(&name.backup_mark(), Vec::new(), None).await?;
         }
         self.require_same_store(store).await?;
+        self.require_copies(&target, findings == Findings::default()).await?;
         // Rule: a life counts only once all its files are durable.
         let identity = identity::encode(StoreIdentity { life, ..self.identity });
         target.replace(identity::NAME, identity, None).await.map(|()| findings)
@@ -287,6 +299,24 @@ impl Backup {
                 store.location()
             ))),
             _ => Ok(()),
+        }
+    }
+
+    /// Something may have deleted them meanwhile, as cleaning the store would. Only a sound backup has had all its files copied.
+    async fn require_copies(&self, target: &Store, is_sound: bool) -> Result<()> {
+        let mut present = BTreeSet::new();
+        for folder in [FENCES, WORKSPACES, MANIFESTS] {
+            present.extend(target.list(folder).await?);
+        }
+        let needed =
+            self.files.iter().filter(|(path, need)| path.starts_with(FENCES) || is_sound && need.is_some());
+        let manifests = self.manifests.iter().map(|(name, _)| name.path());
+        match needed.map(|(path, _)| path.clone()).chain(manifests).find(|path| !present.contains(path)) {
+            Some(path) => Err(StoreError::Unavailable {
+                place: target.place(&path),
+                reason: "it has gone since it was copied, so the store stays as it was".into(),
+            }),
+            None => Ok(()),
         }
     }
 

@@ -256,7 +256,11 @@ impl Shards {
         let why = format!("shard {} of '{}' cannot be loaded: {error}", shard.index, entry.name());
         Err(match error {
             ChoreError::Damaged(_) if may_fall_back(cx.state(self.id), shard.variable) => {
-                Wait::Trouble(since, why)
+                let refusal = cx.check_store_has_not_gone_back().err();
+                Wait::Trouble(
+                    since,
+                    refusal.map_or_else(|| why.clone(), |refusal| format!("{why}, and {refusal}")),
+                )
             }
             ChoreError::Damaged(_) => Wait::Hopeless(Error::Checkpoint(why)),
             ChoreError::Invalid(_) => Wait::Hopeless(Error::Placement(entry.declaration.variable.blame(why))),

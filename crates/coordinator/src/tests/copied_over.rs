@@ -104,6 +104,17 @@ fn training_goes_on_meanwhile_and_no_shard_is_given_up() {
 }
 
 #[test]
+fn a_shard_that_cannot_be_loaded_from_there_names_the_command_too() {
+    let (mut world, mut client, _) = copied_over(CHANGES[0]);
+    world.pass(seconds(6));
+    world.reconnect(&mut client);
+    world.restart_task(PARAMETER);
+    let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut client, Request::Pin) else { panic!() };
+    let read = Request::Read(snapshot, "v".into(), stepwise_protocol::Rows::Range(0..1));
+    assert_names_the_command(&world.call(&mut client, read).unwrap_err());
+}
+
+#[test]
 fn no_manifest_is_written_there_before_the_next_audit() {
     let (mut world, mut client, _) = copied_over(CHANGES[0]);
     let backup = world.store.clone();

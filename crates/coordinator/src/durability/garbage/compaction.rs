@@ -132,5 +132,5 @@ fn lone_tombstones(names: &[ManifestName]) -> impl Iterator<Item = &ManifestName
 
 fn delete_some(cx: &mut Context, mut paths: Vec<String>) -> Option<Stage> {
     let some = paths.split_off(paths.len().saturating_sub(DELETIONS_A_CALL));
-    (!some.is_empty()).then(|| Stage::Delete(cx.store(None, StoreCall::Delete(some)), paths))
+    (!some.is_empty()).then(|| Stage::Delete(super::delete(cx, None, some), paths))
 }

@@ -4,3 +4,14 @@ pub(super) mod compaction;
 pub(super) mod leases;
 pub(super) mod sweep;
 pub(super) mod tombstones;
+
+use stepwise_protocol::WorkspaceId;
+
+use crate::context::Context;
+use crate::io::{StoreCall, StoreCallId};
+
+/// The only way in which the leader deletes from the store.
+pub(super) fn delete(cx: &mut Context, listener: Option<WorkspaceId>, paths: Vec<String>) -> StoreCallId {
+    assert!(cx.fence.is_checked(), "nothing is deleted before the log has been compared with the store");
+    cx.store(listener, StoreCall::Delete(paths))
+}

@@ -129,7 +129,7 @@ impl Sweep {
                 if paths.is_empty() {
                     return Progress::Done;
                 }
-                self.call = cx.store(self.listener, StoreCall::Delete(paths));
+                self.call = super::delete(cx, self.listener, paths);
                 Progress::Pending
             }
             Ok(_) => Progress::Done,

@@ -26,7 +26,7 @@ use super::salvage::{Salvage, may_lack_later_checkpoint};
 use crate::context::Context;
 use crate::durability::fence::regression::note_regression;
 use crate::durability::garbage::sweep::{Garbage, Sweep, advance_sweeps};
-use crate::durability::{STORE_RETRY, StoreResult};
+use crate::durability::{STORE_RETRY, StoreResult, garbage};
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 use crate::late_calls::{SMALL_LISTING_NAMES, is_small_folder};
 
@@ -320,12 +320,8 @@ impl Inspector {
                 return Some(self.owe_repair(cx, &inspection, salvage, needs_manifest));
             };
             inspection.candidate.garbage.clear();
-            self.go_on(
-                cx,
-                inspection,
-                StoreCall::Get(backup.path()),
-                Stage::ReadBackup(salvage, needs_manifest),
-            );
+            let read = cx.store(Some(self.id), StoreCall::Get(backup.path()));
+            self.go_on(inspection, read, Stage::ReadBackup(salvage, needs_manifest));
             return None;
         }
         let missing_history = inspection.missing_history();
@@ -335,13 +331,13 @@ impl Inspector {
         }
         // Rule: no save is acknowledged while a backup could still stand in for it.
         let Some(backup) = backup else { return self.prove(cx, inspection.candidate, paths) };
-        let deletion = StoreCall::Delete(vec![backup.backup_mark()]);
-        self.go_on(cx, inspection, deletion, Stage::DeleteBackupMark(paths.to_vec()));
+        let deletion = garbage::delete(cx, Some(self.id), vec![backup.backup_mark()]);
+        self.go_on(inspection, deletion, Stage::DeleteBackupMark(paths.to_vec()));
         None
     }
 
-    fn go_on(&mut self, cx: &mut Context, mut inspection: Inspection, call: StoreCall, stage: Stage) {
-        inspection.calls.insert(cx.store(Some(self.id), call));
+    fn go_on(&mut self, mut inspection: Inspection, call: StoreCallId, stage: Stage) {
+        inspection.calls.insert(call);
         self.inspection = Some(Inspection { stage, ..inspection });
     }
 
@@ -353,7 +349,7 @@ impl Inspector {
         self.answer_saves(cx, name.serial, None);
         let older = Garbage::manifests_before(&name).among(manifests);
         if !older.is_empty() {
-            self.deletion = Some((cx.store(Some(self.id), StoreCall::Delete(older)), name.serial));
+            self.deletion = Some((garbage::delete(cx, Some(self.id), older), name.serial));
         }
         self.sweeps.extend(garbage.into_iter().map(|garbage| Sweep::start(cx, Some(self.id), garbage)));
         let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);
