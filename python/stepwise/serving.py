@@ -11,6 +11,7 @@ import contextlib
 import json
 import os
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -24,6 +25,8 @@ from stepwise.errors import InvalidRequest
 __all__ = ["Export", "Rows", "apply", "describe", "export", "load", "read"]
 
 Location = str | os.PathLike[str]
+FILES_AT_ONCE = 8
+"""How many files `sw.serving.load` reads at once."""
 
 
 @dataclass(frozen=True)
@@ -123,7 +126,10 @@ def read(location: Location) -> Iterator[Rows]:
 
     NumPy has no bfloat16, so such values come as the float32 numbers that equal them.
     """
-    return _rows_of(_core.Shipment(os.fspath(location)))
+    shipment = _core.Shipment(os.fspath(location))
+    index = json.loads(shipment.index())
+    count = len(index.get("delta", index["export"])["files"])
+    return (rows for position in range(count) for rows in _rows_in(shipment, index, position))
 
 
 def load(location: Location) -> dict[str, np.ndarray]:
@@ -135,31 +141,32 @@ def load(location: Location) -> dict[str, np.ndarray]:
         name: np.empty(it["shape"], it["dtype"].replace("bfloat16", "float32"))
         for name, it in index["export"]["variables"].items()
     }
-    for name, ids, rows in _rows_of(shipment):
-        values[name][slice(ids[0], ids[-1] + 1) if len(ids) else ids] = rows
+
+    def load_file(position: int) -> None:
+        for name, ids, rows in _rows_in(shipment, index, position):
+            values[name][slice(ids[0], ids[-1] + 1) if len(ids) else ids] = rows
+
+    with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
+        list(pool.map(load_file, range(len(index["export"]["files"]))))
     return values
 
 
-def _rows_of(shipment: _core.Shipment) -> Iterator[Rows]:
-    index = json.loads(shipment.index())
-    files, variables = index["export"]["files"], index["export"]["variables"]
-    is_delta = "delta" in index
-    for position, file in enumerate(
-        [files[it["target"]] for it in index["delta"]["files"]] if is_delta else files
-    ):
-        tensors = _tensors(shipment.read(position))
-        for part in file["slices"]:
-            name, (start, end) = part["variable"], part["rows"].values()
-            if (data := tensors.get(f"{name}.rows" if is_delta else name)) is None:
-                continue
-            listed = tensors.get(f"{name}.ids") if is_delta else None
-            ids = np.arange(start, end) if listed is None else listed.view(np.int64)
-            rows, shape = _values(data, variables[name]["dtype"]), variables[name]["shape"]
-            yield (
-                Rows(name, ids, rows.reshape(len(ids), *shape[1:]))
-                if shape
-                else Rows(name, (), rows.reshape(()))
-            )
+def _rows_in(shipment: _core.Shipment, index: dict[str, Any], position: int) -> Iterator[Rows]:
+    export, is_delta = index["export"], "delta" in index
+    file = export["files"][index["delta"]["files"][position]["target"] if is_delta else position]
+    tensors = _tensors(shipment.read(position))
+    for part in file["slices"]:
+        name, variable = part["variable"], export["variables"][part["variable"]]
+        if (data := tensors.get(f"{name}.rows" if is_delta else name)) is None:
+            continue
+        rows, shape = _values(data, variable["dtype"]), variable["shape"]
+        listed = tensors.get(f"{name}.ids") if is_delta else None
+        ids = (
+            np.arange(part["rows"]["start"], part["rows"]["end"]) if listed is None else listed.view(np.int64)
+        )
+        yield (
+            Rows(name, ids, rows.reshape(len(ids), *shape[1:])) if shape else Rows(name, (), rows.reshape(()))
+        )
 
 
 def _tensors(file: np.ndarray) -> dict[str, np.ndarray]:

@@ -8,7 +8,7 @@ use crate::format::{self, LONGEST_HEAD_BYTES};
 use crate::{Result, Store, StoreError};
 
 /// Two rows of a part are read together if no more than this lies between them.
-const GAP_BYTES: u64 = 4 << 10;
+const GAP_BYTES: u64 = 512;
 
 /// Which rows a part has, and where their values are.
 pub struct Outline {

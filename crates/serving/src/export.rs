@@ -20,6 +20,8 @@ use crate::{Error, Precision, Result};
 pub const FILE_BYTES: usize = 64 << 20;
 /// The sizes that may be asked for. A file is made in memory, and read back whole.
 const FILE_SIZES: std::ops::RangeInclusive<usize> = 1 << 10..=512 << 20;
+/// A delta compares about so much of two checkpoints at a time, in buffers that it uses again.
+const COMPARED_BYTES: usize = 2 << 20;
 /// The most files that an export may have.
 const MOST_FILES: usize = 1 << 20;
 
@@ -263,26 +265,26 @@ impl Writer<'_> {
         bytes: &mut Vec<u8>,
         replaced: &mut XxHash3_64,
     ) -> Result<Vec<i64>> {
-        let mut ids = match is_same_variable {
+        let suspects = match is_same_variable {
             true => self.reader.suspects(old, new)?,
             false => new.rows.clone().map(|row| row as i64).collect(),
         };
-        let mut after = self.reader.gather(new, &ids, Use::Shipping)?;
-        self.round(new, &mut after, 0)?;
-        let mut before = self.reader.gather(old, &ids, Use::Comparing)?;
-        self.precision.round(old.variable.dtype, &mut before, 0);
-        let width = after.len().checked_div(ids.len()).unwrap_or(0).max(1);
-        let mut pairs = before.chunks_exact(width).zip(after.chunks_exact(width));
-        ids.retain(|_| {
-            let change = pairs.next().filter(|(before, after)| before != after);
-            change
-                .inspect(|(before, after)| {
-                    replaced.write(before);
-                    bytes.extend_from_slice(after);
-                })
-                .is_some()
-        });
-        Ok(ids)
+        let (mut changed, mut before, mut after) = (Vec::new(), Vec::new(), Vec::new());
+        for ids in suspects.chunks(COMPARED_BYTES.div_ceil(new.row_bytes().max(1))) {
+            self.reader.gather(new, ids, Use::Shipping, &mut after)?;
+            self.round(new, &mut after, 0)?;
+            self.reader.gather(old, ids, Use::Comparing, &mut before)?;
+            self.precision.round(old.variable.dtype, &mut before, 0);
+            let width = (after.len() / ids.len()).max(1);
+            let pairs = before.chunks_exact(width).zip(after.chunks_exact(width));
+            for (&id, (before, after)) in ids.iter().zip(pairs).filter(|(_, (before, after))| before != after)
+            {
+                changed.push(id);
+                replaced.write(before);
+                bytes.extend_from_slice(after);
+            }
+        }
+        Ok(changed)
     }
 
     fn append_rows(&self, stack: &Stack, bytes: &mut Vec<u8>) -> Result<()> {

@@ -144,10 +144,12 @@ impl Reader<'_> {
         Ok(ids)
     }
 
-    /// The values of the rows with these ids, which ascend.
-    pub fn gather(&self, stack: &Stack, ids: &[i64], purpose: Use) -> Result<Vec<u8>> {
+    /// Makes `values` those of the rows with these ids, which ascend.
+    pub fn gather(&self, stack: &Stack, ids: &[i64], purpose: Use, values: &mut Vec<u8>) -> Result<()> {
         let width = stack.row_bytes();
-        let (mut values, mut is_found) = (vec![0; ids.len() * width], vec![false; ids.len()]);
+        let mut is_found = vec![false; ids.len()];
+        values.clear();
+        values.resize(ids.len() * width, 0);
         for shared in stack.parts.iter().rev() {
             let spanned = within(ids, &shared.part.span);
             if is_found[spanned.clone()].iter().all(|&it| it) {
@@ -193,7 +195,7 @@ impl Reader<'_> {
                     .copy_from_slice(&made.bytes()[(ids[at] as usize - first) * width..][..width]);
             }
         }
-        Ok(values)
+        Ok(())
     }
 
     fn pieces<'p>(&self, stack: &Stack, parts: &'p [Arc<Shared>]) -> Result<Vec<&'p Piece>> {
