@@ -93,8 +93,10 @@ def test_the_nodes_read_the_file_and_settings_override_it(tmp_path):
 
 
 def test_the_masters_keep_as_many_checkpoints_as_they_are_told(tmp_path):
-    def save(kept, times):
-        (config := tmp_path / "cluster.toml").write_text(f"[master]\ncheckpoints-kept = {kept}\n")
+    def save(kept, times, loops=0):
+        (config := tmp_path / "cluster.toml").write_text(
+            f"[master]\ncheckpoints-kept = {kept}\nloops-kept = {loops}\n"
+        )
         with launch(tmp_path, config, machines=2) as cluster:
             step = counting(session := cluster.session())
             for _ in range(times):
@@ -106,6 +108,7 @@ def test_the_masters_keep_as_many_checkpoints_as_they_are_told(tmp_path):
     assert save(kept=7, times=9) == (7, [3] * 8)
     # This launch goes on from the checkpoint that was restored.
     assert save(kept=2, times=3) == (2, [5] * 8)
+    assert save(kept=1, times=4, loops=3) == (3, [7] * 8)
 
 
 def test_a_node_that_cannot_start_fails_the_launch_with_its_reason(tmp_path):

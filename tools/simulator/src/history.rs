@@ -7,6 +7,7 @@ use std::time::Duration;
 use stepwise_client::session::Outcome;
 use stepwise_graph::Step;
 use stepwise_protocol::client::{Checkpoint, Error, Move, Reply};
+use stepwise_protocol::keeps::CheckpointAddress;
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{Generation, Piece, StepKey, StepNumber};
 use stepwise_tensor::Tensor;
@@ -60,6 +61,12 @@ pub enum Ask {
     },
     Save,
     SaveFull,
+    SaveNamed(String),
+    /// Gives a checkpoint that has been listed this name.
+    Name(Checkpoint, String),
+    Release(String),
+    Contents(CheckpointAddress),
+    Beginning,
     Scrub,
     DropScratch,
     Move(Move),
@@ -94,6 +101,9 @@ impl Ask {
             self,
             Self::Save
                 | Self::SaveFull
+                | Self::SaveNamed(_)
+                | Self::Name(..)
+                | Self::Release(_)
                 | Self::Compile(_)
                 | Self::CompileStep(_)
                 | Self::DropScratch

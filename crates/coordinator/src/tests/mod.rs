@@ -22,6 +22,7 @@ mod loads;
 mod long_steps;
 mod long_turns;
 mod maintenance;
+mod names;
 mod namesakes;
 mod old_disks;
 mod order;

@@ -40,7 +40,17 @@ pub fn check(evidence: &Evidence) -> Verdict {
                     || why.ends_with("is damaged")
                         && evidence.causes.may_remember_damage(evidence.history, call, why)
             }
-            (Some(Error::SaveUnfinished(_)), Ask::Save | Ask::SaveFull) => has_cause(),
+            (Some(Error::Checkpoint(why)), Ask::Name(checkpoint, _))
+                if why.contains("there is no checkpoint") =>
+            {
+                // A backup may bring back a checkpoint that was retired after it was taken.
+                may_be_retired(evidence, call, checkpoint)
+                    || evidence.erased.iter().any(|it| call.ended > Some(it.start) && call.began < it.end)
+            }
+            (
+                Some(Error::SaveUnfinished(_)),
+                Ask::Save | Ask::SaveFull | Ask::SaveNamed(_) | Ask::Name(..),
+            ) => has_cause(),
             (Some(Error::Unconfirmed(why)), ask) => {
                 let is_true_refusal =
                     ["there is no variable", "steps were lost"].iter().any(|it| why.contains(it));
@@ -72,7 +82,7 @@ pub fn check_known_issues(workspace: &Workspace, history: &[Call], causes: &Caus
 /// The open bug that gives this error, if it has no other cause.
 fn known_issue(causes: &Causes, call: &Call) -> Option<&'static str> {
     match (&call.ask, call.error()?) {
-        (Ask::Save | Ask::SaveFull, Error::Unconfirmed(why))
+        (Ask::Save | Ask::SaveFull | Ask::SaveNamed(_), Error::Unconfirmed(why))
             if why.contains("made no headway") && causes.has_slow_store() =>
         {
             Some("small_saves_crawl_on_a_slow_store")

@@ -3,6 +3,7 @@
 use stepwise_protocol::client::{Error, Reply};
 
 use super::atomic::holds;
+use super::forks::{FORKER, forked_step};
 use super::{Evidence, Verdict, require};
 use crate::history::Ask;
 use crate::programs::{original_of, source_of};
@@ -14,7 +15,10 @@ pub fn check(evidence: &Evidence) -> Verdict {
         let has_cause = || evidence.causes.explain_error(evidence.workspace, evidence.history, call);
         match (&call.ask, &call.outcome) {
             (Ask::Read { variable, rows, .. }, Some(Ok(Reply::Rows(values)))) => {
-                let (original, step) = original_of(variable);
+                let (original, step) = match call.run == FORKER {
+                    true => (variable.as_str(), forked_step(evidence, call)),
+                    false => original_of(variable),
+                };
                 let (state, _) = &evidence.replayed[&step];
                 require!(holds(state, original, rows, values), "imports", "{call} gave {values:?}");
             }
@@ -25,6 +29,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
                     ["compile the step again", "no workspace"].iter().any(|it| why.message.contains(it));
                 require!(is_retired || is_lost && has_cause(), "imports", "{call} has no cause");
             }
+            // `names` checks that a name is gone only if it has been released.
+            (Ask::Contents(_), Some(Err(Error::Checkpoint(why)))) if why.contains("has no checkpoint") => {}
             (_, Some(Err(Error::StepsLost(losses)))) => {
                 require!(
                     losses.iter().all(|it| evidence.causes.explain_loss(it)),

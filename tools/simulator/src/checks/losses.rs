@@ -129,6 +129,7 @@ fn check_freshness(evidence: &Evidence, call: &Call) -> Verdict {
             | Ask::Read { .. }
             | Ask::Save
             | Ask::SaveFull
+            | Ask::SaveNamed(_)
             | Ask::Reshard(_)
             | Ask::Restore(..)
     );

@@ -10,10 +10,12 @@ mod causes;
 pub mod copies;
 mod errors;
 mod evidence;
+mod forks;
 mod imports;
 pub mod leftovers;
 mod listings;
 mod losses;
+mod names;
 mod once;
 mod order;
 pub mod places;
@@ -31,22 +33,25 @@ use stepwise_protocol::client::{Error, Reply};
 pub use self::causes::Causes;
 pub use self::errors::check_known_issues;
 use self::evidence::Evidence;
+pub use self::forks::FORKER;
 pub use self::saved::count_fallbacks;
 use crate::history::{Ask, Call};
 use crate::programs::Workspace;
 
 type Verdict = Result<(), Violation>;
 
-const CHECKS: [fn(&Evidence) -> Verdict; 10] = [
+const CHECKS: [fn(&Evidence) -> Verdict; 12] = [
     once::check,
     losses::check,
     listings::check,
     saved::check,
+    names::check,
     serial::check,
     atomic::check,
     order::check,
     errors::check,
     allowances::check,
+    forks::check,
     imports::check,
 ];
 

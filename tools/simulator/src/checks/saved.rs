@@ -19,6 +19,10 @@ pub fn check(evidence: &Evidence) -> Verdict {
     }
     for call in &evidence.calls {
         let Some(Reply::Saved(checkpoint)) = call.reply() else { continue };
+        // To name a checkpoint saves nothing.
+        if matches!(call.ask, Ask::Name(..)) {
+            continue;
+        }
         let (step, saved_in) = (checkpoint.step, evidence.era(call));
         require!(
             evidence.moments(call).any(|at| at == step),

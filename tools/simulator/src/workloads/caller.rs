@@ -13,6 +13,7 @@ use stepwise_program::Placer;
 use stepwise_protocol::client::{
     Allowance, CallId, CompiledId, Error, Reply, Request, SessionId, Subject, VariableInfo,
 };
+use stepwise_protocol::keeps::Keep;
 use stepwise_protocol::{Generation, Rows, StepNumber};
 
 use super::Script;
@@ -106,6 +107,15 @@ impl Inbox {
             Ask::Status => Request::Status,
             Ask::Save => Request::Save,
             Ask::SaveFull => Request::SaveFull,
+            Ask::SaveNamed(name) => Request::SaveKept { keep: Keep::Name(name.clone()), full: false },
+            Ask::Name(checkpoint, name) => Request::NameCheckpoint {
+                checkpoint: checkpoint.id.clone(),
+                name: name.clone(),
+                replace: false,
+            },
+            Ask::Release(name) => Request::ReleaseCheckpoint(name.clone()),
+            Ask::Contents(address) => Request::Contents(address.clone()),
+            Ask::Beginning => Request::Beginning,
             Ask::Scrub => Request::Scrub,
             Ask::Restore(checkpoint, counts) if counts.is_empty() => Request::Restore(checkpoint.id.clone()),
             Ask::Restore(checkpoint, counts) => Request::RestoreOnto(checkpoint.id.clone(), counts.clone()),
