@@ -22,7 +22,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Versions of a shard: undo, not redo](shard-versions.md)
 - [A sparse step on only its own shards](sparse-steps.md)
 - [The coordinator runs ahead of its log](coordinator-ahead-of-the-log.md)
-- [Checkpoints that stay, and forks](names-and-forks.md)
+- [Checkpoints that stay, and forks](names-and-forks.md), and [deltas for serving](deltas-for-serving.md)
 - [History and keys](history-as-a-tree.md)
 - [Steps that overtake each other](overtaking.md), and [priorities](priorities.md)
 - [A long step among failing ones](sheltering-long-steps.md)

@@ -35,3 +35,11 @@ a finished fork from a failed one in which somebody then made other variables.
 Sharing the source's parts would cost no copy, but a variable would then need files outside its workspace, and a drop or a revocation would have to know of every fork.
 
 In `sw.serial()` a fork by imports lost the initializers, so compiling the model warned that they had changed. It copies the interpreter instead.
+
+On a machine shared with eight other builds (load 55, one run each), a fork of a dense table took 0.54 s at 128 MB and 2.5 s at 1.28 GB, where a restore took 0.23 s and 0.67 s.
+So it costs two to four loads: it reads, writes and reads again.
+
+## In the simulator
+
+The families `names` and `named-backups` give, use and release names among other families' faults. One seed in 3,000 broke a rule of the new check itself: naming a retired checkpoint was
+refused, and the checkpoint was listed again afterwards. A backup had come back, from which retired checkpoints are salvaged. The check now allows that, if the refusal came within what the backup erased.

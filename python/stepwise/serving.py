@@ -144,7 +144,9 @@ def load(location: Location) -> dict[str, np.ndarray]:
 
     def load_file(position: int) -> None:
         for name, ids, rows in _rows_in(shipment, index, position):
-            values[name][slice(ids[0], ids[-1] + 1) if len(ids) else ids] = rows
+            values[name][slice(ids[0], ids[-1] + 1) if isinstance(ids, np.ndarray) and ids.size else ids] = (
+                rows
+            )
 
     with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
         list(pool.map(load_file, range(len(index["export"]["files"]))))
