@@ -93,6 +93,9 @@ def test_only_a_table_that_is_looked_up_can_be_keyed():
 
 @pytest.mark.parametrize("is_keyed", [False, True])
 def test_dlrm_gains_a_feature_and_keeps_its_predictions(is_keyed):
+    # From some first weights every ReLU dies, and the scores then show nothing.
+    torch.manual_seed(0)
+
     def night(names, init=None):
         configs = [torchrec.EmbeddingBagConfig(40, 8, it, feature_names=[it]) for it in names]
         ones, graph = torch.ones(2 * len(names), dtype=torch.long), sw.Graph()
