@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import stepwise as sw
-from stepwise.bench import BENCHMARKS, Options, harness
+from stepwise.bench import BENCHMARKS, Options, churn, harness
 from stepwise.bench.__main__ import main
 from stepwise.bench.clicks import FEATURES, Clicks, GraphDraws, NumpyDraws, zipf_ranks
 from stepwise.bench.figures import Meter
@@ -217,3 +217,31 @@ def test_the_bad_night_loses_no_step_and_ends_with_the_bits_of_a_calm_run(capsys
     assert any(it["up"] and (it["pid"], signal.SIGSTOP) in signals for it in machines)
     assert run(f"--steps={night['steps']}", "--hash")["final_hash"] == night["final_hash"]
     assert run("--steps=1", "--hash")["final_hash"] != night["final_hash"]
+
+
+def test_churn_takes_a_parameter_machine_every_fourth_time_and_the_leader_every_tenth():
+    strikes = churn.schedule(210)
+    times = {kind: [at for at, it in strikes if it == kind] for kind in ("parameter", "leader", "wave")}
+    assert times == {"parameter": [40, 80, 120, 160], "leader": [100, 200], "wave": [105]}
+    assert [at for at, kind in strikes if kind != "wave"] == list(range(10, 210, 10))
+
+
+def test_churn_replaces_what_it_kills_loses_no_step_and_equals_its_replay(capsys, monkeypatch):
+    def read_and_note_machines(meter, record):
+        machines.extend(meter._site.session.status()["machines"])
+        return read(meter, record)
+
+    machines, read = [], Meter.read
+    # One parameter machine goes, so however late its copies are made again, no step may be lost.
+    strikes = [(1, "compute"), (3, "parameter"), (5, "wave"), (7, "leader")]
+    monkeypatch.setattr(Meter, "read", read_and_note_machines)
+    monkeypatch.setattr(churn, "schedule", lambda _: [churn.Strike(*strike) for strike in strikes])
+    monkeypatch.setattr(churn, "REPLACED_AFTER_SECONDS", 1)
+    size = ["--parameter-tasks=3", "--compute-tasks=4", "--machines=7", "--shard-mb=0.5"]
+    assert main(["larkspur", *size, "--churn", "--seconds=20", "--save-every=2", "--verify", "--json"]) == 0
+    found = json.loads(capsys.readouterr().out.splitlines()[-1])
+    assert (found["verified"], found["lost_steps"], found["copies"]) == (True, 0, 2)
+    assert [kind for _, kind in found["strikes"]] == list(found["pauses_s"]) == [it for _, it in strikes]
+    assert found["leader_changed"]
+    kinds = {up: sorted(it["tasks"][0]["kind"] for it in machines if it["up"] == up) for up in (False, True)}
+    assert kinds == {False: ["compute"] * 2 + ["parameter"], True: ["compute"] * 4 + ["parameter"] * 3}

@@ -68,7 +68,7 @@ def parser() -> argparse.ArgumentParser:
 
     add = parser.add_argument_group("the job").add_argument
     add("--shard-mb", type=POSITIVE, metavar="MB", help="the size of each shard of the table; default 50")
-    add("--copies", type=int, choices=[1, 2], help="of each shard; default 1, or 2 with --faults")
+    add("--copies", type=int, choices=[1, 2], help="of each shard; default 1, or 2 with --faults or --churn")
     add(
         "--input",
         choices=["generated", "feed", "parquet"],
@@ -89,7 +89,8 @@ def parser() -> argparse.ArgumentParser:
     add("--hostile", action="store_true", help="add users to the crowd who attack the cluster in nine ways")
     add("--attacks", nargs="+", choices=ATTACKS, metavar="NAME", help="only these of them: %(choices)s")
 
-    add = parser.add_argument_group("the run").add_argument
+    the_run = parser.add_argument_group("the run")
+    add, add_night = the_run.add_argument, the_run.add_mutually_exclusive_group().add_argument
     add(
         "--seconds", type=POSITIVE, metavar="S", help="how long to train; default 65, unless --steps is given"
     )
@@ -101,15 +102,21 @@ def parser() -> argparse.ArgumentParser:
         metavar="S",
         help="seconds between checkpoints; default 30, and 0 for none",
     )
-    add(
+    add_night(
         "--faults",
         action="store_true",
         help="the bad night, of 300 s unless told: a compute machine goes at 20%%, a parameter machine at "
         "40%% and the leader at 60%%, and one is slow from 75%% to 90%%; with --connect, that is up to you",
     )
+    add_night(
+        "--churn",
+        action="store_true",
+        help="preemptible machines, for 300 s unless told: one is killed every 10 s and replaced 5 s later, "
+        "and a fifth of the compute machines half way through; with --connect, that is up to you",
+    )
     add("--final-save", action="store_true", help="save once more, after the timed run")
     add("--verify", action="store_true", help="replay serially, and compare every fetch and variable")
-    add("--hash", action="store_true", help="give a hash of the final variables, as --faults and --verify do")
+    add("--hash", action="store_true", help="give a hash of the final variables, as nights and --verify do")
     add("--record", metavar="FILE", help="write the order, and hashes of the fetches and variables")
     add(
         "--record-mb",

@@ -8,7 +8,9 @@ from typing import Any
 
 import numpy as np
 
+from stepwise.bench import churn
 from stepwise.bench.night import pauses
+from stepwise.bench.options import Options
 from stepwise.bench.site import Site
 from stepwise.bench.training import Record
 
@@ -85,13 +87,15 @@ def leader(before: Mapping[str, Any], after: Mapping[str, Any]) -> dict[str, Any
     }
 
 
-def night(record: Record, seconds: float) -> dict[str, Any]:
+def night(record: Record, options: Options) -> dict[str, Any]:
     """Each fault's longest pause, and how many results came in each second."""
     times = np.array([seen.time for seen in record.seen])
-    return {
-        "pauses_s": pauses(times, record.began, seconds),
-        "commits_per_second": np.bincount((times - record.began).astype(int)).tolist(),
-    }
+    commits = {"commits_per_second": np.bincount((times - record.began).astype(int)).tolist()}
+    if options.churn:
+        strikes = [[round(seconds, 1), kind] for seconds, kind in record.struck]
+        return {"pauses_s": churn.pauses(times, record.began, record.struck), "strikes": strikes, **commits}
+    assert options.time_limit is not None, "a night has a time limit"
+    return {"pauses_s": pauses(times, record.began, options.time_limit), **commits}
 
 
 def plan(record: Record) -> dict[str, Any]:

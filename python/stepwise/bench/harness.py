@@ -82,9 +82,8 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
     if options.name == "irregular":
         # Its graphs keep one copy of each variable, whatever the options say.
         found |= {"family": options.family, "copies": 1}
-    if options.faults:
-        assert options.time_limit is not None, "a night with faults has a time limit"
-        found |= figures.night(record, options.time_limit)
+    if options.is_night:
+        found |= figures.night(record, options)
     if watched is not None:
         found |= {"watch_answers": len(watched), "watch_bytes": sum(watched)}
     if options.explain:
@@ -99,7 +98,7 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
         site.session.acknowledge(loss)
     if options.final_save:
         found["saved_step"] = site.session.save().step
-    if options.hash or options.verify or (options.faults and not options.record):
+    if options.hash or options.verify or (options.is_night and not options.record):
         found["final_hash"] = verify.final_hash(site.session, options.record_mb)
         found["share_of_rows_hashed"] = round(verify.share_checked(site.session, options.record_mb), 6)
     if options.record:

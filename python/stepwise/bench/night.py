@@ -74,9 +74,9 @@ class _Night:
 
     def run(self) -> None:
         strikes = (
-            lambda: _signal(self._busy_machine("compute"), signal.SIGKILL),
-            lambda: _signal(self._busy_machine("parameter"), signal.SIGKILL),
-            lambda: _signal([self._leader_pid()], signal.SIGKILL),
+            lambda: send_signal(self._busy_machine("compute"), signal.SIGKILL),
+            lambda: send_signal(self._busy_machine("parameter"), signal.SIGKILL),
+            lambda: send_signal([self._leader_pid()], signal.SIGKILL),
             lambda: self._slow(self._busy_machine("compute")),
         )
         for fault, strike in zip(FAULTS, strikes, strict=True):
@@ -93,33 +93,42 @@ class _Night:
         return pid
 
     def _busy_machine(self, kind: str) -> list[int]:
-        """The processes of the middle one of the machines whose tasks, all of this kind, are in use."""
-
-        def suits(machine: dict[str, Any]) -> bool:
-            return machine["up"] and not machine["spare"] and all(t["kind"] == kind for t in machine["tasks"])
-
-        machines = sorted(filter(suits, self._cluster.status()["machines"]), key=lambda it: it["name"])
-        # None is in use while training waits for a rollback, and the fault must come all the same.
-        machines = [machine for machine in machines if machine["in_use"]] or machines
-        if not machines:
-            raise sw.PlacementError(f"the bad night needs more machines of {kind} tasks")
-        machine = machines[len(machines) // 2]
-        return [machine["pid"], *(task["pid"] for task in machine["tasks"])]
+        """The processes of the middle one."""
+        machines = busy_machines(self._cluster, kind)
+        return processes(machines[len(machines) // 2])
 
     def _slow(self, pids: Sequence[int]) -> None:
         """Stops the machine again as soon as a step has committed, or it has had as long to run."""
         while self._until(SLOW_UNTIL) > 0 and not self.over.is_set():
             try:
-                _signal(pids, signal.SIGSTOP)
+                send_signal(pids, signal.SIGSTOP)
                 time.sleep(SLOW_SECONDS)
             finally:
-                _signal(pids, signal.SIGCONT)
+                send_signal(pids, signal.SIGCONT)
             seen, resumed = self._steps_seen(), time.monotonic()
             while self._steps_seen() == seen and time.monotonic() < resumed + SLOW_SECONDS:
                 time.sleep(0.001)
 
 
-def _signal(pids: Sequence[int], number: int) -> None:
+def busy_machines(cluster: sw.LocalCluster, kind: str) -> list[dict[str, Any]]:
+    """The status of the machines whose tasks, all of this kind, are in use."""
+
+    def suits(machine: dict[str, Any]) -> bool:
+        return machine["up"] and not machine["spare"] and all(t["kind"] == kind for t in machine["tasks"])
+
+    machines = sorted(filter(suits, cluster.status()["machines"]), key=lambda it: it["name"])
+    if not machines:
+        raise sw.PlacementError(f"the night needs more machines of {kind} tasks")
+    # None is in use while training waits for a rollback, and the fault must come all the same.
+    return [machine for machine in machines if machine["in_use"]] or machines
+
+
+def processes(machine: dict[str, Any]) -> list[int]:
+    """Its agent's, and those of its tasks that have started."""
+    return [node["pid"] for node in (machine, *machine["tasks"]) if node["pid"]]
+
+
+def send_signal(pids: Sequence[int], number: int) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, number)

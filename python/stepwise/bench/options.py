@@ -46,6 +46,7 @@ class Options:
     in_flight: int = 16
     save_every: float = 30.0
     faults: bool = False
+    churn: bool = False
     final_save: bool = False
     verify: bool = False
     hash: bool = False
@@ -57,7 +58,7 @@ class Options:
     progress: bool | None = None
 
     def __post_init__(self) -> None:
-        if self.hostile and self.copies is None:
+        if (self.hostile or self.churn) and self.copies is None:
             object.__setattr__(self, "copies", 2)
         for name, calm, at_night in (("copies", 1, 2), ("spares", 0, 2)):
             if getattr(self, name) is None:
@@ -83,8 +84,13 @@ class Options:
         return parameter, compute, self.machines or math.ceil((parameter + compute) / TASKS_PER_MACHINE)
 
     @property
+    def is_night(self) -> bool:
+        """Whether machines fail during the run."""
+        return self.faults or self.churn
+
+    @property
     def time_limit(self) -> float | None:
         """How long to train. The default leaves room for two whole checkpoints."""
-        if self.faults:
+        if self.is_night:
             return self.seconds or 300.0
         return 65.0 if self.seconds is None and self.steps is None else self.seconds

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import stepwise as sw
+from stepwise.bench.churn import Strike, churn
 from stepwise.bench.job import Client, Feeds
 from stepwise.bench.night import bad_night
 from stepwise.bench.prefetch import Prefetcher
@@ -36,6 +37,8 @@ class Record:
     seen: list[Seen] = field(default_factory=list)
     """In order of arrival, and with the steps that a rollback later undid."""
     reports: list[sw.FitReport] = field(default_factory=list)
+    struck: list[Strike] = field(default_factory=list)
+    """What `--churn` has killed, and when it really did."""
     trace: Future[sw.Trace] | None = None
     first_predictions: list[float] = field(init=False)
     """Each step's predicted seconds before it had run."""
@@ -65,6 +68,7 @@ def train(site: Site, clients: Sequence[Client]) -> Record:
         driver = _Driver(site, clients, feeders, Record(steps, time.monotonic()))
         stack.callback(driver.stopped.set)
         stack.enter_context(bad_night(site, driver.record.began, driver.record.seen.__len__))
+        stack.enter_context(churn(site, driver.record.began, driver.record.struck))
         # One client stays on this thread, where Ctrl-C reaches it at once.
         if len(clients) == 1:
             driver.record.reports = [driver.fit(0)]
