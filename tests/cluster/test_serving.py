@@ -304,6 +304,9 @@ def test_the_command_line_writes_the_same_files(week, export, tmp_path):
     )
     assert run("apply", "base", "delta").returncode == 0
     assert files(tmp_path / "base") == files(export("whole", "added", weights_only=True, dtype="bfloat16"))
+    for arguments, is_file in [(["a"], True), (["b/"], False), (["c", "--checkpoint", "first"], False)]:
+        assert run("export", "prod", *arguments, *how[:2]).returncode == 0
+        assert (tmp_path / arguments[0]).is_file() == is_file
     assert "one file" in run("export", "prod", "model.safetensors", *how).stderr
     assert run("export", "prod", "model.safetensors", "--checkpoint", "first", *how[:3]).returncode == 0
     with safe_open(tmp_path / "model.safetensors", "np") as opened:

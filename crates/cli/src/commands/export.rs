@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
 use stepwise_checkpoint::{Export, Selection, Store};
+use stepwise_protocol::keeps::check_checkpoint_name;
 use stepwise_serving::{FILE_BYTES, Order, Precision, Progress, Summary};
 
 use super::inspect::show;
@@ -29,7 +30,7 @@ Examples:
 pub struct ExportCheckpoint {
     /// The workspace
     workspace: String,
-    /// A new folder or an s3:// URL, or one file whose name ends in .safetensors
+    /// A new folder such as base/, an s3:// URL, or one file such as model.safetensors
     destination: String,
     /// A folder or an s3:// URL [default: the store of the cluster that `up` ran]
     #[arg(long, value_name = "LOCATION")]
@@ -80,7 +81,7 @@ impl ExportCheckpoint {
             "there is no store at {store}; name one with --store"
         );
         let selection = Selection { patterns: self.variables.clone(), weights_only: self.weights_only };
-        if self.destination.ends_with(".safetensors") || Path::new(&self.destination).is_file() {
+        if self.is_one_file() {
             return tokio::runtime::Builder::new_current_thread()
                 .enable_all()
                 .build()?
@@ -105,12 +106,23 @@ impl ExportCheckpoint {
         ))
     }
 
+    /// A destination that could be either is a file, unless the command has something that only exports for serving take.
+    fn is_one_file(&self) -> bool {
+        let (text, path) = (&self.destination, Path::new(&self.destination));
+        let is_folder = text.ends_with('/') || text.contains("://") || path.is_dir();
+        let is_named = self.checkpoint.as_deref().is_some_and(|it| check_checkpoint_name(it).is_ok());
+        text.ends_with(".safetensors")
+            || path.is_file()
+            || !(is_folder || is_named || self.weights_only || self.needs_folder())
+    }
+
+    fn needs_folder(&self) -> bool {
+        self.since.is_some() || self.dtype != Precision::Float32 || self.file_bytes.is_some()
+    }
+
     async fn write_file(self, store: &str, selection: &Selection) -> anyhow::Result<()> {
         anyhow::ensure!(
-            self.since.is_none()
-                && self.dtype == Precision::Float32
-                && self.file_bytes.is_none()
-                && !self.destination.contains("://"),
+            !self.needs_folder() && !self.destination.contains("://"),
             "--since, --dtype, --file-bytes and a bucket are for a folder of several files, and the destination is one file"
         );
         let export =
