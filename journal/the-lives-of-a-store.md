@@ -35,6 +35,12 @@ Its answer "there is no such file" could be believed, if the proof of identity t
 ours would prove absence in one request, but a long run of another life's files defeats it. Instead an answer that shows nothing of ours is asked for again after the proof. One spell
 of another bucket cannot cover both answers and not the proof. Two spells in just that rhythm still could. It costs one request for each absence, as at the next fence.
 
+## A dropped workspace under its namesake
+
+The turnover judge, run with only the faults that put backups back, found names that could not be opened. A workspace was dropped and made again after the backup. The backup brought the old
+one's files back, the new one's manifest took the place of its own, and nothing deleted them. Once the new one had been dropped too and its tombstone compacted, they passed for a workspace
+without a manifest. A drop now also deletes the files of older namesakes. Until then they only take room.
+
 ## What is left
 
 - **A copy by hand** can be spoilt by requests until the leader notices, within 5 s. Each manifest first looks for the one before it, and if one lands all the same, the log keeps

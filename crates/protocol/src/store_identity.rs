@@ -11,6 +11,7 @@ use crate::{LifeId, StoreId};
 
 /// Comes before the life in a file's name.
 const SEPARATOR: char = '_';
+/// How many hexadecimal digits the life has there.
 const LIFE_DIGITS: usize = 16;
 
 /// What a store's file `identity` says.

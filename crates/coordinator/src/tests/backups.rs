@@ -67,6 +67,20 @@ fn a_new_workspace_with_a_dropped_ones_name_is_not_dropped_again() {
     }
 }
 
+#[test]
+fn the_files_of_a_dropped_workspace_that_came_back_under_its_namesake_go_with_that() {
+    let (mut world, mut client) = resting();
+    let backup = world.store.clone();
+    world.call(&mut client, Request::DropWorkspace).unwrap();
+    let mut client = save_step(&mut world, "new");
+    world.put_back(backup);
+    world.pass(seconds(10));
+    world.reconnect(&mut client);
+    world.call(&mut client, Request::DropWorkspace).unwrap();
+    world.pass(seconds(1));
+    assert_eq!(world.store.keys().find(|path| path.starts_with("workspaces/")), None);
+}
+
 /// Makes the workspace, or opens it as a new run, and saves one step.
 fn save_step(world: &mut World, key: &str) -> Client {
     let mut client = world.client(key);

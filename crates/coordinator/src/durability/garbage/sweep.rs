@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
+use stepwise_ledger::Ledger;
 use stepwise_ledger::manifest::{
     ManifestName, Serial, {self},
 };
@@ -22,8 +23,8 @@ use crate::io::{StoreCall, StoreCallId, StoreOutput};
 #[derive(Debug, Default)]
 pub(in crate::durability) struct Garbage {
     folder: String,
-    /// Only what has an older serial number goes. With none, everything does.
-    before: Option<Serial>,
+    /// Only what has an older serial number goes.
+    before: Serial,
     /// These paths stay, and so does all that is under these serial numbers.
     needed: FxHashSet<String>,
     being_written: BTreeSet<Serial>,
@@ -41,12 +42,17 @@ pub(in crate::durability) struct Sweep {
 impl Garbage {
     pub fn manifests_before(newest: &ManifestName) -> Self {
         let folder = manifest::manifests_of(&newest.stem);
-        Self { folder, before: Some(newest.serial), ..Self::default() }
+        Self { folder, before: newest.serial, ..Self::default() }
     }
 
-    /// No other workspace ever has a dropped one's folder.
-    pub fn dropped_workspace(folder: &str) -> Self {
-        Self { folder: manifest::data_of(folder), before: None, ..Self::default() }
+    /// A dropped workspace's files, and those of its older namesakes that the ledger lacks. A backup can bring those back without their
+    /// manifests' counting, and once the tombstone had gone they would pass for a workspace that has lost its manifest.
+    pub fn dropped_workspace(ledger: &Ledger, dropped: &str, tombstone: Serial) -> Self {
+        let folder = manifest::namesakes_of(manifest::stem_of_folder(dropped));
+        let others = ledger.folders().filter(|other| *other != dropped);
+        let being_written =
+            others.filter_map(|other| Serial::under(&folder, &manifest::data_of(other))).collect();
+        Self { folder, before: tombstone, being_written, ..Self::default() }
     }
 
     /// Spares all that the save which is under way has written.
@@ -54,7 +60,7 @@ impl Garbage {
         let needed = metadata.needed_parts().map(|(_, part)| part.path.clone()).collect();
         Self {
             folder: manifest::parts_of(&metadata.folder),
-            before: Some(saving.unwrap_or(metadata.serial)),
+            before: saving.unwrap_or(metadata.serial),
             needed,
             ..Self::default()
         }
@@ -74,7 +80,7 @@ impl Garbage {
         let needed = parts.inspect(|_| count_work(1)).map(|part| part.path.clone()).chain(inline).collect();
         Self {
             folder: manifest::initializers_of(&metadata.folder),
-            before: Some(metadata.serial),
+            before: metadata.serial,
             needed,
             being_written,
         }
@@ -88,7 +94,7 @@ impl Garbage {
     pub fn history(metadata: &Metadata) -> Self {
         let needed = manifest::history_paths(metadata).into_iter().collect();
         let folder = manifest::history_of(&metadata.folder);
-        Self { folder, before: Some(metadata.serial), needed, ..Self::default() }
+        Self { folder, before: metadata.serial, needed, ..Self::default() }
     }
 
     /// How many files it spares by name.
@@ -107,8 +113,7 @@ impl Garbage {
 
     fn includes(&self, path: &str) -> bool {
         let serial = Serial::under(&self.folder, path).filter(|serial| !self.being_written.contains(serial));
-        let is_older = |before| serial.is_some_and(|serial| serial < before);
-        self.before.is_none_or(is_older) && !self.needed.contains(path)
+        serial.is_some_and(|serial| serial < self.before) && !self.needed.contains(path)
     }
 }
 

@@ -132,7 +132,9 @@ fn delete_data(cx: &mut Context, folder: &str) -> Stage {
     if cx.leases.paths_in(folder).next().is_some() {
         return Stage::RetryAt(cx.now + STORE_RETRY);
     }
-    Stage::DeleteData(Sweep::start(cx, None, Garbage::dropped_workspace(folder)))
+    let tombstone = cx.ledger.dropped[folder].expect("nothing is deleted before the tombstone");
+    let garbage = Garbage::dropped_workspace(&cx.ledger, folder, tombstone);
+    Stage::DeleteData(Sweep::start(cx, None, garbage))
 }
 
 fn tombstone_name(folder: &str, serial: Serial) -> ManifestName {
