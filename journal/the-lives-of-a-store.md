@@ -54,6 +54,15 @@ without a manifest. A drop now also deletes the files of older namesakes. Until 
 A save waited for seven rounds after its parts. The mark and the deletion are gone from that path, which leaves five. A late manifest is now only a leftover, so a small
 manifest or file of history is sent again after 2 s, as reads were. That is [not yet the whole fix](bugs/small_saves_crawl_on_a_slow_store.md).
 
+## Seeds
+
+Of 50,000 fresh seeds from 72000000, `backups` and `stores` in turn, these failed at the first version of this design.
+
+- **`backups` 72003734.** A machine was frozen beyond its grace, and its shard was given up for the backup's checkpoint. 40 ms later a second backup came back, from before the workspace
+  was made. Its variables then give `CheckpointError`, as `docs/promises.md` says, but the check of progress allows that only where no shard is lost. Neither was changed.
+- **`backups` 72030598.** A deletion that was on its way spoilt a copy by hand. The simulated operator backed that copy up, and later put it back with `--incomplete`, which fell back past an
+  acknowledged save and said so. Without the flag the command refuses such a backup. The simulator now takes no backup of a copy by hand.
+
 ## Programs that the rule made invalid
 
 These put a backup into place by hand, and expected the cluster to mend it. `tests/cluster/test_backups.py` shows the refusal, and that nothing is lost once the command has run.
@@ -64,7 +73,5 @@ These put a backup into place by hand, and expected the cluster to mend it. `tes
 | A repair after a backup is dropped | `a_repair_that_fails_is_tried_again`, `a_repair_outlasts_a_leader_that_wrote_a_manifest_before_any_audit` |
 | A repair hides a saved model behind an empty checkpoint | `a_checkpoint_that_is_whole_is_not_repaired` |
 | A restore gives up the shards for parts that are gone | `a_restore_of_a_checkpoint_that_went_with_the_store_is_refused`, and the same Python test |
-
-The third also reads its export as one file, which a name with no `.safetensors` no longer gives.
 
 The tests of marks, bins and the order of deletions went with them. The simulator no longer leaves out any deletion, and its `backups` family also copies backups over the store by hand.
