@@ -120,7 +120,8 @@ class KeyedEmbedding:
         self._step, *self._counts = (self._part(it, (), "int64") for it in ("step", *KeyCounts._fields))
         graph._warm_starts.attached[self.keys.name] = True
         self._lookups: list[_Lookup] = []
-        graph._implied.append(_Upkeep(self))
+        graph._gradient_nodes[self.weight] = []
+        graph._implied += [_Upkeep(self), _Strays(self)]
 
     def __repr__(self) -> str:
         return f"KeyedEmbedding({self.name!r}, capacity={self.capacity}, width={self.width})"
@@ -214,7 +215,9 @@ class KeyedEmbedding:
         sparse = [it.ids for it in changes if it.ids is not None]
         is_dense = len(sparse) < len(changes)
         trained = [_joined(it.slots) for it in lookups] if is_dense else dict.fromkeys(sparse)
-        stale = taken if is_dense else reused
+        # So may a dense one of another step.
+        has_dense = any(it.ids is None for variable in self._trained() for it in variable._changes)
+        stale = taken if has_dense else reused
         return [
             self._step.add(1),
             self.keys.scatter_assign(changed, keys),
@@ -269,6 +272,40 @@ class _Upkeep(Implied):
                 )
             self._own.update(node for update in self._made[key] for node in update._members)
         return self._made[key]
+
+
+class _Strays(Implied):
+    """Refuses a step that keeps a table's gradients by row in a variable that is not named after it.
+
+    Such a step would admit no key, and a row's next key would get what was kept for its last.
+    """
+
+    def __init__(self, table: KeyedEmbedding) -> None:
+        self._table = table
+
+    def _changes(self) -> list[tuple[str, Change]]:
+        graph, rows = self._table.graph, (self._table.capacity,)
+        alike = {name: it for name, it in graph.variables.items() if it.shape[:1] == rows}
+        # Clipping takes one table's gradient into the updates of all.
+        others = (it for it in alike.values() if it.name not in graph._state_writers)
+        others = (it for it in others if it not in graph._gradient_nodes)
+        loose = (it for it in others if not any(it.name.startswith(f"{name}/") for name in alike))
+        return [(it.name, change) for it in loose for change in it._changes]
+
+    def spans(self) -> list[range]:
+        return [range(change.node, change.node + 1) for _, change in self._changes()]
+
+    def effects(self, used: Sequence[int]) -> list[Any]:
+        table, every = self._table, self._changes()
+        gradients = [(node, node + 1) for node in table.graph._gradient_nodes[table.weight]]
+        for name, change in (every[position] for position in used):
+            if any(table.graph._nodes.native.uses([], [change.node], gradients)):
+                raise graph_error(
+                    table._operation,
+                    f"{name!r} keeps its gradients by row, and rows change keys. Name that variable "
+                    f"'{table.name}/...', so that it is kept with the table's rows",
+                )
+        return []
 
 
 def _joined(x: sw.Tensor) -> sw.Tensor:

@@ -83,6 +83,8 @@ def grad_or_none(y: Tensor, xs: Sequence[Tensor]) -> list[Gradient | None]:
     gradients: list[Gradient | None] = []
     for x, values in zip(xs, found, strict=True):
         parts = [Tensor(nodes, nodes.native.describe(node), output) for node, output in values]
+        if parts and x in nodes.graph._gradient_nodes:
+            nodes.graph._gradient_nodes[x].append(parts[-1]._node)
         if len(parts) == 2:
             nodes.distinct_ids.add(nodes.value(parts[0]))
             # Only a variable has a sparse gradient, and all its lengths are known.

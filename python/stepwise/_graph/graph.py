@@ -86,6 +86,8 @@ class Graph:
         """Each may add checks to an update's operands, given its variable, its kind and those."""
         self._losses: set[Tensor] = set()
         """What optimizers have been asked to minimize."""
+        self._gradient_nodes: dict[Tensor, list[int]] = {}
+        """For each table by key, the node of each gradient that has been taken of its rows."""
         self._state_writers = StateWriters(self._nodes)
         self._implied: list[Implied] = []
         self._side_effects: set[str] = set()

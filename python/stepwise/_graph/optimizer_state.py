@@ -38,6 +38,9 @@ class StateWriters:
                     _Change(writer, node, assigns, conditions.current.get(), user_line())
                 )
 
+    def __contains__(self, name: str) -> bool:
+        return name in self._changes
+
     def checks(self, fed: list[Value], roots: list[int]) -> list[int]:
         """Refuses a step in which one writer would undo another. If conditions decide, it gives checks."""
         shared = [(name, it) for name, made in self._changes.items() if _may_clash(made) for it in made]

@@ -94,7 +94,9 @@ class Variable(Tensor):
             return self._update("Assign", value)
         # To assign the old value instead would undo the step's earlier updates.
         operands = (sw.arange(len(self)) if self.ndim else sw.asarray(0), sw.broadcast_to(value, self.shape))
-        return self._update("ScatterAssign", *(conditions.once_if(condition, x) for x in operands))
+        update = self._update("ScatterAssign", *(conditions.once_if(condition, x) for x in operands))
+        self._changes[-1] = self._changes[-1]._replace(ids=None)
+        return update
 
     def add(self, value: Any) -> Update:
         """Adds `value`, which is broadcast to its shape."""
