@@ -46,7 +46,7 @@ A loop that `1ba85748` had left at batch 7 of 20 was resumed by this code, and e
 ## Warm starts and durations
 
 A job that begins each night in a new workspace has a new ledger. So the first page of the source's ledger is copied with the model, and `fit` compares the columns' kinds with it.
-Its test found that stating `ids=` for unchanged files was not recorded. A duration's unit is only in the Arrow schema, of which the client reads three kinds of table by hand, since it need not have pyarrow.
+Its test found that stating `ids=` for unchanged files was not recorded. A duration's unit is only in the Arrow schema, of which the client at first read three kinds of table by hand, since it need not have pyarrow.
 
 ## CSV
 
@@ -67,3 +67,27 @@ Instructions under `Window::load`, by callgrind, for 320,000 rows of 25 values w
 
 Wall times on a busy box are rough. Making a dataset of 3.2 million rows in 8 files fell from 0.15 to 0.19 s to under 0.05 s. With `only_new`, 1,000 and 10,000 small files took 0.3 and 2 to 2.7 s to make,
 and 0.1 and 1.4 to 2.2 s to fit. Converting a million rows of CSV (29 MB) took about 4 s of CPU, and a tenth of that file 3 s, most of it in starting.
+
+## A second look
+
+pyarrow, pandas, fastparquet, Polars and DuckDB wrote 17 kinds of column, and all but fastparquet wrote five kinds of partition. None was misread. These were wrong, each in silence:
+
+| Case | Now |
+|---|---|
+| An empty file had a place in the shuffle, but not in the ledger, so a pass that `only_new` took up again repeated some rows and missed others | It is recorded with its pass, or left out of it |
+| `only_new` in a new workspace read every old file again after `sw.init.warm` | The source's ledger and position are copied with the model (`data/predecessors.py`) |
+| A compacted folder was trained on again | An entry also has its folder and its rows, so six words. New files that replace gone ones are refused |
+| A batch of another run that came between reading the position and writing it was taken twice | The step that writes a plan checks the position |
+| A late file retrained the first night after the upgrade | `fit` raises until the program says what was read |
+| An Iceberg table with `write.data.path` was read with its deleted rows | Its files' names give it away, as Hudi's and Paimon's do |
+
+To refuse every folder that loses one file and gains another would stop a plain rolling window each night. To look for any run of known files with the new file's rows would, by estimate, match by chance about once in a
+hundred among 10,000 files. So the rule goes by folder and by the sum of the rows. Without `only_new` the warning for an unfinished pass stays, since the program has named other files, and a night may be cut short on purpose.
+
+The paragraph on fingerprints no longer holds: `sw.evaluate` later put an `identity` before the read, so a loop that `1ba85748` left at batch 7 of 20 raises `KeyConflict`. Under a new name it read the other 13.
+Durations' units now come from `polars-arrow-format`, which is only the generated readers. `arrow-ipc` would have brought five crates of Arrow. Of 400 damaged schemas none did harm.
+
+Programs under `only_new`, often two at once, were killed at random over 24 nights with late and empty files and restarted machines. Each row came once. Of 129 variants of a TSV and a CSV, `convert` misread none.
+
+**Changed tests.** The look-alike and mended-file tests now show a refusal that leaves the position alone, and then their old outcome. The S3 test compares every variable with a serial run on the same bucket, and leaves out
+only the hashes of paths and times beside local files. The bench's `final_hash` leaves out the same, but its comparison with the serial replay leaves out nothing. The flood's forged dataset is the same. All are as strict.

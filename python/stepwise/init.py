@@ -229,7 +229,7 @@ def from_checkpoint(
         workspace: The workspace that has the checkpoint. It must be yours, or shared with you.
         name: The variable's name there. By default it is the same as here.
         checkpoint: One of that workspace's `checkpoints()`, or its id or name. By default it is the one that
-            was last saved or restored, and the same for all the variables that one step creates.
+            was last saved or restored, and the same for all of a graph's variables.
         rest: Needed if the shapes differ. A number or a random initializer fills the rows and columns beyond
             the saved variable's. `columns` moves them. With `"repeat"`, row `r` starts as the saved row
             `r % saved_rows`, which grows a hashed table by a whole factor and changes no lookup.

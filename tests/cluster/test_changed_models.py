@@ -1,5 +1,8 @@
 """Warm starts of a changed model: each keeps its predictions and its optimizer's state, or raises."""
 
+import os
+import secrets
+
 import ml_dtypes
 import numpy as np
 import pyarrow as pa
@@ -241,13 +244,132 @@ def test_a_layers_bias_starts_with_its_weight(nights, make):
     assert new.read(sw.nn.Linear(sw.Graph(), "layer", 3, 2, init=make(old.workspace)).bias).tolist() == [2, 2]
 
 
-def test_a_warm_start_of_a_variable_that_began_cold_is_refused(cluster):
-    with cluster.session("began warm") as old, cluster.session("began cold") as new:
-        saved(old, (6, 4))
-        saved(new, (6, 4))
-        warm = sw.Graph().variable("w", (6, 4), init=sw.init.from_checkpoint(old.workspace), shards=2)
-        with pytest.raises(sw.GraphError, match="began cold"):
-            new.compile(warm).run()
+@pytest.mark.parametrize("source", ["another workspace", "a file", "a named checkpoint", "another variable"])
+@pytest.mark.parametrize("first", ["formula", "array", "grown"])
+def test_a_warm_start_of_a_variable_that_began_cold_is_refused(nights, files, source, first):
+    (old, new), shape = nights, (60_000, 4)
+    saved(old, shape)
+    old.export(files / old.workspace)
+    init = np.ones(shape, "float32") if first == "array" else RANDOM
+    new.read(sw.Graph().variable("w", (30_000, 4) if first == "grown" else shape, init=init, shards=2))
+    new.grow("w", 2 if first == "grown" else 1)
+    init = {
+        "another workspace": sw.init.from_checkpoint(old.workspace),
+        "a file": sw.init.from_file(files / old.workspace),
+        "a named checkpoint": sw.init.from_checkpoint(new.workspace, checkpoint=new.save()),
+        "another variable": sw.init.from_checkpoint(new.workspace, "v"),
+    }[source]
+    with pytest.raises(sw.GraphError, match="began cold"):
+        new.compile(sw.Graph().variable("w", shape, init=init, shards=2)[0]).run()
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_variable_that_starts_from_its_own_last_save_goes_on(nights):
+    (session, _), optimizer = nights, OPTIMIZERS[3]
+    trained(session, RANDOM, optimizer, 2)
+    session.save()
+    warm = trained(session, sw.init.warm(session.workspace), optimizer, 2)
+    assert bits(warm) == bits(trained(sw.serial(), RANDOM, optimizer, 4))
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_state_comes_from_the_checkpoint_that_its_variable_did(nights, named):
+    (old, new), optimizer = nights, OPTIMIZERS[3]
+    trained(old, RANDOM, optimizer, 2)
+    old.save(keep="best")
+    init = sw.init.from_checkpoint(old.workspace, checkpoint="best" if named else None)
+    new.read(sw.Graph().variable("items", (6, 2), init=init, shards=2))
+    old.keep("best", "first")
+    expected = trained(old, RANDOM, optimizer, 3)
+    old.keep(old.save(), "best", replace=True)
+    assert bits(trained(new, init, optimizer, 3)) == bits(expected)
+
+
+def test_and_so_does_the_rest_of_a_model(nights):
+    old, new = nights
+    a, b = (cold.variable(name, 2) for cold in [sw.Graph()] for name in "ab")
+    (step := old.compile(updates=[a.add(1), b.add(1)])).run()
+    old.save()
+    a, b = (warm.variable(name, 2) for warm in [sw.Graph(init=sw.init.warm(old.workspace))] for name in "ab")
+    new.read(a)
+    step.run()
+    old.save()
+    assert new.read(b).tolist() == [1, 1]
+
+
+def test_state_is_refused_if_that_checkpoint_has_gone(nights):
+    (old, new), optimizer = nights, OPTIMIZERS[3]
+    trained(old, RANDOM, optimizer, 2)
+    first, init = old.save(), sw.init.from_checkpoint(old.workspace)
+    new.read(sw.Graph().variable("items", (6, 2), init=init, shards=2))
+    while first.id in [it.id for it in old.checkpoints()]:
+        trained(old, RANDOM, optimizer, 1)
+        old.save()
+    with pytest.raises(sw.GraphError, match="same checkpoint as the rest of its model"):
+        trained(new, init, optimizer, 1)
+
+
+def test_or_if_its_file_has_been_replaced(nights, files):
+    (old, new), optimizer = nights, OPTIMIZERS[3]
+    trained(old, RANDOM, optimizer, 2)
+    old.export(path := files / old.workspace)
+    os.utime(path, (1, 1))
+    new.read(sw.Graph().variable("items", (6, 2), init=sw.init.from_file(path), shards=2))
+    trained(old, RANDOM, optimizer, 2)
+    old.export(path)
+    with pytest.raises(sw.GraphError, match="does not belong with 'items'"):
+        trained(new, sw.init.from_file(path), optimizer, 1)
+
+
+def test_the_store_records_where_a_variable_came_from(tmp_path):
+    with sw.local(1, 1, store=tmp_path) as cluster, cluster.session("new") as new:
+        saved(old := cluster.session("old"), (6, 4))
+        new.read(sw.Graph().variable("w", (6, 4), init=sw.init.from_checkpoint("old")))
+        new.save()
+        source = old.checkpoints()[-1].id
+    with sw.local(1, 1, store=tmp_path) as cluster, cluster.session("new") as new:
+        assert new.variables()[0].provenance == ("old", source)
+
+
+def hashed_lookups(session, files, counts, rows=20, init=RANDOM):
+    """A count above zero is a hashed column's, and one below zero is for `sw.hash`."""
+    pq.write_table(pa.table({"id": np.arange(64) * 977}), path := files / f"{session.workspace}.parquet")
+    columns = {f"{at}": sw.data.hashed(abs(count), source="id") for at, count in enumerate(counts)}
+    graph = sw.Graph()
+    batch = sw.data.parquet(graph, secrets.token_hex(), path, columns | {"id": "int64"}, 64).batch()
+    table = graph.variable("table", (rows, 2), init=init)
+    ids = [batch[f"{at}"] if it > 0 else sw.hash(batch["id"]) % -it for at, it in enumerate(counts)]
+    return session.compile([table[it] for it in ids]).run()
+
+
+@pytest.mark.parametrize(("before", "after"), [([-20], [-19]), ([20], [-20]), ([20, 10], [20, 11])])
+def test_any_change_of_hash_that_the_graph_shows_is_refused(nights, files, before, after):
+    old, new = nights
+    hashed_lookups(old, files, before)
+    hashed_lookups(old, files, before[-1:])
+    old.save()
+    for session, init in (old, RANDOM), (new, sw.init.from_checkpoint(old.workspace)):
+        with pytest.raises(sw.GraphError, match="its rows are for"):
+            hashed_lookups(session, files, after, init=init)
+        session.drop("table/hashed")
+        hashed_lookups(session, files, after, init=init)
+
+
+def test_a_table_with_no_record_gets_one_though_its_source_has_gone(nights, files):
+    old, new = nights
+    saved(old, (20, 2), "table")
+    new.read(sw.Graph().variable("table", (20, 2), init=(init := sw.init.from_checkpoint(old.workspace))))
+    old.drop_workspace()
+    hashed_lookups(new, files, [20], init=init)
+    with pytest.raises(sw.GraphError, match="its rows are for"):
+        hashed_lookups(new, files, [19], init=init)
+
+
+@pytest.mark.parametrize("counts", [[16], [20, 10], [-16]])
+def test_a_table_is_not_grown_if_that_would_change_its_lookups(nights, files, counts):
+    hashed_lookups(session := nights[0], files, counts)
+    with pytest.raises(sw.GraphError, match="hashed alike to its 20 rows"):
+        session.grow("table", 2)
 
 
 @pytest.mark.parametrize("dtype", ["float32", "float64"])

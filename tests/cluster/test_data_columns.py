@@ -348,3 +348,28 @@ def test_in_time_order_the_replicas_go_through_the_files_together(tmp_path, seed
     rows = np.concatenate([step.run().value for _ in range(data.steps)])
     assert sorted(rows) == list(range(1003)) and np.abs(rows - np.arange(1003)).max() < 2 * 4 * 10
     assert (np.mean(np.diff(rows) == 1) > 0.5) == (seed is None)
+
+
+UUID = "0f8fad5b-d9cb-469f-a165-70867728950e"
+CLOSED_LOGS = {
+    "day=1/a.parquet": ("_delta_log", "Delta"),
+    f"rows/day=1/00000-0-{UUID}.parquet": ("metadata", "Iceberg"),
+    f"bucket-0/data-{UUID}-0.parquet": ("schema", "Paimon"),
+}
+
+
+@pytest.mark.parametrize("name", CLOSED_LOGS)
+def test_a_table_is_refused_though_its_log_may_not_be_listed(tmp_path, monkeypatch, name):
+    (log, kind), probe = CLOSED_LOGS[name], sw.data.tables._probe
+    write(tmp_path / name, {"x": [1]})
+    (tmp_path / log).mkdir()
+
+    class Denying:
+        """Permissions would not stop the superuser."""
+
+        def list(self, *_):
+            raise OSError("Permission denied")
+
+    monkeypatch.setattr(sw.data.tables, "_probe", lambda _, *place: probe(Denying(), *place))
+    with refused(f"belongs to .*{kind}"):
+        read(tmp_path / name)

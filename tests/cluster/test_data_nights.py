@@ -11,6 +11,7 @@ import pytest
 from probes import send
 
 import stepwise as sw
+from stepwise.data.dataset import Dataset
 
 ROWS, MOST_FILES = 50, 8
 
@@ -48,8 +49,8 @@ def add(folder, *numbers, ballast=0):
     return folder
 
 
-def night(session, location, batch_size=8, **options):
-    g = sw.Graph()
+def night(session, location, batch_size=8, init=None, **options):
+    g = sw.Graph(init=init)
     data = sw.data.parquet(g, "train", location, {"id": "int64"}, batch_size, seed=1, window=16, **options)
     ids = sw.replicate(data.batch, 2)()["id"]
     return session.compile(updates=g.variable("seen", MOST_FILES * ROWS, "int64").scatter_add(ids, 1)), data
@@ -268,3 +269,125 @@ def test_any_run_of_late_files_stops_and_restores_ends_with_each_row_once(tmp_pa
         add(tmp_path / "last", 0)
         sw.fit(*night(session, tmp_path, only_new=True))
         assert passes(session) == [2] + [1] * (MOST_FILES - 1) and is_even(session)
+
+
+@pytest.mark.parametrize("begins_with_only_new", [False, True])
+@pytest.mark.parametrize("empty", ["0-empty", "1-empty", "9-empty"])
+def test_an_empty_file_does_not_shuffle_an_unfinished_pass_anew(tmp_path, empty, begins_with_only_new):
+    pq.write_table(pa.table({"id": pa.array([], "int64")}), add(tmp_path, 0, 1, 2, 3) / f"{empty}.parquet")
+    with sw.serial() as session:
+        sw.fit(*night(session, tmp_path, only_new=begins_with_only_new), steps=9)
+        for number, steps in (4, 3), (5, None):
+            sw.fit(*night(session, add(tmp_path, number), only_new=True), steps=steps)
+        assert passes(session) == [1] * 6 and is_even(session)
+
+
+def compact(folder, name, keep=slice(None)):
+    table = pq.read_table(parts := sorted(folder.iterdir()))[keep]
+    for part in parts:
+        part.unlink()
+    pq.write_table(table, folder / name)
+
+
+@pytest.mark.parametrize("name", ["all.parquet", "0.parquet"])
+@pytest.mark.parametrize("keep", [slice(None), slice(1, None)], ids=["whole", "with a row deleted"])
+def test_a_compaction_is_not_trained_on_again(session, folder, name, keep):
+    add(folder / "monday", 0, 1)
+    sw.fit(*night(session, folder, only_new=True))
+    compact(folder / "monday", name, keep)
+    add(folder / "tuesday", 2)
+    step, data = night(session, folder, only_new=True)
+    with pytest.raises(sw.InvalidRequest, match=rf"monday/{name} in place of 2 .*already_read"):
+        sw.fit(step, data)
+    with pytest.raises(sw.GraphError, match="matches none"):
+        data.resume(session, already_read="mon/*")
+    data.resume(session, already_read="monday/*")
+    sw.fit(step, data)
+    add(folder / "monday", 3)
+    sw.fit(*night(session, folder, only_new=True))
+    assert passes(session) == [1] * 4 and is_even(session)
+
+
+def test_nor_without_only_new(session, folder):
+    sw.fit(*night(session, add(folder, 0, 1)))
+    compact(folder, "all.parquet")
+    with pytest.raises(sw.InvalidRequest, match=r"may be a compaction.*restart"):
+        sw.fit(*night(session, folder))
+
+
+@pytest.mark.parametrize("only_new", [False, True])
+def test_old_files_may_be_deleted_as_new_ones_come(session, folder, only_new):
+    sw.fit(*night(session, add(folder, 0, 1, 2), only_new=only_new))
+    for number in range(3, 7):
+        for old in sorted(folder.iterdir())[: 1 if only_new else None]:
+            old.unlink()
+        sw.fit(*night(session, add(folder, number), only_new=only_new))
+    assert passes(session) == [1] * 7
+
+
+def test_only_new_gives_up_an_unfinished_pass_only_if_it_is_told_to(session, folder):
+    sw.fit(*night(session, add(folder / "monday", 0), only_new=True), steps=2)
+    monday, (step, data) = passes(session), night(session, add(folder / "tuesday", 1), only_new=True)
+    with pytest.raises(sw.InvalidRequest, match="lacks the files of the last pass"):
+        sw.fit(step, data)
+    data.resume(session)
+    sw.fit(step, data)
+    assert passes(session) == [*monday, 1]
+
+
+def test_only_new_never_puts_back_a_position_that_another_session_has_moved(cluster, folder, monkeypatch):
+    with cluster.session(folder.name) as first, cluster.session(folder.name) as second:
+        sw.fit(*(monday := night(first, add(folder, 0, 1), only_new=True)), steps=3)
+        record = Dataset._record
+        with monkeypatch.context() as patch:
+            patch.setattr(Dataset, "_record", lambda *it: (monday[0].run(), record(*it)))
+            with pytest.raises(sw.InvalidRequest, match="another session has moved"):
+                sw.fit(*night(second, add(folder, 2), only_new=True))
+        sw.fit(*night(second, folder, only_new=True))
+        assert passes(second) == [1] * 3 and is_even(second)
+
+
+@pytest.mark.parametrize("steps", [None, 5])
+@pytest.mark.parametrize("where", ["serial", "cluster"])
+def test_only_new_goes_on_through_a_models_warm_start(cluster, folder, where, steps):
+    opener = sw.serial if where == "serial" else cluster.session
+    old = opener(f"{folder.name}-0")
+    sw.fit(*night(old, add(folder, 0, 1), only_new=True), steps=steps)
+    for number in (2, 3):
+        new = opener(f"{folder.name}-{number}")
+        step, data = night(new, add(folder, number), init=sw.init.warm(old.workspace), only_new=True)
+        old.drop_workspace()
+        with pytest.raises(sw.StepFailed):
+            step.run()
+        sw.fit(step, data)
+        assert passes(new) == [1] * (number + 1) and is_even(new)
+        old = new
+    old.close()
+
+
+def test_ids_are_compared_with_a_source_whose_dataset_had_another_name(cluster, folder):
+    def night(name, column, init):
+        pq.write_table(pa.table({"x": column}), path := add(folder) / f"{name}.parquet")
+        data = sw.data.parquet(g := sw.Graph(init=init), name, path, {"x": sw.data.hashed(999)}, 1)
+        with cluster.session(f"renamed {name}") as session:
+            update = g.variable("seen", 999, "int64").scatter_add(data.batch()["x"], 1)
+            sw.fit(session.compile(updates=update), data)
+
+    night("monday", [42], None)
+    with pytest.raises(sw.InvalidRequest, match="starts from: column 'x' holds numbers"):
+        night("tuesday", ["42"], sw.init.warm("renamed monday"))
+
+
+@pytest.mark.parametrize("only_new", [False, True])
+def test_a_workspace_that_kept_no_record_must_say_what_it_has_read(session, folder, only_new):
+    sw.fit(*night(session, add(folder, 0, 1)))
+    # This leaves it as release 0.2 did.
+    session.drop("train/files0")
+    session.write("train/order", session.read("train/order") * [1, 0, 1])
+    step, data = night(session, add(folder, 2), only_new=only_new)
+    with pytest.raises(sw.InvalidRequest, match="kept no record"):
+        sw.fit(step, data)
+    data.resume(session, already_read="[01].parquet") if only_new else data.restart(session)
+    sw.fit(step, data)
+    sw.fit(*night(session, add(folder, 3), only_new=True))
+    assert passes(session) == ([1, 1, 1, 1] if only_new else [2, 2, 1, 1])

@@ -1,10 +1,13 @@
 """Tables by key: lookups, admission, eviction, growth, and the same bits after a failure."""
 
+import re
+
 import numpy as np
 import pytest
 from probes import bits
 
 import stepwise as sw
+from stepwise._session import control, growth
 from stepwise.keyed import NO_KEY
 
 OPTIMIZERS = [sw.optim.SGD(0.1, 0.9), sw.optim.Adagrad(0.1), sw.optim.RowAdagrad(0.1), sw.optim.AdamW(0.1)]
@@ -219,8 +222,6 @@ def test_a_grown_table_outlasts_a_lost_machine():
 
 
 def test_a_write_during_growth_is_never_lost(cluster, monkeypatch):
-    from stepwise._session import control
-
     with cluster.session("raced") as session, cluster.session("raced") as other:
         table, replace = sw.Graph().variable("t", (4,), shards=2), control.replace
         session.read(table)
@@ -303,3 +304,104 @@ def test_a_server_finds_new_and_evicted_keys_in_a_delta(cluster, tmp_path):
         slots = sw.nn.key_slots(weights["items/keys"], keys)
         assert set(weights) == {"items", "items/keys"} and model.counts().evicted
         assert bits(np.where(slots[:, None] >= 0, weights["items"][slots], 0)) == bits(model.look(keys))
+
+
+def test_a_program_that_grows_a_table_can_be_run_again(session):
+    model = Model(session)
+    model.train(range(20))
+    for _ in range(2):
+        session.grow(model.table, 2)
+    assert session.read("items").shape == (128, 2)
+    with pytest.raises(sw.GraphError, match="the workspace has it as"):
+        session.grow(model.table, 3)
+
+
+def test_a_copy_that_another_growth_has_left_does_not_take_a_tables_place(cluster, monkeypatch):
+    with cluster.session("grown twice") as session, cluster.session("grown twice") as other:
+        table, save = sw.Graph().variable("t", (4,), shards=2), session.save
+        session.read(table)
+
+        def save_after_another_has_begun():
+            wanted = growth.plan(other.variables()[0], [], 2, 0)
+            other.compile(wanted.declare_stand_ins(other.workspace, other.save().id, None))
+            other.write(table, 5)
+            return save()
+
+        monkeypatch.setattr(session, "save", save_after_another_has_begun)
+        with pytest.raises(sw.CheckpointError, match="nothing has changed"):
+            session.grow("t", 2)
+        assert state(session) == {"t": bits(np.full(4, 5, "float32"))}
+
+
+def accumulating(session, name, capacity=8, **options):
+    """A step that adds the gradient to a sum, one that applies and clears that, and a lookup."""
+    graph = sw.Graph()
+    table = sw.nn.KeyedEmbedding(graph, "items", capacity, 2, init=1, **options)
+    rows, total = table(graph.input("keys", (None,), "int64")), graph.variable(name, (capacity, 2))
+    gradient = sw.grad(-rows.sum(), table.weight)
+    adding = total.scatter_add(gradient.ids, gradient.values)
+    applying = [sw.optim.SGD(1, weight_decay=0.5).apply_gradients([(total, table.weight)]), total.assign(0)]
+    return session.compile(updates=adding), session.compile(updates=applying), session.compile(rows)
+
+
+def test_accumulated_gradients_go_to_their_own_keys(session):
+    add, apply, look = accumulating(session, "items/sum", evict_idle=0)
+    apply.run()
+    for keys in range(8), range(8), range(1, 9), [8, 8, 1]:
+        add.run({"keys": list(keys)})
+    apply.run()
+    assert look.run({"keys": [0, 1, 2, 8]}).value[:, 0].tolist() == [0, 3.5, 2.5, 2.5]
+
+
+def test_gradients_cannot_be_kept_by_row_under_another_name():
+    with pytest.raises(sw.GraphError, match=r"'sum' keeps its gradients.*'items/\.\.\.'"):
+        accumulating(sw.serial(), "sum")
+
+
+def test_clearing_a_sum_now_and_then_does_not_keep_idle_keys():
+    graph, session = sw.Graph(), sw.serial()
+    table = sw.nn.KeyedEmbedding(graph, "items", 8, 2, evict_idle=2)
+    gradient = sw.grad(table(graph.input("keys", (None,), "int64")).sum(), table.weight)
+    total = graph.variable("items/sum", (8, 2))
+    updates = [total.scatter_add(gradient.ids, gradient.values)]
+    with sw.when(graph.input("clears", (), "bool")):
+        updates.append(total.assign(0))
+    step = session.compile(updates=updates)
+    for keys in [range(8), *[[0]] * 4, [9]]:
+        step.run({"keys": list(keys), "clears": True})
+    assert table.counts(session).evicted == 1
+
+
+@pytest.mark.parametrize("fault", ["leader", "rollback"])
+def test_a_fault_just_after_the_swap_leaves_one_whole_table(monkeypatch, fault):
+    replace = control.replace
+    with (
+        sw.local(2, 1, machines=2, masters=3) as cluster,
+        cluster.session("t") as session,
+        sw.serial() as calm,
+    ):
+        model, twin = (Model(it, optimizer=OPTIMIZERS[3], admit_after=2) for it in (session, calm))
+        for number in range(4):
+            model.train(batch(number))
+            twin.train(batch(number))
+        tick = cluster.session("t").compile(updates=sw.Graph().variable("tick", 2, shards=2).add(1))
+
+        def replace_and_fail(*arguments):
+            monkeypatch.setattr(control, "replace", replace)
+            tick.run()
+            replace(*arguments)
+            leader = cluster.address.split(",").index(session.status()["leader"])
+            cluster.restart(f"master-{leader}" if fault == "leader" else "machine-0")
+
+        def table():
+            return {name: it for name, it in state(session).items() if not re.search("tick|replaced", name)}
+
+        monkeypatch.setattr(control, "replace", replace_and_fail)
+        if fault == "rollback":
+            with pytest.raises(sw.StepsLost) as error:
+                session.grow(model.table, 2)
+            session.acknowledge(error.value)
+            assert table() == state(calm)
+        for it in model, model, twin:
+            it.session.grow(it.table, 2)
+        assert table() == state(calm)

@@ -229,20 +229,19 @@ def test_only_what_the_user_may_read_can_be_a_source(cluster, tmp_path):
             step.run()
 
 
-def test_a_warm_start_of_a_variable_that_began_cold_is_warned_of_and_a_resumed_one_is_not(cluster):
-    def warm(name):
-        return sw.Graph().variable(
-            name, (1000, 8), init=sw.init.from_checkpoint("resumed", "table"), shards=3
-        )
+def test_a_cold_variable_is_refused_an_earlier_checkpoint_of_its_own_and_a_resumed_one_goes_on(cluster):
+    def warm(name, checkpoint=None):
+        init = sw.init.from_checkpoint("resumed", "table", checkpoint)
+        return sw.Graph().variable(name, (1000, 8), init=init, shards=3)
 
     with cluster.session("resumed") as session:
         last_night(session)
-        with pytest.warns(UserWarning, match="initializer of 'table' .* is not used"):
-            session.compile(warm("table"))
+        with pytest.raises(sw.GraphError, match="began cold"):
+            session.compile(warm("table", session.checkpoints()[0])).run()
         with warnings.catch_warnings():
             warnings.simplefilter("error")
-            for _ in range(2):
-                session.compile(warm("copy"))
+            for name in "table", "copy", "copy":
+                session.compile(warm(name)).run()
 
 
 def test_rows_that_are_still_their_initializers_are_not_copied(cluster):

@@ -1,5 +1,6 @@
 //! What the client learns of a dataset before any step runs: the names in a folder, and what each file's footer says.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,7 +13,7 @@ use crate::file::{MAGIC, ParquetFile};
 use crate::source::{Catalog, Source, kind_of};
 use crate::value::{self, Raw, hash_of};
 use crate::watchdog::blocking;
-use crate::{DataError, Result, Roots, footer, object};
+use crate::{DataError, Result, Roots, durations, footer, object};
 
 /// How many of a dataset's files are opened at once, to read their footers.
 const SURVEY_THREADS: usize = 16;
@@ -36,8 +37,8 @@ pub struct Surveyed {
 struct Schema {
     /// The names of all a file's columns.
     names: Vec<String>,
-    /// See [`footer::arrow_schema`]. Only that has the units of durations.
-    arrow: Option<String>,
+    /// The unit of each that is a duration.
+    durations: BTreeMap<String, &'static str>,
 }
 
 /// About the first `most` names under a folder or an S3 prefix, from there. There is no list if it is a file.
@@ -102,9 +103,10 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
         return Ok(None);
     }
     let digest = (object.bytes <= WHOLLY_HASHED_BYTES).then(|| start(object.bytes)).transpose()?;
-    let mut arrow = None;
+    let mut durations = BTreeMap::new();
     let file = ParquetFile::new(object, place, |bytes| {
-        arrow = footer::arrow_schema(bytes).ok().flatten().map(|text| String::from_utf8_lossy(text).into());
+        durations =
+            footer::arrow_schema(bytes).ok().flatten().and_then(durations::units_in).unwrap_or_default();
     })?;
     let catalog = Catalog::new(&file.footer.schema, &file.place);
     let describe = |column: &Column| -> io::Result<_> {
@@ -132,7 +134,7 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
     Ok(Some(Surveyed {
         file: DataFile { name, rows: file.rows, footer: file.footer.hash, stamp: Some(file.object.stamp) },
         digest: digest.map(|bytes| hash_of(&bytes)),
-        schema: Some(Schema { names: catalog.names, arrow }),
+        schema: Some(Schema { names: catalog.names, durations }),
         columns,
     }))
 }

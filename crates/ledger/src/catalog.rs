@@ -9,6 +9,7 @@ use stepwise_graph::{Cuts, Sharding, Variable};
 use stepwise_program::{Homes, MachineId, Standbys, TaskId};
 use stepwise_protocol::control::{Recipe, Source};
 use stepwise_protocol::coverage::count_work;
+use stepwise_protocol::keeps::Provenance;
 use stepwise_protocol::ranges::overlap;
 use stepwise_protocol::{Part, StepNumber, VariableId, Version};
 
@@ -41,6 +42,21 @@ pub struct Declaration {
     /// Parts that are laid over the variable's initializer, if its first value was imported or too large for the log.
     /// Their spans ascend and do not overlap.
     pub first_value: Option<Vec<Part>>,
+    /// Where those came from.
+    #[serde(default)]
+    pub provenance: Provenance,
+}
+
+impl Declaration {
+    /// Of a variable that starts as its initializer says.
+    pub fn new(variable: Variable) -> Self {
+        Self { variable, first_value: None, provenance: Provenance::Unknown }
+    }
+
+    /// Whether it is known to have started from its graph, and not from a checkpoint or a file.
+    pub fn began_cold(&self) -> bool {
+        self.first_value.is_none() || self.provenance == Provenance::Graph
+    }
 }
 
 /// A workspace's variables by id, with an index of their names. Requests name thousands of variables at once, and a search for

@@ -124,13 +124,14 @@ impl Metadata {
     pub fn without_first_values(&self, written: &SavedState) -> SavedState {
         let mut state = written.clone();
         for (id, saved) in &mut state.variables {
-            let Declaration { variable, first_value } = &*saved.declaration;
+            let Declaration { variable, first_value, provenance } = &*saved.declaration;
             let is_known = |entry: &Entry| {
                 Arc::ptr_eq(&entry.declaration, &saved.declaration)
                     || entry.declaration.first_value == *first_value
             };
             if first_value.is_some() && self.catalog.get(id).is_some_and(is_known) {
-                saved.declaration = Arc::new(Declaration { variable: variable.clone(), first_value: None });
+                let (variable, provenance) = (variable.clone(), provenance.clone());
+                saved.declaration = Arc::new(Declaration { variable, first_value: None, provenance });
             }
         }
         state

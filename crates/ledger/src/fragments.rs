@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use stepwise_graph::Initializer;
 use stepwise_program::Homes;
+use stepwise_protocol::keeps::Provenance;
 use stepwise_protocol::{Part, VariableId, Version};
 
 use crate::catalog::{Declaration, Entry, SavedState, SavedVariable};
@@ -64,11 +65,15 @@ impl Fragment {
     }
 }
 
-fn bytes_of_declaration(Declaration { variable, first_value }: &Declaration) -> usize {
+fn bytes_of_declaration(Declaration { variable, first_value, provenance }: &Declaration) -> usize {
     // A manifest has the value in base64.
     let value = if let Initializer::Value(value) = &variable.init { value.bytes().len() * 4 / 3 } else { 0 };
     let tasks: usize = variable.constraint.tasks.iter().map(|name| NUMBER_BYTES + name.len()).sum();
-    let names = variable.name.len() + variable.origin.0.len() + tasks;
+    let source = match provenance {
+        Provenance::Checkpoint { workspace, id } => workspace.len() + id.len(),
+        _ => 0,
+    };
+    let names = variable.name.len() + variable.origin.0.len() + tasks + source;
     value + names + NUMBER_BYTES * variable.cuts.len() + first_value.as_deref().map_or(0, bytes_of_parts)
 }
 

@@ -10,7 +10,7 @@ use stepwise_graph::{GraphError, Initializer, Step, TaskKind};
 use stepwise_program::Placer;
 use stepwise_tensor::{Tensor, id};
 
-use crate::keeps::{Beginning, CheckpointAddress, CheckpointContents, Keep};
+use crate::keeps::{Beginning, CheckpointAddress, CheckpointContents, Keep, Provenance};
 use crate::limits::{Exceeded, Limit};
 use crate::upload::{UploadId, UploadTargets};
 use crate::watch::{PlanView, SlowStep, VitalsReport, Watch};
@@ -623,6 +623,9 @@ pub struct VariableInfo {
     pub homes: Vec<String>,
     /// For each shard, the names of the tasks that have further copies.
     pub standbys: Vec<Vec<String>>,
+    /// Where its first value came from.
+    #[serde(default)]
+    pub provenance: Provenance,
 }
 
 /// A cluster as its leader sees it.

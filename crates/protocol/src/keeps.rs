@@ -28,6 +28,25 @@ pub struct CheckpointAddress {
     pub owner: Option<String>,
 }
 
+/// Where the parts of a variable's first value came from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Provenance {
+    /// It has no parts, or they were written before this was recorded.
+    #[default]
+    Unknown,
+    /// The number, formula or array that a graph gave.
+    Graph,
+    /// A checkpoint.
+    Checkpoint {
+        /// The name of the workspace that had it.
+        workspace: String,
+        /// Its id.
+        id: String,
+    },
+    /// A file that had this time of modification or ETag.
+    File(u64),
+}
+
 /// A variable in a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedVariableInfo {

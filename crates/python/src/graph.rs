@@ -145,23 +145,32 @@ impl PyGraph {
         Ok(self.graph.declare(variable).map_err(graph_error)?.0)
     }
 
-    /// Whether the ids of a variable's lookups are computed from a hash, and all the integers that they come from.
-    fn id_sources(&self, variable: u32) -> (bool, BTreeSet<PyValue>) {
+    /// Whether the ids of a variable's lookups are computed from a hash, each fixed `n` of a `hash(x) % n` in that, and all the
+    /// integers that they come from.
+    fn id_sources(&self, variable: u32) -> (bool, BTreeSet<i64>, BTreeSet<PyValue>) {
         let lookups = self.graph.nodes().iter().filter(|node| node.op == Op::Lookup(VariableRef(variable)));
         let mut pending: Vec<Value> = lookups.map(|node| node.inputs[0]).collect();
-        let (mut seen, mut has_hash) = (BTreeSet::new(), false);
+        let (mut seen, mut has_hash, mut moduli) = (BTreeSet::new(), false, BTreeSet::new());
+        let is_named = |op: &Op, name: &str| matches!(op, Op::Pure(pure) if pure.name() == name);
         while let Some(Value { node: id, output }) = pending.pop() {
             let node = self.graph.node(id);
             if !node.outputs[output as usize].dtype.is_integer() || !seen.insert((id.0, output)) {
                 continue;
             }
+            if is_named(&node.op, "mod")
+                && is_named(&self.graph.node(node.inputs[0].node).op, "hash")
+                && let Op::Pure(Pure::Constant(modulus)) = &self.graph.node(node.inputs[1].node).op
+                && modulus.dtype() == stepwise_tensor::DType::I64
+            {
+                moduli.extend(modulus.values::<i64>());
+            }
             match &node.op {
-                Op::Pure(pure) if pure.name() == "hash" => has_hash = true,
+                op if is_named(op, "hash") => has_hash = true,
                 Op::Pure(Pure::Dim { .. } | Pure::ReadBatch(_)) | Op::Lookup(_) => {}
                 _ => pending.extend(&node.inputs),
             }
         }
-        (has_hash, seen)
+        (has_hash, moduli, seen)
     }
 
     /// See [`Graph::raise_copies`].

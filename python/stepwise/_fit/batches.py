@@ -63,7 +63,12 @@ class Epochs(Batches):
         if remaining == 0 and not indices:
             raise InvalidRequest(
                 f"{dataset!r} has already been read to the end of its {dataset.epochs} epoch(s), so there is "
-                "nothing to train on. To go through the same files again, call its restart(session)"
+                "nothing to train on"
+                + (
+                    ""
+                    if dataset._options.only_new
+                    else ". To go through the same files again, call its restart(session)"
+                )
             )
         # Steps that committed behind a failed one have had their batches, and will not take another. If the
         # position is another order's, either this loop ended earlier, or its next step fails and says why.

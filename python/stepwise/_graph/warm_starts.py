@@ -50,11 +50,33 @@ class WarmStarts:
     def __contains__(self, name: str) -> bool:
         return name in self._imports
 
-    def checkpoints(self, names: list[str]) -> list[dict[str, Any]]:
-        """The checkpoints that these variables start from, each as a native source that names no variable."""
-        sources = (self._imports[name].source(name) for name in sorted(names) if name in self._imports)
-        found = [it["Checkpoint"] | {"variable": None} for it in sources if "Checkpoint" in it]
-        return list({encode(it): it for it in found}.values())
+    def source_of(self, name: str) -> dict[str, Any]:
+        """The native source that a variable was declared with."""
+        return self._imports[name].source(name)
+
+    def checkpoints(self, names: list[str]) -> list[tuple[dict[str, Any], bool]]:
+        """Each checkpoint that these variables start from, and whether as part of a whole model."""
+        found: dict[str, tuple[dict[str, Any], bool]] = {}
+        for name in sorted(name for name in names if name in self._imports):
+            saved = self.source_of(name).get("Checkpoint")
+            if saved and self._graph.variables[name].trainable:
+                saved, is_whole = saved | {"variable": None}, self._imports[name].warm is not None
+                if is_whole or encode(saved) not in found:
+                    found[encode(saved)] = saved, is_whole
+        return list(found.values())
+
+    def leader_of(self, name: str) -> str | None:
+        """The variable whose warm start this one follows, as its state."""
+        leader = self._leader(name) if name in self._bookkeeping and name not in self._imports else None
+        return None if leader is None else self.leader_of(leader.name) or leader.name
+
+    def goes_on(self, name: str, workspace: str) -> bool:
+        """Whether a variable is to start from itself as last saved, so that keeping it does as well."""
+        plan = self._plan(name)
+        saved = plan.source.get("Checkpoint") if plan and not isinstance(plan.start.rest, Columns) else None
+        if not saved:
+            return False
+        return (saved["workspace"], saved["variable"], saved["checkpoint"]) == (workspace, name, None)
 
     def choose(self, name: str, init: Any, trainable: bool) -> Any:
         """What to declare a variable with."""
@@ -91,14 +113,8 @@ class WarmStarts:
 
     def refuse_cold(self, session: Any, _: object, explanation: Any) -> None:
         """Refuses a step whose warm start would be ignored, because its variables exist and began cold."""
-
-        def is_foreign(name: str) -> bool:
-            plan = self._plan(name)
-            return (
-                plan is not None and plan.source.get("Checkpoint", {}).get("workspace") != session.workspace
-            )
-
-        if cold := [name for name in explanation.unused_initializers if is_foreign(name)]:
+        warm = (name for name in explanation.unused_initializers if self._plan(name) is not None)
+        if cold := [name for name in warm if not self.goes_on(name, session.workspace)]:
             raise graph_error(
                 "compile",
                 f"the warm start of {cold!r:.400} cannot be made: the workspace has them already, and "
@@ -171,7 +187,7 @@ class WarmStarts:
         ((kind, fields),), fit = plan.source.items(), plan.fit
         key = "variable" if kind == "Checkpoint" else "tensor"
         source = {kind: fields | {key: fields[key] + state.name.removeprefix(leader.name)}}
-        if not state.shape:
+        if not state.shape or state.name == leader.name + RECORD:
             fit = "Exact"
         elif isinstance(fit, dict) and "Moved" in fit:
             axes = fit["Moved"]["axis"] + 1
@@ -189,10 +205,12 @@ class WarmStarts:
         if not isinstance(rest, str):
             return "SameRows" if is_hashed else "Corner"
         assert rest == REPEAT
-        if len(columns) > 1 or any(buckets != len(variable) for buckets, _ in columns):
+        # A hash of more ids than there are rows is reduced further, in a way that is not known here.
+        columns = {it for it in columns if it.is_column or it.buckets <= len(variable)}
+        if len(columns) > 1 or any(it.buckets != len(variable) for it in columns):
             raise graph_error(
                 f"variable {variable.name!r}",
                 f"repeating its rows keeps ids' values only if all are hashed alike to its {len(variable)} "
-                f"rows, and its columns are hashed to {sorted(buckets for buckets, _ in columns)}",
+                f"rows, and its columns are hashed to {sorted(it.buckets for it in columns)}",
             )
         return {"Repeat": {"reserved": max((it.reserve for it in columns), default=start.reserved)}}

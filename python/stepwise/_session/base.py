@@ -298,17 +298,21 @@ class Session(ABC):
 
         The workspace is saved before and after. The old table stands until the new one is in the store, so
         there must be room for both. If another session writes it or saves meanwhile, this raises
-        `CheckpointError` and nothing has changed. After `OutcomeUnknown`, look at `variables()`.
+        `CheckpointError` and nothing has changed. A table that has already grown from the size that it is
+        declared with is left so. So unless you give only its name, the call can be repeated after any error.
         """
         table = table.weight if isinstance(table, KeyedEmbedding) else table
         running.check_change(self, f"{name_of(table)!r} cannot be grown")
         variables, record = self.variables(), name_of(table) + hashed_tables.RECORD
-        if reserve is None:
-            is_recorded = any(info.name == record for info in variables)
-            reserve = hashed_tables.reserve_in(int(self.read(record))) if is_recorded else 0
-        wanted = growth.plan(_find(variables, name_of(table)), variables, factor, reserve)
-        if wanted.factor > 1:
+        info = _find(variables, name_of(table))
+        hashes = self.read(record) if any(it.name == record for it in variables) else None
+        wanted = growth.plan(info, variables, factor, growth.reserve_of(info, hashes, reserve))
+        if isinstance(table, Variable) and table.shape != info.shape:
+            if wanted.shape(_declared(table)) != info.shape:
+                raise graph_error(f"growth of {info.name!r}", f"the workspace has it as {list(info.shape)}")
+        elif wanted.factor > 1:
             self._grow(wanted)
+        if wanted.factor > 1:
             self.save()
 
     @staged

@@ -9,6 +9,7 @@ import numpy as np
 
 from stepwise._graph.arguments import as_int
 from stepwise._graph.graph import Graph
+from stepwise._graph.hashed_tables import RECORD, hashes_in
 from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
 from stepwise._session.records import VariableInfo
@@ -48,6 +49,20 @@ class Growth(NamedTuple):
         return made
 
 
+def reserve_of(table: VariableInfo, record: np.ndarray | None, given: int | None) -> int:
+    """The rows that are not to be repeated. `record` is the value of any `NAME/hashed`."""
+    if record is None:
+        return given or 0
+    first, *others = hashes = hashes_in(record, table.shape[0])
+    if others or first.buckets != table.shape[0] or given not in (None, first.reserve):
+        raise graph_error(
+            f"growth of {table.name!r}",
+            f"repeating keeps ids' values only if all are hashed alike to its {table.shape[0]} rows, with "
+            f"any `reserve` that is given here, and they are for {' and '.join(map(str, hashes))}",
+        )
+    return first.reserve
+
+
 def plan(table: VariableInfo, variables: list[VariableInfo], factor: int, reserved: int) -> Growth:
     operation = f"growth of {table.name!r}"
     if not table.shape or not table.shape[0]:
@@ -65,6 +80,7 @@ def followers(
 ) -> tuple[list[VariableInfo], list[VariableInfo]]:
     """The variables `NAME/...` with a row for each of a table's rows, and those with one for each bucket."""
     state = {it.name.removeprefix(table.name): it for it in variables if it.name.startswith(f"{table.name}/")}
+    state.pop(RECORD, None)
     keys = state["/keys"].shape if "/keys" in state else ()
     is_keyed = len(keys) == 2 and keys[1] == WAYS and (keys[0] * WAYS,) == table.shape[:1]
     by_bucket = [state[part] for part in ("/keys", "/sightings") if is_keyed and part in state]

@@ -138,6 +138,25 @@ class DamagedPart:
         return cls(**fields)
 
 
+class Provenance(NamedTuple):
+    """A checkpoint or a file that a variable was copied from."""
+
+    workspace: str | None
+    """None for a file."""
+    version: str
+    """The checkpoint's id, or what tells the file from another at its path."""
+
+    @classmethod
+    def from_wire(cls, wire: Any) -> Provenance | None:
+        """Makes one from the leader's reply."""
+        match wire:
+            case {"Checkpoint": saved}:
+                return cls(saved["workspace"], saved["id"])
+            case {"File": stamp}:
+                return cls(None, str(stamp))
+        return None
+
+
 @dataclass(frozen=True)
 class VariableInfo:
     """A variable that exists in a workspace."""
@@ -153,13 +172,16 @@ class VariableInfo:
     """How many shards a graph must declare it with. It has more `homes` if a hot shard has been cut."""
     first_rows: tuple[int, ...] = (0,)
     """Where each shard begins."""
+    provenance: Provenance | None = field(default=None, compare=False)
+    """What a warm start copied it from, if that is recorded."""
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
         """Makes one from the leader's reply."""
         held = tuple(fields["homes"]), tuple(map(tuple, fields["standbys"]))
         divided = fields["shards"], tuple(fields["first_rows"])
-        return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), *held, *divided)
+        began = Provenance.from_wire(fields["provenance"])
+        return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), *held, *divided, began)
 
 
 @dataclass(frozen=True)

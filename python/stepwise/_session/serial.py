@@ -30,6 +30,7 @@ from stepwise._session.records import (
     Commit,
     DamagedPart,
     Explanation,
+    Provenance,
     SavedVariable,
     VariableInfo,
 )
@@ -61,6 +62,7 @@ class _Saved(NamedTuple):
     variables: _core.Interpreter
     keys: dict[str, _Done]
     ids: dict[str, int]
+    copied: dict[str, Provenance | None]
 
 
 class _Drop(NamedTuple):
@@ -106,8 +108,8 @@ def serial(
     source = forks.source_of(fork, workspace)
     saved = None if source is None else _saved_in(_sessions.get(source.workspace), *source[:2])
     session = SerialSession(workspace, run)
-    if saved is not None:
-        session._interpreter = saved.variables.copy()
+    if source is not None and saved is not None:
+        session._begin_as(source.workspace, saved)
     return session
 
 
@@ -133,8 +135,8 @@ class SerialSession(Session):
         self._new_ids = itertools.count()
         self._used: set[str] = set()
         self._drops: list[_Drop] = []
-        self._copied: set[str] = set()
-        """The variables that began as copies, and so have no initializer to differ from."""
+        self._copied: dict[str, Provenance | None] = {}
+        """The variables that are copies, and so have no initializer to differ from. None if it began cold."""
         self._removals = 0
         self._why_closed = "the session is closed"
         _sessions[workspace] = self
@@ -144,7 +146,8 @@ class SerialSession(Session):
         size = sum(math.prod(info.shape) * info.dtype.itemsize for info in self.variables())
         with self._turn():
             checkpoint = Checkpoint(f"serial-{next(self._saves)}", self._head(), size)
-            saved = _Saved(checkpoint, self._open.copy(), dict(self._keys), dict(self._identified()))
+            records = dict(self._keys), dict(self._identified()), dict(self._copied)
+            saved = _Saved(checkpoint, self._open.copy(), *records)
             try:
                 return _resolved(self._saved.add(checkpoint, saved, name, ends_loop))
             except CheckpointError as error:
@@ -153,8 +156,12 @@ class SerialSession(Session):
     def _open_fork(self, workspace: str, checkpoint: Checkpoint) -> Session:
         # Another session may have taken this one's name since.
         fork = SerialSession(workspace, None)
-        fork._interpreter = _saved_in(self, self.workspace, checkpoint.id).variables.copy()
+        fork._begin_as(self.workspace, _saved_in(self, self.workspace, checkpoint.id))
         return fork
+
+    def _begin_as(self, workspace: str, saved: _Saved) -> None:
+        self._interpreter = saved.variables.copy()
+        self._copied = dict.fromkeys(saved.ids, Provenance(workspace, saved.checkpoint.id))
 
     def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint:
         with self._turn():
@@ -203,7 +210,8 @@ class SerialSession(Session):
 
     def variables(self) -> list[VariableInfo]:
         with self._turn():
-            return _variables(self._open)
+            infos = _variables(self._open)
+            return [dataclasses.replace(it, provenance=self._copied.get(it.name)) for it in infos]
 
     def drop_workspace(self) -> None:
         self.close()
@@ -292,9 +300,10 @@ class SerialSession(Session):
         if handle.removals == self._removals:
             return []
         sources = {name: json.loads(source) for name, _, source in handle.step.imports()}
-        for info in _variables(interpreter) if sources else ():
-            sources.pop(info.name, None)
-        optional = set(handle.step.optional_imports())
+        optional, cold = set(handle.step.optional_imports()), []
+        for name in (info.name for info in (_variables(interpreter) if sources else ())):
+            is_warm = "Upload" not in sources.pop(name, ["Upload"]) and name not in optional
+            cold += [name] if is_warm and self._copied.get(name) is None else []
         arrays = {
             name: _saved_value(name in optional, **source["Checkpoint"])
             if "Checkpoint" in source
@@ -303,8 +312,10 @@ class SerialSession(Session):
         }
         unused = interpreter.declare(handle.step.with_values(arrays) if arrays else handle.step)
         handle.removals = self._removals
-        self._copied.update(name for name in arrays if name not in handle.held_arrays)
-        return [name for name in unused if name not in self._copied]
+        for name in (name for name in arrays if name not in handle.held_arrays):
+            is_lacking = "Checkpoint" in sources[name] and arrays[name] is None
+            self._copied[name] = None if is_lacking else _provenance_of(sources[name])
+        return [*cold, *(name for name in unused if name not in self._copied)]
 
     def _release(self, handle: _Compiled) -> None:
         pass
@@ -343,6 +354,7 @@ class SerialSession(Session):
         for name in names:
             self._removals += 1
             del self._ids[name]
+            self._copied.pop(name, None)
             self._open.drop_variable(name)
 
     def _keep(self, step: int, fetches: list[np.ndarray]) -> None:
@@ -408,7 +420,7 @@ class SerialSession(Session):
                 arrays[info.name] = wanted.repeat(grown.read(info.name, None))
                 grown.drop_variable(info.name)
             grown.declare(build_step(list(graph.variables.values())).native.with_values(dict(arrays)))
-            self._copied.update(arrays)
+            self._copied = dict.fromkeys(arrays) | self._copied
             ids = self._identified()
             self._drops += [_Drop(name, ids[name], self._head()) for name in arrays if name in self._used]
             self._ids = {name: number for name, number in ids.items() if name not in arrays}
@@ -424,7 +436,7 @@ class SerialSession(Session):
     def _restore(self, checkpoint_id: str, counts: dict[str, int] | None = None) -> Loss:
         with self._turn(changes=True):
             interpreter = self._open
-            checkpoint, variables, keys, ids = self._saved.find(checkpoint_id)
+            checkpoint, variables, keys, ids, copied = self._saved.find(checkpoint_id)
             resharded = _resharded(interpreter, counts or {})
             now, present = {info.name: info for info in _variables(resharded)}, self._identified()
             undone = {key: done.step for key, done in self._keys.items() if keys.get(key) is not done}
@@ -446,6 +458,7 @@ class SerialSession(Session):
             self._interpreter, self._keys = restored, dict(keys)
             self._ids, self._used = ids | {name: present[name] for name in kept}, self._used - freed
             self._used.update(returning)
+            self._copied = copied | {name: it for name, it in self._copied.items() if name in kept}
             self._saved.base, self._removals = checkpoint.id, self._removals + 1
             return loss
 
@@ -468,7 +481,7 @@ class SerialSession(Session):
                 raise NoSuchVariable(f"the workspace has no variable {name!r}")
             drop = _Drop(name, self._ids.pop(name), self._head())
             self._open.drop_variable(name)
-            self._copied.discard(name)
+            self._copied.pop(name, None)
             if name in self._used:
                 self._used.remove(name)
                 self._drops.append(drop)
@@ -486,6 +499,16 @@ def _saved_in(session: SerialSession | None, workspace: str, checkpoint: str | N
 def _find_saved(workspace: str, checkpoint: str | None) -> _Saved | None:
     session = _sessions.get(workspace)
     return None if session is None else session._saved.get(checkpoint)
+
+
+def _provenance_of(source: dict[str, Any]) -> Provenance:
+    """Of a native source that has just been read."""
+    if saved := source.get("Checkpoint"):
+        workspace = saved["workspace"]
+        found = _saved_in(_sessions.get(workspace), workspace, saved["checkpoint"])
+        return Provenance(workspace, found.checkpoint.id)
+    path = source["File"]["path"]
+    return Provenance(None, "" if path.startswith("s3://") else str(os.stat(path).st_mtime_ns))
 
 
 def _source_initializers(step: _core.Step) -> dict[str, Any]:

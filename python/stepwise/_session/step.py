@@ -15,7 +15,7 @@ from stepwise import _core
 from stepwise._graph.graph import warn_of_unused_initializers
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import flatten_effects
-from stepwise._session import claims, evaluations, running
+from stepwise._session import claims, evaluations, running, sources
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Commit, Explanation, Form, Result
@@ -83,7 +83,7 @@ class Variant:
         self.updated = frozenset(built.native.updated_variables())
         datasets = built.graph._datasets if built.graph else []
         self._moved = [data.name for data in datasets if data.position.name in self.updated]
-        self.handle, self.explanation = session._compile(built, placer)
+        self.handle, self.explanation = session._compile(sources.pinned(session, built), placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
         self.unchecked: Explanation | None = self.explanation
         """The compile's answer, which says more than later ones, until the checks have passed."""
@@ -96,6 +96,7 @@ class Variant:
             return
         for check in () if self.built.graph is None else self.built.graph._compile_checks:
             check(session, self.built, answer)
+        sources.refuse_mixed(session, self.built)
         unused = [it for it in answer.unused_initializers if not self._expects(session, it)]
         self.unchecked = None
         if unused:
@@ -114,7 +115,8 @@ class Variant:
         graph = self.built.graph
         assert graph is not None, "a step that has variables is of a graph"
         is_older = graph._older_initializers.get(name)
-        return name in graph._side_effects or (is_older is not None and is_older(session, self.built))
+        is_harmless = name in graph._side_effects or graph._warm_starts.goes_on(name, session.workspace)
+        return is_harmless or (is_older is not None and is_older(session, self.built))
 
 
 class Work(NamedTuple):
@@ -305,7 +307,7 @@ class CompiledStep:
 
     def _possible_lookalikes(self) -> list[Dataset]:
         """The datasets whose position may have been counted in other files with the same footers."""
-        read = self._plain.built.native.read_variables()
+        read = set(self._plain.built.native.read_variables()) - self._plain.updated
         return [data for data in self._datasets() if f"{data.name}/order" in read]
 
     def _has_lookalikes(self) -> bool:

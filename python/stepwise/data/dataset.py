@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-import contextlib
 import contextvars
+import fnmatch
 import re
 import secrets
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -20,13 +20,12 @@ from stepwise._graph.variable import Variable
 from stepwise._ops.base import pure, spec
 from stepwise._ops.elementwise import where
 from stepwise._session import claims
-from stepwise.data import passes
+from stepwise.data import passes, predecessors
 from stepwise.data.columns import Bag, Column
 from stepwise.data.ledger import PAGE, Ledger, hash_of
 from stepwise.data.passes import Pass, Plan, Refusal
 from stepwise.data.survey import Survey
-from stepwise.errors import GraphError, InvalidRequest, KeyConflict
-from stepwise.init import Import
+from stepwise.errors import InvalidRequest, KeyConflict, StepFailed
 
 if TYPE_CHECKING:
     from stepwise._session.base import Session
@@ -82,7 +81,7 @@ class Dataset:
         self._batch: dict[str, Tensor | Bag] | None = None
         self._lanes: int | None = None
         self._first_pages: list[Variable] = []
-        self._inherited: dict[str, Variable] = {}
+        self._has_predecessors = False
         self.rows: int = sum(file.rows for file in survey.files)
         """The examples in all the files."""
         self.steps_per_epoch = self._batches_in(self.rows)
@@ -136,14 +135,26 @@ class Dataset:
             self._take_to_start(session)
         session._notes.restarts[self.name] += 1
 
-    def resume(self, session: Session) -> None:
+    def resume(self, session: Session, already_read: Iterable[str] | str = ()) -> None:
         """Says that files with the footers of earlier ones are copies of those, or have only been mended.
+
+        With `only_new`, `already_read` has the names or patterns, from the files' common folder, of others
+        whose rows have been trained on, as a compaction's have. They count as finished, and the rest as new.
 
         The dataset is then put where `sw.fit` would begin, so plain steps can follow too.
         """
         self._check_is_read()
+        names, read = [file.name for file in self._survey.files], set[str]()
+        for pattern in [already_read] if isinstance(already_read, str) else already_read:
+            if not self._options.only_new:
+                raise self._error("already_read needs only_new=True; or else leave those files out")
+            if not (matched := [pattern] if pattern in names else fnmatch.filter(names, pattern)):
+                raise self._error(f"{pattern!r} matches none of its files, whose names are like {names[0]!r}")
+            read.update(matched)
         with session._budget():
-            self._begin(session, f"{session.run}/", False, None, is_vouched=True)
+            self._begin(
+                session, f"{session.run}/", False, None, [at for at, it in enumerate(names) if it in read]
+            )
 
     def _check_is_read(self) -> None:
         if self._batch is None:
@@ -212,12 +223,14 @@ class Dataset:
         prefix: str,
         has_moved: bool,
         is_due: Callable[[], bool] | None,
-        is_vouched: bool = False,
+        already_read: Collection[int] | None = None,
     ) -> None:
         """Takes the position to these files, if it was counted in others. The step's key has the `prefix`."""
 
         def planner(wanted: passes.Wanted, state: passes.State) -> Plan | None:
-            return passes.next_pass(wanted, state, has_moved, is_vouched)
+            if (inherited := self._inherited(session, state)) is not None:
+                return passes.after_warm_start(wanted, inherited, already_read)
+            return passes.next_pass(wanted, state, has_moved, already_read)
 
         plan, state = self._plan(session, planner)
         if plan is None:
@@ -232,16 +245,18 @@ class Dataset:
         self, session: Session, planner: Callable[[passes.Wanted, passes.State], _T]
     ) -> tuple[_T, passes.State]:
         """What to do, and the state that this follows from. It changes nothing."""
-        last, pages = self._last_pass(session), [session.read(self._page(0))]
-        pages += [session.read(self._page(number)) for number in range(1, Ledger.pages_in(pages[0]))]
-        state = passes.State(int(session.read(self.position)), last, np.stack(pages))
+        state = self._state(session)
         try:
-            for page in session.variables() if self._inherited else ():
-                if page.name in self._inherited:
-                    passes.check_inherited(self._survey, session.read(page.name))
+            for page in predecessors.first_pages(session, self.name) if self._has_predecessors else ():
+                passes.check_inherited(self._survey, page)
             return planner(self._wanted(), state), state
         except Refusal as refusal:
             raise InvalidRequest(f"{self!r} {refusal}") from None
+
+    def _state(self, session: Session) -> passes.State:
+        last, pages = self._last_pass(session), [session.read(self._page(0))]
+        pages += [session.read(self._page(number)) for number in range(1, Ledger.pages_in(pages[0]))]
+        return passes.State(int(session.read(self.position)), last, np.stack(pages))
 
     def _record(self, session: Session, plan: Plan | None, state: passes.State, key: str) -> None:
         """Carries out a plan in one step, so that the ledger always agrees with the position."""
@@ -254,11 +269,27 @@ class Dataset:
         values |= {} if plan.position is None else {self.position.name: plan.position}
         values |= {} if plan.chosen is None else {f"{self.name}/chosen": plan.chosen}
         variables = self._graph.variables
-        updates = self._outside_blocks(lambda: [variables[name].assign(it) for name, it in values.items()])
+        updates: list[Any] = self._outside_blocks(lambda: [variables[it].assign(values[it]) for it in values])
+        overtaken = f"another session has moved dataset {self.name!r} meanwhile, so nothing has changed"
+        if self._options.only_new:
+            # Rule: a position is carried into a new plan only if no batch has been taken since it was read.
+            updates.append(
+                self._outside_blocks(
+                    lambda: pure("check", self._is_at(state), self.position, message=overtaken)
+                )
+            )
         try:
             session.compile(updates=updates).run(key=key)
+        except StepFailed as error:
+            if error.operation != "check":
+                raise
+            raise InvalidRequest(overtaken) from None
         finally:
             session._notes.passes_recorded += 1
+
+    def _is_at(self, state: passes.State) -> Tensor:
+        order = self._graph.variables[f"{self.name}/order"]
+        return (self.position == state.position) & (order == np.array(state.last)).all()
 
     def _page(self, number: int, init: Any = 0) -> Variable:
         name = f"{self.name}/files{number}"
@@ -275,21 +306,15 @@ class Dataset:
         """No step reads the ledger, but it must be made with the position, to say which files that is in."""
         if self._batch is not None and f"{self.name}/order" in built.native.read_variables():
             session.compile(self._first_pages)
-            for checkpoint in self._graph._warm_starts.checkpoints(
-                [it for it, _ in built.native.outline()[0]]
-            ):
-                self._inherit(session, checkpoint)
+            starts = self._graph._warm_starts.checkpoints([it for it, _ in built.native.outline()[0]])
+            self._has_predecessors |= bool(starts)
+            for saved, is_whole in starts:
+                predecessors.copy(session, self._graph, self.name, saved, is_whole and self._options.only_new)
 
-    def _inherit(self, session: Session, checkpoint: dict[str, Any]) -> None:
-        """Copies what the columns meant to the model that this one starts from, if it had this dataset."""
-        name = f"{self.name}/inherited-{hash_of([checkpoint['workspace']]) % 2**32:08x}"
-        if name not in self._inherited:
-            source = {"Checkpoint": checkpoint | {"variable": f"{self.name}/files0"}}
-            start = Import(lambda _: source, state=False, is_optional=True)
-            self._inherited[name] = self._outside_blocks(lambda: self._declare(name, PAGE, start))
-        # A model that was made long ago may have outlived its source.
-        with contextlib.suppress(GraphError):
-            session.compile(self._inherited[name])
+    def _inherited(self, session: Session, own: passes.State) -> passes.State | None:
+        """How far the model that this one starts from had come, if `only_new` is to go on from there."""
+        may_inherit = self._has_predecessors and self._options.only_new and own.is_new()
+        return predecessors.state(session, self.name) if may_inherit else None
 
     def _is_alike(self, last: Pass) -> bool:
         """Whether the position was counted in these very files."""
@@ -298,7 +323,10 @@ class Dataset:
     def _is_lookalike(self, session: Session) -> bool:
         """Whether the position was counted in files that have the footers of these, and may be others."""
         last = self._last_pass(session)
-        return last.order == self._pass().order and not self._is_alike(last)
+        if last.order != self._pass().order:
+            return False
+        is_unplanned = self._has_predecessors and self._inherited(session, self._state(session)) is not None
+        return is_unplanned or not self._is_alike(last)
 
     def _remaining(self, session: Session) -> int | None:
         """How many of its batches are left, or None if the position is another order's or they never end."""

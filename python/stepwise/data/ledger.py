@@ -19,7 +19,7 @@ import numpy as np
 from stepwise.data.survey import File
 
 PAGE = 1024
-"""The int64 words in each of the variables. A file takes four."""
+"""The int64 words in each of the variables. A file takes six."""
 _FORMAT = 1
 _HEADER = 8
 
@@ -39,7 +39,7 @@ class Status(enum.IntEnum):
 
 
 class Entry(NamedTuple):
-    """One file, as hashes."""
+    """One file, mostly as hashes."""
 
     path: int
     footer: int
@@ -47,13 +47,17 @@ class Entry(NamedTuple):
     contents: int
     """Of its bytes if it is small, or else of its time or ETag."""
     status: int
+    folder: int
+    """That which it is in, or 0 once it has been seen to be gone from there."""
+    rows: int
 
     @staticmethod
     def of(folder: str, file: File, status: Status) -> Entry:
         path = f"{folder}/{file.name}"
         partitions = [part for part in path.split("/")[:-1] if "=" in part]
         contents = file.stamp if file.digest is None else file.digest
-        return Entry(hash_of(path), hash_of([partitions, file.footer]), hash_of(contents), status)
+        known = hash_of(path), hash_of([partitions, file.footer]), hash_of(contents)
+        return Entry(*known, status, hash_of(path.rpartition("/")[0]), file.rows)
 
 
 class Ledger(NamedTuple):
@@ -68,6 +72,8 @@ class Ledger(NamedTuple):
     """From a hash of each column's name and role to its kind, as up to eight letters."""
     entries: list[Entry]
     """The files of each pass are in their order."""
+    is_planned: bool = True
+    """False while it is as the variables were made, when nothing had been read."""
 
     @staticmethod
     def pages_in(first_page: np.ndarray) -> int:
@@ -76,7 +82,7 @@ class Ledger(NamedTuple):
     def encode(self) -> np.ndarray:
         """A row for each page. The files come last, and new ones after old, so that few pages change."""
         body = [word for row in (*self.meanings.items(), *self.entries) for word in row]
-        words = [_FORMAT, _HEADER + len(body), *self[:4], len(self.meanings), 0, *body]
+        words = [_FORMAT, _HEADER + len(body), *self[:4], len(self.meanings), self.is_planned, *body]
         return np.array(words + [0] * (-len(words) % PAGE), np.int64).reshape(-1, PAGE)
 
     @staticmethod
@@ -88,12 +94,13 @@ class Ledger(NamedTuple):
     @staticmethod
     def decode(pages: np.ndarray) -> Ledger | None:
         words = pages.ravel()
-        version, length, order, contents, layout, switch, count, _ = words[:_HEADER].tolist()
+        version, length, order, contents, layout, switch, count, is_planned = words[:_HEADER].tolist()
         if version != _FORMAT:
             return None
         meanings, entries = np.split(words[_HEADER:length], [2 * count])
-        rows = [Entry(*row) for row in entries.reshape(-1, 4).tolist()]
-        return Ledger(order, contents, layout, switch, dict(meanings.reshape(-1, 2).tolist()), rows)
+        rows = [Entry(*row) for row in entries.reshape(-1, len(Entry._fields)).tolist()]
+        kinds = dict(meanings.reshape(-1, 2).tolist())
+        return Ledger(order, contents, layout, switch, kinds, rows, bool(is_planned))
 
 
 def kind_in(meanings: dict[int, int], column: tuple[str, str]) -> str | None:

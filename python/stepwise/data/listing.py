@@ -33,6 +33,8 @@ class Listing(NamedTuple):
     """In order. Some may turn out not to be Parquet."""
     named: set[str]
     """Those that the user gave one by one."""
+    present: frozenset[str]
+    """The address of everything in the folders that were listed, whether or not it is wanted."""
 
 
 def find(location: Any) -> Listing:
@@ -60,7 +62,8 @@ def find(location: Any) -> Listing:
     folder = posixpath.commonpath([it.folder or "/" for it in found]).rstrip("/")
     _core.Files.remember([bucket + folder + query] if bucket else [])
     named = {path[len(folder) + 1 :] for it in found if not it.listed for path in it.files}
-    return Listing(reader, bucket + folder, sorted(path[len(folder) + 1 :] for path in files), named)
+    names, present = sorted(path[len(folder) + 1 :] for path in files), (bucket + it for it in listed)
+    return Listing(reader, bucket + folder, names, named, frozenset(present))
 
 
 def _split(location: Any) -> tuple[str, str, str]:

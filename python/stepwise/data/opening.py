@@ -81,8 +81,9 @@ def parquet(
     if only_new and len(found.files) > passes.MOST_CHOSEN_FILES:
         limit = passes.MOST_CHOSEN_FILES
         raise graph_error(operation, f"only_new takes at most {limit:,} files; name only the latest days")
+    settings = wanted, sequence, options
     for same in (data for data in graph._datasets if data.name == name):
         # A notebook's cell may be run twice.
-        if (same._survey, same.columns, same._order, same._options) == (found, wanted, sequence, options):
+        if same._survey[:3] == found[:3] and (same.columns, same._order, same._options) == settings:
             return same
     return Dataset(graph, name, found, wanted, sequence, options)

@@ -5,8 +5,9 @@ Rule: no file is read a second time, and no position is taken into other data, u
 
 from __future__ import annotations
 
+import collections
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,11 @@ _PART_BITS = 24
 _SAY_WHICH = (
     "If they are copies, or have only been mended, call its resume(session), or pass compare_data=False for "
     "copies. If they are new, call its restart(session)"
+)
+_UNRECORDED = "follows files of which an earlier release kept no record, so some may have been read"
+_SAY_WHAT_WAS_READ = (
+    "Say once which of its files hold rows that have been trained on, with its resume(session, "
+    "already_read=[PATTERN, ...]), or with resume(session) if none do"
 )
 
 
@@ -58,6 +64,11 @@ class State(NamedTuple):
     position: int
     last: Pass
     pages: np.ndarray
+
+    def is_new(self) -> bool:
+        """Whether the variables are as they were made."""
+        ledger = Ledger.decode(self.pages)
+        return not self.position and ledger is not None and not ledger.is_planned
 
 
 class Plan(NamedTuple):
@@ -109,6 +120,47 @@ class _Past:
         if state and self.ledger:
             self._settle(self.ledger, state.position, math.inf if state.last.steps < 0 else state.last.steps)
         self.found = match(self.known, self.entries, [file.digest is not None for file in self.files])
+        self._gone = self._find_gone()
+
+    def _find_gone(self) -> set[int]:
+        """The known files that are no longer in their folders, of those that have just been listed."""
+        present, matched = self._wanted.survey.present, set(self.found)
+        unmatched = {index: it for index, it in enumerate(self.known) if it.rows and index not in matched}
+        folders = set(map(hash_of, {path.rpartition("/")[0] for path in present}))
+        # What is at a wanted file's path has been written over.
+        paths = set(map(hash_of, present if unmatched else ())) - {it.path for it in self.entries}
+        return {index for index, it in unmatched.items() if it.folder in folders and it.path not in paths}
+
+    def count_as_read(self, positions: Collection[int]) -> None:
+        """Takes these wanted files for finished."""
+        for at in positions:
+            if (index := self.found[at]) is None:
+                index = self.found[at] = len(self.known)
+                self.known.append(self.entries[at])
+            self.known[index] = self.known[index]._replace(status=Status.FINISHED)
+
+    def new(self) -> list[int]:
+        """The wanted files that have rows, and are not known."""
+        return [at for at, index in enumerate(self.found) if index is None and self.files[at].rows]
+
+    def refuse_rewritten(self) -> None:
+        """Refuses new files that seem to hold the rows of gone ones, as after a compaction."""
+        gone, new = collections.defaultdict(list), collections.defaultdict(list)
+        for entry in (self.known[index] for index in self._gone):
+            gone[entry.folder].append(entry.rows)
+        for at in self.new():
+            new[self.entries[at].folder].append(self.files[at])
+        kept = {it.folder for index, it in enumerate(self.known) if it.rows and index not in self._gone}
+        advice = _SAY_WHAT_WAS_READ if self._wanted.only_new else "If they are new, call its restart(session)"
+        for folder in sorted(gone.keys() & new.keys()):
+            before, now = sorted(gone[folder]), sorted(file.rows for file in new[folder])
+            # Files of one fixed size may come and go, and so may all of a folder's unless it is to grow.
+            is_repacked = before != now and (sum(before) == sum(now) or (before[1:] and sum(before) in now))
+            if is_repacked or (self._wanted.only_new and folder not in kept):
+                raise Refusal(
+                    f"has new files such as {new[folder][0].name} in place of {len(before)} that have been "
+                    f"read, so they may be a compaction or a rewrite of those. {advice}"
+                )
 
     def _settle(self, ledger: Ledger, position: int, end: float) -> None:
         switch = end if ledger.switch < 0 else ledger.switch
@@ -147,13 +199,14 @@ class _Past:
         replaced = {self.found[at] for at in statuses}
         paths = {self.entries[at].path for at in statuses}
         others = [
-            entry._replace(status=Status.LEFT) if entry.status == Status.FIRST else entry
+            entry._replace(
+                status=Status.LEFT if entry.status == Status.FIRST else entry.status,
+                folder=0 if index in self._gone else entry.folder,
+            )
             for index, entry in enumerate(self.known)
-            if index not in replaced and entry.path not in paths
+            if entry.rows and index not in replaced and entry.path not in paths
         ]
-        own = [
-            self.entries[at]._replace(status=statuses[at]) for at in sorted(statuses) if self.files[at].rows
-        ]
+        own = [self.entries[at]._replace(status=statuses[at]) for at in sorted(statuses)]
         return Ledger(*self._wanted.this[:2], self._wanted.layout, switch, self.meanings(), others + own)
 
     def meanings(self) -> dict[int, int]:
@@ -175,7 +228,8 @@ class _Past:
 def first_pass(wanted: Wanted) -> Plan:
     """What the variables are made with."""
     past = _Past(wanted, None)
-    return _new_files(wanted, past) if wanted.only_new else past.whole(0)
+    plan = _new_files(wanted, past, is_vouched=False) if wanted.only_new else past.whole(0)
+    return plan._replace(ledger=plan.ledger._replace(is_planned=False))
 
 
 def afresh(wanted: Wanted, state: State, position: int) -> Plan:
@@ -198,39 +252,64 @@ def has_finished(wanted: Wanted, state: State) -> bool:
     return len(past.among(Status.FINISHED)) == sum(file.rows > 0 for file in past.files)
 
 
-def next_pass(wanted: Wanted, state: State, has_moved: bool, is_vouched: bool) -> Plan | None:
+def after_warm_start(wanted: Wanted, inherited: State, already_read: Collection[int] | None) -> Plan:
+    """The first pass with `only_new` of a model that starts from one whose dataset was in that state."""
+    past, is_vouched = _Past(wanted, inherited), already_read is not None
+    if past.ledger is None and inherited.position and not is_vouched:
+        raise Refusal(f"{_UNRECORDED}. {_SAY_WHAT_WAS_READ}")
+    return _next_new_files(wanted, _reviewed(past, already_read), is_vouched)
+
+
+def _reviewed(past: _Past, already_read: Collection[int] | None) -> _Past:
+    if already_read is None:
+        past.settle_lookalikes()
+        past.refuse_rewritten()
+    else:
+        past.count_as_read(already_read)
+    return past
+
+
+def _next_new_files(wanted: Wanted, past: _Past, is_vouched: bool) -> Plan:
+    plan = _new_files(wanted, past, is_vouched)
+    if not plan.this.steps and not is_vouched:
+        raise Refusal(
+            "has no new files, or too few rows in them for a batch, so there is nothing to train on"
+        )
+    return plan
+
+
+def next_pass(
+    wanted: Wanted, state: State, has_moved: bool, already_read: Collection[int] | None
+) -> Plan | None:
     """Where a loop is to begin, or None if the variables say so already.
 
-    `has_moved` says that earlier loops read files with another folder or other times. `is_vouched` says that
-    any file with a known footer is that file.
+    `has_moved` says that earlier loops read files with another folder or other times. With `already_read` the
+    program vouches that those files have been read, that any with a known footer is that file, and that the
+    rest are new.
     """
+    is_vouched = already_read is not None
     last, this, position = state.last, wanted.this, state.position
     alike, is_same_order = is_alike(last, this, wanted.compare_data), last.order == this.order
     if not wanted.only_new and alike and not is_same_order:
         # In another order of the same files, steps fail and say why.
         return None
     past = _Past(wanted, state)
-    if last[:2] == this[:2] and (position < last.steps if wanted.only_new else last == this):
+    is_under_way = last[:2] == this[:2] and (position < last.steps if wanted.only_new else last == this)
+    if is_under_way and not already_read:
         if past.ledger is None or (meanings := past.meanings()) == past.ledger.meanings:
             return None
         return Plan(None, last, past.ledger._replace(meanings=meanings))
     if past.ledger is None and position and not is_vouched:
-        if wanted.only_new:
-            raise Refusal(
-                "is new to a workspace that has not recorded which files it has read. If none of these has "
-                "been read, call its resume(session); or else name only those that have not"
+        if wanted.only_new or not is_same_order:
+            advice = (
+                _SAY_WHAT_WAS_READ if wanted.only_new else "If these are all new, call its restart(session)"
             )
-        if is_same_order and (has_moved or not alike):
+            raise Refusal(f"{_UNRECORDED}. {advice}")
+        if has_moved or not alike:
             raise Refusal(f"has the footers of the files that were read last, but other times. {_SAY_WHICH}")
-    if not is_vouched:
-        past.settle_lookalikes()
+    _reviewed(past, already_read)
     if wanted.only_new:
-        plan = _new_files(wanted, past)
-        if not plan.this.steps and not is_vouched:
-            raise Refusal(
-                "has no new files, or too few rows in them for a batch, so there is nothing to train on"
-            )
-        return plan
+        return _next_new_files(wanted, past, is_vouched)
     read = past.among(*Status)
     is_all_read = len(read) == sum(file.rows > 0 for file in past.files)
     if is_same_order and (alike or (position and (is_all_read or past.ledger is None))):
@@ -245,20 +324,30 @@ def next_pass(wanted: Wanted, state: State, has_moved: bool, is_vouched: bool) -
     return past.whole(0, f"{notice} of {last.steps}" if 0 < position < last.steps else "")
 
 
-def _new_files(wanted: Wanted, past: _Past) -> Plan:
+def _new_files(wanted: Wanted, past: _Past, is_vouched: bool) -> Plan:
     """The rest of any pass that is under way, and then one over the files that have not been begun."""
-    files, begun = past.files, past.among(Status.FIRST)
-    new = [at for at, index in enumerate(past.found) if index is None]
-    matched = set(past.found)
-    replaced = {entry.path for index, entry in enumerate(past.known) if index not in matched}
-    for at in (at for at in new if past.entries[at].path in replaced):
+    # An empty file has a place in the shuffle of a pass that it began with.
+    pairs = ((at, index) for at, index in enumerate(past.found) if index is not None)
+    files, begun = past.files, [at for at, index in pairs if past.known[index].status == Status.FIRST]
+    begun = begun if past.among(Status.FIRST) else []
+    new, matched = past.new(), set(past.found)
+    replaced = {entry.path for index, entry in enumerate(past.known) if entry.rows and index not in matched}
+    for at in (at for at in new if past.entries[at].path in replaced and not is_vouched):
         raise Refusal(
             f"has a file, {files[at].name}, that has been rewritten since it was read, so its rows may not "
-            "be new. Leave it out, or rename it if they are"
+            f"be new. {_SAY_WHAT_WAS_READ}"
         )
     for at in past.among(Status.LEFT):
-        raise Refusal(f"has a file, {files[at].name}, of a pass that was given up half way. Leave it out")
+        raise Refusal(
+            f"has a file, {files[at].name}, of a pass that was given up half way. Leave it out, or name it "
+            "in its resume(session, already_read=[PATTERN, ...])"
+        )
     under_way = [index for index, entry in enumerate(past.known) if entry.status == Status.FIRST]
+    if under_way and not begun and not is_vouched:
+        raise Refusal(
+            f"lacks the files of the last pass, which were left at batch {past.position}. Name them too, or "
+            "call its resume(session) to give up their other rows"
+        )
     if begun and (
         [past.found[at] for at in begun] != under_way
         or past.ledger is None
@@ -278,11 +367,9 @@ def _new_files(wanted: Wanted, past: _Past) -> Plan:
     bits = np.zeros((2, MOST_CHOSEN_FILES), bool)
     bits[0, begun] = bits[1, new] = True
     words = np.packbits(bits, axis=1, bitorder="little").view("<i8")
-    notice = f"lacks the files of the last pass, which were left at batch {past.position}"
     return Plan(
         position,
         wanted.this._replace(steps=first + second),
         past.written(statuses, first),
         np.concatenate([[first], words.T.ravel()]),
-        notice if under_way and not begun else "",
     )

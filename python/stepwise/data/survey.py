@@ -7,7 +7,7 @@ import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-from stepwise.data import durations, listing
+from stepwise.data import listing
 from stepwise.data.columns import Column
 from stepwise.data.listing import BadFiles
 
@@ -19,7 +19,7 @@ _OTHER_DATA = re.compile(
 """The names of files that hold rows. Any other file that is not Parquet is a note, such as a README."""
 _UNITS = {"D": "dates", "ms": "times in ms", "us": "times in us", "ns": "times in ns"}
 _KINDS = {"number": "numbers", "text": "text", "uuid": "binary UUIDs", "key": "numbers or text"}
-_KINDS |= {f"{unit} span": f"durations in {unit}" for unit in durations.UNITS}
+_KINDS |= {f"{unit} span": f"durations in {unit}" for unit in ("s", "ms", "us", "ns")}
 
 
 class File(NamedTuple):
@@ -46,11 +46,13 @@ class Survey(NamedTuple):
     files: list[File]
     meanings: dict[tuple[str, str], Meaning]
     """By the column's name and its role, which is `hashed`, `key` or `number`."""
+    present: frozenset[str] = frozenset()
+    """As in a `Listing`."""
 
 
 def take(location: Any, columns: Mapping[str, Column], is_by_time: bool) -> Survey:
     """Reads the footers. Raises `OSError` or `BadFiles`."""
-    reader, folder, names, named = listing.find(location)
+    reader, folder, names, named, present = listing.find(location)
     names = sorted(names, key=_naturally) if is_by_time else names
     wanted = json.dumps([kind._encode(name) for name, kind in columns.items()])
     found = dict(zip(names, json.loads(reader.survey(folder, names, wanted)), strict=True))
@@ -75,7 +77,7 @@ def take(location: Any, columns: Mapping[str, Column], is_by_time: bool) -> Surv
         kinds = {it["columns"][at][0]: place for place, it in reversed(filled.items())}
         if meaning := _settle(source, column, role, kinds):
             meanings.setdefault((source.lower(), role), meaning)
-    return Survey(folder, files, meanings)
+    return Survey(folder, files, meanings, present)
 
 
 def compare(new: Survey, other: Survey, name: str) -> None:
@@ -110,7 +112,7 @@ def _fill_schemas(files: list[dict[str, Any]]) -> None:
     """Gives each file the names of its columns, and tells its durations from plain numbers."""
     for file in files:
         if file["schema"]:
-            names, units = file["schema"]["names"], durations.units_in(file["schema"]["arrow"])
+            names, units = file["schema"]["names"], file["schema"]["durations"]
         file["names"] = names
         for column in file["columns"] if units else ():
             if column[0] == "number" and column[1] in units:

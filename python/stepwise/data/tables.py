@@ -27,8 +27,11 @@ _LOG = re.compile("|".join(f"/({re.escape(name)})/(?:{inside})" for name, (_, in
 _OWN_NAMES = {
     "a transactional Hive table": re.compile(r"/(base_\d{7,}|(delete_)?delta_\d{7,}_\d{7,})(_v?\d+)*/"),
     "a DuckLake table": re.compile(r"/ducklake-[0-9a-f-]{36}[^/]*$"),
+    "an Iceberg table": re.compile(r"/\d{5}-\d+-[0-9a-f-]{36}[^/]*$"),
+    "a Paimon table": re.compile(r"/bucket-\d+/data-[0-9a-f-]{36}-\d+\.parquet$"),
+    "a Hudi table": re.compile(r"/[0-9a-f-]{36}-\d+_\d+-\d+-\d+_\d{14,17}\.parquet$"),
 }
-"""Formats whose log is in a database."""
+"""Formats that their files' names give away. The log may be in a database, or closed to this user."""
 _COMMIT = re.compile(r"(.*)/_(started|committed)_(\d+)")
 _PROBED_NAMES = 200
 """How many names are enough to tell what a folder is for."""
@@ -66,8 +69,8 @@ def _probe(reader: _core.Files, bucket: str, folder: str) -> list[str]:
     except TimeoutError:
         raise
     except OSError:
-        # It is not there, or it is not this user's to see.
-        return []
+        # It is not there, or is not this user's to see. A local folder that is closed still shows its name.
+        return [f"{folder}/"] if not bucket and os.path.isdir(folder) else []
 
 
 def _unsettled(listed: Iterable[str], folders: set[str]) -> list[str]:

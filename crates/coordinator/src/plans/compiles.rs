@@ -259,8 +259,7 @@ impl Plans {
             let Some((_, entry)) = cx.metadata(self.id).variable(&variable.name) else { return false };
             let first = &entry.declaration;
             if let Some(import) = variable.import() {
-                // Sources are not recorded, so all that can be seen is a warm start of a variable that began cold.
-                return import.upload().is_none() && !import.is_optional && first.first_value.is_none();
+                return import.upload().is_none() && !import.is_optional && first.began_cold();
             }
             // A first value that is in the store, as a large array's or a grown table's is, cannot be compared.
             first.first_value.is_none() && variable.init.conflicts_with(&first.variable.init)

@@ -45,7 +45,7 @@ impl Budget {
 /// What a workspace's variables, runs, losses and users take in the ledger.
 pub fn record_bytes_of_metadata(metadata: &Metadata) -> u64 {
     let variables = metadata.catalog.values().map(|entry| {
-        let Declaration { variable, first_value } = &*entry.declaration;
+        let Declaration { variable, first_value, .. } = &*entry.declaration;
         record_bytes_with(variable, first_value.as_deref().unwrap_or_default())
     });
     let entries = (metadata.runs.len() + metadata.losses.len()) as u64;

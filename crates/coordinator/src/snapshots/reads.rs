@@ -312,6 +312,7 @@ pub fn describe_variables(cx: &Context, workspace: WorkspaceId) -> Vec<VariableI
             first_rows,
             homes,
             standbys,
+            provenance: entry.declaration.provenance.clone(),
         }
     };
     cx.metadata(workspace).catalog.values().map(describe).collect()

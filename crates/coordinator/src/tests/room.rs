@@ -37,7 +37,7 @@ fn create(world: &mut World, workspace: &str, variables: &[(&str, u64, &[u32])])
         let shape = vec![(units * UNIT_BYTES / 8) as usize];
         let variable =
             Variable { shape, shards: machines.len() as u32, ..adding_to(name).graph.variables()[0].clone() };
-        let declaration = Arc::new(Declaration { variable, first_value: None });
+        let declaration = Arc::new(Declaration::new(variable));
         let homes =
             machines.iter().map(|&machine| TaskId { machine: MachineId(machine), index: 0 }).collect();
         world.ledger.change(&Change::In(id, Edit::CreateVariable(declaration, homes)));

@@ -7,7 +7,7 @@ use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::{Error, Reply, Request, SessionId};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::keeps::Keep;
+use stepwise_protocol::keeps::{Keep, Provenance};
 use stepwise_protocol::{Generation, StepNumber, VariableId};
 
 use super::Workspace;
@@ -411,7 +411,8 @@ fn replacements(
     pairs: &[(String, String)],
 ) -> Result<Vec<([VariableId; 2], Declaration, Entry)>, Error> {
     let is_base = metadata.base().is_some_and(|base| base.id() == checkpoint);
-    let mut named = std::collections::BTreeSet::new();
+    let copied = Provenance::Checkpoint { workspace: metadata.name.to_string(), id: checkpoint.into() };
+    let mut named = BTreeSet::new();
     let mut find = |name: &String| {
         let found = metadata.variable(name).filter(|(id, _)| named.insert(*id));
         found.ok_or_else(|| Error::Invalid(format!("there is no variable '{name}', or it is named twice")))
@@ -419,7 +420,11 @@ fn replacements(
     let replacement = |(name, stand_in): &(String, String)| {
         let ((old_id, old), (new_id, new)) = (find(name)?, find(stand_in)?);
         // Rule: a variable gives way to a copy only if the copy lacks none of its steps.
-        if !is_base || old.version != old.saved || new.version != new.loaded {
+        if !is_base
+            || old.version != old.saved
+            || new.version != new.loaded
+            || new.declaration.provenance != copied
+        {
             let why = format!(
                 "'{name}' was written or saved by another session while it grew, so nothing has changed"
             );
@@ -427,6 +432,10 @@ fn replacements(
         }
         let mut declaration = Declaration::clone(&new.declaration);
         (declaration.variable.name, declaration.variable.copies) = (name.clone(), old.copies.max(new.copies));
+        declaration.provenance = match old.declaration.began_cold() {
+            true => Provenance::Graph,
+            false => old.declaration.provenance.clone(),
+        };
         Ok(([old_id, new_id], declaration, new.clone()))
     };
     pairs.iter().map(replacement).collect()

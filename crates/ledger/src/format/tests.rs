@@ -73,8 +73,9 @@ fn declarations() -> Vec<Declaration> {
     let large = Declaration {
         variable: variable("large", DType::I64, Initializer::Value(Tensor::scalar(0i64))),
         first_value: Some(vec![part("first", 0..6)]),
+        provenance: Default::default(),
     };
-    inline.into_iter().map(|variable| Declaration { variable, first_value: None }).chain([large]).collect()
+    inline.into_iter().map(Declaration::new).chain([large]).collect()
 }
 
 fn checkpoint(catalog: &BTreeMap<VariableId, Entry>) -> SavedState {
@@ -212,8 +213,7 @@ fn an_initializers_zero_row_is_stored() {
         Initializer::Uniform { low: 0.0, high: 1.0, seed: 1, zero_row: Some(0) },
         Initializer::Normal { mean: 0.0, std: 1.0, seed: 1, zero_row: Some(5) },
     ] {
-        let declaration =
-            Arc::new(Declaration { variable: variable("table", DType::F32, init), first_value: None });
+        let declaration = Arc::new(Declaration::new(variable("table", DType::F32, init)));
         let mut all = super::variable::Declarations::default();
         all.store(VariableId(0), &declaration, &std::iter::empty().collect());
         let text = serde_json::to_string(&all.finish()[0]).unwrap();

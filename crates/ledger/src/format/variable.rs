@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_graph::{Constraint, Initializer, Origin, TaskKind, Variable};
 use stepwise_program::{Homes, MachineId, TaskId};
 use stepwise_protocol::VariableId;
+use stepwise_protocol::keeps::Provenance;
 use stepwise_tensor::{DType, Tensor};
 
 use super::Flaw;
@@ -46,11 +47,22 @@ pub(super) struct StoredDeclaration {
     init: StoredInitializer,
     /// Parts that are laid over the initializer's values to give its first value.
     first_value: Option<Vec<StoredPart>>,
+    /// Where those came from. Since version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    provenance: Option<StoredProvenance>,
     /// The names of the tasks that it is confined to, if any.
     tasks: Vec<String>,
     task_kind: Option<StoredTaskKind>,
     /// The user's file and line.
     origin: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase", deny_unknown_fields)]
+enum StoredProvenance {
+    Graph,
+    Checkpoint { workspace: String, id: String },
+    File(u64),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -124,7 +136,7 @@ impl StoredVariable {
 }
 
 impl StoredDeclaration {
-    fn new(Declaration { variable, first_value }: &Declaration) -> Self {
+    fn new(Declaration { variable, first_value, provenance }: &Declaration) -> Self {
         let Variable { name, dtype, shape, shards, cuts, copies, init, constraint, origin } = variable;
         Self {
             name: name.clone(),
@@ -141,6 +153,14 @@ impl StoredDeclaration {
             copies: *copies,
             init: StoredInitializer::new(init),
             first_value: first_value.as_ref().map(|parts| parts.iter().map(StoredPart::new).collect()),
+            provenance: match provenance.clone() {
+                Provenance::Unknown => None,
+                Provenance::Graph => Some(StoredProvenance::Graph),
+                Provenance::Checkpoint { workspace, id } => {
+                    Some(StoredProvenance::Checkpoint { workspace, id })
+                }
+                Provenance::File(stamp) => Some(StoredProvenance::File(stamp)),
+            },
             tasks: constraint.tasks.clone(),
             task_kind: constraint.kind.map(|kind| match kind {
                 TaskKind::Parameter => StoredTaskKind::Parameter,
@@ -175,7 +195,13 @@ impl StoredDeclaration {
         };
         variable.check().map_err(|error| error.to_string())?;
         let first_value = self.first_value.map(|parts| parts.into_iter().map(StoredPart::load).collect());
-        Ok(Arc::new(Declaration { variable, first_value }))
+        let provenance = match self.provenance {
+            None => Provenance::Unknown,
+            Some(StoredProvenance::Graph) => Provenance::Graph,
+            Some(StoredProvenance::Checkpoint { workspace, id }) => Provenance::Checkpoint { workspace, id },
+            Some(StoredProvenance::File(stamp)) => Provenance::File(stamp),
+        };
+        Ok(Arc::new(Declaration { variable, first_value, provenance }))
     }
 }
 

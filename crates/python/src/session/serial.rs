@@ -101,6 +101,7 @@ impl PyInterpreter {
     fn variables<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let describe = |variable: &stepwise_graph::Variable| VariableInfo {
             standbys: Vec::new(),
+            provenance: Default::default(),
             name: variable.name.clone(),
             dtype: variable.dtype,
             shape: variable.shape.clone(),

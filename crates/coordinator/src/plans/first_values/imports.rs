@@ -16,6 +16,7 @@ use stepwise_ledger::manifest::{Serial, initializers_of};
 use stepwise_program::{Homes, TaskId};
 use stepwise_protocol::client::Error;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOutput, ImportFrom, ImportOrder};
+use stepwise_protocol::keeps::Provenance;
 use stepwise_protocol::{ChoreId, Part, WorkspaceId};
 
 use super::sources::find_saved;
@@ -48,7 +49,7 @@ struct Job {
     /// Names the folder of its parts.
     serial: Serial,
     /// What each variable will be declared with, and the positions of its ranges. Their parts are laid over that initializer.
-    variables: BTreeMap<String, (Initializer, Range<usize>)>,
+    variables: BTreeMap<String, (Initializer, Provenance, Range<usize>)>,
     ranges: Vec<RangeCopy>,
     /// The workspaces whose checkpoints it reads, and the users by whose right it does.
     sources: BTreeSet<WorkspaceId>,
@@ -153,10 +154,20 @@ impl Imports {
     /// What to put in the catalog for a variable, if its copy is complete.
     pub fn declaration(&self, step: Fingerprint, variable: &Variable) -> Option<Declaration> {
         let job = self.jobs.get(&step).filter(|job| job.failure.is_none() && job.is_done())?;
-        let (init, positions) = job.variables.get(&variable.name)?.clone();
+        let (init, mut provenance, positions) = job.variables.get(&variable.name)?.clone();
         let ranges = job.ranges[positions].iter();
         let parts: Vec<_> = ranges.flat_map(|range| range.parts.iter().flatten()).cloned().collect();
-        Some(Declaration { variable: Variable { init, ..variable.clone() }, first_value: Some(parts) })
+        if let Some(Import { source: ImportSource::File { path, .. }, is_optional, .. }) = variable.import()
+            && let Some(&stamp) = job.stamps.get(path)
+            && !(*is_optional && parts.is_empty())
+        {
+            provenance = Provenance::File(stamp);
+        }
+        Some(Declaration {
+            variable: Variable { init, ..variable.clone() },
+            first_value: Some(parts),
+            provenance,
+        })
     }
 
     /// The folders that are being written, which no sweep may touch.
@@ -360,7 +371,14 @@ impl Job {
                 self.queue(self.ranges.len() - 1);
             }
         }
-        self.variables.insert(variable.name.clone(), (init.clone(), first..self.ranges.len()));
+        let provenance = match (source, saved) {
+            (ImportSource::Checkpoint { checkpoint, .. }, Some((metadata, _))) => Provenance::Checkpoint {
+                workspace: metadata.name.to_string(),
+                id: metadata.choose_checkpoint(checkpoint.as_deref()).expect("it has been checked").id(),
+            },
+            _ => Provenance::Unknown,
+        };
+        self.variables.insert(variable.name.clone(), (init.clone(), provenance, first..self.ranges.len()));
         if let Some((metadata, saved)) = saved {
             let parts = saved.parts_for(saved.rows()).into_iter().map(|part| part.path.clone()).collect();
             self.sources.extend(cx.ledger.workspace_named(&metadata.name));

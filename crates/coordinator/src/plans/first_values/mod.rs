@@ -21,6 +21,7 @@ use stepwise_ledger::manifest::Serial;
 use stepwise_program::{Homes, MachineId, TaskId};
 use stepwise_protocol::client::{Error, SessionId};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
+use stepwise_protocol::keeps::Provenance;
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{ChoreId, Piece, WorkspaceId};
 use stepwise_tensor::Tensor;
@@ -90,7 +91,7 @@ impl FirstValues {
                     self.inline.write(cx, self.id, (compiled.fingerprint, index), &variable, value)?;
                 variable.init =
                     Initializer::Value(Tensor::zeros(variable.dtype, &[]).expect("a scalar fits"));
-                Ok(Declaration { variable, first_value: Some(parts) })
+                Ok(Declaration { variable, first_value: Some(parts), provenance: Provenance::Graph })
             }
             // Rule: a write never creates its variable, or its values would be there even if it then failed. It sends them
             // again when it is repeated, so nothing is wrong with its program.
@@ -279,19 +280,23 @@ impl FirstValues {
         variable: Variable,
         users: &[Option<String>],
     ) -> Result<Declaration, Error> {
-        let Some(import) = variable.import() else { return Ok(Declaration { variable, first_value: None }) };
+        let Some(import) = variable.import() else { return Ok(Declaration::new(variable)) };
         if let ImportSource::Upload(parts) = &import.source {
             if !uploads::is_complete_and_kept(cx.state(self.id), &variable) {
                 let why = "it does not exist, and the cluster no longer has its first value: compile the step again";
                 return Err(Error::Graph(variable.blame(why)));
             }
             let (init, first_value) = (import.rest.clone(), Some(parts.clone()));
-            return Ok(Declaration { variable: Variable { init, ..variable }, first_value });
+            return Ok(Declaration {
+                variable: Variable { init, ..variable },
+                first_value,
+                provenance: Provenance::Graph,
+            });
         }
         if let Some(declaration) = self.imports.declaration(step, &variable) {
             return Ok(declaration);
         }
         sources::check_source(cx, &variable, users)?;
-        Ok(Declaration { variable, first_value: None })
+        Ok(Declaration::new(variable))
     }
 }
