@@ -48,3 +48,14 @@ waits instead, until no shard lacks a copy. It is a file and not a port, since a
 
 Failing over (`copies`), and placing shards that have no holder left (`rehoming`), keep their own rules, since they decide when to give a machine up and not where a copy should be. `heat` still moves split ranges, and levelling moves none.
 Copies go where the planner's `place_copies` says, and the order only accepts or rejects that choice.
+
+## A second look
+
+Two things were wrong. Streams all finished together, so a client's large move or a large return held up the repair of a lost copy. Closing the lesser streams would starve a long move on machines that fail every few seconds.
+So they stay open, and only those that have kept up with the most endangered are sealed with them. And levelling parted a variable from the one that it was `near`. Both are now recorded as asked for, unless one is the other's state.
+
+On real processes, with 1.2 GB of shards and steps running, SIGTERM lost no step: with one copy, during an election, with the leader killed half way, with the destination given notice too, and with every parameter machine at once.
+The last takes two rounds of copies, and on an overloaded box it once outlasted the notice, by when one copy was safe. Levelling moved nothing in calm runs of `larkspur` under three placers, or of `irregular` under `round_robin`.
+
+The changed tests were read against their old forms. The late join now comes on a connection that was opened first, as a real one does, and the test asks for more than before. The drain test lost a wait after which the copy
+would no longer be on a compute task, and still asserts that it is. The `places` check and the `PREEMPT` fault only add to what seeds must pass.

@@ -95,6 +95,10 @@ impl Plans {
                 self.provisional.note_next(cx, self.id, variable.name.clone());
             }
             self.create_variable(cx, shards, declaration, homes, standbys);
+            let graph = &compiled.step.graph;
+            if let Some(anchor) = variable.constraint.near.and_then(|near| graph.node(near).op.variable()) {
+                shards.keep_together(cx, [&graph.variable(anchor).name, &variable.name]);
+            }
         }
         for (variable, bound) in compiled.step.graph.variables().iter().zip(&bindings) {
             if let Some((id, ..)) = *bound

@@ -69,17 +69,18 @@ impl Shards {
             flawed.remove(&Danger::Slight);
         }
         let repairs = self.place_new_copies(cx, needs, flawed);
-        // Streams end together, so one that can wait would hold up one that cannot.
+        // These would take the links and the room that a repair needs.
         if repairs.iter().any(|&(danger, ..)| danger < Danger::Slight) {
             let abandoned = self.abandon_levelling(cx);
             streams.retain(|&(_, shard, _)| !abandoned.contains(&shard));
         }
         streams.extend(repairs);
         streams.sort_by_key(|&(danger, ..)| danger);
-        let mut streams: Vec<_> =
-            streams.into_iter().take(self.streams.room()).map(|(_, shard, task)| (shard, task)).collect();
+        streams.truncate(self.streams.room());
+        let dangers: BTreeMap<_, _> = streams.iter().map(|&(danger, shard, _)| (shard, danger)).collect();
+        let mut streams: Vec<_> = streams.into_iter().map(|(_, shard, task)| (shard, task)).collect();
         self.give_up_moves_without_room(cx, &mut streams);
-        streams.into_iter().for_each(|(shard, task)| self.open_stream(cx, shard, task));
+        streams.into_iter().for_each(|(shard, task)| self.open_stream(cx, shard, task, dangers[&shard]));
         self.level_shards(cx, needs);
     }
 
@@ -104,6 +105,7 @@ impl Shards {
                 self.streams.cancel_unless_to(shard, copy.task);
             }
             let danger = sites.layout(entry, shard.index, &holders).danger();
+            self.streams.note_danger(shard, danger.unwrap_or(Danger::Slight));
             let is_content = danger.is_none() && destination.is_none();
             if is_content || self.streams.has(shard) || !self.is_sound(cx, shard, holders[0]) {
                 continue;
@@ -298,6 +300,21 @@ impl Shards {
             }
         }
         abandoned
+    }
+
+    /// Keeps levelling from parting a new variable from the one that it is near, which its declaration does not say.
+    pub fn keep_together(&self, cx: &mut Context, names: [&str; 2]) {
+        let [Some(anchor), Some(follower)] = names.map(|name| cx.metadata(self.id).variable(name)) else {
+            return;
+        };
+        if Sites::new(cx, self.id).are_kin(anchor.1, follower.1) {
+            return;
+        }
+        let homes = [anchor, follower].into_iter().flat_map(|(variable, entry)| {
+            entry.shards().map(move |(index, home)| (ShardId { variable, index }, home))
+        });
+        let asked: Vec<_> = homes.filter(|&(_, home)| cx.is_for_shards(home)).collect();
+        asked.into_iter().for_each(|(shard, _)| cx.edit(self.id, Edit::Asked(shard)));
     }
 
     /// Records that a new variable's homes on compute tasks were asked for. The planner chooses one only if a constraint says so,

@@ -70,6 +70,11 @@ impl<'a> Sites<'a> {
         owner.map_or(entry, |(_, owner)| owner)
     }
 
+    /// Whether one variable is the other's state, or both are a third's. Levelling never parts those.
+    pub fn are_kin(self, one: &'a Entry, other: &'a Entry) -> bool {
+        self.principal(one).name() == self.principal(other).name()
+    }
+
     /// Describes the copy that is to join the `staying` holders of a shard. It follows no neighbour to a worse task than it need.
     pub fn missing_copy(self, shard: ShardId, staying: Vec<TaskId>) -> MissingCopy<'a> {
         let entry = &self.metadata.catalog[&shard.variable];

@@ -1,8 +1,9 @@
 //! Makes new copies of shards while training goes on, from task to task.
 //!
 //! Each pass of a stream sends the rows that changed during the one before, so passes get shorter. Once they are
-//! short, no more steps are launched, a last pass makes the copies exact, and the log makes them standbys. All of
-//! a workspace's streams finish together, so that there is one pause and one new plan.
+//! short, no more steps are launched, a last pass makes the copies exact, and the log makes them standbys. A
+//! workspace's streams finish together, so that there is one pause and one new plan. But those of the most endangered shards wait only
+//! briefly for the rest, which then go on and finish later.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,12 +12,15 @@ use stepwise_program::{MachinePlan, TaskId};
 use stepwise_protocol::control::{Chore, ChoreError, Command, Install, InstalledPart, Pass};
 use stepwise_protocol::{ChoreId, PlanId, ShardId, StreamId, Ticket, Version};
 
+use super::layout::Danger;
 use super::{Interruption, Shards};
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 
 /// After a round of passes as short as this, the next is the last.
 const SHORT_ROUND: Duration = Duration::from_millis(200);
+/// How long a round waits for the passes of shards that are in less danger than some other.
+const SAFER_AWAITED: Duration = Duration::from_millis(500);
 /// How long running writers are left to commit before the last pass. One that takes longer may never end.
 const LONGEST_SETTLING: Duration = Duration::from_secs(5);
 /// The most streams that a workspace has open at once. Each takes a plan on two agents, and the leader often goes through them all.
@@ -43,6 +47,9 @@ struct Stream {
     /// A plan with no instructions, for which the two agents keep a link and watch over it.
     link: PlanId,
     opened_at: Duration,
+    danger: Danger,
+    /// Whether it has kept up with the rounds. Only such streams are sealed.
+    is_in_round: bool,
     pass: Option<ChoreId>,
     failure: Option<ChoreError>,
 }
@@ -84,6 +91,27 @@ impl Streams {
 
     pub fn has(&self, shard: ShardId) -> bool {
         self.open.contains_key(&shard)
+    }
+
+    /// Notes the danger that a shard is in now, if it has a stream.
+    pub fn note_danger(&mut self, shard: ShardId, danger: Danger) {
+        self.open.entry(shard).and_modify(|stream| stream.danger = danger);
+    }
+
+    fn in_round(&self) -> impl Iterator<Item = (ShardId, &Stream)> {
+        self.open.iter().filter(|(_, stream)| stream.is_in_round).map(|(&shard, stream)| (shard, stream))
+    }
+
+    /// The streams of the shards that are in the most danger.
+    fn foremost(&self) -> impl Iterator<Item = &Stream> {
+        let worst = self.open.values().map(|stream| stream.danger).min();
+        self.open.values().filter(move |stream| Some(stream.danger) == worst)
+    }
+
+    fn is_round_over(&self, now: Duration) -> bool {
+        let has_all_ended = self.in_round().all(|(_, stream)| stream.pass.is_none());
+        let Phase::Copying(began, _) = self.phase else { return has_all_ended };
+        self.foremost().all(|stream| stream.pass.is_none()) && (has_all_ended || now - began >= SAFER_AWAITED)
     }
 
     /// The two tasks of a shard's stream, if it has one.
@@ -137,7 +165,7 @@ impl Shards {
         self.streams.hold_steps()
     }
 
-    pub(super) fn open_stream(&mut self, cx: &mut Context, shard: ShardId, to: TaskId) {
+    pub(super) fn open_stream(&mut self, cx: &mut Context, shard: ShardId, to: TaskId, danger: Danger) {
         let entry = &cx.metadata(self.id).catalog[&shard.variable];
         let (from, bytes) = (entry.homes[shard.index as usize], entry.declaration.shard_bytes(shard.index));
         tracing::debug!(variable = entry.name(), shard.index, to = cx.task_name(to), "copying a shard");
@@ -161,9 +189,20 @@ impl Shards {
             }
         }
         cx.incoming.insert(id, (to, bytes));
-        self.streams
-            .open
-            .insert(shard, Stream { id, from, to, link, opened_at: cx.now, pass: None, failure: None });
+        self.streams.open.insert(
+            shard,
+            Stream {
+                id,
+                from,
+                to,
+                link,
+                opened_at: cx.now,
+                danger,
+                is_in_round: true,
+                pass: None,
+                failure: None,
+            },
+        );
         self.streams.phase = Phase::Copying(cx.now, None);
         self.begin_pass(cx, shard);
     }
@@ -175,11 +214,16 @@ impl Shards {
             return None;
         }
         self.drop_failed_streams(cx);
-        if self.streams.open.values().any(|stream| stream.pass.is_some()) {
+        if !self.streams.is_round_over(cx.now) {
             return None;
         }
         if let Phase::Copying(began, before) = self.streams.phase {
             let took = cx.now - began;
+            self.streams.open.values_mut().for_each(|stream| stream.is_in_round &= stream.pass.is_none());
+            if self.streams.foremost().any(|stream| !stream.is_in_round) {
+                self.begin_round(cx, Phase::Copying(cx.now, None));
+                return None;
+            }
             // If rounds have stopped shrinking, the pause will never be shorter than now.
             if took > SHORT_ROUND && before.is_none_or(|before| 4 * took < 3 * before) {
                 self.begin_round(cx, Phase::Copying(cx.now, Some(took)));
@@ -187,8 +231,7 @@ impl Shards {
             }
             self.streams.phase = Phase::Settling(cx.now);
         }
-        let are_sources_sure =
-            self.streams.open.iter().all(|(&shard, at)| self.states.is_held(shard, at.from));
+        let are_sources_sure = self.streams.in_round().all(|(shard, at)| self.states.is_held(shard, at.from));
         match self.streams.phase {
             Phase::Sealing => {
                 let is_for_drain = self.are_streams_for_drain(cx);
@@ -200,6 +243,9 @@ impl Shards {
                 });
             }
             _ if self.streams.open.is_empty() => self.streams.phase = Phase::Idle,
+            _ if self.streams.in_round().next().is_none() => {
+                self.streams.phase = Phase::Copying(cx.now, None)
+            }
             _ if !has_writers && are_sources_sure => self.begin_round(cx, Phase::Sealing),
             Phase::Settling(since) if has_writers && cx.now - since >= LONGEST_SETTLING => {
                 let is_for_drain = self.are_streams_for_drain(cx) && !self.streams.has_failed;
@@ -215,7 +261,7 @@ impl Shards {
     }
 
     fn are_streams_for_drain(&self, cx: &Context) -> bool {
-        self.streams.open.keys().any(|&shard| self.is_copied_for_drain(cx, shard))
+        self.streams.in_round().any(|(shard, _)| self.is_copied_for_drain(cx, shard))
     }
 
     /// Gives up every stream. The caller starts a new epoch.
@@ -263,7 +309,10 @@ impl Shards {
 
     fn begin_round(&mut self, cx: &mut Context, phase: Phase) {
         self.streams.phase = phase;
-        for shard in self.streams.open.keys().copied().collect::<Vec<_>>() {
+        if phase != Phase::Sealing {
+            self.streams.open.values_mut().for_each(|stream| stream.is_in_round = stream.pass.is_none());
+        }
+        for shard in self.streams.in_round().map(|(shard, _)| shard).collect::<Vec<_>>() {
             self.begin_pass(cx, shard);
         }
     }
@@ -289,8 +338,10 @@ impl Shards {
     /// No step has run since the last passes began. Nothing is entrusted to the new copies until the next epoch's
     /// inventory has found them.
     fn record_new_copies(&mut self, cx: &mut Context) {
-        let sealed: Vec<_> = self.streams.open.iter().map(|(&shard, stream)| (shard, stream.to)).collect();
-        self.close_streams(cx);
+        let sealed: Vec<_> = self.streams.in_round().map(|(shard, stream)| (shard, stream.to)).collect();
+        sealed.iter().for_each(|&(shard, to)| self.close_stream_to(cx, shard, to));
+        self.streams.phase =
+            if self.streams.open.is_empty() { Phase::Idle } else { Phase::Copying(cx.now, None) };
         self.streams.sealed_at = cx.state(self.id).ticket;
         self.streams.has_failed &= sealed.is_empty();
         tracing::info!(workspace = cx.metadata(self.id).name, shards = sealed.len(), "made new copies");

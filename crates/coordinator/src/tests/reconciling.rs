@@ -76,9 +76,12 @@ fn drain(world: &mut World, client: &mut Client, machine: usize, is_draining: bo
     world.pass(seconds(20));
 }
 
+fn moving_to_compute() -> Request {
+    Request::Move(Move { shards: vec![("v".into(), 0)], to: Some(format!("task-{COMPUTE}")) })
+}
+
 fn move_to_compute(world: &mut World, client: &mut Client) {
-    let request = Request::Move(Move { shards: vec![("v".into(), 0)], to: Some(format!("task-{COMPUTE}")) });
-    assert_eq!(world.call(client, request), Ok(Reply::Done));
+    assert_eq!(world.call(client, moving_to_compute()), Ok(Reply::Done));
 }
 
 #[test]
@@ -186,6 +189,26 @@ fn a_variable_that_is_pinned_to_compute_tasks_stays_there_with_whatever_is_near_
 }
 
 #[test]
+fn levelling_does_not_part_a_variable_from_the_one_that_it_is_near() {
+    let mut graph = Graph::default();
+    let anchor = graph.declare(variable("anchor", 64, 1, 1)).unwrap();
+    let read = graph.add(Op::Read(anchor), &[], Default::default()).unwrap();
+    let near = Constraint { near: Some(read), ..Constraint::default() };
+    let follower = graph.declare(Variable { constraint: near, ..variable("follower", 64, 1, 1) }).unwrap();
+    let update =
+        graph.add(Op::Update(follower, UpdateKind::Add), &[read.into()], Default::default()).unwrap();
+    let step = Step::prune(&graph, &[], &[], &[update]).unwrap();
+
+    let mut world = World::new();
+    let mut client = world.stranger("run", None);
+    world.open(&mut client).unwrap();
+    world.call(&mut client, Request::Compile(CompiledId(0), step.into(), Placer::Cost)).unwrap();
+    add_machine(&mut world);
+    world.pass(seconds(60));
+    assert!(held(&world).contains(&(2, 0)), "{:?}", held(&world));
+}
+
+#[test]
 fn a_lost_copy_is_made_again_while_machines_keep_joining() {
     let (mut world, _) = trained(variable("v", 0, 2, 2));
     world.pass(seconds(10));
@@ -270,6 +293,32 @@ fn levelling_makes_way_for_a_repair() {
     world.disconnect(PARAMETER);
     world.pass(seconds(4));
     assert_eq!(world.coordinator.status(None).workspaces[0].missing_copies, 0);
+}
+
+#[test]
+fn a_repair_does_not_wait_for_a_clients_long_move_which_loses_no_ground_by_it() {
+    let mut world = World::new();
+    let mut client = create(&mut world, &[variable("v", 64, 1, 1), variable("small", 0, 1, 2)]);
+    assert_eq!(world.run(&mut client, "a"), Ok(1));
+    add_machine(&mut world);
+    world.pass(seconds(2));
+    let holders = |world: &World, name: &str| -> Vec<usize> {
+        let copies = world.ledger.copies().filter(|copies| copies.variable == name);
+        copies.flat_map(|it| it.holders).map(|(name, _)| name["machine-".len()..].parse().unwrap()).collect()
+    };
+    let home = holders(&world, "v")[0];
+    let lost = holders(&world, "small").into_iter().find(|&machine| machine != home).unwrap();
+    world.agents[COMPUTE].passes = Some(Vec::new());
+    let moved = world.send(&mut client, moving_to_compute());
+    world.pass(seconds(1));
+
+    world.disconnect(lost);
+    world.pass(seconds(8));
+    assert!(matches!(holders(&world, "small")[..], [one, other] if one != lost && other != lost));
+    assert_eq!(world.agents[COMPUTE].passes.as_ref().map(Vec::len), Some(1), "it never began again");
+    world.release_passes(COMPUTE);
+    assert!(world.wait(&client, moved).is_ok());
+    assert_eq!(holders(&world, "v"), [COMPUTE]);
 }
 
 #[test]

@@ -184,6 +184,9 @@ impl World {
                     held.push((machine, order))
                 }
                 (.., Chore::Copy(_)) if self.holds_copies => {}
+                (.., Chore::Copy(_)) if self.agents[machine].passes.is_some() => {
+                    self.agents[machine].passes.get_or_insert_default().push(order)
+                }
                 _ => self.chore(machine, order),
             },
             _ => {}

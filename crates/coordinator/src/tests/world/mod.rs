@@ -42,6 +42,8 @@ pub struct Agent {
     pub zone: &'static str,
     pub is_silent: bool,
     pub is_deaf: bool,
+    /// While its link is thin, the passes of streams to it wait here.
+    pub passes: Option<Vec<ChoreOrder>>,
     /// Whether it has been told that it is ready, and that it may stop.
     pub is_ready: bool,
     pub is_released: bool,
@@ -333,6 +335,11 @@ impl World {
 
     pub fn release_saves(&mut self) {
         self.saves.take().into_iter().flatten().for_each(|(machine, order)| self.chore(machine, order));
+        self.settle();
+    }
+
+    pub fn release_passes(&mut self, machine: usize) {
+        self.agents[machine].passes.take().into_iter().flatten().for_each(|order| self.chore(machine, order));
         self.settle();
     }
 
