@@ -82,6 +82,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Relaying heartbeats](relaying-heartbeats.md)
 - [4,800 tasks on 150 machines, with owners](owners-at-scale.md)
 - [One policy for stragglers](one-straggler-policy.md)
+- [Many stragglers at once](many-stragglers.md)
 - [Remedies on trial: hand-overs, slow links and frozen tasks](remedies-on-trial.md)
 - [Why healthy tasks were given up at the start](starting-from-a-fresh-file.md)
 - [The bad night with everything in place, and the second copy's price](the-night-in-full.md)

@@ -1,6 +1,6 @@
 # One policy for stragglers
 
-*[A later entry](remedies-on-trial.md) overtakes what this says of slow links, and of links with no way round.*
+*[A later entry](remedies-on-trial.md) overtakes what this says of slow links, and of links with no way round. [Another](many-stragglers.md) replaces its rule and its cap.*
 
 **Problem.** Five layers judged slowness: late probes between agents, an excuse for agents that were busy, a cap on bans, sightings in traces, and a
 truce for steps that bans had not helped. Each had been added for one false alarm. Together they took 3 s to leave a slow compute machine, never

@@ -11,6 +11,10 @@ const STANDS_OUT: u32 = 2;
 const KEPT: usize = 10;
 /// How many of the last [`KEPT`] delays must have reached a length for it to count as the lag.
 const LATE: usize = 6;
+/// A delay of this length or more shows something that hardly runs, or hardly gets through.
+pub const CRAWLING_LAG: Duration = Duration::from_millis(200);
+/// This many such delays running count as the lag too, since `LATE` of them would take seconds.
+const CRAWLS: usize = 3;
 
 /// Whether a lag is so much longer than the others that it would pay to avoid what has it.
 pub fn stands_out(lag: Duration, others: Duration) -> bool {
@@ -34,7 +38,9 @@ impl RecentDelays {
         self.delays.push_back(delay);
         let mut sorted = Vec::from(self.delays.clone());
         sorted.sort_unstable();
-        self.lag = sorted.into_iter().rev().nth(LATE - 1);
+        let newest = self.delays.iter().rev().take(CRAWLS).copied().min();
+        let crawl = newest.filter(|&it| it >= CRAWLING_LAG && self.delays.len() >= CRAWLS);
+        self.lag = sorted.into_iter().rev().nth(LATE - 1).max(crawl);
     }
 
     /// The delay that most of them have reached. There is none until there have been enough.
@@ -45,6 +51,11 @@ impl RecentDelays {
     /// The shortest of them.
     pub fn shortest(&self) -> Duration {
         self.delays.iter().copied().min().unwrap_or_default()
+    }
+
+    /// The longest of them.
+    pub fn longest(&self) -> Duration {
+        self.delays.iter().copied().max().unwrap_or_default()
     }
 
     /// The last of them.

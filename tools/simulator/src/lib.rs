@@ -11,6 +11,8 @@
 mod checks;
 mod faults;
 mod history;
+#[cfg(test)]
+mod pace;
 mod programs;
 mod random;
 mod run;

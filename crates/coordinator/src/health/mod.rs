@@ -18,16 +18,18 @@ mod trials;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use stepwise_graph::TaskKind;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::{Command, Liveness};
 use stepwise_protocol::coverage::Probe;
+use stepwise_trace::lag::CRAWLING_LAG;
 
 use self::congestion::Congestion;
 use self::links::{Link, Links};
 use self::outages::Outages;
 use self::pings::Pings;
-use self::stragglers::Stragglers;
 pub(super) use self::stragglers::{Finding, Symptom, outliers};
+use self::stragglers::{Stragglers, worth_leaving};
 pub(super) use self::stutters::Stutter;
 use self::stutters::Stutters;
 use self::trials::{Confidence, Evidence, Subject, Trials};
@@ -50,8 +52,6 @@ const HEARTBEAT: Duration = Duration::from_millis(500);
 const FLAPS: u32 = 3;
 /// The lag that each recent outage of a flapping machine counts as, when stragglers are chosen.
 const LAG_OF_AN_OUTAGE: Duration = Duration::from_millis(100);
-/// A straggler that answers this late, or whose tasks run this late, has its standbys made afresh on other machines.
-const CRAWLING_LAG: Duration = Duration::from_millis(200);
 /// The most machines for which a plan's explanation says why it leaves them out.
 const IDLE_MACHINES_LISTED: usize = 24;
 
@@ -138,9 +138,9 @@ impl Health {
         self.stutters.has_fresh_sign(machine, now)
     }
 
-    /// Grows whenever a machine becomes a straggler.
+    /// Grows whenever a machine becomes a straggler, or a far worse one, or begins to stutter.
     pub fn verdicts(&self) -> u64 {
-        self.stragglers.verdicts()
+        self.stragglers.verdicts() + self.stutters.spells_begun()
     }
 
     /// Notes what several traces running have shown.
@@ -212,6 +212,22 @@ impl Health {
 }
 
 impl Context {
+    /// The stragglers that a step should do without, if it takes so many seconds when no machine is slow. Only those that compute
+    /// cost it anything to leave.
+    pub(super) fn stragglers_to_leave(&self, seconds: f64) -> Vec<Finding> {
+        let computes = |machine: &MachineId| {
+            self.ledger.machines[machine.index()].tasks.iter().any(|task| task.kind == TaskKind::Compute)
+        };
+        let (mut computing, mut left): (Vec<Finding>, Vec<Finding>) =
+            self.health.stragglers().partition(|it| computes(&it.machine));
+        if !computing.is_empty() {
+            computing.sort_by_key(|it| std::cmp::Reverse(it.lag));
+            let machines = self.members.by_connection.values().filter(|it| computes(it)).count();
+            left.extend(&computing[..worth_leaving(&computing, machines, seconds)]);
+        }
+        left
+    }
+
     /// A line for each machine that a new plan does not use, and that it could not or should not have used.
     pub(super) fn explain_idle_machines(&self, is_used: impl Fn(MachineId) -> bool) -> String {
         let name = |machine: MachineId| &self.ledger.machines[machine.index()].name;
@@ -471,20 +487,28 @@ impl Context {
     fn review_stragglers(&mut self) {
         let (health, connected, now) = (&mut self.health, &self.members.by_connection, self.now);
         health.outages.forget_old(now);
-        let flapping = |&machine: &MachineId| {
-            let outages = health.outages.count(machine);
-            (machine, if outages >= FLAPS { LAG_OF_AN_OUTAGE * outages } else { Duration::ZERO })
-        };
-        let mut findings = outliers(Symptom::Flapping, connected.values().map(flapping).collect());
+        let flapping = |&machine: &MachineId| (machine, LAG_OF_AN_OUTAGE * health.outages.count(machine));
+        let mut findings =
+            outliers(Symptom::Flapping, connected.values().map(flapping).collect(), Duration::ZERO);
+        findings.retain(|it| health.outages.count(it.machine) >= FLAPS);
         // Both ends of a failing link flap alike, so neither would stand out.
         let evacuated = health.links.evacuated().as_ref().map(flapping);
         findings.extend(evacuated.map(|(machine, lag)| Finding { machine, symptom: Symptom::Flapping, lag }));
         let ping_lags = health.pings.lags();
         let task_lag = |&(id, _): &(MachineId, _)| (id, self.members.machines[id.index()].health.task_lag);
-        findings.extend(outliers(Symptom::StalledTasks, ping_lags.iter().map(task_lag).collect()));
+        findings.extend(outliers(
+            Symptom::StalledTasks,
+            ping_lags.iter().map(task_lag).collect(),
+            Duration::ZERO,
+        ));
         findings.append(&mut health.traced);
         let stalled = findings.iter().map(|finding| finding.machine).collect();
-        findings.extend(outliers(Symptom::LateAnswers, ping_lags));
+        // In an overloaded cluster every machine is late now and then, and a few often are by chance.
+        let mut longest_trips = health.pings.longest_trips();
+        longest_trips.sort_unstable();
+        let noise =
+            longest_trips.get(longest_trips.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |&it| it / 2);
+        findings.extend(outliers(Symptom::LateAnswers, ping_lags, noise));
         let signs = findings.iter().filter_map(|finding| health.sign_of_stutter(finding)).collect();
         let has_taken_back = health.stragglers.review(findings, connected.len(), now);
         health.stutters.review(signs, |machine| health.stragglers.get(machine).is_some(), now);

@@ -126,6 +126,12 @@ impl Pings {
         waiting.map(|(&machine, record)| (machine, record.pinged_at))
     }
 
+    /// The longest of its recent round trips, for each machine that has answered often enough to have a lag.
+    pub fn longest_trips(&self) -> Vec<Duration> {
+        let timed = self.machines.values().filter(|record| record.round_trips.lag().is_some());
+        timed.map(|record| record.round_trips.longest()).collect()
+    }
+
     /// The lag of each machine that has answered often enough to have one.
     pub fn lags(&self) -> Vec<(MachineId, Duration)> {
         self.machines

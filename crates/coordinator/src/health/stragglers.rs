@@ -1,23 +1,23 @@
 //! The one policy for machines that hold steps up.
 //!
-//! A step waits for its slowest machine, so leaving a few out pays only if they are far worse than the worst that would stay.
-//! That is the whole rule, whichever way the trouble was measured. Plans then avoid such a straggler, and its shards hand over to
-//! their standbys. It is taken back once it no longer stands out and has served a penalty, which doubles with each relapse.
+//! A machine is a *straggler* if it lags far more than the typical one, whichever way that was measured. A step waits for its slowest
+//! machine, so its plan leaves out as many stragglers as pays, and their shards hand over to their standbys. A straggler is taken back
+//! once it no longer stands out and has served a penalty, which doubles with each relapse.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
-use stepwise_trace::lag::stands_out;
+use stepwise_trace::lag::{CRAWLING_LAG, stands_out};
 
 use super::penalty::Penalty;
 
-/// When no more machines may be stragglers, one takes the place of another only if it lags this many times as much.
+/// A lag that is this many times another is news: it calls for new plans, or takes a milder straggler's place.
 const FAR_WORSE: u32 = 2;
-/// At most one machine in this many is a straggler, though `LEAST_ALLOWED` always may be.
-const MACHINES_FOR_EACH: usize = 20;
-/// How many machines may count as stragglers at once, however small the cluster is.
+/// How many machines may count as stragglers at once, however small the cluster is. Otherwise half of them may.
 const LEAST_ALLOWED: usize = 2;
+/// A typical lag is the median, and this many times its distance from the lower quartile. In an overloaded cluster lags differ widely.
+const SPREADS: u32 = 2;
 
 /// How a machine was seen to lag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,18 +61,26 @@ pub struct Stragglers {
     verdicts: u64,
 }
 
-/// The machines that stand out among those for which one symptom has been measured.
-pub fn outliers(symptom: Symptom, mut lags: Vec<(MachineId, Duration)>) -> Vec<Finding> {
+/// The machines that stand out from the typical one, among those for which one symptom has been measured. A lag of `noise` is typical
+/// in any case.
+pub fn outliers(symptom: Symptom, mut lags: Vec<(MachineId, Duration)>, noise: Duration) -> Vec<Finding> {
     lags.sort_by_key(|&(_, lag)| std::cmp::Reverse(lag));
-    let Some(&(_, worst_that_stays)) = lags.get(allowed(lags.len()).min(lags.len() / 2)) else {
-        return Vec::new();
-    };
-    let late = lags.into_iter().take_while(|&(_, lag)| stands_out(lag, worst_that_stays));
-    late.map(|(machine, lag)| Finding { machine, symptom, lag: lag - worst_that_stays }).collect()
+    let Some(&(_, median)) = lags.get(lags.len() / 2) else { return Vec::new() };
+    let typical = noise.max(median + SPREADS * (median - lags[3 * lags.len() / 4].1));
+    let late = lags.into_iter().take_while(|&(_, lag)| stands_out(lag, typical));
+    late.map(|(machine, lag)| Finding { machine, symptom, lag: lag - median }).collect()
 }
 
-fn allowed(machines: usize) -> usize {
-    LEAST_ALLOWED.max(machines / MACHINES_FOR_EACH)
+/// How many of these stragglers, which are the worst first, it pays a step to do without. It takes so many `seconds` on all of the
+/// cluster's compute `machines` when none is slow.
+pub fn worth_leaving(stragglers: &[Finding], machines: usize, seconds: f64) -> usize {
+    // The lag of one that hardly runs, or keeps failing, says only how long it stops for, and not how often.
+    let least = stragglers.iter().take_while(|it| it.lag >= CRAWLING_LAG).count();
+    let time = |left: usize| {
+        let lag = stragglers.get(left).map_or(0.0, |it| it.lag.as_secs_f64());
+        lag + seconds * machines as f64 / machines.saturating_sub(left) as f64
+    };
+    (least..=stragglers.len()).min_by(|&one, &other| time(one).total_cmp(&time(other))).unwrap_or(least)
 }
 
 impl Stragglers {
@@ -84,7 +92,7 @@ impl Stragglers {
         self.current.values().map(|(finding, _)| finding)
     }
 
-    /// How many times a machine has become a straggler.
+    /// How many times a machine has become a straggler, or a far worse one.
     pub fn verdicts(&self) -> u64 {
         self.verdicts
     }
@@ -98,10 +106,11 @@ impl Stragglers {
         self.penalties.retain(|_, penalty| !penalty.is_forgiven(now));
         for &finding in &findings {
             if let Some((worst, _)) = self.current.get_mut(&finding.machine) {
+                self.verdicts += u64::from(finding.lag > FAR_WORSE * worst.lag);
                 *worst = std::cmp::max_by_key(finding, *worst, |it| it.lag);
                 continue;
             }
-            if self.current.len() >= allowed(machines) {
+            if self.current.len() >= LEAST_ALLOWED.max(machines / 2) {
                 // It takes the place of a far milder one, so that noise which moves about does not keep changing plans.
                 let mildest =
                     self.iter().min_by_key(|it| it.lag).filter(|it| finding.lag > FAR_WORSE * it.lag);
@@ -124,7 +133,7 @@ mod tests {
 
     fn among(machines: u32, lag_ms: impl Fn(u32) -> u64) -> Vec<Finding> {
         let lags = (0..machines).map(|id| (MachineId(id), Duration::from_millis(1 + lag_ms(id))));
-        outliers(Symptom::LateAnswers, lags.collect())
+        outliers(Symptom::LateAnswers, lags.collect(), Duration::ZERO)
     }
 
     fn ids<'a>(findings: impl IntoIterator<Item = &'a Finding>) -> Vec<u32> {
@@ -132,11 +141,12 @@ mod tests {
     }
 
     #[test]
-    fn only_a_machine_that_is_far_worse_than_those_that_stay_stands_out() {
-        let noise = |machine: u32| if machine % 29 < 4 { 40 + u64::from(machine % 20) } else { 0 };
-        assert_eq!(ids(&among(200, noise)), [0; 0]);
-        assert_eq!(ids(&among(200, |machine| if machine == 77 { 300 } else { noise(machine) })), [77]);
+    fn only_a_machine_that_is_far_worse_than_the_typical_one_stands_out() {
+        let overloaded = |machine: u32| u64::from(machine % 20).pow(2) / 2;
+        assert_eq!(ids(&among(200, overloaded)), [0; 0]);
+        assert_eq!(ids(&among(200, |machine| if machine == 77 { 300 } else { overloaded(machine) })), [77]);
         assert_eq!(ids(&among(200, |machine| if machine % 50 == 0 { 50 } else { 0 })), [0, 50, 100, 150]);
+        assert_eq!(ids(&among(12, |machine| if machine < 5 { 400 } else { 0 })), [0, 1, 2, 3, 4]);
         assert_eq!(ids(&among(5, |_| 50)), [0; 0], "a slow network is nobody's fault");
         assert_eq!(ids(&among(2, |machine| 50 * u64::from(machine))), [1]);
         assert_eq!(ids(&among(1, |_| 50)), [0; 0]);
@@ -156,15 +166,22 @@ mod tests {
     }
 
     #[test]
-    fn few_are_left_out_at_once_and_a_far_slower_one_takes_the_place_of_the_mildest() {
+    fn at_most_half_are_stragglers_and_a_far_slower_one_takes_the_place_of_the_mildest() {
         let mut stragglers = Stragglers::default();
         for (slow, lag_ms) in (0..).zip([30, 20, 30, 35, 100]) {
             stragglers.review(
-                among(60, |machine| if machine == slow { lag_ms } else { 0 }),
-                60,
+                among(6, |machine| if machine == slow { lag_ms } else { 0 }),
+                6,
                 Duration::ZERO,
             );
         }
         assert_eq!(ids(stragglers.iter()), [0, 2, 4]);
+    }
+
+    #[test]
+    fn as_many_are_left_out_as_pays() {
+        let stragglers = among(12, |machine| [400, 100, 20, 20].get(machine as usize).map_or(0, |&it| it));
+        let left = [0.01, 0.5, 60.0].map(|seconds| worth_leaving(&stragglers, 12, seconds));
+        assert_eq!(left, [4, 2, 1]);
     }
 }

@@ -25,7 +25,10 @@ pub enum Stutter {
 }
 
 #[derive(Debug, Default)]
-pub struct Stutters(BTreeMap<MachineId, Spell>);
+pub struct Stutters {
+    spells: BTreeMap<MachineId, Spell>,
+    begun: u64,
+}
 
 #[derive(Debug)]
 struct Spell {
@@ -42,12 +45,17 @@ impl Spell {
 
 impl Stutters {
     pub fn get(&self, machine: MachineId) -> Option<Stutter> {
-        self.0.get(&machine).filter(|spell| spell.has_lasted()).map(|spell| spell.stutter)
+        self.spells.get(&machine).filter(|spell| spell.has_lasted()).map(|spell| spell.stutter)
     }
 
     /// Whether a machine has shown a sign just now, for however short a time.
     pub fn has_fresh_sign(&self, machine: MachineId, now: Duration) -> bool {
-        self.0.get(&machine).is_some_and(|spell| now - spell.last_seen < LONGEST_PAUSE)
+        self.spells.get(&machine).is_some_and(|spell| now - spell.last_seen < LONGEST_PAUSE)
+    }
+
+    /// How many times a machine has shown its first sign.
+    pub fn spells_begun(&self) -> u64 {
+        self.begun
     }
 
     /// Takes in the signs that there are now.
@@ -58,10 +66,12 @@ impl Stutters {
         now: Duration,
     ) {
         for (machine, stutter) in signs {
-            let spell = self.0.entry(machine).or_insert(Spell { stutter, first_seen: now, last_seen: now });
+            self.begun += u64::from(is_straggler(machine) && !self.spells.contains_key(&machine));
+            let spell =
+                self.spells.entry(machine).or_insert(Spell { stutter, first_seen: now, last_seen: now });
             (spell.stutter, spell.last_seen) = (spell.stutter.max(stutter), now);
         }
-        self.0.retain(|&machine, spell| {
+        self.spells.retain(|&machine, spell| {
             let memory = if spell.has_lasted() { FORGOTTEN_AFTER } else { LONGEST_PAUSE };
             is_straggler(machine) && now - spell.last_seen < memory
         });

@@ -368,10 +368,13 @@ impl Plans {
         }
     }
 
-    /// Plans again the steps that use a draining machine, even those that no one is running just now.
-    pub fn leave_draining_machines(&mut self, cx: &mut Context, shards: &Shards, budget: Budget) {
+    /// Plans again the steps that use a draining machine, even those that no one is running just now, and the running steps that a
+    /// straggler holds up, whose next launch may be long in coming.
+    pub fn leave_unfit_machines(&mut self, cx: &mut Context, shards: &Shards, budget: Budget) {
         let lingers = |entry: &PlanEntry| {
-            entry.route().is_some_and(|route| route.machines.iter().any(|&machine| cx.is_draining(machine)))
+            let (Some(route), Some(layout)) = (entry.route(), &entry.layout) else { return false };
+            route.machines.iter().any(|&machine| cx.is_draining(machine))
+                || Arc::strong_count(route) > 1 && entry.tuning.must_leave_straggler(cx, layout)
         };
         let lingering: Vec<_> =
             self.entries.iter().filter(|(_, entry)| lingers(entry)).map(|(&id, _)| id).collect();

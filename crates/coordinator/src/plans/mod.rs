@@ -40,6 +40,7 @@ use self::first_values::FirstValues;
 pub use self::first_values::{UploadRequest, beginning_of, checkpoint_contents};
 use self::installs::PlanEntry;
 pub use self::oversize::Oversize;
+pub use self::planning::Adopted;
 use self::planning::Planning;
 use self::provisional::ProvisionalVariables;
 pub use self::route::Route;

@@ -8,10 +8,10 @@ use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
 use stepwise_planner::{Forecast, MemoryLimit, Plan, Task};
 use stepwise_program::{Homes, TaskId};
+use stepwise_protocol::Generation;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::limits::Limit;
-use stepwise_protocol::{Generation, PlanId};
 
 use super::Plans;
 use super::compiled::Compiled;
@@ -21,6 +21,7 @@ use super::new_variables::cuts;
 use crate::cluster::demand::break_ties;
 use crate::cluster::hosts::SETTLING;
 use crate::context::Context;
+use crate::health::Finding;
 use crate::io::Effect;
 use crate::planner::Fingerprint;
 use crate::planner::job::{CancelOnDrop, PlanJob, Search, Unplanned};
@@ -93,11 +94,14 @@ pub(super) struct Refusal {
 }
 
 /// What has followed from a new plan.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Adopted {
     pub has_created_variables: bool,
-    /// The plan that it has replaced, if a straggler was holding that one up.
-    pub held_up: Option<PlanId>,
+    pub step: Fingerprint,
+    /// The forecast of its time for each step.
+    pub seconds: f64,
+    /// The stragglers that it does without.
+    pub left_out: Vec<Finding>,
 }
 
 impl Plans {
@@ -161,9 +165,7 @@ impl Plans {
         fingerprint: Fingerprint,
     ) {
         let entry = self.entry(fingerprint);
-        if entry.precedent.is_some()
-            && entry.layout.as_ref().is_some_and(|it| entry.tuning.must_leave_straggler(cx, it))
-        {
+        if entry.layout.as_ref().is_some_and(|it| entry.tuning.must_leave_straggler(cx, it)) {
             let _ = self.plan(cx, shards, budget, fingerprint, Purpose::Needed);
             return;
         }
@@ -209,8 +211,7 @@ impl Plans {
         if !planning.declarations.is_empty() && cx.metadata(self.id).is_stale(planning.last_loss) {
             return None;
         }
-        let (compiled, growth, is_needed) =
-            (planning.compiled.clone(), planning.searched_growth, planning.is_needed);
+        let (compiled, growth) = (planning.compiled.clone(), planning.searched_growth);
         let is_inherited = planning.is_inherited;
         let entry = self.entry(compiled.fingerprint);
         if entry.footprint.end_search(&planning.memory_limit, outcome.is_ok()) {
@@ -235,6 +236,8 @@ impl Plans {
             return None;
         }
         let is_used = |machine| plan.machines.contains_key(&machine);
+        let left_out = cx.health.stragglers().filter(|it| !is_used(it.machine)).copied().collect();
+        let seconds = plan.forecast.seconds;
         let idle_machines = cx.explain_idle_machines(is_used);
         // The last leader may have left a machine out for a reason that has passed. Only a search would take it back.
         let is_idle = |task: &Task| !task.spare && !is_used(task.id.machine);
@@ -267,10 +270,8 @@ impl Plans {
             is_outline: false,
             job,
         };
-        let held_up = self.entry(compiled.fingerprint).route().map(|route| route.plan).filter(|_| is_needed);
         self.adopt(cx, compiled.fingerprint, layout, incumbent.is_some());
-        let held_up = held_up.filter(|_| self.entry(compiled.fingerprint).route().is_none());
-        Some(Adopted { has_created_variables, held_up })
+        Some(Adopted { has_created_variables, step: compiled.fingerprint, seconds, left_out })
     }
 
     /// Makes this a step's plan. If it was chosen only for its speed, the old one is kept to fall back on.

@@ -19,7 +19,7 @@ use super::feeds::FeedShapes;
 use super::installs::Layout;
 use super::pace::{DETECTIONS, DRIFT, Pace};
 use crate::context::Context;
-use crate::health::{PaceSample, Symptom, outliers};
+use crate::health::{Finding, PaceSample, Symptom, outliers};
 use crate::io::Effect;
 use crate::planner::Fingerprint;
 use crate::planner::job::{PlanJob, Review};
@@ -83,6 +83,8 @@ pub(super) struct Tuning {
     searched_seconds: Option<f64>,
     /// How many verdicts on stragglers the last search knew of.
     verdicts: u64,
+    /// The best pace of the last plan that has had one measured.
+    usual_seconds: Option<f64>,
     /// The logarithm of the measured pace over the forecast, as the reviews have found it. Plans are compared without it.
     log_correction: f64,
     /// How many new plans have proved slower. Each doubles the gain that the next must promise.
@@ -102,6 +104,7 @@ impl Tuning {
         let runs_in_succession = self.succession_starts < MOST_SUCCESSION_STARTS;
         let feed_shapes = self.feeds.shapes().to_vec();
         Costs {
+            lags: self.stragglers_to_leave(cx).iter().map(|it| (it.machine, it.lag.as_secs_f64())).collect(),
             timings: self.timings.clone(),
             feed_shapes,
             contention: cx.demand.of_others(own, cx.now),
@@ -135,20 +138,28 @@ impl Tuning {
         self.searched_seconds = (self.pace.reviews >= REVIEWS_BEFORE_SEARCH).then_some(forecast.seconds);
     }
 
+    /// The stragglers that it pays this step to do without. Until its pace is known, that is all of them.
+    pub fn stragglers_to_leave(&self, cx: &Context) -> Vec<Finding> {
+        cx.stragglers_to_leave(self.usual_seconds.unwrap_or(0.0))
+    }
+
     /// Whether a new straggler so clearly holds a plan up that no forecast is needed.
     pub fn must_leave_straggler(&self, cx: &Context, layout: &Layout) -> bool {
         // A large plan's forecast can be several times too low, and its machines lag while they make their first connections.
-        let Some(usual_seconds) = self.pace.best_seconds else { return false };
-        self.verdicts != cx.health.verdicts()
-            && cx.health.stragglers().any(|it| {
-                layout.plan.machines.contains_key(&it.machine) && 2.0 * it.lag.as_secs_f64() >= usual_seconds
-            })
+        let Some(usual_seconds) = self.usual_seconds else { return false };
+        let holds_up = |it: &Finding| {
+            let hardly_runs = cx.health.is_stuttering(it.machine, cx.now);
+            layout.plan.machines.contains_key(&it.machine)
+                && (hardly_runs || 2.0 * it.lag.as_secs_f64() >= usual_seconds)
+        };
+        self.verdicts != cx.health.verdicts() && self.stragglers_to_leave(cx).iter().any(holds_up)
     }
 
     /// Whether a plan uses a straggler that has been found since it was made, or is due a search for another reason.
     pub fn wants_search(&self, cx: &Context, placer: Placer, layout: &Layout, is_rested: bool) -> bool {
         let forecast = &layout.plan.forecast;
-        let has_new_straggler = self.verdicts != cx.health.verdicts() && slow_machines(cx, layout) > 0;
+        let has_new_straggler = self.verdicts != cx.health.verdicts()
+            && self.stragglers_to_leave(cx).iter().any(|it| layout.plan.machines.contains_key(&it.machine));
         let has_drifted = |then: f64| forecast.seconds > DRIFT * then || then > DRIFT * forecast.seconds;
         let knows_better =
             self.pace.reviews >= REVIEWS_BEFORE_SEARCH && self.searched_seconds.is_none_or(has_drifted);
@@ -207,6 +218,7 @@ impl Plans {
             tuning.pace = Pace::of(plan);
         }
         let window = tuning.pace.count(cx, launched)?;
+        tuning.usual_seconds = tuning.pace.best_seconds;
         let sample =
             PaceSample { step, plan, steps: window.steps, seconds: window.seconds()?, ended_at: cx.now };
         cx.health.note_pace(sample, |machine| {
@@ -276,7 +288,7 @@ impl Plans {
             return;
         };
         let Tuning { timings, fitted, pace, log_correction, .. } = &mut entry.tuning;
-        let late = outliers(Symptom::SlowWork, lags);
+        let late = outliers(Symptom::SlowWork, lags, Duration::ZERO);
         tracing::debug!(
             predicted = forecast.seconds,
             measured = pace.seconds,

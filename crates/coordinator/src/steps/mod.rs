@@ -29,7 +29,7 @@ use std::time::Duration;
 use stepwise_graph::Step;
 use stepwise_protocol::client::{Request, SessionId};
 use stepwise_protocol::step::Watermark;
-use stepwise_protocol::{PlanId, StepKey, Ticket, WorkspaceId};
+use stepwise_protocol::{StepKey, Ticket, WorkspaceId};
 
 use self::aborted_slots::AbortedSlots;
 use self::barrier_room::BarrierRoom;
@@ -161,11 +161,6 @@ impl Steps {
 
     pub fn is_in_flight(&self, key: StepKey) -> bool {
         self.order.attempts_not_set_aside().any(|attempt| attempt.key == key)
-    }
-
-    /// Whether some step is running, and all that are running are of this plan.
-    pub fn runs_only(&self, plan: PlanId) -> bool {
-        self.order.running > 0 && self.order.attempts().all(|attempt| attempt.route.plan == plan)
     }
 
     /// Whether steps are pending, and none that is running uses this machine or task.

@@ -15,7 +15,7 @@ use crate::cluster::faults::Suspect;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
-use crate::plans::{InstalledPlan, Plans, Route};
+use crate::plans::{Adopted, InstalledPlan, Plans, Route};
 use crate::shards::AbsentShard;
 use crate::wait::Stall;
 
@@ -26,6 +26,8 @@ const LEAST_OVERDUE: Duration = Duration::from_millis(100);
 /// Going on without a machine starts the running steps again. That is worth it once the machine has been silent for this share
 /// of the time that they have had.
 const SHARE_OF_WORK: u32 = 3;
+/// What it costs to start the running steps again, apart from the work that they have done.
+const COST_OF_AN_EPOCH: Duration = Duration::from_millis(50);
 
 /// A running step that is getting nowhere, since when, and why.
 struct StalledAttempt<'a> {
@@ -73,6 +75,22 @@ impl Steps {
         let is_cheap = attempts
             .all(|attempt| cx.now - attempt.launched.max(self.committed_at) <= SHARE_OF_WORK * silence);
         is_stalled && is_cheap
+    }
+
+    /// Whether the running steps would end sooner if they started again, now that a plan does without some stragglers.
+    pub fn gain_by_starting_again(&self, adopted: &Adopted, now: Duration) -> bool {
+        let one_step = Duration::try_from_secs_f64(adopted.seconds).unwrap_or(Duration::MAX);
+        let (mut gain, mut loss) = (Duration::ZERO, Duration::ZERO);
+        for Slot { pending, attempt } in &self.order.slots {
+            let Some((step, attempt)) = pending.step().zip(attempt.as_ref()) else { continue };
+            let left_out = adopted.left_out.iter().filter(|it| attempt.route.has(it.machine));
+            let lag = left_out.map(|it| it.lag).max().filter(|_| step.compiled.fingerprint == adopted.step);
+            gain += lag.filter(|_| attempt.outcome.is_none()).unwrap_or_default();
+            // One that a straggler holds up has spent the rest of its time waiting.
+            loss =
+                loss.max((now - attempt.launched).min(if lag.is_some() { one_step } else { Duration::MAX }));
+        }
+        gain > loss + COST_OF_AN_EPOCH
     }
 
     /// The running steps that need something silent, or that must follow such a step. Only each session's first of a plan is listed.

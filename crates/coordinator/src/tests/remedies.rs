@@ -105,6 +105,25 @@ impl Job {
 }
 
 #[test]
+fn a_machine_that_hardly_runs_is_found_within_two_seconds() {
+    let mut job = Job::new(2, 2);
+    job.run_calmly(20, 150);
+    job.step_with_stalls(1600, &[PARAMETER], 400);
+    assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-0"]);
+}
+
+#[test]
+fn machines_that_all_keep_failing_are_not_avoided_one_by_one_as_each_reaches_its_third_time() {
+    let mut job = Job::new(7, 1);
+    for machine in (0..4).flat_map(|_| 0..8) {
+        job.world.disconnect(machine);
+        job.world.join(machine);
+        job.world.pass(seconds(2));
+        assert!(avoided(&mut job.world, &mut job.client).is_empty());
+    }
+}
+
+#[test]
 fn a_hand_over_that_helps_is_kept() {
     let mut job = Job::new(2, 2);
     job.run_calmly(64, 150);

@@ -255,8 +255,7 @@ impl Workspace {
                 if adopted.has_created_variables {
                     self.durability.note_change();
                 }
-                // Those steps are short and wait for a straggler, so they end sooner if they start again on the new plan.
-                if adopted.held_up.is_some_and(|old| self.steps.runs_only(old)) {
+                if self.steps.gain_by_starting_again(&adopted, cx.now) {
                     self.steps.break_epoch();
                 }
             }

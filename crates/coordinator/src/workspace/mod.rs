@@ -152,7 +152,7 @@ impl Workspace {
         }
         self.review_usage(cx);
         self.share_store(cx);
-        self.plans.leave_draining_machines(cx, &self.shards, self.budget());
+        self.plans.leave_unfit_machines(cx, &self.shards, self.budget());
         self.steps.spread_watermark(cx, &self.shards, &self.snapshots);
         self.appoint_witnesses(cx);
         self.note_store_waits(cx);

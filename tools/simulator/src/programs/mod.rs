@@ -177,6 +177,13 @@ impl Workspace {
         self.with_programs(chosen)
     }
 
+    /// A workspace that only trains, with so many towers, and whose steps never fail.
+    #[cfg(test)]
+    pub fn with_towers(self, towers: usize) -> Self {
+        let programs = vec![(towers::with_replicas(Builder::new(&self.variables), towers), Placer::Cost)];
+        Self { programs, bad_feeds: 0.0, lethal_feeds: 0.0, ..self }
+    }
+
     /// A workspace with the same variables and programs, and those that a write of an upload stands in for.
     pub fn with_writes(&self) -> Self {
         let builds: [Build; 2] = [assign::some_rows, assign::every_row];

@@ -7,8 +7,11 @@ use stepwise_graph::{Op, UpdateKind, Value};
 use super::{Builder, Program};
 use crate::random::Random;
 
-pub fn build(mut g: Builder, random: &mut Random) -> Program {
-    let replicas = random.within(1..=6);
+pub fn build(g: Builder, random: &mut Random) -> Program {
+    with_replicas(g, random.within(1..=6))
+}
+
+pub fn with_replicas(mut g: Builder, replicas: usize) -> Program {
     let ids = g.add(Op::Split { replicas: replicas as u32 }, &[g.ids]);
     let (rows, weights) = (g.lookup("table", ids), g.read("weights"));
     let logits = g.pure(BinaryOp::Add, &[rows, weights]);
