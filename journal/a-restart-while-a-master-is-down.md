@@ -25,3 +25,10 @@ The operator's word rules out the second cluster. The witnesses then judge the l
 The kept log gets a new and higher history. Otherwise A's log, with its later terms, would outrank it the next time that all compared logs, and steps committed since would go.
 
 Five masters need no operator for this.
+
+## A second look
+
+The operator's word was given falsely, with the absent master only cut off, in network namespaces, while a client on each master saved without a pause. The cases were current disks, old disks, old disks with half the agents cut off too,
+a second resumption from an old disk, and one master resuming against two that still ran. No acknowledged save was missing from the store afterwards, of 5,942. In the last case there were two leaders, and only the resumed one acknowledged saves.
+
+One thing was wrong. With one master upgraded from 0.2 and two still training, the new one called them unreachable and advised the command, though both had answered with their version. It now shows them, and refuses the word.

@@ -54,3 +54,10 @@ average of 80, so the rate says little. The main job has not been upgraded. From
 
 - A variant that is new inside a command, a report, a reply or a message between agents drops the connection to an older peer. The order of an upgrade keeps new features unused until nobody is older, but nothing enforces that order.
 - The leader does not know an agent's version, so it cannot hold a new command back from just the old ones.
+
+## A second look
+
+Three masters of `1ba85748` were killed in the middle of saves and with unsaved steps, and started under this release. They were also upgraded in wrong orders (agents first, one master, two), and taken back to 0.2 and forward again.
+No acknowledged save was lost, and each store was then trained on, put back and cleaned. Deep, endless and oversized CBOR from a client costs only its request (`tests/launch/test_versions.py`).
+
+The runbook's two drills are stricter than before, since they now allow no rollback. Giving up the log is still tested in `test_masters.py`. The rehearsal no longer has the route from 0.1.

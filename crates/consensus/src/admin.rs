@@ -6,7 +6,7 @@ use serde::Serialize;
 use stepwise_transport::Security;
 
 use crate::rejoin::{Discovery, Until, best_placed, standstill};
-use crate::rpc::{Link, PeerStatus, Reply, Request};
+use crate::rpc::{Link, Reply, Request};
 use crate::{Error, Result};
 
 /// How long a change is tried for: enough to ride out an election or another change.
@@ -41,6 +41,8 @@ pub enum Role {
     Waiting,
     /// It does not answer.
     Unreachable,
+    /// It runs a release that this one cannot talk to.
+    OtherRelease,
 }
 
 /// The masters that run cannot go on by themselves, since none can show that its disk is current.
@@ -71,7 +73,7 @@ impl Admin {
                 answered.chain(discovery.silent.iter().map(|(address, _)| address.clone())).collect()
             }
         };
-        Ok(member_slots.into_iter().map(|address| describe(discovery.at(&address), address)).collect())
+        Ok(member_slots.into_iter().map(|address| describe(&discovery, address)).collect())
     }
 
     /// Why there is no leader, if that will last until a master comes back or an operator acts.
@@ -183,9 +185,11 @@ impl Admin {
     }
 }
 
-fn describe(peer_status: Option<&PeerStatus>, address: String) -> Member {
-    let Some(peer_status) = peer_status else {
-        return Member { address, role: Role::Unreachable, last_index: None, log_version: None };
+fn describe(discovery: &Discovery, address: String) -> Member {
+    let Some(peer_status) = discovery.at(&address) else {
+        let runs = discovery.of_other_releases().any(|(other, _)| *other == address);
+        let role = if runs { Role::OtherRelease } else { Role::Unreachable };
+        return Member { address, role, last_index: None, log_version: None };
     };
     let Some(running) = peer_status.running() else {
         return Member {

@@ -110,6 +110,7 @@ fn row(member: Member) -> [String; 4] {
         Role::CatchingUp => "catching up",
         Role::Waiting => "waiting",
         Role::Unreachable => "UNREACHABLE",
+        Role::OtherRelease => "OTHER RELEASE",
     };
     let shown = |number: Option<u64>| number.map_or("-".into(), |number| number.to_string());
     [member.address, role.into(), shown(member.last_index), shown(member.log_version.map(u64::from))]

@@ -142,6 +142,11 @@ async fn discovery_once_leaderless<M: Machine>(node: &Node<M>) -> Result<Discove
 
 async fn leaderless_discovery<M: Machine>(node: &Node<M>) -> Result<Discovery> {
     let discovery = discovery(node, Until::LeaderAnswers).await;
+    if let Some((address, error)) = discovery.of_other_releases().next() {
+        return Err(Error::refused(format!(
+            "{address} is not stopped: {error}. See Upgrading in the runbook"
+        )));
+    }
     match discovery.leader() {
         Some((leader, _)) => {
             Err(Error::refused(format!("the cluster is running, led by {}", leader.address)))

@@ -65,6 +65,13 @@ impl Discovery {
             .find_map(|peer_status| Some((peer_status, peer_status.running().filter(|run| run.leads)?)))
     }
 
+    /// The masters that have answered only that they are of a release which this one cannot talk to. They may be a working cluster.
+    pub fn of_other_releases(&self) -> impl Iterator<Item = &(String, crate::Error)> {
+        self.silent.iter().filter(|(_, error)| {
+            matches!(error, crate::Error::Transport(stepwise_transport::Error::Version(_)))
+        })
+    }
+
     pub fn at(&self, address: &str) -> Option<&PeerStatus> {
         self.peer_statuses.iter().find(|peer_status| peer_status.address == address)
     }

@@ -140,7 +140,7 @@ pub(crate) fn standstill(discovery: &Discovery) -> Option<(BTreeSet<String>, boo
     let is_stuck =
         discovery.leader().is_none() && !can_elect && !absent.is_empty() && waiting(discovery).count() > 0;
     let logs = present().filter(|one| history_of(one) == history_of(latest)).count();
-    is_stuck.then_some((absent, logs * 2 > voters.len()))
+    (is_stuck && discovery.of_other_releases().next().is_none()).then_some((absent, logs * 2 > voters.len()))
 }
 
 /// Why the running incarnation `id`, which has no leader, will never have one. `overdue` says that it has waited

@@ -325,7 +325,8 @@ fn a_member_whose_disk_hangs_does_not_call_itself_a_voter() {
     let segment = await_some("a segment", || files(&cluster, member, "log-").pop());
     let number: u64 = segment.file_name().unwrap().to_str().unwrap()["log-".len()..].parse().unwrap();
     let pipes = (number + 1..number + 500).map(|later| segment.with_file_name(format!("log-{later}")));
-    std::process::Command::new("mkfifo").args(pipes).output().unwrap();
+    // A child process would hold every test's ports for a moment. The member may have made the first few segments already.
+    pipes.for_each(|pipe| _ = rustix::fs::mkfifoat(rustix::fs::CWD, pipe, rustix::fs::Mode::RWXU));
     await_some("the member to notice", || (!cluster.is_voter(member)).then_some(()));
     cluster.await_progress();
 }
