@@ -1,6 +1,6 @@
 """Writes a stopped cluster as a golden file: its master's log, and a store with every kind of part.
 
-Usage: python - ARCHIVE <stopped_cluster.py. Any release since 0.2 can run it.
+Usage: python - ARCHIVE <stopped_cluster.py.
 """
 
 import contextlib
@@ -46,6 +46,11 @@ def facts(cluster):
             "fetches": train(session, range(STEPS - 3, STEPS + 20)),
         }
         status = session.status()
+        names = [name for it in session.checkpoints() for name in it.names]
+    if names:
+        # Release 0.2 had no names and no forks. Opening a fork again checks where it came from.
+        with cluster.session("trial", fork=("model", "first")) as trial:
+            found |= {"names": names, "fork": trial.read("table").tobytes().hex()}
     return found | {
         "workspaces": sorted(it["name"] for it in status["workspaces"]),
         "quotas": [[subject, allowance["memory_bytes"]] for subject, allowance in status["allowances"]],
@@ -65,7 +70,9 @@ def first_life(cluster):
         for dtype in DTYPES:
             variable = g.variable(dtype, (700, 3), dtype, 0)
             session.write(variable, (np.arange(2100).reshape(700, 3) % 5).astype(dtype))
-        session.save()
+        session.save(keep="first")
+    with cluster.session("trial", fork=("model", "first")) as trial:
+        trial.save()
 
 
 def second_life(cluster):

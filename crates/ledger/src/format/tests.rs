@@ -1,19 +1,23 @@
-//! The files in `golden` are what a store holds. `UPDATE_GOLDEN=1` rewrites those of a version not yet released.
+//! The files in `golden` are what a store holds. A version has none until it is released, when `scripts/write-golden` writes them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::fmt::Debug;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use stepwise_graph::{Constraint, Initializer, Origin, TaskKind, Variable};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Allowance, Priority, Subject};
+use stepwise_protocol::keeps::Fork;
 use stepwise_protocol::limits::Limit;
-use stepwise_protocol::{ClusterId, Generation, Part, StepNumber, Term, VariableId, Version};
+use stepwise_protocol::store_identity::file_of;
+use stepwise_protocol::{ClusterId, Generation, LifeId, Part, StepNumber, Term, VariableId, Version};
 use stepwise_tensor::{DType, Tensor};
 
 use super::*;
 use crate::catalog::{Declaration, Entry, SavedState, SavedVariable};
 use crate::history::{Request, RunId, Stretch};
+use crate::keeps::{KeepEdit, Named};
 use crate::layers::Layer;
 use crate::lineage::{Holder, Lineage};
 use crate::manifest::{
@@ -22,21 +26,28 @@ use crate::manifest::{
 use crate::variable_drops::{VariableDrop, VariableDrops};
 use crate::workspace::{Archive, LossEntry, Metadata, Run};
 
-/// The newest version that has golden files. Version 5 adds only fields that these objects leave out.
-const GOLDEN_VERSION: u32 = 4;
+fn golden_path(kind: &str, version: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("src/format/golden/{kind}.{version}"))
+}
 
-/// Checks that this is what the golden file holds, and gives the file's bytes.
-fn golden(kind: &str, encoded: &[u8]) -> Vec<u8> {
-    let path =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("src/format/golden/{kind}.{GOLDEN_VERSION}"));
-    let encoded =
-        String::from_utf8_lossy(encoded).replacen(&format!(" {VERSION} "), &format!(" {GOLDEN_VERSION} "), 1);
-    if std::env::var_os("UPDATE_GOLDEN").is_some() {
+/// Checks that `encoded` is what this version's golden file holds, and that it and every such file since version 4 decode to `value`.
+fn assert_golden<T: PartialEq + Debug>(
+    kind: &str,
+    encoded: Vec<u8>,
+    decode: fn(&[u8]) -> Result<T, Flaw>,
+    value: T,
+) {
+    let path = golden_path(kind, VERSION);
+    if path.exists() {
+        let stored = std::fs::read_to_string(&path).unwrap();
+        assert_eq!(String::from_utf8_lossy(&encoded), stored, "the format has changed: raise its version");
+    } else if std::env::var_os("WRITE_GOLDEN").is_some() {
         std::fs::write(&path, &encoded).unwrap();
     }
-    let stored = std::fs::read(&path).unwrap();
-    assert_eq!(encoded, String::from_utf8_lossy(&stored), "the format has changed");
-    stored
+    let earlier = (4..VERSION).filter_map(|version| std::fs::read(golden_path(kind, version)).ok());
+    for bytes in earlier.chain([encoded]) {
+        assert_eq!(decode(&bytes).as_ref(), Ok(&value), "{kind}");
+    }
 }
 
 fn serial(token: u32, count: u64) -> Serial {
@@ -147,23 +158,28 @@ fn metadata() -> Metadata {
     }
 }
 
+/// With all that version 5 has added.
+fn metadata_with_additions() -> Metadata {
+    let mut metadata = metadata();
+    metadata.edit_keeps(&KeepEdit::Name("best é".into(), Named { checkpoint: serial(2, 5), by: None }));
+    metadata.edit_keeps(&KeepEdit::LoopEnd(serial(2, 5), 1));
+    metadata.fork =
+        Some(Fork { workspace: "prod".into(), checkpoint: "step-3.1.4".into(), names: vec!["night".into()] });
+    metadata
+}
+
 #[test]
 fn a_manifest_matches_its_golden_file() {
-    let metadata = metadata();
-    assert_eq!(
-        decode_manifest(&golden("manifest", &encode_manifest(&metadata, metadata.committed))),
-        Ok(metadata)
-    );
+    let check = |kind, metadata: Metadata| {
+        assert_golden(kind, encode_manifest(&metadata, metadata.committed), decode_manifest, metadata)
+    };
+    check("manifest", metadata());
+    check("manifest-with-additions", metadata_with_additions());
 }
 
 #[test]
 fn what_version_3_wrote_is_still_read() {
-    let read = |kind: &str, version: u32| {
-        std::fs::read(
-            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("src/format/golden/{kind}.{version}")),
-        )
-        .unwrap()
-    };
+    let read = |kind: &str, version: u32| std::fs::read(golden_path(kind, version)).unwrap();
     let mut expected = Metadata { drops: VariableDrops::default(), ..metadata() };
     expected.losses[0].undone_drops.clear();
     assert_eq!(decode_manifest(&read("manifest", 3)), Ok(expected));
@@ -175,7 +191,7 @@ fn what_version_3_wrote_is_still_read() {
         let spared = decode_range_tombstone(&read("range-tombstone", version)).unwrap();
         (fences, history, allowances, spared, decode_tombstone(&read("tombstone", version)).unwrap())
     };
-    assert_eq!(decoded(3), decoded(GOLDEN_VERSION));
+    assert_eq!(decoded(3), decoded(4));
 }
 
 #[test]
@@ -227,7 +243,7 @@ fn history_matches_its_golden_file() {
     let request = |run, key: &str| Request { run, key: key.into(), work: std::array::from_fn(|at| at as u8) };
     let requests = vec![request(RunId(0), "batch-1"), request(RunId::unlisted("unnamed"), "\"quoted\"\n")];
     let stretches = vec![Stretch { first: StepNumber(5), previous: StepNumber(2), requests }];
-    assert_eq!(decode_history(&golden("history", &encode_history(stretches.clone()))), Ok(stretches));
+    assert_golden("history", encode_history(stretches.clone()), decode_history, stretches);
 }
 
 #[test]
@@ -243,23 +259,27 @@ fn allowances_match_their_golden_file() {
         (Subject::Workspace("night".into()), Allowance { owner: Some("ada".into()), ..Allowance::default() }),
         (Subject::Workspace("ranker".into()), allowance(None, Priority::High)),
     ]);
-    assert_eq!(decode_allowances(&golden("allowances", &encode_allowances(&allowances))), Ok(allowances));
+    assert_golden("allowances", encode_allowances(&allowances), decode_allowances, allowances);
 }
 
 #[test]
 fn tombstones_and_fences_match_their_golden_files() {
     let folder = metadata().folder;
     let spared = BTreeSet::from([folder.clone()]);
-    let range_tombstone = golden("range-tombstone", &encode_range_tombstone(spared.clone()));
-    assert_eq!(decode_range_tombstone(&range_tombstone), Ok(spared));
-    assert_eq!(decode_tombstone(&golden("tombstone", &encode_tombstone(&folder))), Ok(folder));
+    assert_golden("range-tombstone", encode_range_tombstone(spared.clone()), decode_range_tombstone, spared);
+    assert_golden("tombstone", encode_tombstone(&folder), decode_tombstone, folder);
     let holder = |log, bootstrap| Holder { log: ClusterId(log), bootstrap };
     let unknown = Lineage::unknown(Token(9));
     let known =
         Lineage::default().extended(holder(u64::MAX, 1), 0, Token(3)).extended(holder(2, 5), 17, Token(9));
     for (kind, lineage) in [("fence", unknown), ("fence-with-lineage", known)] {
-        let stored = golden(kind, &encode_fence("master-1:7000", Term(4), &lineage));
-        assert_eq!(decode_fence(Token(9), &stored), Ok(("master-1:7000".into(), lineage)));
+        let encoded = encode_fence("master-1:7000", Term(4), &lineage);
+        assert_golden(
+            kind,
+            encoded,
+            |bytes| decode_fence(Token(9), bytes),
+            ("master-1:7000".into(), lineage),
+        );
     }
 }
 
@@ -273,7 +293,11 @@ fn names_match_their_golden_file() {
     assert_eq!(ManifestName::parse(&paths[2]), Some(name(true)));
     paths.extend([manifest::parts_of(&metadata.folder), manifest::initializers_of(&metadata.folder)]);
     paths.extend(manifest::history_paths(&metadata));
-    golden("names", (paths.join("\n") + "\n").as_bytes());
+    let files = paths[..3].iter().map(|path| file_of(path, Some(LifeId(10)))).collect();
+    for (kind, names) in [("names", paths), ("names-in-a-life", files)] {
+        let text = (names.join("\n") + "\n").into_bytes();
+        assert_golden(kind, text.clone(), |bytes| Ok(bytes.to_vec()), text);
+    }
 }
 
 #[test]
