@@ -47,7 +47,7 @@ without a manifest. A drop now also deletes the files of older namesakes. Until 
   the name of the missing one. If a second copy of the newest manifest lands in such a copy, it looks well, and the missing parts are mended as damage at the next manifest or save.
 - **The refusal has a price.** The cluster used to mend a copy by hand unasked. Now, until the command has run, the shards are the only copy of what that lacks, and losing one loses it.
 - **A store that an earlier release began** keeps its bare names, since it must open with no step, and an old cluster that is still running looks for bare fences. Two such buckets can
-  still harm each other, now only between one proof and its write. Tagging only new files was weighed: every read would take two requests, and the old files would still be exposed.
+  [still harm each other](bugs/buckets_of_an_earlier_release_can_harm_each_other.md), now only between one proof and its write.
 
 ## Small saves
 
@@ -75,3 +75,24 @@ These put a backup into place by hand, and expected the cluster to mend it. `tes
 | A restore gives up the shards for parts that are gone | `a_restore_of_a_checkpoint_that_went_with_the_store_is_refused`, and the same Python test |
 
 The tests of marks, bins and the order of deletions went with them. The simulator no longer leaves out any deletion, and its `backups` family also copies backups over the store by hand.
+
+## A second look
+
+It was tried as an operator would, by someone who had not written it, on folders and on SeaweedFS: backups under training, put back twice, under running and stopped clusters, with and without the log, with names, forks and exports.
+Those held. These did not, and each has a test in `tests/cluster/test_backups.py` or `tests/tombstones.rs`.
+
+| What went wrong | Now |
+|---|---|
+| A `put-back` into an empty store was cut short. Masters with no log took the fences for a store that had lost its identity, and adopted half a copy. The command then refused it as another store | `identity` says `unfinished` from the start, and fences are copied last |
+| A store put back onto itself dropped the saves and names that were acknowledged during the copy | After the copy `identity` says `unfinished`, which stops acknowledgements, and the rest is copied. Holding it for the whole copy was simpler, but stops saves for hours in a large store |
+| A backup of an earlier life was copied over the store, and `clean` then deleted the real life | Each life lists those that it replaced, and `clean` takes no other that has a fence |
+| A store with two lives that lost its identity chose the one with the highest fence, which can be the replaced one | It is refused, and names both |
+| `copy` into a store with a range tombstone told the operator to delete that. A later range tombstone made a copy that nobody had opened count as dropped | The copy takes the tombstone's serial number, and compactions spare what the audit has seen. A higher number would make a log that starts from disks seem old |
+| The commands wrote files that any account could read | They use the nodes' umask, and refuse another account's store |
+
+**The limits.** A copy by hand can be spoilt only by work that was under way, since each manifest looks back first. No S3 request can prevent that, and the copy is never used unchecked. Masters with no log have nothing to compare a copy with. Both are true limits.
+The bare names of older stores are not: that is the old bug, and is listed as open.
+
+**The fault tests** were read against `1ba85748`. The simulator's checks are unchanged but for the new `places`, and its store no longer leaves out any deletion. The `backups` test has a third more seeds for a fourth list of faults, so each old list has as many as before.
+The judges put backups back by the command, and one scenario also expects the refusal. Every coordinator test that went was of marks, bins or the order of deletions, or has its case in `copied_over.rs`.
+One protection went with them: a folder that was swapped for a backup was spared a deletion under way, and is now like a bucket.

@@ -1,6 +1,9 @@
 """`stepwise store`, in a folder and in a real S3 server, and a store that is put back without it."""
 
+import itertools
+import os
 import shutil
+import signal
 import subprocess
 import tarfile
 import urllib.request
@@ -8,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import signals
 from probes import state
 from trainer import Trainer, state_after
 from waiting import eventually
@@ -183,6 +187,104 @@ def test_a_backup_is_not_whole_without_a_named_checkpoint(tmp_path):
         session.save(full=True)
     shutil.rmtree(min(tmp_path.glob("workspaces/*/parts/*")))
     assert "'best'" in store_command("check", tmp_path, succeeds=False)
+
+
+def start_stuck(backup, store):
+    """Starts a `put-back`, and freezes it among the parts. A pipe keeps it from getting past them first."""
+    life = (backup / "identity").read_text().split()[1]
+    os.mkfifo(pipe := backup / f"workspaces/zz_{life}")
+    command = subprocess.Popen([executable(), "store", "put-back", backup, "--store", store])
+    eventually(lambda: any(life not in path.name for path in folders.parts(store)))
+    signals.send(command.pid, signal.SIGSTOP)
+    pipe.unlink()
+    return command
+
+
+def test_masters_take_no_empty_store_that_a_backup_has_half_filled(saved, tmp_path):
+    command = start_stuck(shutil.copytree(saved, tmp_path / "backup"), store := tmp_path / "store")
+    command.kill()
+    command.wait()
+    before = contents(store)
+    with sw.local(2, 2, store=store) as cluster:
+        eventually(lambda: is_refused(cluster))
+        assert contents(store) == before
+        store_command("put-back", saved, "--store", store)
+        eventually(lambda: not is_refused(cluster))
+        store_command("clean", "--store", store)
+        with cluster.session("night") as session:
+            assert state(session) == state_after(3)
+
+
+@pytest.mark.parametrize("stop", [5, 11], ids=["two saves", "enough to delete what is being copied"])
+def test_a_store_that_is_put_back_onto_itself_keeps_what_is_saved_meanwhile(saved, tmp_path, stop):
+    store = shutil.copytree(saved, tmp_path / "store")
+    with sw.local(2, 2, store=store) as cluster, cluster.session("night") as session:
+        trainer, identity = Trainer(session), (store / "identity").read_text()
+        command = start_stuck(store, store)
+        try:
+            assert (store / "identity").read_text() == identity
+            for batch in range(3, stop):
+                trainer.run(batch, batch + 1)
+                session.save(full=True, keep="meanwhile" if batch == 4 else None)
+            cluster.close()
+        finally:
+            signals.send(command.pid, signal.SIGCONT)
+        assert command.wait() == 0
+    store_command("clean", "--store", store)
+    assert recovered(store) == state_after(stop)
+    with (
+        sw.local(2, 2, store=store) as cluster,
+        cluster.session("trial", fork=("night", "meanwhile")) as trial,
+    ):
+        assert state(trial) == state_after(5)
+
+
+def test_and_if_that_is_cut_short_it_can_be_run_again(saved, tmp_path):
+    store = shutil.copytree(saved, tmp_path / "store")
+    (store / "identity").write_text("unfinished " + (saved / "identity").read_text())
+    assert "run it again" in store_command("clean", "--store", store, succeeds=False)
+    store_command("put-back", store, "--store", store)
+    assert recovered(store) == state_after(3)
+
+
+def test_cleaning_spares_a_life_that_was_only_copied_over_and_a_put_back_can_be_undone(saved, tmp_path):
+    store = shutil.copytree(saved, tmp_path / "store")
+    store_command("put-back", store, "--store", store)
+    save_batches(store, 5)
+    real = (store / "identity").read_text().strip()
+    shutil.copytree(saved, store, dirs_exist_ok=True)
+    before = contents(store)
+    assert f"write '{real}'" in store_command("clean", "--store", store, succeeds=False)
+    assert contents(store) == before
+
+    (store / "identity").write_text(real)
+    assert f"write '{real}'" in store_command("put-back", saved, "--store", store)
+    assert recovered(store) == state_after(3)
+    (store / "identity").write_text(real)
+    store_command("put-back", store, "--store", store)
+    store_command("clean", "--store", store)
+    assert recovered(store) == state_after(5)
+
+
+def test_a_workspace_can_be_copied_to_a_store_that_has_dropped_many(saved, tmp_path):
+    with sw.local(2, 2, store=tmp_path) as cluster:
+        for number in itertools.takewhile(
+            lambda _: not folders.files(tmp_path, "manifests/tombstones/*"), range(2000)
+        ):
+            cluster.session(f"trial-{number}").drop_workspace()
+        assert folders.files(tmp_path, "manifests/tombstones/*")
+        store_command("copy", "night", "--from", saved, "--store", tmp_path)
+        with cluster.session("night") as session:
+            assert state(session) == state_after(3)
+    assert recovered(tmp_path) == state_after(3)
+
+
+def test_what_is_put_back_is_private_to_the_stores_account(saved, tmp_path):
+    store_command("put-back", saved, "--store", store := tmp_path / "store")
+    assert not any(it.st_mode & 0o077 for it in [store.stat(), *folders.entries(store).values()])
+    if os.geteuid() == 0:
+        os.chown(store / "identity", 12345, -1)
+        assert "12345" in store_command("put-back", saved, "--store", store, succeeds=False)
 
 
 def test_a_backup_does_not_replace_another_store(saved, tmp_path):

@@ -9,6 +9,39 @@ use stepwise_protocol::{LifeId, StoreIdentity};
 pub(crate) const NAME: &str = "identity";
 pub(crate) const WRONG_STORE: &str = "this is not the cluster's checkpoint store";
 
+/// Begins the file while a backup is being put back, if no cluster may use the store meanwhile.
+const UNFINISHED: &str = "unfinished";
+pub(crate) const NOT_PUT_BACK: &str =
+    "a backup is being put back into it. If `stepwise store put-back` has stopped, run it again";
+
+/// What a store's file says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Shown {
+    Missing,
+    Unreadable,
+    Sound(StoreIdentity),
+    /// A backup is being put back. This is what the store showed before, and that life is still whole.
+    Unfinished(Option<StoreIdentity>),
+}
+
+impl Shown {
+    pub fn of(contents: Option<&[u8]>) -> Self {
+        let Some(text) = contents.map(String::from_utf8_lossy) else { return Self::Missing };
+        match text.strip_prefix(UNFINISHED) {
+            Some(before) => Self::Unfinished(StoreIdentity::parse(before)),
+            None => StoreIdentity::parse(&text).map_or(Self::Unreadable, Self::Sound),
+        }
+    }
+
+    /// The life that has all of the store's files, if one is known to.
+    pub fn whole(self) -> Option<StoreIdentity> {
+        match self {
+            Self::Sound(identity) | Self::Unfinished(Some(identity)) => Some(identity),
+            _ => None,
+        }
+    }
+}
+
 pub(crate) fn new_life() -> LifeId {
     LifeId(RandomState::new().hash_one(NAME))
 }
@@ -17,23 +50,24 @@ pub(crate) fn encode(identity: StoreIdentity) -> Vec<u8> {
     format!("{identity}\n").into_bytes()
 }
 
-pub(crate) fn decode(contents: &[u8]) -> Option<StoreIdentity> {
-    StoreIdentity::parse(str::from_utf8(contents).ok()?)
+pub(crate) fn encode_unfinished(before: Option<StoreIdentity>) -> Vec<u8> {
+    format!("{UNFINISHED} {}\n", before.map(|it| it.to_string()).unwrap_or_default()).into_bytes()
 }
 
 /// What is wrong with a store whose identity object has these contents, if anything.
 pub(crate) fn mismatch(expected: StoreIdentity, contents: Option<&[u8]>) -> Option<String> {
-    let found = match contents.map(decode) {
-        Some(Some(found)) if found == expected => return None,
-        Some(Some(found)) if found.store == expected.store => {
+    let found = match Shown::of(contents) {
+        Shown::Sound(found) if found == expected => return None,
+        Shown::Sound(found) if found.store == expected.store => {
             return Some(format!(
                 "{WRONG_STORE} as it was: its file '{NAME}' should say {expected}, but says {found}. \
                  If a backup has been copied into its place, run `stepwise store put-back`"
             ));
         }
-        Some(Some(found)) => format!("says {found}"),
-        Some(None) => "is unreadable".into(),
-        None => "is missing".into(),
+        Shown::Sound(found) => format!("says {found}"),
+        Shown::Unfinished(_) => return Some(format!("{WRONG_STORE} yet: {NOT_PUT_BACK}")),
+        Shown::Unreadable => "is unreadable".into(),
+        Shown::Missing => "is missing".into(),
     };
     Some(format!(
         "{WRONG_STORE}: its file '{NAME}' should say {expected}, but {found}. \

@@ -1,5 +1,6 @@
 //! One interface to both kinds of store.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -18,7 +19,8 @@ use crate::folder::{Folder, Held, NO_FOLDER};
 use crate::format::{
     Encoded, {self},
 };
-use crate::{Result, StoreError, identity};
+use crate::identity::{self, Shown};
+use crate::{Result, StoreError};
 
 /// The largest record, such as a manifest, that is written to the store or read from it.
 pub(crate) const MAX_RECORD_BYTES: u64 = 1 << 30;
@@ -120,7 +122,10 @@ impl Store {
 
     /// The same store, expecting the identity that it shows now. This is how a tool that has no cluster opens one.
     pub async fn as_shown(&self) -> Result<Self> {
-        Ok(self.expecting(self.shown_identity().await?))
+        match self.shown().await? {
+            Shown::Unfinished(_) => Err(self.away(identity::NOT_PUT_BACK)),
+            shown => Ok(self.expecting(shown.whole())),
+        }
     }
 
     /// The files of a life, whichever identity the store shows.
@@ -136,21 +141,42 @@ impl Store {
     /// The store's identity. A store that has none is given the one proposed, in its first life.
     pub async fn identify(&self, proposed: StoreId) -> Result<StoreIdentity> {
         self.make_root().await?;
-        if self.read_record(identity::NAME).await?.is_none() {
-            // A store that has lost only this file keeps the life of its newest fence.
-            let fences = self.in_life(None).list_files(FENCES).await?;
-            let life = fences.last().map_or(Some(identity::new_life()), |fence| path_of(fence).1);
+        if self.shown().await? == Shown::Missing {
+            let life = self.only_life(proposed).await?;
             let first = identity::encode(StoreIdentity { store: proposed, life });
             let _ = self.put(identity::NAME, first, None, Mode::IfAbsent).await?;
         }
-        let found = self.shown_identity().await?;
+        let found = self.as_shown().await?.identity;
         found
             .ok_or_else(|| self.unavailable(identity::NAME, io::Error::other("it is not a store's identity")))
     }
 
+    /// The life of a store that has lost only its identity, or else a first one.
+    async fn only_life(&self, store: StoreId) -> Result<Option<LifeId>> {
+        let mut lives = self.in_life(None).lives().await?;
+        if lives.len() > 1 {
+            let lines: Vec<_> =
+                lives.into_iter().map(|life| StoreIdentity { store, life }.to_string()).collect();
+            return Err(self.away(&format!(
+                "its file '{}' is missing, and it has had several lives. Write the line of the present one there: {lines:?}",
+                identity::NAME
+            )));
+        }
+        Ok(lives.pop_first().unwrap_or(Some(identity::new_life())))
+    }
+
+    /// The lives that have a fence, as each does that a cluster has used.
+    pub(crate) async fn lives(&self) -> Result<BTreeSet<Option<LifeId>>> {
+        Ok(self.list_files(FENCES).await?.iter().map(|fence| path_of(fence).1).collect())
+    }
+
     /// The identity that the store has, if it has one. Nothing is written.
     pub async fn shown_identity(&self) -> Result<Option<StoreIdentity>> {
-        Ok(self.read_record(identity::NAME).await?.as_deref().and_then(identity::decode))
+        Ok(if let Shown::Sound(identity) = self.shown().await? { Some(identity) } else { None })
+    }
+
+    pub(crate) async fn shown(&self) -> Result<Shown> {
+        Ok(Shown::of(self.read_record(identity::NAME).await?.as_deref()))
     }
 
     pub(crate) fn identity(&self) -> Option<StoreIdentity> {
@@ -386,9 +412,7 @@ impl Store {
         let mismatch = identity::mismatch(expected, self.read_record(identity::NAME).await?.as_deref());
         *self.proved_at.lock().unwrap_or_else(PoisonError::into_inner) =
             mismatch.is_none().then(Instant::now);
-        mismatch.map_or(Ok(()), |reason| {
-            Err(StoreError::Unavailable { place: self.location.to_string(), reason })
-        })
+        mismatch.map_or(Ok(()), |reason| Err(self.away(&reason)))
     }
 
     /// This only keeps litter out of other stores. A write counts once a later call has found the identity too.
@@ -457,6 +481,10 @@ impl Store {
     /// Where an object or a folder is.
     pub(crate) fn place(&self, name: &str) -> String {
         format!("{}/{}", self.location, self.file(name).map_or_else(|_| name.into(), String::from))
+    }
+
+    fn away(&self, reason: &str) -> StoreError {
+        StoreError::Unavailable { place: self.location.to_string(), reason: reason.into() }
     }
 
     fn unavailable(&self, name: &str, error: io::Error) -> StoreError {

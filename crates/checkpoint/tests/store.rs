@@ -175,7 +175,7 @@ async fn a_part_that_a_working_store_cannot_give_fails_verification() {
 }
 
 #[tokio::test]
-async fn each_life_has_its_own_files_and_a_store_that_loses_its_identity_keeps_its_life() {
+async fn each_life_has_its_own_files_and_a_store_that_loses_its_identity_keeps_its_only_life() {
     let (root, unknown) = folder();
     fs::write(root.path().join("identity"), "7").unwrap();
     let first = unknown.as_shown().await.unwrap();
@@ -190,8 +190,13 @@ async fn each_life_has_its_own_files_and_a_store_that_loses_its_identity_keeps_i
     assert_eq!(second.list_files("fences/").await.unwrap(), ["fences/1", "fences/2_000000000000000a"]);
 
     fs::remove_file(root.path().join("identity")).unwrap();
+    let refusal = unknown.identify(StoreId(9)).await.unwrap_err().to_string();
+    assert!(
+        refusal.contains("several lives") && refusal.contains("0000000000000009 000000000000000a"),
+        "{refusal}"
+    );
+    fs::remove_file(root.path().join("fences/1")).unwrap();
     assert_eq!(unknown.identify(StoreId(9)).await.unwrap().to_string(), "0000000000000009 000000000000000a");
-    assert_eq!(unknown.delete_other_lives().await, Ok(1));
     assert_eq!(
         unknown.as_shown().await.unwrap().list_files("fences/").await.unwrap(),
         ["fences/2_000000000000000a"]

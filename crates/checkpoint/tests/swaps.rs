@@ -257,6 +257,19 @@ async fn a_bucket_that_stands_in_keeps_its_files_and_is_not_believed_to_lack_our
     }
 }
 
+/// The other bucket takes the store's place just after the proof, and neither has a life in its names.
+#[tokio::test]
+#[should_panic(expected = "known issue: buckets_of_an_earlier_release_can_harm_each_other")]
+async fn so_does_one_that_an_earlier_release_began_as_it_began_ours() {
+    let (server, unknown) = Server::start().await;
+    let buckets =
+        ["7", "8"].map(|id| Objects::from(["identity", "w/part"].map(|name| (name.into(), id.into()))));
+    *server.lock().unwrap() = Server { buckets: buckets.clone(), away: 1..2, ..Server::default() };
+    let _ = unknown.expecting(StoreIdentity::parse("7")).delete(vec!["w/part".into()]).await;
+    let after = server.lock().unwrap().buckets[1].clone();
+    assert!(after == buckets[1], "known issue: buckets_of_an_earlier_release_can_harm_each_other");
+}
+
 #[tokio::test]
 async fn a_server_that_ignores_conditional_writes_is_refused() {
     let (server, store) = Server::start().await;

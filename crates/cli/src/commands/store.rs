@@ -1,6 +1,7 @@
 //! `stepwise store`.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
 use stepwise_checkpoint::{Backup, Findings, Store, StoreError};
@@ -23,7 +24,7 @@ enum Action {
     },
     /// Make a backup what the store holds. A running cluster follows, and saves again from its shards
     PutBack {
-        /// A folder or an s3:// URL. It is only read, and may be the store itself
+        /// A folder or an s3:// URL. It may be the store itself, which then loses no save
         backup: String,
         #[command(flatten)]
         target: Target,
@@ -60,12 +61,21 @@ struct Target {
 
 impl Target {
     fn open(self) -> anyhow::Result<Store> {
-        Ok(Store::open(&self.store.map_or_else(|| Folder::new(&self.data)?.store(), Ok)?)?)
+        let location = self.store.map_or_else(|| Folder::new(&self.data)?.store(), Ok)?;
+        if let Ok(identity) = Path::new(location.trim_start_matches("file://")).join("identity").metadata() {
+            anyhow::ensure!(
+                identity.uid() == rustix::process::geteuid().as_raw(),
+                "{location} belongs to the account with id {}, whose nodes could not read what this one wrote. Run the command as that",
+                identity.uid()
+            );
+        }
+        Ok(Store::open(&location)?)
     }
 }
 
 impl StoreCommand {
     pub fn run(self) -> anyhow::Result<()> {
+        crate::process::keep_files_private();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         show(runtime.block_on(self.action.perform())?)
     }
@@ -86,6 +96,7 @@ impl Action {
             }
             Self::PutBack { backup, target, incomplete } => {
                 let (store, backup) = (target.open()?, Backup::open(&Store::open(&backup)?).await?);
+                let before = store.shown_identity().await.ok().flatten();
                 let findings = match backup.put_back(&store, !incomplete).await {
                     Err(error @ StoreError::NotWhole { .. }) => {
                         anyhow::bail!(
@@ -94,13 +105,15 @@ impl Action {
                     }
                     outcome => outcome?,
                 };
-                format!(
-                    "{}The backup is now what {} holds. Workspaces: {}\n\
-                     What the store held before takes room until you run `stepwise store clean`\n",
-                    lines(&findings),
-                    store.location(),
-                    backup.workspaces()
-                )
+                let (place, workspaces) = (store.location(), backup.workspaces());
+                let way_back = before.map(|identity| {
+                    format!(
+                        "What it held before takes room until you run `stepwise store clean`. To have that again instead, \
+                         write '{identity}' in its file 'identity', and put the store back onto itself\n"
+                    )
+                });
+                let (lines, way_back) = (lines(&findings), way_back.unwrap_or_default());
+                format!("{lines}The backup is now what {place} holds. Workspaces: {workspaces}\n{way_back}")
             }
             Self::Copy { workspace, from, target } => {
                 let store = target.open()?;

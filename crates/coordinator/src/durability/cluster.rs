@@ -146,11 +146,11 @@ impl ClusterDurability {
     }
 
     fn mend(&mut self, cx: &mut Context, gaps: Gaps) {
-        let Gaps { regression, lacks_allowances, lacks_manifest, revived, tombstones } = gaps;
+        let Gaps { regression, lacks_allowances, lacks_manifest, revived, tombstones, copied_stems } = gaps;
         if let Some(lacks) = regression {
             return note_regression(cx, Regression { lacks, is_hidden: false });
         }
-        self.tombstones.note_listed(tombstones);
+        self.tombstones.note_listed(tombstones, copied_stems);
         if lacks_allowances || lacks_manifest || !revived.is_empty() {
             tracing::warn!(
                 "the checkpoint store has been put back from a backup, so what it lacks is written again"

@@ -171,7 +171,11 @@ impl Recovery {
 
     /// What the store has forgotten, once the recovery is over and for the first caller only.
     pub fn take_gaps(&mut self, cx: &Context) -> Option<Gaps> {
-        cx.fence.token().map(|_| Gaps { revived: Vec::new(), ..std::mem::take(&mut self.gaps) })
+        cx.fence.token().map(|_| Gaps {
+            revived: Vec::new(),
+            copied_stems: Vec::new(),
+            ..std::mem::take(&mut self.gaps)
+        })
     }
 
     /// Whether this manifest was in the store when the log was compared with it.

@@ -84,3 +84,23 @@ fn each_range_tombstone_replaces_the_last() {
         other = open_other(&mut world);
     }
 }
+
+#[test]
+fn a_workspace_that_was_copied_to_the_store_outlasts_compactions_until_it_is_opened() {
+    let (source, _) = compacting();
+    let mut world = World::new();
+    world.settings.most_tombstones = 0;
+    world.elect();
+    world.pass(seconds(1));
+    let is_of_w = |path: &str| path.starts_with("manifests/w-") || path.starts_with("workspaces/w-");
+    world.store.extend(source.store.into_iter().filter(|(path, _)| is_of_w(path)));
+    world.pass(seconds(6));
+    for _ in 0..12 {
+        let mut other = open_other(&mut world);
+        drop_and_compact(&mut world, &mut other);
+    }
+    assert!(names(&world).is_empty());
+    world.elect();
+    world.pass(seconds(1));
+    assert_eq!(names(&world), ["w"]);
+}

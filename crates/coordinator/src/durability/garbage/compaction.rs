@@ -9,7 +9,9 @@ use std::time::Duration;
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::encode_range_tombstone;
-use stepwise_ledger::manifest::{MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, stem_of_folder};
+use stepwise_ledger::manifest::{
+    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, stem_of_folder,
+};
 use stepwise_protocol::coverage::Probe;
 
 use crate::context::Context;
@@ -24,6 +26,8 @@ const DELETIONS_A_CALL: usize = 1000;
 pub(in crate::durability) struct Compaction {
     /// How many tombstones could be deleted, as far as this leader knows.
     tombstones: usize,
+    /// The stems of the workspaces that have been copied to the store in this term. The log has yet to take them in.
+    copied_stems: BTreeSet<String>,
     stage: Option<Stage>,
     /// The stems that the range tombstone under way does not stand for.
     spared_stems: BTreeSet<String>,
@@ -39,9 +43,10 @@ enum Stage {
 }
 
 impl Compaction {
-    /// Takes the number that a listing has found.
-    pub fn note_listed(&mut self, tombstones: usize) {
+    /// Takes what a listing has found.
+    pub fn note_listed(&mut self, tombstones: usize, copied_stems: Vec<String>) {
         self.tombstones = self.tombstones.max(tombstones);
+        self.copied_stems.extend(copied_stems);
     }
 
     /// Notes that one more workspace has left nothing but its tombstone.
@@ -56,11 +61,13 @@ impl Compaction {
         }
         self.tombstones = 0;
         self.spared_stems = stems_in_use(&cx.ledger).map(Into::into).collect();
+        self.spared_stems.extend(self.copied_stems.iter().cloned());
         let spared = cx
             .ledger
             .folders()
             .chain(cx.ledger.unrecovered())
             .chain(cx.ledger.orphaned.values())
+            .chain(&self.copied_stems)
             .cloned()
             .collect();
         cx.record(Change::Serial);
@@ -117,6 +124,21 @@ impl Stage {
 pub(in crate::durability) fn count_tombstones(ledger: &Ledger, names: &[ManifestName]) -> usize {
     let in_use: BTreeSet<_> = stems_in_use(ledger).collect();
     lone_tombstones(names).filter(|name| !in_use.contains(name.stem.as_str())).count()
+}
+
+/// The stems among the `newest` manifests that the log does not know, and that no tombstone stands for.
+pub(in crate::durability) fn copied_stems(
+    ledger: &Ledger,
+    newest: &BTreeMap<&str, &ManifestName>,
+) -> Vec<String> {
+    let dropped = ledger.past_drops.iter().map(|(folder, _)| stem_of_folder(folder));
+    let known: BTreeSet<_> =
+        stems_in_use(ledger).chain(dropped).chain([ALLOWANCES, RANGE_TOMBSTONES]).collect();
+    let compacted = newest.get(RANGE_TOMBSTONES).map(|name| name.serial);
+    let is_copy = |name: &ManifestName| {
+        !name.is_tombstone && Some(name.serial) >= compacted && !known.contains(name.stem.as_str())
+    };
+    newest.values().filter(|name| is_copy(name)).map(|name| name.stem.clone()).collect()
 }
 
 fn stems_in_use(ledger: &Ledger) -> impl Iterator<Item = &str> {

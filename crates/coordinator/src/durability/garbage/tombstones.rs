@@ -49,8 +49,8 @@ impl Tombstones {
     }
 
     /// Takes the number of tombstones that a listing has found to be of no more use to a drop.
-    pub fn note_listed(&mut self, tombstones: usize) {
-        self.compaction.note_listed(tombstones);
+    pub fn note_listed(&mut self, tombstones: usize, copied_stems: Vec<String>) {
+        self.compaction.note_listed(tombstones, copied_stems);
     }
 
     pub fn advance(&mut self, cx: &mut Context) {

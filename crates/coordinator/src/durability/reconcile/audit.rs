@@ -13,7 +13,7 @@ use stepwise_ledger::manifest::{
 };
 
 use crate::context::Context;
-use crate::durability::garbage::compaction::count_tombstones;
+use crate::durability::garbage::compaction::{copied_stems, count_tombstones};
 use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 use crate::late_calls::SMALL_LISTING_NAMES;
@@ -75,6 +75,8 @@ pub(in crate::durability) struct Gaps {
     pub revived: Vec<String>,
     /// How many tombstones a compaction would delete.
     pub tombstones: usize,
+    /// Those that a compaction must spare, though the log does not know them.
+    pub copied_stems: Vec<String>,
 }
 
 impl Audit {
@@ -177,6 +179,7 @@ pub(in crate::durability) fn find_gaps(ledger: &Ledger, expected: &Expected, pat
         lacks_manifest,
         revived: revived.into_iter().map(|(folder, _)| folder.clone()).collect(),
         tombstones: count_tombstones(ledger, &names),
+        copied_stems: copied_stems(ledger, &newest),
     }
 }
 

@@ -1,7 +1,6 @@
-//! Checks backups of a store, and puts them back.
-//!
-//! A backup is any copy of a store's files. Putting it back copies them into a new life of the store, and changes `identity` last.
-//! No request that is on its way can name a file of that life, and the store is as it was until the copy is whole.
+//! Checks backups of a store, and copies from them. A backup is any copy of a store's files.
+
+mod put_back;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,10 +10,10 @@ use stepwise_ledger::manifest::{
     self, ALLOWANCES, FENCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, WORKSPACES,
 };
 use stepwise_ledger::workspace::Metadata;
-use stepwise_protocol::store_identity::path_of;
 use stepwise_protocol::{Part, StoreIdentity};
 
-use crate::{Result, Store, StoreError, identity};
+use crate::identity::Shown;
+use crate::{Result, Store, StoreError};
 
 /// How many files of a backup are copied at once.
 const COPIES_AT_ONCE: usize = 8;
@@ -32,13 +31,17 @@ pub struct Findings {
 pub struct Backup {
     source: Store,
     identity: StoreIdentity,
-    /// All but the manifests, each with what it must hold, if that is known.
+    /// Those of its workspaces, each with what it must hold, if that is known.
     files: BTreeMap<String, Option<Need>>,
+    fences: Vec<String>,
     manifests: Vec<(ManifestName, Vec<u8>)>,
     /// For each workspace, the one of them that a cluster may fall back on.
     marked: Vec<ManifestName>,
     findings: Findings,
 }
+
+/// The files that have been found sound and copied, each with the part that it is, if it is one.
+type Copied = BTreeMap<String, Option<Part>>;
 
 struct Need {
     workspace: String,
@@ -64,23 +67,25 @@ impl Backup {
     }
 
     async fn open_stems(store: &Store, only: Option<&str>) -> Result<Self> {
-        let source = store.as_shown().await?;
-        let Some(identity) = source.identity() else {
-            let why = format!("{} is no checkpoint store: it has no sound file 'identity'", store.location());
-            return Err(StoreError::Invalid(why));
+        let (source, identity) = match store.shown().await? {
+            Shown::Sound(identity) => (store.expecting(Some(identity)), identity),
+            Shown::Unfinished(Some(identity)) => (store.in_life(identity.life), identity),
+            _ => {
+                let why =
+                    format!("{} is no checkpoint store: it has no sound file 'identity'", store.location());
+                return Err(StoreError::Invalid(why));
+            }
         };
         // A manifest is written after all that it names, so a store that is in use has those files when they are listed.
         let mut by_stem = BTreeMap::<_, BTreeSet<_>>::new();
         for name in source.list(MANIFESTS).await?.iter().filter_map(|path| ManifestName::parse(path)) {
             by_stem.entry(name.stem.clone()).or_default().insert(name);
         }
-        let mut paths = source.list(&only.map_or(WORKSPACES.into(), manifest::namesakes_of)).await?;
-        if only.is_none() {
-            paths.extend(source.list(FENCES).await?);
-        }
+        let paths = source.list(&only.map_or(WORKSPACES.into(), manifest::namesakes_of)).await?;
+        let fences = source.list(FENCES).await?.into_iter().filter(|path| !is_draft(path)).collect();
         let files = paths.into_iter().filter(|path| !is_draft(path)).map(|path| (path, None)).collect();
         let (manifests, marked, findings) = Default::default();
-        let mut backup = Self { source, identity, files, manifests, marked, findings };
+        let mut backup = Self { source, identity, files, fences, manifests, marked, findings };
         let range_tombstone = backup.range_tombstone(by_stem.get(RANGE_TOMBSTONES)).await?;
         for (_, names) in by_stem.iter().filter(|(stem, _)| only.is_none_or(|only| only == *stem)) {
             backup.choose_manifests(names, range_tombstone.as_ref()).await?;
@@ -225,32 +230,7 @@ impl Backup {
 
     /// Reads every file that a manifest names, and says what is wrong. Nothing is written.
     pub async fn check(&self) -> Result<Findings> {
-        self.copy_files(None).await
-    }
-
-    /// Makes this backup what a store holds, unless it has flaws and must be whole. The store may be empty, or be the backup itself.
-    /// It keeps the files of its earlier lives, until [`Store::delete_other_lives`].
-    pub async fn put_back(&self, store: &Store, must_be_whole: bool) -> Result<Findings> {
-        self.require(&self.findings, must_be_whole)?;
-        store.make_root().await?;
-        self.require_same_store(store).await?;
-        let life = Some(identity::new_life());
-        let target = store.in_life(life);
-        let findings = self.copy_files(Some(&target)).await?;
-        if let Err(error) = self.require(&findings, must_be_whole) {
-            // What stays is only litter.
-            let _ = target.delete(self.files.keys().cloned().collect()).await;
-            return Err(error);
-        }
-        self.copy_manifests(&target).await?;
-        for name in &self.marked {
-            target.replace(&name.backup_mark(), Vec::new(), None).await?;
-        }
-        self.require_same_store(store).await?;
-        self.require_copies(&target, findings == Findings::default()).await?;
-        // Rule: a life counts only once all its files are durable.
-        let identity = identity::encode(StoreIdentity { life, ..self.identity });
-        target.replace(identity::NAME, identity, None).await.map(|()| findings)
+        self.copy_files(None, &mut Copied::new()).await
     }
 
     /// Adds its workspace to the present life of a store that has never had that name. A cluster takes it in when it is first opened.
@@ -261,24 +241,24 @@ impl Backup {
         if target.identity().is_none() {
             return refuse("it is no checkpoint store yet. Start a cluster on it first");
         }
-        let (newest, _) = self.manifests.last().expect("it has a workspace");
+        let (newest, bytes) = self.manifests.last().expect("it has a workspace");
         let is_taken = async || Ok(!target.list(&manifest::manifests_of(&newest.stem)).await?.is_empty());
         if is_taken().await? {
             return refuse("it has or has had a workspace of that name");
         }
-        if let Some(path) = target.list(&manifest::manifests_of(RANGE_TOMBSTONES)).await?.last()
-            && ManifestName::parse(path).is_some_and(|name| name.serial > newest.serial)
-        {
-            return refuse(
-                "its leader would take the workspace for a dropped one. Delete manifests/tombstones/ there first",
-            );
-        }
-        let findings = self.copy_files(Some(&target)).await?;
+        let findings = self.copy_files(Some(&target), &mut Copied::new()).await?;
         self.require(&findings, true)?;
         if is_taken().await? {
             return refuse("a workspace of that name has just been made there");
         }
-        self.copy_manifests(&target).await.map(|()| findings)
+        // A range tombstone drops every workspace that it does not name, if that has only older manifests.
+        let ranges = target.list(&manifest::manifests_of(RANGE_TOMBSTONES)).await?;
+        let serials = ranges.iter().filter_map(|path| Some(ManifestName::parse(path)?.serial));
+        let name = ManifestName { serial: serials.fold(newest.serial, Ord::max), ..newest.clone() };
+        let metadata = format::decode_manifest(bytes).expect("the backup is whole");
+        let metadata = Metadata { serial: name.serial, ..metadata };
+        let bytes = format::encode_manifest(&metadata, metadata.committed);
+        target.replace(&name.path(), bytes, None).await.map(|()| findings)
     }
 
     fn require(&self, findings: &Findings, must_be_whole: bool) -> Result<()> {
@@ -291,54 +271,28 @@ impl Backup {
         Ok(())
     }
 
-    async fn require_same_store(&self, store: &Store) -> Result<()> {
-        match store.shown_identity().await? {
-            Some(shown) if shown.store != self.identity.store => Err(StoreError::Invalid(format!(
-                "{} is a backup of another store than {}. Put it back into an empty folder or prefix",
-                self.source.location(),
-                store.location()
-            ))),
-            _ => Ok(()),
-        }
-    }
-
-    /// Something may have deleted them meanwhile, as cleaning the store would. Only a sound backup has had all its files copied.
-    async fn require_copies(&self, target: &Store, is_sound: bool) -> Result<()> {
-        let mut present = BTreeSet::new();
-        for folder in [FENCES, WORKSPACES, MANIFESTS] {
-            present.extend(target.list(folder).await?);
-        }
-        let needed =
-            self.files.iter().filter(|(path, need)| path.starts_with(FENCES) || is_sound && need.is_some());
-        let manifests = self.manifests.iter().map(|(name, _)| name.path());
-        match needed.map(|(path, _)| path.clone()).chain(manifests).find(|path| !present.contains(path)) {
-            Some(path) => Err(StoreError::Unavailable {
-                place: target.place(&path),
-                reason: "it has gone since it was copied, so the store stays as it was".into(),
-            }),
-            None => Ok(()),
-        }
-    }
-
-    async fn copy_manifests(&self, target: &Store) -> Result<()> {
-        let write = |(name, bytes): &(ManifestName, Vec<u8>)| {
-            let (path, bytes) = (name.path(), bytes.clone());
-            async move { target.replace(&path, bytes, None).await }
-        };
-        stream::iter(&self.manifests).map(write).buffer_unordered(COPIES_AT_ONCE).try_collect().await
-    }
-
     /// A damaged file is left out, so that a cluster finds it missing at its first listing.
-    async fn copy_files(&self, target: Option<&Store>) -> Result<Findings> {
-        let wanted = self.files.iter().filter(|(_, need)| need.is_some() || target.is_some());
+    async fn copy_files(&self, target: Option<&Store>, copied: &mut Copied) -> Result<Findings> {
+        let is_wanted = |(path, need): &(&String, &Option<Need>)| match need {
+            Some(need) => copied.get(*path) != Some(&need.part),
+            None => target.is_some(),
+        };
+        let wanted: Vec<_> = self.files.iter().filter(is_wanted).collect();
         let copies = stream::iter(wanted).map(|(path, need)| async move {
             Ok((path, need, self.copy_file(path, need.as_ref(), target).await?))
         });
         let (mut copies, mut findings) = (copies.buffered(COPIES_AT_ONCE), self.findings.clone());
         while let Some((path, need, flaw)) = copies.try_next().await? {
-            if let (Some(Need { workspace, is_vital, .. }), Some(flaw)) = (need, flaw) {
-                let list = if *is_vital { &mut findings.flaws } else { &mut findings.notes };
-                list.push(format!("'{workspace}' needs {}, and {flaw}", self.source.place(path)));
+            let Some(Need { workspace, part, is_vital }) = need else { continue };
+            let place = self.source.place(path);
+            match flaw {
+                Some(flaw) if *is_vital => {
+                    findings.flaws.push(format!("'{workspace}' needs {place}, and {flaw}"))
+                }
+                Some(flaw) => findings
+                    .notes
+                    .push(format!("an older checkpoint of '{workspace}' needs {place}, and {flaw}")),
+                None => _ = copied.insert(path.clone(), part.clone()),
             }
         }
         Ok(findings)
@@ -367,23 +321,6 @@ impl Backup {
             target.replace(path, bytes, None).await?;
         }
         Ok(flaw)
-    }
-}
-
-impl Store {
-    /// Deletes the files of every life but the present one, and says how many there were. No backup may be on its way back.
-    pub async fn delete_other_lives(&self) -> Result<usize> {
-        let store = self.as_shown().await?;
-        let Some(identity) = store.identity() else {
-            return Err(StoreError::Invalid(format!("{} is no checkpoint store", self.location())));
-        };
-        let mut others = Vec::new();
-        for folder in [MANIFESTS, WORKSPACES, FENCES] {
-            let files = store.list_files(folder).await?;
-            others.extend(files.into_iter().filter(|file| path_of(file).1 != identity.life));
-        }
-        let count = others.len();
-        store.by_real_names().delete(others).await.map(|()| count)
     }
 }
 
