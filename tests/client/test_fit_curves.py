@@ -1,6 +1,8 @@
 """The loops that share a `logdir` make one curve."""
 
 import contextlib
+import subprocess
+import sys
 
 import pytest
 from tensorboard.backend.event_processing import event_accumulator, plugin_event_accumulator
@@ -79,3 +81,36 @@ def test_other_points_go_with_the_last_batch(session, tmp_path):
         sw.fit(step, 5, logdir=tmp_path, on_result=once(3, add))
         add()
     assert curve(tmp_path) == line(10) and [step for step, _ in curve(tmp_path, "auc")] == [2, 4, 7, 9]
+
+
+OTHER_PROGRAM = """
+import sys, stepwise as sw
+with sw.serial() as session:
+    count = sw.Graph().variable("count", ())
+    sw.fit(session.compile({"other": count}, count.add(1)), 20, logdir=sys.argv[1])
+"""
+
+
+def test_programs_that_share_a_folder_erase_nothing_and_a_reader_follows_both(tmp_path):
+    reader = event_accumulator.EventAccumulator(str(tmp_path))
+
+    def run_other():
+        subprocess.run([sys.executable, "-c", OTHER_PROGRAM, tmp_path], check=True)
+        reader.Reload()
+
+    with sw.serial() as session:
+        sw.fit(counting(session), 8, 1, logdir=tmp_path, on_result=once(3, run_other))
+        sw.fit(counting(session), 2, logdir=tmp_path)
+    ours, others = curve(tmp_path), curve(tmp_path, "other")
+    assert [value for _, value in ours + others] == [*range(10), *range(20)]
+    assert sorted(step for step, _ in ours + others) == list(range(30))
+    assert len(reader.Reload().Scalars("count")) == 10
+
+
+def test_a_file_that_a_crash_has_cut_short_hides_no_later_point(tmp_path):
+    with sw.serial() as session:
+        sw.fit(counting(session), 5, logdir=tmp_path)
+        (path,) = tmp_path.glob("*tfevents*")
+        path.write_bytes(path.read_bytes()[:-3])
+        sw.fit(counting(session), 5, logdir=tmp_path)
+    assert curve(tmp_path) == [point for point in line(10) if point != (4, 4)]

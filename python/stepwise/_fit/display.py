@@ -51,10 +51,8 @@ class Display:
 
     def close(self) -> None:
         self._bar.close()
-        # A traceback may keep this alive, and the next writer must read afresh where the curves end.
-        curves, self._curves = self._curves, None
-        if curves is not None:
-            curves.flush()
+        if self._curves is not None:
+            self._curves.flush()
 
 
 def _scalars(result: Result) -> dict[str, float]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import re
 import secrets
 import socket
@@ -20,13 +21,26 @@ _SUMMARY_EVENT = re.compile(rb"(?:\x09.{8})?(?:\x10([\x80-\xff]{0,8}[\x00-\x7f])
 
 
 class EventFile:
-    """A new file in a folder that TensorBoard watches. Nothing is written to it until it is flushed."""
+    """A file in a folder that TensorBoard watches. Nothing is written to it until it is flushed."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, path: Path, size: int) -> None:
+        self.path, self._unwritten = path, bytearray()
+        self.size = size
+        """With what is still to be written."""
+
+    @classmethod
+    def begin(cls, folder: Path) -> EventFile:
         # Readers take a folder's files in order of name.
         name = f"events.out.tfevents.{time.time():.6f}.{socket.gethostname()}.{secrets.token_hex(3)}"
-        self._path, self._unwritten = folder / name, bytearray()
-        self._write(0, _sized(FILE_VERSION, b"brain.Event:2"))
+        file = cls(folder / name, 0)
+        file._write(0, _sized(FILE_VERSION, b"brain.Event:2"), time.time())
+        return file
+
+    @classmethod
+    def reopen(cls, path: Path, size: int) -> EventFile | None:
+        """None unless it is a file of events that has this size, and that this user may add to."""
+        is_whole = "tfevents" in path.name and path.is_file() and path.stat().st_size == size
+        return cls(path, size) if is_whole and not path.is_symlink() and os.access(path, os.W_OK) else None
 
     @staticmethod
     def end_of(folder: Path) -> int:
@@ -34,27 +48,29 @@ class EventFile:
         steps = (step for path in folder.glob("*tfevents*") if path.is_file() for step in _steps_in(path))
         return max(steps, default=-1) + 1
 
-    def scalars(self, step: int, values: Mapping[str, float]) -> None:
+    def scalars(self, step: int, values: Mapping[str, float], wall_time: float) -> None:
         with np.errstate(over="ignore"):
             entries = (
                 _sized(VALUE, _sized(TAG, tag.encode()) + SIMPLE_VALUE + np.float32(value).tobytes())
                 for tag, value in values.items()
             )
-            self._write(step, _sized(SUMMARY, b"".join(entries)))
+            self._write(step, _sized(SUMMARY, b"".join(entries)), wall_time)
 
     def restart(self, step: int) -> None:
         """Tells readers to forget what was written for this step and later ones, which will run again."""
-        self._write(step, _sized(SESSION_LOG, STATUS_START))
+        self._write(step, _sized(SESSION_LOG, STATUS_START), time.time())
 
     def flush(self) -> None:
-        with self._path.open("ab") as file:
+        with self.path.open("ab") as file:
             file.write(self._unwritten)
         self._unwritten.clear()
 
-    def _write(self, step: int, what: bytes) -> None:
-        event = WALL_TIME + struct.pack("<d", time.time()) + STEP + _varint(step) + what
+    def _write(self, step: int, what: bytes, wall_time: float) -> None:
+        event = WALL_TIME + struct.pack("<d", wall_time) + STEP + _varint(step) + what
         length = struct.pack("<Q", len(event))
-        self._unwritten += length + _checksum(length) + event + _checksum(event)
+        record = length + _checksum(length) + event + _checksum(event)
+        self._unwritten += record
+        self.size += len(record)
 
 
 def _steps_in(path: Path) -> Iterator[int]:
