@@ -178,6 +178,11 @@ class Forger:
         next(call for call in self.calls if call["op"] == "intrude")["outcome"] = "ok"
         return "access"
 
+    def stranger_stopped_only_by_the_owners_name(self):
+        intrusion = next(call for call in self.calls if call["op"] == "intrude")
+        intrusion.update(outcome="Denied", message="the workspace 'audit' belongs to the user 'ada'")
+        return "access"
+
     def never_recovered(self):
         self.calls = [call for call in self.calls if call["client"] != "closing"]
         return "progress"

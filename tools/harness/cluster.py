@@ -121,8 +121,10 @@ class Access:
             run_command("credentials", self._authority, f"--user={user}")
         return folder
 
-    def session(self, workspace: str, run: str | None = None, user: str = USER) -> sw.RemoteSession:
-        return sw.connect(self.address, workspace, run, credentials=self.credentials_of(user))
+    def session(
+        self, workspace: str, run: str | None = None, user: str = USER, owner: str | None = None
+    ) -> sw.RemoteSession:
+        return sw.connect(self.address, workspace, run, owner=owner, credentials=self.credentials_of(user))
 
     def allow(self, **allowance: Any) -> None:
         sw.allow(self.address, credentials=self.node_credentials, **allowance)

@@ -34,6 +34,11 @@ def timeline(calls: list[dict]) -> list[tuple[bool, dict]]:
     return [event[1:] for event in sorted(events, key=lambda event: event[:2])]
 
 
+def passed_the_list(call: dict) -> bool:
+    """Whether a user was refused only for not naming the owner, which comes after the list of users."""
+    return call.get("outcome") == "Denied" and "to the user '" in call.get("message", "")
+
+
 class Checker:
     def __init__(self, size: Size, calls: list[dict], causes: Causes | None = None) -> None:
         self.size, self.calls, self.causes = size, calls, causes
@@ -79,7 +84,7 @@ class Checker:
             outcome = call.get("outcome")
             if outcome is None or call["end"] - call["start"] > BOUND:
                 self.flag("bounded", "no answer within 30 s", call)
-            if call["op"] == "intrude" and outcome in ("ok", "StepsLost"):
+            if call["op"] == "intrude" and (outcome in ("ok", "StepsLost") or passed_the_list(call)):
                 self.flag("access", "a stranger got in", call)
             elif outcome and outcome not in ANY_CALL | ALSO.get(call["op"], set()):
                 self.flag("errors", "an error that nothing called for", call)

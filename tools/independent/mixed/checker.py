@@ -9,7 +9,7 @@ import stepwise as sw
 from harness.causes import Causes
 
 from ..blame import Blame, errors_without_cause
-from ..checker import BOUND, timeline
+from ..checker import BOUND, passed_the_list, timeline
 from ..workload import digest
 from . import workload
 from .shapes import SHAPES
@@ -134,6 +134,9 @@ class Checker:
             since = revoked.get(call.get("user"), math.inf)
             if call.get("intrudes") or call["start"] > since:
                 self.flag("access", "a stranger or a revoked user got in", call)
+        for call in self.of("abuse", "Denied"):
+            if call.get("intrudes") and passed_the_list(call):
+                self.flag("access", "only the owner's name kept a stranger out", call)
 
     def lost_store_and_log(self, start: float, end: float) -> bool:
         """Whether the store was put back from a backup, and the log was lost after that."""
