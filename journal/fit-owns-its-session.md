@@ -24,14 +24,37 @@
 | Raise for any undone step of another session | Loops that share a table would end at every rollback, and so would one beside an evaluator |
 | The leader lists the variables that undone steps wrote | It is exact for exact losses, but needs a flag on each step and a field in the log, the wire and the store. It says nothing once the log is lost. Not built |
 | A Bloom filter of the written variables in made-up keys | With 30 variables in the loop, 64 bits collide with nearly any step. Not built |
-| Refuse them on any session in the callback's thread | A thread or a process gets round it, and it would refuse a program that drives two independent jobs. Not built |
 | **Go by keys, and count what they do not explain as a change** | Chosen. It raises needlessly for a step with a key of its own, or with over four updates, that left the loop's variables alone |
 
-A loss that is not exact may list nothing, so two more things are watched. A number between two of the session's steps was another session's. And sessions in one process tell its loops of their writes and of loops that
-have ended, which covers what a callback hands on even if no batch has followed it. So a loop beside any other active session raises if the log is lost, though that session may only have read.
+## When no keys are left
 
-What is left cannot be known to the loop: another process's write that no batch was seen to follow, or one from before the program crashed, if the log is then lost. The writer is told, as every client is.
-To cover it, the first such write after every save would have to wait for the store, and would hold up the loop's answers while that is away.
+A loss that is not exact may list nothing. The first design counted gaps among the numbers of the loop's steps, and had the sessions of one process tell its loops of their writes. A second look found five ways in which `fit` still returned 10 for 1,010:
+
+| The other session's write | Why it was missed |
+|---|---|
+| From another process, with no batch after it before the log was lost | No gap |
+| From before the program crashed, and the log was lost while it was down | The gaps went with the program |
+| Between a rollback and the loop's next batch, and the log was lost later | The numbers may leap there, so that gap was not counted |
+| Under a key such as `night/bonus/0` or `2027/1/8`, in any rollback | It had the form of a batch's |
+| A finished loop of another process, with no final save | Its keys were a loop's, but nobody would run it again |
+
+It also raised for a monitor that only read. So the leader now knows the loops (`ledger::loops`), and the gaps and the telling are gone.
+
+- A loop says that it is running before it reads the history, and that it has ended before it returns. Only the keys of a loop that has not ended pass for batches.
+- Any other write beside such a loop is recorded in the metadata, and so in every manifest. The first after each save is not confirmed until a manifest has it. A loss that is not exact then has `hides_write`.
+
+| Option | Why not |
+|---|---|
+| Raise for every loss that is not exact | No loop would resume by itself after a stop of the cluster |
+| Raise if the saved history shows writers beside the loop | It misses the first write, and raises for ever after one |
+| Hold every answer until that manifest, as rule 4 does | A writer would stop the loop while the store is away |
+| Refuse users' keys of the form `A/B/7` | It is the form that they would choose |
+| **Hold only the writer's answers** | Chosen. A write that was never confirmed may go untold |
+
+The record has no names, so a write to any variable ends a loop if the log is then lost. A loop that is never finished leaves its workspace paying one manifest for the first write after each save.
+
+A callback could also make its change through a second session, which is the obvious way round rule 1, and a crash before that callback left the change out. That is now refused in the loop's thread, for the loop's variables in the loop's workspace,
+so a program may still drive two independent jobs. A thread or a process that a callback starts cannot be told from any other client. The loss of its write is raised, but nothing can say that one was never begun.
 
 Rule 4 was first tried in the leader's memory. It held the answer, but the next leader confirmed the write. While the manifest is owed every answer of the workspace waits, since any could tell of the write.
 
@@ -48,6 +71,7 @@ Rule 4 was first tried in the leader's memory. It held the answer, but the next 
 | A second loop erased the curves of the first | One curve (`_fit/curves.py`) |
 
 For the curves, counting the batches in the history was the first idea. But a new workspace with the same folder would still have erased them. So the folder itself says where its curves end, in a small file, and its events are read only if that is missing.
+Two programs still erased each other's points, since each numbered its own from the end that it had first read. Points now get their steps when they are written, under a lock, and go to one file.
 
 ## Tests and programs that the rules made invalid
 
@@ -66,3 +90,12 @@ For the curves, counting the batches in the history was the first idea. But a ne
 The program that first showed [a rollback that a callback had acknowledged](bugs/fit_misses_a_rollback_that_its_callback_acknowledged.md) adds to a plain variable in its callback and runs a loop there, so it is now refused.
 `test_it_replays_a_rollback_that_its_callback_has_accepted` keeps its case. A program that is tried again with a shorter call must now acknowledge first, which `test_fit_names.py` shows.
 The coordinator's two tests that training follows an evaluation without the store now show the opposite.
+
+## A second look at the changed fault tests
+
+| Test | Verdict |
+|---|---|
+| The coordinator's two reversed tests of evaluations | Stricter. They had allowed a write to be confirmed without the store, which old disks could hide. Four tests now hold it back, one under the next leader, and two show what still needs no store |
+| `a_step_that_outlasts_every_lull_between_faults_fails_in_the_end` | Ten attempts are still required, at lulls of 31 s. At 20 s it requires exactly two, which is the promise that was withdrawn |
+| `a_long_step_whose_link_keeps_being_reset_ends` | At 13 s it must outlast two resets where it was three, and end by the third where it was the tenth. At 600 s it must outlast nine where it was three. Two periods are new |
+| `test_fit_callbacks.py` | Each old kind is refused, and each refusal's test checks the final value after the same fault. The cases of a step that is handed on were weaker than they looked, as above |

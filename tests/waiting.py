@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -17,3 +18,9 @@ def eventually(probe: Callable[[], T], seconds: float = PATIENCE_SECONDS, interv
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(interval)
     return value
+
+
+def in_a_thread(action):
+    """Waits for it. A loop takes it for another client's work, and not for its own callback's."""
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(action).result()

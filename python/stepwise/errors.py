@@ -126,6 +126,8 @@ class Loss:
     A variable of the checkpoint is back. Any other is named only if a step had used it, and is made afresh
     by the next step that declares it.
     """
+    hides_write: bool = field(default=False, repr=False)
+    """Whether it is not `exact`, and undid a write that was made while a call of `sw.fit` was unfinished."""
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> Loss:

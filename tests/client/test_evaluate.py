@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+from test_fit_callbacks import lose_the_log, lose_the_shard
 from waiting import eventually
 
 import stepwise as sw
@@ -216,3 +217,110 @@ def test_mistakes_are_refused_before_any_step(tmp_path):
         with pytest.raises(ValueError, match="same name"):
             sw.evaluate(model.score, model.data, [AUC(), AUC(weights="country")])
         assert not session.history()
+
+
+class Fed:
+    """Like `Model`, with six batches of feeds. Each of the `actions` comes once, before that batch."""
+
+    def __init__(self, session, actions=None):
+        g, self.examples, self.actions = sw.Graph(), examples(), actions or {}
+        bias = g.variable("bias", (), "float32")
+        fetch = {"logits": g.input("logits", (None,)) + bias, "labels": g.input("labels", (None,))}
+        self.score, self.train = session.compile(fetch), session.compile(updates=bias.add(1 / 32))
+
+    def __iter__(self):
+        for index, part in enumerate(np.array_split(np.arange(600), 6)):
+            self.actions.pop(index, int)()
+            yield {name: self.examples[name][part] for name in ("logits", "labels")}
+
+    expected = Model.expected
+
+
+def workspaces(session):
+    return {it["name"] for it in session.status()["workspaces"]}
+
+
+def test_a_rollback_between_two_of_its_steps_mixes_no_weights(session):
+    model = Fed(session)
+    model.score.run(next(iter(model)))
+    before = session.save()
+    model.train.run()
+    model.actions[3] = lambda: session.restore(before)
+    report = sw.evaluate(model.score, model, [LogLoss()], in_flight=1)
+    assert report["log_loss"] == pytest.approx(model.expected(0))
+
+
+def test_other_reads_meanwhile_cost_no_fork(session):
+    model = Fed(session)
+    look = session.compile(sw.Graph().variable("bias", (), "float32"))
+    model.actions = {2: look.run, 3: look.run, 5: look.run}
+    report = sw.evaluate(model.score, iter(model), [LogLoss()], in_flight=1)
+    assert report.checkpoint is None and report["log_loss"] == pytest.approx(model.expected(0))
+
+
+@pytest.mark.parametrize("fault", [lose_the_shard, lose_the_log])
+def test_a_fork_outlasts_its_own_rollback(fault):
+    with sw.local(1, 1, machines=2) as cluster, cluster.session("ranker") as session:
+        model = Fed(session, {3: lambda: fault(cluster)})
+        model.train.run()
+        report = sw.evaluate(model.score, model, [LogLoss()], checkpoint=session.save(), in_flight=2)
+        assert report.examples == 600 and report["log_loss"] == pytest.approx(model.expected(1))
+        assert workspaces(session) == {"ranker"}
+
+
+def test_a_guest_evaluates_in_a_fork_of_her_own_which_goes_even_if_it_has_no_room():
+    with sw.local(1, 1, tls=True) as cluster, cluster.session("ranker", user="ada") as ada:
+        Fed(ada).train.run()
+        ada.read(sw.Graph().variable("large", (1 << 20,)), [0])
+        ada.share("grace")
+        with cluster.session("ranker", user="grace", owner="ada") as grace:
+            model = Fed(grace)
+            model.actions[2] = model.train.run
+            report = sw.evaluate(model.score, model, [LogLoss()], in_flight=1)
+            assert report.checkpoint and report["log_loss"] == pytest.approx(model.expected(2))
+            cluster.allow(user="grace", memory=1 << 20)
+            with pytest.raises(sw.PlacementError, match="grace"):
+                sw.evaluate(model.score, model, [LogLoss()], checkpoint=report.checkpoint)
+            assert workspaces(grace) == {"ranker"}
+
+
+def test_a_loop_that_evaluates_in_its_callback_outlasts_a_rollback_in_the_middle_of_that():
+    with sw.local(1, 1, machines=2) as cluster, cluster.session("ranker") as session:
+        model, losses = Fed(session, {3: lambda: (lose_the_shard(cluster), eventually(session.losses))}), {}
+
+        def on_result(index, _):
+            if index % 4 == 3:
+                losses[index] = sw.evaluate(model.score, model, [LogLoss()], in_flight=2)["log_loss"]
+
+        with pytest.warns(RuntimeWarning, match="also undid"):
+            assert sw.fit(model.train, 8, 1, on_result=on_result).losses
+        assert losses == pytest.approx({3: model.expected(4), 7: model.expected(8)})
+
+
+def test_it_runs_beside_a_loop_that_saves_at_every_step():
+    with sw.local(1, 1) as cluster, cluster.session("ranker") as session, cluster.session("ranker") as other:
+        model, stop = Fed(session), threading.Event()
+        arguments = Fed(other).train, lambda _: None if stop.is_set() else {}, 16, 1
+        (loop := threading.Thread(target=sw.fit, args=arguments)).start()
+        try:
+            eventually(lambda: len(session.checkpoints()) > 1)
+            reports = [sw.evaluate(model.score, model, [AUC()], in_flight=1) for _ in range(8)]
+        finally:
+            stop.set()
+            loop.join()
+        assert any(it.checkpoint for it in reports)
+        assert [it["auc"] for it in reports] == pytest.approx([AUC()(model.examples)] * 8)
+
+
+def test_a_table_by_key_admits_no_key_of_an_evaluation(session):
+    g = sw.Graph()
+    items = sw.nn.KeyedEmbedding(g, "items", 64, width=1, shards=2, admit_after=1)
+    logits, labels = items(g.input("keys", (None,), "int64"))[:, 0], g.input("labels", (None,))
+    train = session.compile(updates=sw.optim.SGD(1.0).minimize(((logits - labels) ** 2).mean()))
+    score = session.compile({"logits": logits, "labels": labels})
+    for _ in range(20):
+        train.run({"keys": [2**62, -7], "labels": [1, -1]})
+    held_out = [{"keys": [2**62, -7, 5], "labels": [1, 0, 1]}]
+    for checkpoint in (None, session.save()):
+        assert sw.evaluate(score, held_out, [AUC()], checkpoint=checkpoint)["auc"] == 1
+    assert items.counts(session).admitted == 2

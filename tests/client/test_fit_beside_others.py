@@ -1,5 +1,7 @@
 """Other sessions may write a loop's variables, and `sw.fit` raises if a rollback undoes such a write."""
 
+import os
+import signal
 import subprocess
 import sys
 import threading
@@ -8,11 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from test_fit_callbacks import adding, lose_the_log, lose_the_shard
+from test_fit_callbacks import adding, lose_the_log, lose_the_shard, refused
 from test_fit_recovery import Crash, crash
-from waiting import eventually
+from waiting import eventually, in_a_thread
 
 import stepwise as sw
+from harness import inject
 
 pytestmark = pytest.mark.filterwarnings("ignore:a rollback also undid")
 
@@ -20,7 +23,10 @@ WRITER = """
 import sys, stepwise as sw
 with sw.connect(sys.argv[1], "shared") as session:
     step = session.compile(updates=sw.Graph().variable(sys.argv[2], (), "int64").add(1000))
-    step.run(key=sys.argv[3] or None)
+    if sys.argv[3] == "fit":
+        sw.fit(step, 1, save_every=None, final_save=False)
+    else:
+        step.run(key=sys.argv[3] or None)
 """
 
 
@@ -55,7 +61,7 @@ def restore_last(cluster):
         operator.restore(operator.checkpoints()[-1])
 
 
-@pytest.mark.parametrize("key", ["", "bonus"])
+@pytest.mark.parametrize("key", ["", "bonus", "night/bonus/0", "2027/1/8"])
 @pytest.mark.parametrize("fault", [lose_the_shard, lose_the_log, restore_last])
 def test_it_raises_until_the_loss_of_another_clients_write_is_acknowledged(cluster, session, fault, key):
     step, strike = adding(session, 1), striking(cluster, session, fault)
@@ -104,14 +110,62 @@ def test_it_raises_for_what_its_callback_handed_on_though_no_batch_has_followed(
             "key like a batch's": lambda: bonus.run(key="night/bonus/0"),
             "loop": lambda: sw.fit(bonus, 1, save_every=None, final_save=False),
         }[how]
-        on_result = script({3: session.save, 4: lambda: (change(), striking(cluster, session, fault)())})
+        on_result = script(
+            {3: session.save, 4: lambda: (in_a_thread(change), striking(cluster, session, fault)())}
+        )
         with pytest.raises(sw.StepsLost, match="not this loop's"):
             sw.fit(adding(session, 1), 10, 1, None, on_result=on_result)
 
 
-@pytest.mark.parametrize(
-    ("when", "fault"), [("down", lose_the_shard), ("resumed", lose_the_shard), ("resumed", lose_the_log)]
-)
+@pytest.mark.parametrize("how", ["step", "loop"])
+@pytest.mark.parametrize("fault", [lose_the_shard, lose_the_log])
+def test_so_it_does_if_that_was_another_process(cluster, session, fault, how):
+    def change():
+        write_elsewhere(cluster, key="" if how == "step" else "fit")
+        striking(cluster, session, fault)()
+
+    with pytest.raises(sw.StepsLost, match="not this loop's"):
+        sw.fit(adding(session, 1), 10, 1, None, on_result=script({3: session.save, 4: change}))
+
+
+@pytest.mark.parametrize("who", ["on_result", "function"])
+@pytest.mark.parametrize("how", ["step", "write", "drop", "loop"])
+def test_a_callback_may_not_change_its_variables_through_another_session(cluster, session, who, how):
+    with cluster.session("shared") as other, cluster.session("apart") as apart:
+        bonus, spare = adding(other, 1000), other.compile(updates=sw.Graph().variable("spare", ()).add(1))
+        changes = {
+            "step": bonus.run,
+            "write": lambda: other.write("total", 1000),
+            "drop": lambda: other.drop("total"),
+            "loop": lambda: sw.fit(bonus, 1),
+        }
+        attempt = refused(changes[how], "from a callback.*between two loops")
+
+        def call(*_):
+            attempt(), spare.run(), other.read("total"), adding(apart, 1).run()
+            return {}
+
+        batches, on_result = (3, call) if who == "on_result" else (call, None)
+        sw.fit(adding(session, 1), batches, steps=3, on_result=on_result)
+        assert attempt.count == apart.read("total") == session.read("total") == 3
+        changes[how]()
+
+
+def test_it_raises_for_a_write_that_came_between_a_rollback_and_its_next_batch(cluster, session):
+    first = script({0: session.save, 3: lambda: restore_last(cluster)})
+    late = {1: lambda: write_elsewhere(cluster), 5: striking(cluster, session, lose_the_log)}
+
+    def batch(index):
+        if session.losses():
+            script(late)(index, None)
+        return {}
+
+    with pytest.raises(sw.StepsLost, match="not this loop's"):
+        sw.fit(adding(session, 1), batch, 1, None, steps=10, on_result=first)
+
+
+@pytest.mark.parametrize("when", ["down", "resumed"])
+@pytest.mark.parametrize("fault", [lose_the_shard, lose_the_log])
 def test_a_program_that_resumes_raises_for_a_write_among_its_earlier_batches(cluster, session, when, fault):
     on_result = script({3: session.save, 4: lambda: write_elsewhere(cluster), 6: crash})
     with pytest.raises(Crash):
@@ -144,6 +198,37 @@ def test_loops_that_share_a_variable_each_run_their_own_batches_again(cluster):
         assert all(pool.map(program, [1, 1000]))
     with cluster.session("shared") as session:
         assert session.read("total") == 40_040
+
+
+def test_the_loop_goes_on_without_the_store_while_a_write_beside_it_is_not_confirmed(tmp_path):
+    with (
+        sw.local(1, 1, masters=3, store=tmp_path / "store") as cluster,
+        cluster.session("shared", "night") as session,
+        cluster.session("shared") as other,
+    ):
+        bonus, heals = adding(other, 1000), []
+
+        def write():
+            with pytest.raises(sw.OutcomeUnknown):
+                in_a_thread(lambda: bonus.run(key="bonus"))
+
+        def change_leader():
+            heals.pop()()
+            os.kill(cluster.leader().pid, signal.SIGKILL)
+
+        away = lambda: heals.append(inject.unmount_store(tmp_path / "store"))  # noqa: E731
+        actions = {1: session.save, 3: away, 4: write, 6: write, 8: change_leader}
+        assert not sw.fit(adding(session, 1), 10, 2, None, on_result=script(actions)).losses
+        bonus.run(key="bonus")
+        assert session.read("total") == 1010
+
+
+def test_another_sessions_reads_end_nothing_when_the_log_is_lost(cluster, session):
+    with cluster.session("shared") as monitor:
+        look = monitor.compile(sw.Graph().variable("total", (), "int64"))
+        actions = {3: session.save, 4: look.run, 7: striking(cluster, session, lose_the_log)}
+        assert sw.fit(adding(session, 1), 10, 1, None, on_result=script(actions)).losses
+    assert session.read("total") == 10
 
 
 def test_its_own_evaluations_do_not_pass_for_anothers_steps_when_the_log_is_lost(cluster, session, tmp_path):

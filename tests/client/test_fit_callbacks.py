@@ -6,13 +6,13 @@ import itertools
 import os
 import shutil
 import signal
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from waiting import eventually
+from waiting import eventually, in_a_thread
 
 import stepwise as sw
 
@@ -118,11 +118,6 @@ def refused(change, match="between two loops"):
 
     attempt.count = 0
     return attempt
-
-
-def in_a_thread(action):
-    with ThreadPoolExecutor(1) as pool:
-        return pool.submit(action).result()
 
 
 def changes(session):

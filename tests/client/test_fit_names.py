@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from test_fit_callbacks import lose_the_log
-from waiting import eventually
+from waiting import eventually, in_a_thread
 
 import stepwise as sw
 
@@ -82,8 +82,7 @@ def test_it_does_not_go_by_another_runs_steps_when_the_log_is_lost():
         def on_result(index, _):
             if index == 1:
                 with cluster.session() as other:
-                    for number in range(9):
-                        adding(other, 1000).run(key=f"ranker/train/{number}")
+                    in_a_thread(lambda: [adding(other, 1000).run(key=f"ranker/train/{n}") for n in range(9)])
                     other.save()
             if index == 5 and faults:
                 faults.pop()(cluster)

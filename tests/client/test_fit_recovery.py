@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from waiting import eventually
+from waiting import eventually, in_a_thread
 
 import stepwise as sw
 
@@ -570,7 +570,7 @@ def twins(cluster, folder):
 def test_a_paused_program_takes_no_rows_while_its_successor_repeats_a_restart(twins, in_flight):
     paused, successor = twins
     with pytest.raises(sw.InvalidRequest, match="has taken over"):
-        sw.fit(*paused, in_flight, on_result=once(2, lambda: first_pass(*successor)))
+        sw.fit(*paused, in_flight, on_result=once(2, lambda: in_a_thread(lambda: first_pass(*successor))))
     sw.fit(*successor)
     assert (successor[0].session.read("seen") == 2).all()
 
@@ -578,7 +578,7 @@ def test_a_paused_program_takes_no_rows_while_its_successor_repeats_a_restart(tw
 def test_a_paused_program_goes_on_once_its_successor_has_put_the_dataset_back(twins):
     paused, successor = twins
     catch_up = lambda: (first_pass(*successor), sw.fit(*successor, steps=9))  # noqa: E731
-    assert sw.fit(*paused, 1, on_result=once(5, catch_up)).steps == 20
+    assert sw.fit(*paused, 1, on_result=once(5, lambda: in_a_thread(catch_up))).steps == 20
     assert (paused[0].session.read("seen") == 2).all()
 
 
@@ -665,7 +665,8 @@ def test_a_loop_notices_a_restart_that_lands_just_before_its_claim(half_restarte
     def move_first(*arguments, **options):
         found = f"5-{twins_data._pass().order % 2**64:x}"
         plan, state = twins_data._plan(twin, lambda *found: sw.data.passes.afresh(*found, 0))
-        twins_data._record(twin, plan, state, f"night/{twins_data._move_label()}-{found}-0")
+        key = f"night/{twins_data._move_label()}-{found}-0"
+        in_a_thread(lambda: twins_data._record(twin, plan, state, key))
         claim(*arguments, **options)
 
     monkeypatch.setattr(data, "_claim", move_first)
@@ -697,8 +698,7 @@ def test_a_loop_does_not_put_its_dataset_back_behind_batches_that_have_run_meanw
 
         def train_first(*arguments, **options):
             monkeypatch.undo()
-            for index in (3, 4):
-                third[0].run(key=f"night/second/{index}")
+            in_a_thread(lambda: [third[0].run(key=f"night/second/{index}") for index in (3, 4)])
             claim(*arguments, **options)
 
         sw.fit(*third, steps=3, name="second")

@@ -5,7 +5,7 @@ import os
 import signal
 
 import pytest
-from waiting import eventually
+from waiting import eventually, in_a_thread
 
 import stepwise as sw
 
@@ -51,7 +51,7 @@ def test_fit_stops_if_a_rollback_has_undone_the_drop(cluster):
             other.compile(updates=sw.Graph().variable("w", (), "int64", init=100).add(1)).run()
 
         with pytest.raises(sw.StepsLost, match="drop of 'w'") as raised:
-            fit_and_lose_a_shard(cluster, session, first=5000, just_before=start_afresh)
+            fit_and_lose_a_shard(cluster, session, first=5000, just_before=lambda: in_a_thread(start_afresh))
         assert raised.value.losses[0].undone_drops == ["w"]
         session.acknowledge(raised.value)
         assert session.read("w") == 5001

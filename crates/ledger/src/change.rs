@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_graph::{Cuts, GraphError};
 use stepwise_planner::Precedent;
 use stepwise_program::{Homes, MachineId, TaskId};
-use stepwise_protocol::client::{Allowance, BegunLoop, CallId, SessionId, Subject};
+use stepwise_protocol::client::{Allowance, BegunLoop, CallId, LoopState, SessionId, Subject};
 use stepwise_protocol::keeps::Fork;
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{
@@ -217,6 +217,8 @@ pub enum Edit {
     LogConfirmed,
     /// The run is beginning this loop.
     BeginLoop(String, BegunLoop),
+    /// The session says how the loop with this prefix stands.
+    Loop(String, SessionId, LoopState),
     /// The shard's present home is where it has been asked for.
     Asked(ShardId),
 }
@@ -244,6 +246,8 @@ impl Edit {
             Self::BeginRun(_) | Self::Acknowledge(..) => false,
             // A loop that has been forgotten only makes its next program more careful.
             Self::BeginLoop(..) => false,
+            // A loop says again that it is running after any loss, and the store learns of it within about a second.
+            Self::Loop(..) => false,
             // These matter only to calls that are unanswered, and so are sent again.
             Self::Epoch | Self::ReservedNumber(_) | Self::Session(..) | Self::TrimFetches(_) => false,
             // A client whose upload has been forgotten is given another folder, or is refused when it names the parts.

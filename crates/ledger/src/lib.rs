@@ -19,6 +19,7 @@ pub mod lagging;
 pub mod layers;
 pub mod lineage;
 pub mod lives;
+pub mod loops;
 pub mod manifest;
 pub mod packed;
 mod precedents;

@@ -200,7 +200,8 @@ mod tests {
         for (to, is_told) in [(900, false), (100, true)] {
             let (generation, reason, undone_drops) = Default::default();
             let (from, to) = (StepNumber(1000), StepNumber(to));
-            let mut loss = LossEntry { generation, from, to, exact: true, reason, undone_drops };
+            let mut loss =
+                LossEntry { generation, from, to, exact: true, reason, undone_drops, hides_write: false };
             metadata.undo_drops(
                 &mut loss,
                 &History::default(),

@@ -22,6 +22,7 @@ use super::fetches::KeptFetches;
 use super::history::{History, Request, RunId};
 use super::keeps::Keeps;
 use super::lagging::LaggingCopies;
+use super::loops::{Loops, OwedManifest};
 use super::manifest::{RESERVED_STEPS, Serial};
 use super::packed::Series;
 use super::precedents::Precedents;
@@ -75,6 +76,9 @@ pub struct WorkspaceState {
     /// The writes that no client may hear of until a manifest has followed them.
     #[serde(default)]
     pub evaluations: Evaluations,
+    /// What the writers beside its loops are waiting for.
+    #[serde(default)]
+    pub(super) owed_manifest: Option<OwedManifest>,
     /// The variables that no step has read or written. The store does not have this, so after a recovery there are none.
     pub unused_variables: BTreeSet<VariableId>,
     /// Each hears of a step before any client does, unless the store has.
@@ -166,6 +170,9 @@ pub struct Metadata {
     /// The checkpoint that it began as a copy of.
     #[serde(default)]
     pub fork: Option<Fork>,
+    /// The loops that have not ended, and the last write beside them.
+    #[serde(default)]
+    pub loops: Loops,
     /// The drops of variables that a rollback may have to undo, or to leave standing.
     pub drops: VariableDrops,
     /// The files of history in the store, in order.
@@ -211,6 +218,9 @@ pub struct LossEntry {
     pub reason: String,
     /// The names of the variables whose drops it undid.
     pub undone_drops: Vec<String>,
+    /// See [`Loss::hides_write`].
+    #[serde(default)]
+    pub hides_write: bool,
 }
 
 /// The memory that tensors take, counting the small ones fairly.
@@ -326,6 +336,7 @@ impl WorkspaceState {
             drop_change_count: ChangeCount(0),
             unpublished_variables: BTreeMap::new(),
             evaluations: Evaluations::default(),
+            owed_manifest: None,
             unused_variables: BTreeSet::new(),
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
@@ -383,13 +394,14 @@ impl WorkspaceState {
     }
 
     /// Whether recovery from the store would lack this step or an earlier one of its run, and yet bring back a
-    /// checkpoint that comes after that one.
+    /// checkpoint that comes after that one. Or whether it would hide such a step from a [loop](super::loops).
     ///
     /// Rule: no step is heard of while its run's last could be forgotten with no loss to cover it. It would seem to
     /// have gone ahead of a step that never committed.
     pub fn is_unpublished(&self, step: StepNumber) -> bool {
         let run_of = |step| self.history.get(step).map(|request| request.run);
         self.filled_late.range(..=step).any(|(&late, _)| run_of(late) == run_of(step))
+            || self.follows_unpublished_write(step)
     }
 
     /// Whether the history lists a step that recovery from the store would leave out, with no loss to cover it.
@@ -426,6 +438,7 @@ impl WorkspaceState {
                 keys_to_redo: Vec::new(),
                 packed,
                 exact: loss.exact,
+                hides_write: loss.hides_write,
                 reason: loss.reason.clone(),
                 undone_drops: loss.undone_drops.clone(),
             }
@@ -527,6 +540,7 @@ impl WorkspaceState {
             Edit::BeginLoop(run, begun) => {
                 metadata.runs.entry(run.clone()).and_modify(|run| run.last_loop = Some(*begun));
             }
+            Edit::Loop(prefix, session, state) => self.set_loop(prefix, *session, *state),
             Edit::EndRun(run) => {
                 metadata.runs.entry(run.clone()).and_modify(|run| run.ended = true);
             }
@@ -564,6 +578,7 @@ impl WorkspaceState {
                 self.dismissed.retain(|_, after| *after >= *serial);
                 self.unpublished_variables.retain(|_, created| *created > *change_count);
                 self.evaluations.note_published(*change_count);
+                self.note_loops_published(*serial);
                 if matches!(self.activity, Activity::Waking(after) if after < *serial) {
                     self.activity = Activity::Busy;
                 }
@@ -609,6 +624,7 @@ impl WorkspaceState {
         }
         self.sessions.edit(commit.session, &SessionEdit::Passed(commit.call), self.metadata.generation());
         self.evaluations.note_commit(commit, &self.metadata, self.change_count);
+        self.note_commit_beside_loops(commit);
         if !commit.kept.is_empty() {
             self.fetches.keep(step, &commit.kept);
         }
@@ -634,10 +650,12 @@ impl WorkspaceState {
         metadata.base = rollback.checkpoint;
         let (from, to) = (metadata.head, metadata.saved_step());
         metadata.head = to;
+        let hides_write = std::mem::take(&mut metadata.loops.last_outside_write) > to && !rollback.exact;
         if let Some(reason) = rollback.reason.clone() {
             self.loss_change_count = self.change_count;
             let RollBack { generation, exact, is_restore, .. } = *rollback;
-            let mut loss = LossEntry { generation, from, to, exact, reason, undone_drops: Vec::new() };
+            let mut loss =
+                LossEntry { generation, from, to, exact, reason, undone_drops: Vec::new(), hides_write };
             metadata.undo_drops(&mut loss, &self.history, &self.saving, is_restore, version);
             metadata.losses.push(loss);
             // The log may lack the step that used one.

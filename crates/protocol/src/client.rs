@@ -161,6 +161,21 @@ pub enum Request {
     Contents(CheckpointAddress),
     /// Asks whether the workspace is a fork. Answered by [`Reply::Beginning`].
     Beginning,
+    /// Says how the loop whose keys have this prefix stands. Answered by [`Reply::Done`].
+    Loop(String, LoopState),
+    /// Answered by [`Reply::Loops`], even if the session has a loss to hear of.
+    Loops,
+}
+
+/// Whether a loop would run its batches again, if a rollback undid them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoopState {
+    /// It would, and its session makes no other change.
+    Running,
+    /// It has raised, and would once it is resumed.
+    Interrupted,
+    /// It would not. This is its last batch's step, or 0. It is refused if that is unsaved and the session has a loss to hear of.
+    Ended(StepNumber),
 }
 
 /// A loop of a run, by which its next program can tell whether a loss that lists no steps has undone only that loop's.
@@ -239,6 +254,8 @@ impl Request {
             | Self::Greet
             | Self::BeginLoop(_)
             | Self::LastLoop
+            | Self::Loop(..)
+            | Self::Loops
             | Self::Watch(..) => Consequence::None,
         }
     }
@@ -433,6 +450,8 @@ pub enum Reply {
     Contents(CheckpointContents),
     /// How the workspace began.
     Beginning(Beginning),
+    /// How the keys begin of each of the workspace's loops that has not ended.
+    Loops(Vec<String>),
 }
 
 /// Why a request failed. Each says whether a step happened.
@@ -604,6 +623,8 @@ pub struct Loss {
     pub reason: String,
     /// The names whose drops it undid. Each is now that of the checkpoint's variable, or is free.
     pub undone_drops: Vec<String>,
+    /// Whether it is not exact, and is known to have undone a write that was made beside a loop.
+    pub hides_write: bool,
 }
 
 /// A variable in a workspace.

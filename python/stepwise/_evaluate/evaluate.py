@@ -3,21 +3,23 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import itertools
 import os
 import secrets
 import time
 from collections import deque
-from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence, Sized
 from concurrent.futures import Future
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from tqdm.auto import tqdm
 
-from stepwise._evaluate.measures import Measure, Value
+from stepwise._evaluate.measures import Fetched, Measure, Value
 from stepwise._fit.curves import Curves
 from stepwise._graph.origin import graph_error
+from stepwise._session import evaluations
 from stepwise._session.base import Session
 from stepwise._session.records import Checkpoint, Result
 from stepwise._session.step import CompiledStep, Feeds, Work
@@ -28,11 +30,14 @@ from stepwise.errors import (
     OutcomeUnknown,
     Overloaded,
     ResultExpired,
+    StepsLost,
     Unavailable,
 )
 
 RETRY_SECONDS = 0.2
 """The pause before an evaluation's steps are submitted again."""
+
+T = TypeVar("T")
 
 
 class Evaluation(dict[str, Value]):
@@ -45,7 +50,7 @@ class Evaluation(dict[str, Value]):
 
 
 class _WeightsMayHaveChanged(Exception):
-    """Some other step has come between two of an evaluation's."""
+    """A step that may have written has come between two of an evaluation's."""
 
 
 def evaluate(
@@ -62,7 +67,7 @@ def evaluate(
 ) -> Evaluation:
     """Runs `step` on each batch, all on the same weights, and measures what it fetches. It changes nothing.
 
-    If another step runs in the workspace meanwhile, as in training, it saves and starts again on a fork of
+    If the workspace is written meanwhile, as in training, it saves and starts again on a fork of
     that checkpoint, which it then drops. The fetches that the metrics need are kept in this process's memory.
 
     Args:
@@ -82,20 +87,14 @@ def evaluate(
     if in_flight < 1:
         raise ValueError(f"in_flight must be at least 1, not {in_flight}")
     scoring = _Scoring(step, batches, metrics, in_flight, progress, patience)
-    session, fetched = step.session, None
-    if checkpoint is None:
-        with contextlib.suppress(_WeightsMayHaveChanged):
-            fetched = scoring.run(session, is_alone=False)
+    fetched = scoring.run_in_place() if checkpoint is None else None
     if fetched is None:
         if checkpoint is None and isinstance(batches, Iterator):
             raise InvalidRequest(
-                "other steps are running in the workspace, and an iterator's batches cannot be had again: "
+                "other steps are changing the workspace, and an iterator's batches cannot be had again: "
                 "pass checkpoint=session.save(), or a list"
             )
-        wanted = checkpoint or session.save()
-        checkpoint = scoring.find(wanted if isinstance(wanted, str) else wanted.id)
-        with _fork(session, checkpoint) as fork:
-            fetched = scoring.run(fork, is_alone=True)
+        checkpoint, fetched = scoring.run_in_fork(checkpoint)
     report = Evaluation((metric.name, metric(fetched)) for metric in metrics)
     report.examples = len(next(iter(fetched.values())))
     report.checkpoint = checkpoint.id if isinstance(checkpoint, Checkpoint) else None
@@ -104,15 +103,6 @@ def evaluate(
             {f"{name}/{tag}": it for tag, it in report.items() if isinstance(it, float)}
         )
     return report
-
-
-@contextlib.contextmanager
-def _fork(session: Session, checkpoint: Checkpoint) -> Iterator[Session]:
-    with session._open_fork(f"evaluation-{secrets.token_hex(6)}", checkpoint) as fork:
-        try:
-            yield fork
-        finally:
-            fork.drop_workspace()
 
 
 class _Scoring:
@@ -137,7 +127,8 @@ class _Scoring:
         if isinstance(batches, Dataset) and batches not in step._datasets():
             raise ValueError(f"the step does not read {batches!r}")
         self._fed = (*step._fed, *([batches._index()] if isinstance(batches, Dataset) else []))
-        self._here = self._compile(step.session)
+        self._source: Checkpoint | None = None
+        self._here = self._patiently(lambda: self._compile(step.session))
         if changed := sorted(self._here._plain.updated):
             raise graph_error(
                 "evaluate",
@@ -145,17 +136,60 @@ class _Scoring:
                 "model, and give the dataset that it reads as the batches",
             )
 
-    def find(self, wanted: str) -> Checkpoint:
-        """A variable that the checkpoint lacks would be evaluated at its first value."""
+    def run_in_place(self) -> Fetched | None:
+        """None if the weights may have changed meanwhile. A rollback can do that without taking a number."""
         session = self._step.session
-        checkpoint, saved = session._contents(session.workspace, wanted, session._owner)
+        rollbacks = len(self._patiently(session.losses))
+        with contextlib.suppress(_WeightsMayHaveChanged):
+            fetched = self._run(self._here)
+            if len(self._patiently(session.losses)) == rollbacks:
+                return fetched
+        return None
+
+    def run_in_fork(self, wanted: Checkpoint | str | None) -> tuple[Checkpoint, Fetched]:
+        """By default it is of a new save."""
+        session, name = self._step.session, f"evaluation-{secrets.token_hex(6)}"
+        with self._patiently(lambda: session._open_other(name)) as fork:
+            try:
+                checkpoint = self._patiently(lambda: self._fill(fork, wanted), fork)
+                return checkpoint, self._run(self._patiently(lambda: self._compile(fork), fork))
+            finally:
+                # An attempt that was not confirmed may have dropped it.
+                with contextlib.suppress(InvalidRequest):
+                    self._patiently(fork.drop_workspace, fork)
+
+    def _fill(self, fork: Session, wanted: Checkpoint | str | None) -> Checkpoint:
+        session = self._step.session
+        if self._source is None:
+            self._source = self._find(session.save() if wanted is None else wanted)
+        session._fork_into(fork, self._source)
+        return self._source
+
+    def _find(self, wanted: Checkpoint | str) -> Checkpoint:
+        """A variable that the checkpoint lacks would be evaluated at its first value."""
+        session, name = self._step.session, wanted if isinstance(wanted, str) else wanted.id
+        checkpoint, saved = session._contents(session.workspace, name, session._owner)
         if missing := sorted(self._here._variables() - {it.name for it in saved}):
-            raise CheckpointError(f"the checkpoint {wanted!r} lacks {missing}, which the step reads")
+            raise CheckpointError(f"the checkpoint {name!r} lacks {missing}, which the step reads")
         return checkpoint
 
-    def run(self, session: Session, is_alone: bool) -> dict[Any, np.ndarray]:
+    def _patiently(self, call: Callable[[], T], fork: Session | None = None) -> T:
+        """Repeats a call that the cluster could not take. Nothing writes a fork, so it loses nothing."""
+        deadline = time.monotonic() + self._patience
+        while True:
+            try:
+                return call()
+            except StepsLost as error:
+                if fork is None or not all(map(fork._owns, error.losses)) or time.monotonic() >= deadline:
+                    raise
+                self._patiently(functools.partial(fork.acknowledge, error))
+            except (Unavailable, Overloaded, OutcomeUnknown):
+                if time.monotonic() >= deadline:
+                    raise
+                time.sleep(RETRY_SECONDS)
+
+    def _run(self, step: CompiledStep) -> Fetched:
         """Every example's fetches."""
-        step = self._here if session is self._step.session else self._compile(session)
         parts: dict[Any, list[np.ndarray]] = {name: [] for name in self._fetch}
         feeds, last = self._feeds(), None
         disable = None if self._progress is None else not self._progress
@@ -163,14 +197,24 @@ class _Scoring:
         total = self._batches.steps_per_epoch if isinstance(self._batches, Dataset) else total
         with contextlib.closing(self._results(step, iter(feeds))) as results:
             for result in tqdm(results, "Evaluating", total, leave=False, unit="step", disable=disable):
-                if not is_alone and last is not None and result.step != last + 1:
-                    raise _WeightsMayHaveChanged
-                last = result.step
+                if step is self._here and last is not None:
+                    last = self._check_only_reads(last, result.step)
+                last = max(last or 0, result.step)
                 for name, arrays in parts.items():
                     arrays.append(np.ravel(result[name]))
         if last is None:
             raise ValueError("evaluate was given no batches")
         return {name: np.concatenate(parts.pop(name)) for name in self._fetch}
+
+    def _check_only_reads(self, checked: int, step: int) -> int:
+        """Raises if another step between these two may have written. Gives the last that it has checked."""
+        while checked + 1 < step:
+            page = self._patiently(functools.partial(self._step.session._history_after, checked))
+            reads = list(itertools.takewhile(lambda it: evaluations.only_reads(it.key), page))
+            if not reads:
+                raise _WeightsMayHaveChanged
+            checked = reads[-1].step
+        return checked
 
     def _compile(self, session: Session) -> CompiledStep:
         step = self._step
@@ -183,33 +227,40 @@ class _Scoring:
 
     def _results(self, step: CompiledStep, feeds: Iterator[Feeds]) -> Generator[Result, None, None]:
         """In order. A step that the cluster could not take is submitted again, with those behind it."""
-        pending: deque[tuple[Work, str, Future[Result]]] = deque()
-        failing_since = None
+        fork = None if step is self._here else step.session
+        pending: deque[tuple[Work, Future[Result]]] = deque()
+        has_failed = False
+
+        def submit(work: Work) -> tuple[Work, Future[Result]]:
+            # It changes nothing, so a second try needs no key of the first's.
+            return work, step._submit(work, step._key(None))
+
+        def take_oldest() -> Result:
+            nonlocal has_failed
+            if has_failed:
+                # Looking at every failure lets the session's later steps go ahead.
+                for _, future in pending:
+                    future.exception()
+                pending.extend([submit(pending.popleft()[0]) for _ in range(len(pending))])
+            has_failed = True
+            try:
+                result = pending[0][1].result()
+            except ResultExpired as error:
+                raise Unavailable(str(error)) from error
+            has_failed = False
+            pending.popleft()
+            return result
+
         try:
             while True:
-                for work in map(step._prepare, itertools.islice(feeds, self._in_flight - len(pending))):
-                    pending.append((work, key := step._key(None), step._submit(work, key)))
+                for batch in itertools.islice(feeds, self._in_flight - len(pending)):
+                    pending.append(submit(self._patiently(functools.partial(step._prepare, batch), fork)))
                 if not pending:
                     return
-                error = pending[0][2].exception()
-                if not isinstance(error, Unavailable | Overloaded | OutcomeUnknown | ResultExpired):
-                    failing_since = None
-                    yield pending.popleft()[2].result()
-                    continue
-                failing_since = failing_since or time.monotonic()
-                if time.monotonic() - failing_since >= self._patience:
-                    raise error
-                time.sleep(RETRY_SECONDS)
-                # Looking at every failure lets the session's later steps go ahead.
-                failed = [(work, key, future.exception()) for work, key, future in pending]
-                keyed = [
-                    (work, step._key(None) if isinstance(it, ResultExpired) else key)
-                    for work, key, it in failed
-                ]
-                pending = deque((work, key, step._submit(work, key)) for work, key in keyed)
+                yield self._patiently(take_oldest, fork)
         finally:
             # Cancelling them could restart the steps of training, and a failure must not be left unseen.
-            for _, _, future in pending:
+            for _, future in pending:
                 future.exception()
 
 

@@ -59,7 +59,8 @@ def fit(
     While it runs, its session refuses any other change, and any other loop, with `InvalidRequest`. Make a
     change in the step, with `sw.when`, `sw.schedules` or a feed, or between two loops. The program may still
     read, save, restore and evaluate, that is, run steps that update only other datasets and metrics. Other
-    sessions may write its variables, and it raises `StepsLost` if a rollback undoes such a write.
+    sessions may write its variables, though not from its callbacks, and it raises `StepsLost` if a rollback
+    undoes such a write.
 
     A dataset whose files are not those of the last night begins again at its first batch.
 
@@ -117,7 +118,7 @@ def fit(
     saver = Saver(session, save_every, FinalSave(session, prefix, keep) if final_save else None, patience)
     presence = RunningLoop(prefix, frozenset(step._variables()), functools.partial(is_own, prefix=prefix))
     with (
-        running(session, presence),
+        running(session, presence, step._plain.updated),
         contextlib.closing(Display(progress, logdir, f"{session._folder()}/{prefix}")) as display,
     ):
         loop = Loop(

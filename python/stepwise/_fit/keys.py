@@ -8,7 +8,6 @@ SKIPPED = "/skipped"
 _INDEX = re.compile(r"0|[1-9][0-9]*")
 _OWN = re.compile(rf"({_INDEX.pattern})({SKIPPED})?|begin-[0-9a-f]{{8}}|restart-[0-9a-f]{{12}}-\d+-\w+-\w+")
 """What follows the prefix in the key of a batch, of a skip, and of a step that puts a dataset in position."""
-_ANY_LOOPS = re.compile(rf".*/.*/(?:{_OWN.pattern})", re.DOTALL)
 
 
 def index_in(key: str, prefix: str) -> int | None:
@@ -20,8 +19,3 @@ def index_in(key: str, prefix: str) -> int | None:
 def is_own(key: str, prefix: str) -> bool:
     """Whether the loop with this prefix makes such a key. Other steps' keys may begin with that too."""
     return key.startswith(prefix) and _OWN.fullmatch(key, len(prefix)) is not None
-
-
-def is_any_loops(key: str) -> bool:
-    """Whether a loop of some run makes such a key."""
-    return _ANY_LOOPS.fullmatch(key) is not None

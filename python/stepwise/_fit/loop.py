@@ -27,7 +27,7 @@ from stepwise._ops.elementwise import check
 from stepwise._session.cancellable import abandon, ends_within
 from stepwise._session.claims import is_claim
 from stepwise._session.records import Commit, Result
-from stepwise._session.running import RunningLoop, tell_of_change
+from stepwise._session.running import RunningLoop
 from stepwise._session.step import CompiledStep, Work
 from stepwise.errors import (
     Error,
@@ -105,6 +105,8 @@ class Loop:
     """Why a rollback has ended the loop, if one has."""
     unreported: dict[int, Result] = field(default_factory=dict)
     """The results that have come for batches from `done` on. The cluster may not give them a second time."""
+    last_step: int = 0
+    """The number of its last step that stands."""
     others: Others = field(init=False)
 
     def run(self) -> FitReport:
@@ -114,11 +116,9 @@ class Loop:
             self._run_to_end()
         except BaseException:
             session._notes.interrupted[self.prefix] = max(self.owed, self.may_owe, self.reached or 0)
+            session._interrupt_loop(self.prefix)
             raise
         session._notes.interrupted.pop(self.prefix, None)
-        if last := self.report.last:
-            # Nobody will run its batches again from now on.
-            tell_of_change(session, Commit(last.step, last.key), self.step._plain.updated)
         self.report.skipped_batches = self.skips.before(self.done)
         self.report.steps = self.done - self.report.skipped
         self.report.saves, self.report.checkpoint = self.saver.count, self.saver.last
@@ -157,6 +157,8 @@ class Loop:
                 self._check_heard()
                 self.saver.finish()
                 self._check_heard()
+                self.step.session._set_loop(self.prefix, {"Ended": self.last_step})
+                self._check_heard()
             return True
         except StepsLost as error:
             self._drain()
@@ -190,7 +192,6 @@ class Loop:
             self._take_oldest()
             self.saver.collect(wait=self.batches.kept_bytes > FULL_BYTES)
             self.batches.forget(self.saver.safe)
-            self.others.count_steps()
             # With no checkpoint to be had, memory stays bounded at the price of not being able to replay.
             if self.saver.failing and self.batches.kept_bytes > FULL_BYTES:
                 self.batches.forget(self.done)
@@ -328,8 +329,11 @@ class Loop:
         while self.display.has_bar and not ends_within(future, LONG_WAIT_SECONDS):
             self.step.session._await_loads(True, until=future.done)
         try:
-            return future.result()
+            result = future.result()
+            self.last_step = max(self.last_step, result.step)
+            return result
         except ResultExpired as error:
+            self.last_step = max(self.last_step, error.step or 0)
             return next((it for it in self.unreported.values() if it.step == error.step), None)
         except InvalidRequest as error:
             if self.skips.reads_datasets and self.step.session._shares_run:
@@ -392,21 +396,22 @@ class Loop:
     def _recover(self) -> None:
         if not self.unsure:
             return
-        session, known_change = self.step.session, self.presence.last_change
-        history = session.history()
+        self.others.announce()
+        history = self.step.session.history()
         start = self.start = self.start or Start(self.step, self.prefix, history, self._limit())
         refusal, self.refusal = self.refusal, None
         if refusal is not None and not start.is_overtaken(history):
             raise refusal
         if self.unacknowledged is not None:
-            self.fatal = self._why_beyond_repair(start, known_change, history, self.unacknowledged.losses)
+            self.fatal = self._why_beyond_repair(start, history, self.unacknowledged.losses)
             if self.fatal is not None:
                 return
             start.accept(self.unacknowledged)
             losses, self.unacknowledged = self.unacknowledged.losses, None
             for loss in losses:
                 self._warn_of_others(loss)
-        self.others.go_on_from(history, session.losses())
+        self.others.go_on_from(history)
+        self.last_step = next((step for step, key in reversed(history) if is_own(key, self.prefix)), 0)
         if self.reached is None and (waived := start.find_waived(history)):
             name, loss = waived
             self.report.losses += self._unknown([loss])
@@ -437,9 +442,7 @@ class Loop:
         self.display.restart(self.done, self._limit())
         self.unsure = False
 
-    def _why_beyond_repair(
-        self, start: Start, known_change: Commit | None, history: list[Commit], losses: list[Loss]
-    ) -> str | None:
+    def _why_beyond_repair(self, start: Start, history: list[Commit], losses: list[Loss]) -> str | None:
         """None if running this call's batches again makes up for these losses, so that it may accept them."""
         last, notes = losses[-1], self.step.session._notes
         rollback, verb = (
@@ -456,7 +459,7 @@ class Loop:
                 f"{rollback} undid the drop of {names[0]!r}, so an older variable may have that name again: "
                 f"{last.reason}. Call session.acknowledge(error), and drop it again"
             )
-        if undone := self.others.find_undone(known_change, history, losses):
+        if undone := self.others.find_undone(history, losses):
             notes.refused[self.prefix] = last.generation
             return (
                 f"{rollback} {undone}. It is not this loop's, so the loop cannot run it again: "

@@ -28,6 +28,7 @@ from stepwise._session.records import (
     Commit,
     DamagedPart,
     Explanation,
+    LoopState,
     Result,
     SavedVariable,
     VariableInfo,
@@ -132,7 +133,7 @@ class Session(ABC):
         room for the new rows beside the old until the step commits. After `OutcomeUnknown`, write again.
         """
         name, graph = name_of(variable), None if isinstance(variable, str) else variable.graph
-        running.check_change(self, f"{name!r} cannot be written")
+        running.check_change(self, name, "written")
         for check in () if graph is None else graph._write_checks:
             check({name: values})
 
@@ -223,8 +224,12 @@ class Session(ABC):
         return self._contents(self.workspace if workspace is None else workspace, wanted, owner)[1]
 
     @abstractmethod
-    def _open_fork(self, workspace: str, checkpoint: Checkpoint) -> Session:
-        """A session of the same user, on a new fork of one of this workspace's checkpoints."""
+    def _open_other(self, workspace: str) -> Session:
+        """A session of the same user, on another workspace."""
+
+    @abstractmethod
+    def _fork_into(self, other: Session, checkpoint: Checkpoint) -> None:
+        """Makes the empty workspace of such a session a fork of one of this workspace's checkpoints."""
 
     @abstractmethod
     def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint: ...
@@ -302,7 +307,7 @@ class Session(ABC):
         declared with is left so. So unless you give only its name, the call can be repeated after any error.
         """
         table = table.weight if isinstance(table, KeyedEmbedding) else table
-        running.check_change(self, f"{name_of(table)!r} cannot be grown")
+        running.check_change(self, name_of(table), "grown")
         variables, record = self.variables(), name_of(table) + hashed_tables.RECORD
         info = _find(variables, name_of(table))
         hashes = self.read(record) if any(it.name == record for it in variables) else None
@@ -378,6 +383,10 @@ class Session(ABC):
     def history(self) -> list[Commit]:
         """The workspace's committed steps, as (step, key) pairs in order."""
 
+    def _history_after(self, step: int) -> list[Commit]:
+        """The first of the steps that follow this one. There are some, if any does."""
+        return [commit for commit in self.history() if commit.step > step]
+
     @abstractmethod
     def losses(self) -> list[Loss]:
         """Every rollback that the workspace has had, oldest first."""
@@ -395,7 +404,7 @@ class Session(ABC):
 
         A rollback that undoes one of those steps undoes the drop too, as `Loss.undone_drops` explains.
         """
-        running.check_change(self, f"{(name := name_of(variable))!r} cannot be dropped")
+        running.check_change(self, name := name_of(variable), "dropped")
         self._drop(name)
         self._notes.drops.add(name)
 
@@ -512,6 +521,16 @@ class Session(ABC):
 
     def _last_loop(self) -> BegunLoop | None:
         return None
+
+    def _set_loop(self, prefix: str, state: LoopState) -> None:  # noqa: B027
+        """Tells the leader how a loop stands, so that a loss can say if it has undone a write beside it."""
+
+    def _interrupt_loop(self, prefix: str) -> None:  # noqa: B027
+        """The same for a loop that is raising. It neither waits nor fails."""
+
+    def _unended_loops(self) -> list[str]:
+        """The prefixes of the workspace's loops that are running, or may be resumed."""
+        return []
 
     def _streak(self) -> int:
         """Changes when steps may go ahead again, after some have failed for the cluster's reasons."""

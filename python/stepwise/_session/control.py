@@ -20,6 +20,7 @@ from stepwise._session.records import (
     Commit,
     DamagedPart,
     Explanation,
+    LoopState,
     SavedVariable,
     VariableInfo,
 )
@@ -195,6 +196,14 @@ def start_begin_loop(connection: Connection, begun: BegunLoop) -> Future[object]
 def last_loop(connection: Connection) -> BegunLoop | None:
     fields = connection.call("LastLoop")
     return None if fields is None else BegunLoop(**fields)
+
+
+def start_set_loop(connection: Connection, prefix: str, state: LoopState) -> Future[object]:
+    return connection.start({"Loop": [prefix, state]})
+
+
+def unended_loops(connection: Connection) -> list[str]:
+    return connection.call("Loops")
 
 
 def explain(connection: Connection, compiled: int) -> Explanation:

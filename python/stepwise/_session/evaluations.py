@@ -41,6 +41,12 @@ def labels_in(key: str, of_writes: bool) -> set[str] | None:
     return set(found[1].split("-")) - {""} if found else None
 
 
+def only_reads(key: str) -> bool:
+    """Whether its key shows that a step changed nothing."""
+    found = _EVALUATION.fullmatch(key)
+    return found is not None and not found[1]
+
+
 def labels_of(variable: str) -> set[str]:
     """Those that may stand for a variable. A dataset's are `NAME/position` and `NAME/order`."""
     return {_label_of(variable), _label_of(variable.rpartition("/")[0])}

@@ -68,6 +68,10 @@ class Result:
         return f"Result(step={self.step}, value={self.value!r})"
 
 
+LoopState = str | dict[str, int]
+"""The protocol's: `"Running"`, `"Interrupted"` or `{"Ended": step}`."""
+
+
 class BegunLoop(NamedTuple):
     """What the store keeps of the last loop that a named run began."""
 

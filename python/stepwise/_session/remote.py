@@ -30,6 +30,7 @@ from stepwise._session.records import (
     Commit,
     DamagedPart,
     Explanation,
+    LoopState,
     Result,
     SavedVariable,
     VariableInfo,
@@ -163,10 +164,12 @@ class RemoteSession(Session):
     def _start_save(self, full: bool, name: str | None, ends_loop: bool) -> Future[Checkpoint]:
         return control.start_save(self._connection, full=full, name=name, ends_loop=ends_loop)
 
-    def _open_fork(self, workspace: str, checkpoint: Checkpoint) -> Session:
-        source = self.workspace, checkpoint
-        fork = source if self._owner is None else (*source, self._owner)
-        return connect(self._addresses, workspace, credentials=self._credentials, fork=fork)
+    def _open_other(self, workspace: str) -> Session:
+        return connect(self._addresses, workspace, credentials=self._credentials)
+
+    def _fork_into(self, other: Session, checkpoint: Checkpoint) -> None:
+        assert isinstance(other, RemoteSession), "this session has opened it"
+        forks.make(other, other._connection, forks.Source(self.workspace, checkpoint.id, self._owner))
 
     def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint:
         return control.name_checkpoint(self._connection, checkpoint, name, replace=replace)
@@ -195,6 +198,9 @@ class RemoteSession(Session):
                 pages.append(page[len(last) :])
             else:
                 return [commit for page in pages for commit in page]
+
+    def _history_after(self, step: int) -> list[Commit]:
+        return control.history(self._connection, after=step)
 
     def losses(self) -> list[Loss]:
         return control.losses(self._connection)
@@ -290,6 +296,16 @@ class RemoteSession(Session):
 
     def _last_loop(self) -> BegunLoop | None:
         return control.last_loop(self._connection) if self._shares_run else None
+
+    def _set_loop(self, prefix: str, state: LoopState) -> None:
+        control.start_set_loop(self._connection, prefix, state).result()
+
+    def _interrupt_loop(self, prefix: str) -> None:
+        with contextlib.suppress(Error):
+            control.start_set_loop(self._connection, prefix, "Interrupted")
+
+    def _unended_loops(self) -> list[str]:
+        return control.unended_loops(self._connection)
 
     def _streak(self) -> int:
         return self._native.streak()

@@ -1,19 +1,18 @@
 """What a session allows while `sw.fit` runs on it.
 
 A loop can run its own batches again after a fault, and no other code. So its session makes no other change,
-from any thread. Other sessions may, and the loop raises if a rollback undoes theirs: see `_fit/others.py`.
+from any thread, and no session changes its variables from its own thread. Other clients may, and the loop
+raises if a rollback undoes such a change: see `_fit/others.py`.
 """
 
 from __future__ import annotations
 
 import contextlib
 import threading
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
-from stepwise._session.records import Commit
 from stepwise.errors import InvalidRequest
 
 if TYPE_CHECKING:
@@ -22,7 +21,7 @@ if TYPE_CHECKING:
 
 @dataclass(eq=False)
 class RunningLoop:
-    """What the sessions of this process know of a loop, and what they tell it."""
+    """What the sessions of this process know of a loop."""
 
     prefix: str
     variables: frozenset[str]
@@ -33,15 +32,13 @@ class RunningLoop:
     """The thread that is in its iterator of batches."""
     harmless: set[str] = field(default_factory=set)
     """The keys of its session's evaluations, where those do not say so themselves."""
-    steps: deque[int] = field(default_factory=deque)
-    """The numbers of its session's steps, as they commit."""
-    last_change: Commit | None = None
-    """The last step that it knows of by which another session changed its variables."""
+    thread: int = field(default_factory=threading.get_ident)
+    """The one that runs it, and its callbacks."""
 
-    def refusal(self, what: str) -> InvalidRequest:
+    def refusal(self, what: str, when: str = "while the loop '{}' runs on this session") -> InvalidRequest:
         return InvalidRequest(
-            f"{what} while the loop '{self.prefix}' runs on this session, since the loop could not repeat "
-            "that after a fault. Make the change in the loop's step, with sw.when, sw.schedules or a feed; "
+            f"{what} {when.format(self.prefix)}, since the loop could not repeat that after a fault. Make "
+            "the change in the loop's step, with sw.when, sw.schedules or a feed; "
             "or make it between two loops"
         )
 
@@ -70,8 +67,9 @@ def loop_of(session: Session) -> RunningLoop | None:
 
 
 @contextlib.contextmanager
-def running(session: Session, loop: RunningLoop) -> Iterator[None]:
-    """Gives a session to one loop."""
+def running(session: Session, loop: RunningLoop, updated: Iterable[str]) -> Iterator[None]:
+    """Gives a session to one loop, which updates these variables."""
+    check_not_handed_on(session, updated, f"{loop.prefix}0")
     try:
         if (first := _loops.setdefault(session, loop)) is not loop:
             raise InvalidRequest(
@@ -90,14 +88,19 @@ def check_call(session: Session) -> None:
         loop.check_call()
 
 
-def check_change(session: Session, what: str) -> None:
+def check_change(session: Session, variable: str, done: str) -> None:
     if loop := _loops.get(session):
-        raise loop.refusal(what)
+        raise loop.refusal(f"{variable!r} cannot be {done}")
+    check_not_handed_on(session, [variable])
 
 
-def tell_of_change(session: Session, commit: Commit, variables: Iterable[str]) -> None:
-    """Tells this process's other loops, since nothing would list the step if the masters' log were lost."""
+def check_not_handed_on(session: Session, variables: Iterable[str], key: str = "") -> None:
+    """Refuses a change that a loop's callback makes through another session. A crash could leave it out.
+
+    Under one of the loop's own keys it is the loop's own work, which nothing leaves out.
+    """
     for other, loop in list(_loops.items()):
-        is_shared = other is not session and not loop.variables.isdisjoint(variables)
-        if is_shared and other._folder() == session._folder():
-            loop.last_change = commit
+        is_callback = other is not session and loop.thread == threading.get_ident()
+        shared = loop.variables.intersection(variables) if is_callback else ()
+        if shared and not loop.owns(key) and other._folder() == session._folder():
+            raise loop.refusal(f"{min(shared)!r} cannot be changed", "from a callback of the loop '{}'")

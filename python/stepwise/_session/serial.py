@@ -153,11 +153,13 @@ class SerialSession(Session):
             except CheckpointError as error:
                 return failed(error)
 
-    def _open_fork(self, workspace: str, checkpoint: Checkpoint) -> Session:
+    def _open_other(self, workspace: str) -> Session:
+        return SerialSession(workspace, None)
+
+    def _fork_into(self, other: Session, checkpoint: Checkpoint) -> None:
+        assert isinstance(other, SerialSession), "this session has opened it"
         # Another session may have taken this one's name since.
-        fork = SerialSession(workspace, None)
-        fork._begin_as(self.workspace, _saved_in(self, self.workspace, checkpoint.id))
-        return fork
+        other._begin_as(self.workspace, _saved_in(self, self.workspace, checkpoint.id))
 
     def _begin_as(self, workspace: str, saved: _Saved) -> None:
         self._interpreter = saved.variables.copy()

@@ -18,7 +18,7 @@ from stepwise._graph.update import flatten_effects
 from stepwise._session import claims, evaluations, running, sources
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
-from stepwise._session.records import Commit, Explanation, Form, Result
+from stepwise._session.records import Explanation, Form, Result
 from stepwise.errors import (
     Error,
     OutcomeUnknown,
@@ -278,6 +278,7 @@ class CompiledStep:
     def _key(self, given: str | None) -> str:
         """The key for one of the program's steps, unless a loop that is running rules the step out."""
         key = self.session._key(given, self._kind)
+        running.check_not_handed_on(self.session, self._plain.updated, key)
         if (loop := running.loop_of(self.session)) is not None:
             loop.check_call()
             if not loop.owns(key):
@@ -377,14 +378,8 @@ class CompiledStep:
         acknowledged = notes.acknowledged
         for name in variant.built.resets:
             notes.resets[name] = key
-        session, loop = self.session, running.loop_of(self.session)
 
         def finish(committed: Committed) -> Result:
-            if loop is not None:
-                # A claim is a step too, and comes before a dataset's next move or batch.
-                loop.steps.extend([committed[0], *(it.step for it in list(notes.claims.values()))])
-            elif variant.updated:
-                running.tell_of_change(session, Commit(committed[0], key), variant.updated)
             for name in variant.overwritten:
                 notes.assignments[name] = max(notes.assignments.get(name, 0), committed[0])
             notes.newest = max(notes.newest, (acknowledged, committed[0], key))

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -51,7 +52,9 @@ def twins(site: Site, name: str, files: Path) -> None:
         raise Crash
 
     def pause() -> None:
-        run(at(site.rng.choice([1, 1, 2, site.rng.randint(1, batches)]), crash))
+        # In the paused loop's own thread it would be refused, as a callback's change.
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(run, at(site.rng.choice([1, 1, 2, site.rng.randint(1, batches)]), crash)).result()
         if site.rng.random() < 0.3:
             site.elect()
 

@@ -188,13 +188,14 @@ fn decode_predecessor(bytes: &[u8], newer: &Metadata) -> Result<Metadata, Flaw> 
     if is_predecessor { Ok(older) } else { Err("it is of another workspace".into()) }
 }
 
-/// Gives an older manifest what must not go back with it: the numbers that have been used, and the list of users.
+/// Gives an older manifest what must not go back with it: the numbers that have been used, the list of users, and the loops.
 fn carry_over(newer: Metadata, older: &mut Metadata) {
     older.serial = newer.serial;
     older.committed = older.committed.max(newer.committed);
     older.generation = older.generation.max(newer.generation);
     older.next_variable = older.next_variable.max(newer.next_variable);
     older.shared = newer.shared;
+    older.loops = newer.loops;
 }
 
 /// Takes a workspace into the ledger, rolled back to its checkpoint and with no shard at home.

@@ -21,7 +21,7 @@ use crate::sharing::budget::Budget;
 use crate::wait::Patience;
 
 /// The longest key that a step may have.
-const KEY_BYTES: usize = 1024;
+pub(super) const KEY_BYTES: usize = 1024;
 /// The most keys that may rule one step out.
 const RULING_KEYS: usize = 256;
 const STREAK_IS_BROKEN: &str = "an earlier step of the session could not be run";

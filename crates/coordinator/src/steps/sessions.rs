@@ -9,11 +9,14 @@ use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_ledger::history;
 use stepwise_ledger::workspace::weight;
 use stepwise_protocol::Generation;
-use stepwise_protocol::client::{BegunLoop, Error, Loss, Open, Reply, Request, SessionId, WorkspaceIdentity};
+use stepwise_protocol::client::{
+    BegunLoop, Error, LoopState, Loss, Open, Reply, Request, SessionId, WorkspaceIdentity,
+};
 use stepwise_tensor::Tensor;
 
 use super::Steps;
 use super::aborted_slots::RestartCosts;
+use super::admission::KEY_BYTES;
 use super::barrier_room::BarrierPermit;
 use super::keys::KeyHash;
 use super::order::NOBODY;
@@ -341,6 +344,26 @@ impl Steps {
             cx.edit(self.id, Edit::BeginLoop(run.clone(), begun));
         }
         Ok(is_new)
+    }
+
+    /// Records how a loop stands. Says whether the answer must wait for a manifest, because other loops may build on its unsaved batches.
+    pub fn set_loop(
+        &self,
+        cx: &mut Context,
+        id: SessionId,
+        prefix: String,
+        state: LoopState,
+    ) -> Result<bool, Error> {
+        if prefix.len() > KEY_BYTES {
+            return Err(Error::Invalid(format!("a key may have at most {KEY_BYTES} bytes")));
+        }
+        let is_unsaved = matches!(state, LoopState::Ended(last) if last > cx.metadata(self.id).saved_step());
+        if is_unsaved {
+            // Other loops may have accepted the loss of its batches.
+            self.check_losses(cx, id)?;
+        }
+        cx.edit(self.id, Edit::Loop(prefix, id, state));
+        Ok(is_unsaved && cx.state(self.id).has_unpublished_write())
     }
 
     /// The last loop that a session's run began.

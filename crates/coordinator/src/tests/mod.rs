@@ -21,6 +21,7 @@ mod large_workspaces;
 mod loads;
 mod long_steps;
 mod long_turns;
+mod loops;
 mod maintenance;
 mod names;
 mod namesakes;

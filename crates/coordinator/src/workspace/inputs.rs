@@ -94,6 +94,21 @@ impl Workspace {
                 }
                 cx.out.reply_after_log(caller, Ok(Reply::Done));
             }
+            Request::Loop(prefix, state) => {
+                access?;
+                if self.steps.set_loop(cx, session, prefix, state)? {
+                    self.durability.reply_when_published(cx, caller, Reply::Done);
+                } else {
+                    self.durability.note_change();
+                    cx.out.reply_after_log(caller, Ok(Reply::Done));
+                }
+            }
+            Request::Loops => {
+                access?;
+                let prefixes =
+                    cx.metadata(self.id).loops.unended.iter().map(|it| it.prefix.clone()).collect();
+                cx.out.reply(caller, Ok(Reply::Loops(prefixes)));
+            }
             Request::LastLoop => {
                 access?;
                 let last = self.steps.last_loop(cx, session);

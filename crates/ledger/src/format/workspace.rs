@@ -12,6 +12,7 @@ use super::variable::{Declarations, StoredDeclaration, StoredVariable};
 use super::{Flaw, decode, decode_all, encode};
 use crate::catalog::Entry;
 use crate::history::RunId;
+use crate::loops::{Loop, Loops};
 use crate::manifest::Serial;
 use crate::variable_drops::{VariableDrop, VariableDrops};
 use crate::workspace::{Archive, LossEntry, Metadata, Run};
@@ -45,7 +46,9 @@ struct StoredManifest {
     checkpoints: Vec<StoredCheckpoint>,
     /// The serial number of the checkpoint that was last saved or restored.
     base: Option<String>,
-    /// Versions 3 and 4 have neither of these.
+    /// Versions 3 and 4 have none of these three.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    loops: Option<StoredLoops>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     keeps: Option<StoredKeeps>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -98,6 +101,15 @@ struct StoredRun {
     last_loop: Option<StoredLoop>,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredLoops {
+    /// How the keys begin of each loop that has not ended, oldest first.
+    unended: Vec<String>,
+    /// The last write beside them that none would run again, or 0.
+    last_outside_write: u64,
+}
+
 /// The last loop that a run began.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -122,6 +134,9 @@ struct StoredLoss {
     /// The names of the variables whose drops it undid. Version 3 has none.
     #[serde(default)]
     undone_drops: Vec<String>,
+    /// Whether it undid a write beside a loop, and may not list that. Versions 3 and 4 never say so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    hides_write: bool,
 }
 
 /// A variable that exists.
@@ -165,6 +180,7 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         exact: loss.exact,
         reason: loss.reason.clone(),
         undone_drops: loss.undone_drops.clone(),
+        hides_write: loss.hides_write,
     };
     let store_drop = |drop: &VariableDrop| StoredDrop {
         id: drop.variable.0,
@@ -196,6 +212,10 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         layers: layers.finish(),
         checkpoints,
         base: metadata.base.map(|serial| serial.to_string()),
+        loops: (metadata.loops != Loops::default()).then(|| StoredLoops {
+            unended: metadata.loops.unended.iter().map(|it| it.prefix.clone()).collect(),
+            last_outside_write: metadata.loops.last_outside_write.0,
+        }),
         keeps: StoredKeeps::new(&metadata.keeps),
         fork: metadata.fork.as_ref().map(StoredFork::new),
         drops: Some(StoredDrops { kept: kept.iter().map(store_drop).collect(), forgotten: forgotten.0 }),
@@ -219,13 +239,19 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
         let (acknowledged, last_loop) = (Generation(acknowledged), last_loop.map(load_loop));
         (name, Run { id: RunId(id), acknowledged, ended, began: Serial::default(), last_loop })
     };
-    let load_loss = |StoredLoss { generation, from, to, exact, reason, undone_drops }| LossEntry {
-        generation: Generation(generation),
-        from: StepNumber(from),
-        to: StepNumber(to),
-        exact,
-        reason,
-        undone_drops,
+    let load_loss =
+        |StoredLoss { generation, from, to, exact, reason, undone_drops, hides_write }| LossEntry {
+            generation: Generation(generation),
+            from: StepNumber(from),
+            to: StepNumber(to),
+            exact,
+            reason,
+            undone_drops,
+            hides_write,
+        };
+    let load_loops = |StoredLoops { unended, last_outside_write }| Loops {
+        unended: unended.into_iter().map(|prefix| Loop { prefix, session: None }).collect(),
+        last_outside_write: StepNumber(last_outside_write),
     };
     let load_archive =
         |StoredArchive { serial, last }| Ok(Archive { serial: serial.parse()?, last: StepNumber(last) });
@@ -246,6 +272,7 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
         checkpoints: decode_all(stored.checkpoints, |checkpoint| checkpoint.load(&declarations, &layers))?,
         base: stored.base.map(|serial| serial.parse()).transpose()?,
         keeps: stored.keeps.map(StoredKeeps::load).transpose()?.unwrap_or_default(),
+        loops: stored.loops.map(load_loops).unwrap_or_default(),
         fork: stored.fork.map(StoredFork::load),
         archives: decode_all(stored.history, load_archive)?,
         drops: VariableDrops::default(),

@@ -1,0 +1,117 @@
+//! A loss says that it has undone a write beside a loop, even if the log has gone with it.
+
+use stepwise_protocol::StepNumber;
+use stepwise_protocol::client::{Error, LoopState, Reply, Request};
+
+use super::backups::lose_log_and_agents;
+use super::old_disks::resting;
+use super::world::{Client, World, seconds, step};
+
+fn tell(world: &mut World, client: &mut Client, prefix: &str, state: LoopState) {
+    assert_eq!(world.call(client, Request::Loop(prefix.into(), state)), Ok(Reply::Done));
+}
+
+/// A loop that has run a batch since the save, and another run's session. No manifest is still to come.
+fn looping() -> (World, Client, Client) {
+    let (mut world, mut client) = resting();
+    let writer = world.client("writer");
+    tell(&mut world, &mut client, "run/fit0/", LoopState::Running);
+    world.run(&mut client, "run/fit0/0").unwrap();
+    world.pass(seconds(2));
+    (world, client, writer)
+}
+
+fn lost_log_hides_write(world: &mut World) -> bool {
+    lose_log_and_agents(world);
+    let mut client = world.client("run");
+    let Err(Error::StepsLost(losses)) = world.run(&mut client, "probe") else { panic!("no loss was told") };
+    let last = losses.last().unwrap();
+    world.acknowledge(&mut client, last.generation);
+    world.run(&mut client, "run/fit0/9").unwrap();
+    last.hides_write
+}
+
+#[test]
+fn only_an_unsaved_write_that_no_loop_would_repeat_counts() {
+    let keys = [
+        ("bonus", true),
+        ("run/bonus/0", true),
+        ("post-evaluation-1", true),
+        ("0123456789-evaluation-0123456789ab-1", false),
+        ("run/fit0/1", false),
+    ];
+    for (key, counts) in keys {
+        let (mut world, _, mut writer) = looping();
+        world.run(&mut writer, key).unwrap();
+        assert_eq!(lost_log_hides_write(&mut world), counts, "{key}");
+        assert!(!lost_log_hides_write(&mut world), "it is lost once");
+    }
+    let (mut world, mut client, mut writer) = looping();
+    world.run(&mut writer, "bonus").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    world.run(&mut client, "its own evaluation").unwrap();
+    assert!(!lost_log_hides_write(&mut world));
+}
+
+#[test]
+fn each_save_is_followed_by_a_manifest_for_the_next_write() {
+    let (mut world, mut client, mut writer) = looping();
+    world.run(&mut writer, "first").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    world.run(&mut client, "run/fit0/1").unwrap();
+    world.run(&mut writer, "second").unwrap();
+    assert!(lost_log_hides_write(&mut world));
+}
+
+#[test]
+fn an_interrupted_loop_is_told_of_its_own_sessions_write_and_one_that_has_ended_costs_nothing() {
+    for (state, counts) in [(LoopState::Interrupted, true), (LoopState::Ended(StepNumber(2)), false)] {
+        let (mut world, mut client, _) = looping();
+        tell(&mut world, &mut client, "run/fit0/", state);
+        world.store_is_hung = !counts;
+        world.run(&mut client, "bonus").unwrap();
+        world.store_is_hung = false;
+        assert_eq!(lost_log_hides_write(&mut world), counts);
+    }
+}
+
+#[test]
+fn another_loops_unsaved_batches_count_once_it_has_ended() {
+    for has_ended in [false, true] {
+        let (mut world, _, mut other) = looping();
+        tell(&mut world, &mut other, "writer/fit0/", LoopState::Running);
+        let last = StepNumber(world.run(&mut other, "writer/fit0/0").unwrap());
+        if has_ended {
+            tell(&mut world, &mut other, "writer/fit0/", LoopState::Ended(last));
+        }
+        assert_eq!(lost_log_hides_write(&mut world), has_ended);
+    }
+}
+
+#[test]
+fn only_the_writer_waits_for_the_store_under_this_leader_and_the_next() {
+    let (mut world, mut client, mut writer) = looping();
+    world.store_is_hung = true;
+    let calls = ["first", "second"].map(|key| {
+        let request = step(key, 1, writer.streak);
+        world.send(&mut writer, request)
+    });
+    world.pass(seconds(5));
+    assert_eq!(calls.map(|call| world.reply(&writer, call)), [None, None]);
+    world.run(&mut client, "run/fit0/1").unwrap();
+
+    world.elect();
+    world.reconnect(&mut writer);
+    world.reconnect(&mut client);
+    assert_eq!(world.run(&mut writer, "first"), Err(Error::OutcomeUnknown("first".into())));
+    world.run(&mut client, "run/fit0/2").unwrap();
+    world.store_is_hung = false;
+    world.elect();
+    world.pass(seconds(3));
+    world.reconnect(&mut writer);
+    assert_eq!(world.run(&mut writer, "first"), Ok(3));
+    world.store_is_hung = true;
+    world.run(&mut writer, "third").unwrap();
+    world.store_is_hung = false;
+    assert!(lost_log_hides_write(&mut world));
+}
