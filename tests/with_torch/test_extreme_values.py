@@ -1,9 +1,11 @@
 """Norms of values whose squares come near the ends of float32, or pass them."""
 
+import itertools
+
 import numpy as np
 import pytest
 import torch
-from known_issues import expect_fixed, known_issue
+from test_idioms import Function
 from torch.nn import functional as F
 
 import stepwise as sw
@@ -82,26 +84,29 @@ def test_tiny_values_are_divided_by_their_deviation_like_any():
     np.testing.assert_allclose(gradient * 1e-25, expected_gradient, atol=1e-5)
 
 
-@known_issue("torch_gradient_is_nan_beside_an_infinity")
-@pytest.mark.parametrize(
-    ("function", "row"),
-    [
-        pytest.param(lambda x: x.var(1), [-3e38, 1, 2], id="var"),
-        pytest.param(lambda x: x.std(1), [-3e38, 1, 2], id="std"),
-        pytest.param(lambda x: x.norm(dim=1), [-3e38, 1, 2], id="norm"),
-        pytest.param(lambda x: x.var(1), [np.inf, 1, 2], id="infinite input"),
-        pytest.param(lambda x: x.std(1, correction=4), [1, 2, 4], id="correction"),
-    ],
-)
-@pytest.mark.filterwarnings("ignore:.*degrees of freedom")
-def test_a_gradient_is_nan_only_where_pytorchs_is(function, row):
-    class Module(torch.nn.Module):
-        def forward(self, x):
-            return function(x)
+SPREADS = {
+    "var": lambda x: x.var(1),
+    "std": lambda x: x.std(1),
+    "var without freedom": lambda x: x.var(1, correction=3),
+    "std without freedom": lambda x: x.std(1, correction=4),
+    **{f"norm {order}": lambda x, order=order: x.norm(order, 1) for order in (2, 3, 1.5, 0.5, -1)},
+    "instance": lambda x: F.instance_norm(x[None])[0, :, 0],
+    "batch": lambda x: F.batch_norm(x.T, None, None, training=True)[0],
+}
 
-    x, given = sw.Graph().input("x", (2, 3)), torch.tensor([row, [1.0, 2, 4]], requires_grad=True)
-    y = sw.torch.load(Module(), torch.tensor([[1.0, 2, 4], [3, 5, 9]]), x.graph)(x)
-    function(given).sum().backward()
-    gradient = sw.serial().compile(sw.grad(y.sum(), x)).run({x: given.detach()}).value
-    needless = np.isnan(gradient) & ~given.grad.isnan().numpy()
-    expect_fixed(not needless.any(), f"{gradient} where PyTorch has {given.grad}")
+
+@pytest.mark.parametrize("name", SPREADS)
+@pytest.mark.filterwarnings("ignore:.*degrees of freedom")
+def test_a_gradient_is_nan_only_where_pytorchs_is(name):
+    values, function = [0, 1, 2, 4, 1e-30, 1.5e19, -3e38, np.inf], SPREADS[name]
+    rows = torch.tensor(list(itertools.combinations(values, 3)))
+    x = sw.Graph().input("x", rows.shape)
+    y = sw.torch.load(Function(function), rows.to("meta"), x.graph)(x)
+    gradient = sw.serial().compile(sw.grad(y.sum(), x)).run({x: rows}).value
+    single, double = (
+        torch.func.grad(lambda x: function(x).sum())(it).numpy() for it in (rows, rows.double())
+    )
+    assert not (np.isnan(gradient) & ~np.isnan(single)).any()
+    # Where PyTorch's own powers overflow, its gradient in float64 is the right one.
+    is_close = np.isclose(gradient, single, 1e-3, 1e-4) | np.isclose(gradient, double, 1e-3, 1e-4)
+    assert is_close[np.isfinite(single)].all()

@@ -10,6 +10,7 @@ from stepwise._ops.base import pure
 from stepwise.layers import _inverse_deviation, _nan_if_infinite
 from stepwise.torch._translate.rules.elementwise import scaled
 from stepwise.torch._translate.rules.random import dropped
+from stepwise.torch._translate.rules.reductions import squared
 from stepwise.torch._translate.rules.table import Call, Length, Tensor, as_tensor, is_number, product, rule
 
 
@@ -102,7 +103,7 @@ def _standardized(
     """`x` with a mean of 0 and a variance of 1 along some axes, and the mean and variance that it had."""
     mean = x.mean(axes, keepdims=True)
     centred = x - mean
-    variance = sw.square(centred).mean(axes, keepdims=True)
+    variance = squared(centred).mean(axes, keepdims=True)
     variance = _nan_if_infinite(variance) if overflows_to_nan else variance
     return centred * _inverse_deviation(variance, epsilon), mean, variance
 

@@ -53,12 +53,20 @@ def any_of(x: Tensor, dims: Dims, keep: bool) -> Tensor:
     return x if dims == [] else sw.any(x, axes_of(x, dims), keep)
 
 
-def _plain_variance(x: Tensor, dims: Dims, correction: Any, keep: bool) -> Tensor:
-    axes = axes_of(x, dims)
-    freedom = product([sw.size(x, axis) for axis in axes]) - (1 if correction is None else correction)
-    return sw.square(x - x.mean(axes, keepdims=True)).sum(axes, keepdims=keep) / as_tensor(
-        freedom, x.dtype
-    ).clip(0)
+def _squared_deviations(x: Tensor, dims: Dims, correction: Any, keep: bool) -> tuple[Tensor, Tensor]:
+    """Their sum and its degrees of freedom, in float64, in which PyTorch sums them too."""
+    x, axes = x.astype("float64"), axes_of(x, dims)
+    count = product([sw.size(x, axis) for axis in axes])
+    freedom = as_tensor(count - (1 if correction is None else correction), x.dtype).clip(0)
+    mean = x.mean(axes, keepdims=True)
+    # The gradients that go through the mean cancel, which infinite ones would not.
+    centred = x - sw.where(sw.isfinite(mean) & (freedom > 0), mean, sw.stop_gradient(mean))
+    return squared(centred).sum(axes, keepdims=keep), freedom
+
+
+def squared(x: Tensor) -> Tensor:
+    """As a product, since the slope of `sw.square` can overflow, and then turns a gradient of 0 into NaN."""
+    return x * x
 
 
 def _root(x: Tensor, degree: float = 2) -> Tensor:
@@ -68,22 +76,10 @@ def _root(x: Tensor, degree: float = 2) -> Tensor:
     return sw.where(is_zero, 0, sw.sqrt(safe) if degree == 2 else safe ** (1 / degree))
 
 
-_FAINT = 2.0**-50
-"""A float32 variance or deviation below this may have lost squares to underflow."""
-
-
-def _widened_if_extreme(function: Callable[[Tensor], Tensor], x: Tensor) -> Tensor:
-    """PyTorch sums these squares in float64. Doing so only where it matters keeps the other results' bits."""
-    plain = function(x)
-    if x.dtype == "float64":
-        return plain
-    is_extreme = sw.isinf(plain) | (plain < _FAINT)
-    return sw.where(is_extreme, function(x.astype("float64")).astype(plain.dtype), plain)
-
-
 @rule("var.correction")
 def _variance(x: Tensor, dims: Dims, correction: Any, keep: bool) -> Tensor:
-    return _widened_if_extreme(lambda x: _plain_variance(x, dims, correction, keep), x)
+    total, freedom = _squared_deviations(x, dims, correction, keep)
+    return (total / freedom).astype(x.dtype)
 
 
 @rule("var.dim")
@@ -93,7 +89,9 @@ def variance_if_unbiased(x: Tensor, dims: Dims, unbiased: bool, keep: bool) -> T
 
 @rule("std.correction")
 def deviation(x: Tensor, dims: Dims, correction: Any, keep: bool) -> Tensor:
-    return _widened_if_extreme(lambda x: _root(_plain_variance(x, dims, correction, keep)), x)
+    total, freedom = _squared_deviations(x, dims, correction, keep)
+    is_infinite = sw.isinf(total / freedom)
+    return sw.where(is_infinite, math.inf, _root(total / sw.where(is_infinite, 1, freedom))).astype(x.dtype)
 
 
 @rule("var_mean.correction")
@@ -114,9 +112,11 @@ def norm(x: Tensor, order: float, dims: Dims, keep: bool, *, call: Call) -> Tens
     if order in (0, 1):
         return (abs(x) if order else x != 0).sum(axes, keepdims=keep)
     if order == 2:
-        return _root(sw.square(x).sum(axes, keepdims=keep))
+        return _root(squared(x).sum(axes, keepdims=keep))
+    # In float32 the slope of a power can overflow where the norm does not.
+    x = x.astype("float64")
     powers = sw.where(x == 0, 0 if order > 0 else math.inf, abs(sw.where(x == 0, 1, x)) ** order)
-    return _root(powers.sum(axes, keepdims=keep), order)
+    return _root(powers.sum(axes, keepdims=keep), order).astype(call.dtype)
 
 
 @rule("_cdist_forward", "cdist")
