@@ -16,4 +16,9 @@ module's, or, if it returns its input, as a view that the line did not write. We
 The exporter itself crashed on `.data`.
 
 **Cost.** Files from the older exporter, and those whose notes or stack traces were stripped, no longer train. Our own example and fixtures were such files, and are
-two to eight times as large with their notes. `super().forward(...)` looks like an `autograd.Function`, and needs `without_detach=True`.
+two to eight times as large with their notes.
+
+**A second attempt to break it,** with 42 real exports. Three more gradients were wrong in silence, and the file showed each: one through `.item()`, an `autograd.Function` on a line that also
+has a `view`, and `detach_()` on a line that computes something. Views are now counted against those that their line spells out. BERT, `super().forward(x)` and `self.part.forward(x)` were refused needlessly,
+and now train, unless that line calls something else that could be an `autograd.Function`. A `view` to the same shape in a helper is still refused, since it looks like one. Backward hooks, `inference_mode`
+and frozen weights left no sign in any note.

@@ -6,6 +6,7 @@ import itertools
 import numpy as np
 import pytest
 import torch
+import transformers
 from test_idioms import Around, Function, run
 from torch.nn import functional as F
 
@@ -166,3 +167,95 @@ def test_an_argument_that_the_exporter_has_dropped_refuses_training():
         minimize(lambda _, h: h * F.cross_entropy(h, ids[:, 0], label_smoothing=0.1))
     with pytest.raises(sw.GraphError, match="mean of a scatter_reduce"):
         minimize(lambda _, h: h.scatter_reduce(0, ids, h, "mean"))
+
+
+class Reversed(torch.autograd.Function):
+    @staticmethod
+    def forward(_, x):
+        return x
+
+    @staticmethod
+    def backward(_, gradient):
+        return -gradient
+
+
+class Negated(Reversed):
+    @staticmethod
+    def forward(_, x):
+        return x.sin()
+
+
+reverse, negate = Reversed.apply, Negated.apply
+
+
+class Base(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layer = torch.nn.Linear(4, 4)
+
+    def forward(self, x):
+        return self.layer(x).tanh()
+
+
+class Derived(Base):
+    def forward(self, x):
+        return F.relu(super().forward(x)).square()
+
+
+class Attending(Base):
+    def forward(self, x):
+        heads = self.layer(x)[None, None]
+        return F.scaled_dot_product_attention(heads, heads, heads)[0, 0]
+
+
+class ScaledByAnItem(Base):
+    def forward(self, x):
+        return self.layer(x) * x.sum().item()
+
+
+class ReversedAndViewed(Base):
+    def forward(self, x):
+        return reverse(self.layer(x)).view(-1)
+
+
+class DerivedAndNegated(Base):
+    def forward(self, x):
+        return negate(super().forward(x))
+
+
+class ReversedAttention(Base):
+    def forward(self, x):
+        heads = self.layer(x)[None, None]
+        return reverse(F.scaled_dot_product_attention(heads, heads, heads))
+
+
+class DetachedInPlace(Base):
+    def forward(self, x):
+        return x * self.layer(x).detach_()
+
+
+def gradient_of(module, x):
+    model = sw.onnx.load(torch.onnx.export(module.eval(), (x,), optimize=False).model_proto)
+    given = sw.Graph().constant(x.detach().numpy())
+    return run(sw.grad(model(given).sum(), given))
+
+
+@pytest.mark.parametrize("kind", [Derived, Attending, ScaledByAnItem])
+def test_an_ordinary_module_has_pytorchs_gradient_with_no_word_from_the_user(kind):
+    module, x = kind(), torch.linspace(-1, 2, 20).view(5, 4).requires_grad_()
+    np.testing.assert_allclose(gradient_of(module, x), *torch.autograd.grad(module(x).sum(), x), atol=1e-4)
+
+
+def test_so_has_bert():
+    config = transformers.BertConfig(
+        vocab_size=9, hidden_size=8, num_hidden_layers=1, num_attention_heads=2, intermediate_size=8
+    )
+    module = Function(lambda x: module.bert(inputs_embeds=x).pooler_output)
+    module.bert, x = transformers.BertModel(config), torch.linspace(-1, 2, 48).view(2, 3, 8).requires_grad_()
+    np.testing.assert_allclose(gradient_of(module, x), *torch.autograd.grad(module(x).sum(), x), atol=1e-5)
+
+
+@pytest.mark.parametrize("kind", [ReversedAndViewed, DerivedAndNegated, ReversedAttention, DetachedInPlace])
+def test_a_lost_gradient_that_only_a_line_shows_is_refused(kind):
+    with pytest.raises(sw.GraphError, match=r"autograd\.Function|calls detach_"):
+        gradient_of(kind(), torch.ones(5, 4))

@@ -17,7 +17,7 @@ from stepwise.onnx._folding import Folder
 from stepwise.onnx._rules import RULES
 from stepwise.onnx._support import EXPANDED, is_standard, opset_of
 from stepwise.onnx._ties import Source, Sources, as_in_pytorch
-from stepwise.onnx._training import all_nodes, doubt_about, is_detach, padding_of
+from stepwise.onnx._training import all_nodes, doubt_about, is_detach, padding_of, unwritten_views
 from stepwise.onnx._values import Lacking, Value, Varies, as_tensor, without_gradient
 
 
@@ -28,7 +28,8 @@ class Tracer:
         self.model, self.counter, self.problems = model, counter, problems
         self.functions = {(function.domain, function.name): function for function in model.functions}
         self.draws, self.folder = itertools.count(), Folder()
-        self.sources = Sources(all_nodes(model))
+        nodes = all_nodes(model)
+        self.sources, self.unwritten = Sources(nodes), unwritten_views(nodes)
         self.padding: Mapping[str, int] = {}
         """For some tables, the row that gets no gradient."""
         self.without_detach = False
@@ -124,7 +125,9 @@ class Scope:
         if is_detach(node):
             return sw.stop_gradient(output)
         keeps_shape = node.op_type == "Reshape" and as_tensor(inputs[0]).shape == output.shape
-        if not self.tracer.without_detach and (doubt := doubt_about(node, keeps_shape)):
+        if not self.tracer.without_detach and (
+            doubt := doubt_about(node, keeps_shape, self.tracer.unwritten)
+        ):
             return without_gradient(output, doubt)
         if (padding := padding_of(node, self.tracer.padding)) is None:
             return output

@@ -7,8 +7,9 @@ for is refused.
 
 from __future__ import annotations
 
+import collections
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from onnx import ModelProto, NodeProto
 
@@ -28,13 +29,20 @@ _MODULES = "pkg.torch.onnx.class_hierarchy"
 _IN_A_BLOCK = 'File "<eval_with_key>'
 _TORCHS_FILE = re.compile(r"\btorch[/\\]nn[/\\]")
 _ATEN_CALL = re.compile(r"target=torch\.ops\.aten\.([\w.]+)\]\(args = \((.*)\), kwargs")
+_SCOPES = "pkg.torch.onnx.name_scopes"
+_RESHAPES = re.compile("view|reshape|flatten")
+_LEAVES_NO_NODE = re.compile(r"\b(detach_|inference_mode|register_hook|requires_grad_(?=\(False))\(")
+# A call of anything but PyTorch's functions, a result's methods or a `forward`.
+_OTHER_CALL = re.compile(r"(?<![\w.])(?!super\(|F\.|torch\.)\w[\w.\[\]]*(?<!\.forward)\(")
 _STATISTICS = ("running_mean", "running_var", "num_batches_tracked")
 _UNOPTIMIZED = "export it with optimize=False"
 _UNLESS_NONE = "pass without_detach=True if the source did nothing to its gradients"
 
 
 def is_detach(node: NodeProto) -> bool:
-    """Whether the node stands for PyTorch's `detach`."""
+    """Whether the node stands for PyTorch's `detach`, or for `item`, whose number has no gradient either."""
+    if call_of(node)[0] in ("_local_scalar_dense.default", "item.default"):
+        return True
     return node.op_type == "Identity" and "target=torch.ops.aten.detach" in note(node, _CALL)
 
 
@@ -115,8 +123,30 @@ def lost_weights(proto: ModelProto, lists_weights: bool, frozen_batch_norm: bool
     return found
 
 
-def doubt_about(node: NodeProto, keeps_shape: bool) -> str | None:
-    """Why the source may have passed another gradient through this node than its own, if there is a sign."""
+def unwritten_views(nodes: Iterable[NodeProto]) -> set[str]:
+    """The views on lines that have more of them than they spell out, by their notes of the call."""
+    by_line = collections.defaultdict[tuple[str, str], set[str]](set)
+    for node in nodes:
+        function, arguments = call_of(node)
+        # Transformers writes this one in a helper, whose line is not noted.
+        is_known = "'transformers." in note(node, _MODULES) and "%scaled_dot_product_attention" in "".join(
+            arguments
+        )
+        if _RESHAPES.search(function) and not is_known:
+            by_line[lines_of(node), note(node, _SCOPES).rpartition(",")[0]].add(note(node, _CALL))
+    return {
+        call
+        for (lines, _), calls in by_line.items()
+        if len(calls) > len(_RESHAPES.findall(lines.rpartition("\n")[2]))
+        for call in calls
+    }
+
+
+def doubt_about(node: NodeProto, keeps_shape: bool, unwritten: Collection[str]) -> str | None:
+    """Why the source may have passed another gradient through this node than its own, if there is a sign.
+
+    `unwritten` has the graph's `unwritten_views`.
+    """
     lines, modules = lines_of(node), re.findall(r"'([^']*)'", note(node, _MODULES))[:-1]
     if _IN_A_BLOCK in lines:
         return (
@@ -129,15 +159,23 @@ def doubt_about(node: NodeProto, keeps_shape: bool) -> str | None:
         keeps_shape
         and function == "view.default"
         and "-1" not in " ".join(arguments)
-        and not re.search("view|reshape|flatten", lines.rpartition("\n")[2])
+        and note(node, _CALL) in unwritten
         and not "".join(modules[-1:]).startswith("torch.nn.")
     )
     own_modules = [name for name in modules if not name.startswith("torch.nn.")]
     own_forwards = [file for file in re.findall(r'File "([^"]*)"', lines) if not _TORCHS_FILE.search(file)]
-    if is_unwritten_view or ".apply(" in lines or (modules and len(own_forwards) > len(own_modules)):
+    # A module's `forward` that is called by name, as through `super()`, is not among the modules.
+    by_name = sum(".forward(" in line and not _OTHER_CALL.search(line) for line in lines.split("\n")[:-1])
+    has_other_forward = bool(modules) and len(own_forwards) > len(own_modules) + by_name
+    if is_unwritten_view or has_other_forward or ".apply(" in lines:
         return (
             f"the node {node.name!r} may be from an autograd.Function, whose backward is not in the file: "
             f"{_UNLESS_NONE}"
+        )
+    if call := _LEAVES_NO_NODE.search(lines):
+        return (
+            f"the line of the node {node.name!r} calls {call[1]}, whose effect is not in the file: use "
+            f"detach, or {_UNLESS_NONE}"
         )
     return None
 
