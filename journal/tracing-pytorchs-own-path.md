@@ -38,12 +38,28 @@ open, and each narrowing made the code larger. A fifth was that any error in the
 - A function mode on top of the others hid the caller of `max(len(x), 1)`, and a length of 0 went unchecked. An old test caught that.
 - torchvision's ViT spells a length out in the message of `torch._assert`, so messages are not compared.
 
+## A second attempt to break it
+
+Sixteen modules in the idioms of ranking were trained beside PyTorch on batches of 1 to 70 rows. None trained wrongly, and one was refused, rightly: TorchMetrics reads values. These holes were closed.
+
+| Hole | The rule now | Not chosen |
+|---|---|---|
+| A test for the tracer, combined with one of a length or an item | The untraced run may come to no instruction that no trace came to | Equal sequences of instructions, which a warm cache breaks. Following every library, since those may check only the lengths that are plain numbers |
+| A branch on a tensor's text | Text is made only on a line that prints, logs or raises | A subclass of `str` that refuses comparisons, which an f-string turns into a plain one |
+| State in large arrays | A checksum before and after the call | Making them read-only, which other threads would notice |
+| State in queues, files and native objects | The user's code may name one only where it keeps no result | Comparing pickles, which most of them lack |
+| A stream or a logger that reads the clock or draws an id was refused | What other files do for a line that prints or logs is not the module's | A list of logging libraries |
+| A length's guard was lifted if two traces agreed on made-up values, and `where(x.max() > 2, wrong, 0)` agreed | The operands of each selection, comparison, clamp and product must agree too | Never lifting one, which fails the last batch of any module that ends in `squeeze()` |
+
 ## What is still trusted
 
-The list, the search for state, and that code which inspects the tracer's objects does not combine that with a test of a length or an item. A write through `.data` to a meta weight, from outside
-the module's classes, cannot be seen. Text made from a tensor has no values in it, so a branch on that text is not seen either.
+The list of reviewed functions, and that installed helper libraries do not combine a test for the tracer with one of a length. That a difference at a short length shows in some result or operand, for made-up values.
+That `type(x.item()) is float` is not how a file that names `SymInt` finds the tracer. [A write through `.data` to a meta weight](bugs/torch_write_through_data_to_a_meta_weight.md) can still go unseen.
 
 ## The old tests
 
 Each stays, or shows its refusal. Those of made-up calls became `test_logging.py`: the module that counts is refused, and nothing reaches its file, thread, socket or database. Those of other paths
 show a refusal, or PyTorch's own result.
+
+A second reader compared them with those of `1ba85748`. Three cases had been dropped, and are back in `test_logging.py`: a handler that opens its file late, a memoized file, and text that is not yet flushed.
+Those of workers, locks and wrapped logs in made-up calls all had a module that counts its calls, whose refusal is shown.

@@ -17,8 +17,9 @@ import threading
 
 import pyarrow.parquet
 import pytest
+import rich.console
 import torch
-from test_idioms import EXAMPLE, Around, assert_refused
+from test_idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pytorch
 
 import stepwise as sw
 
@@ -69,12 +70,15 @@ def in_a_thread(make, path, count):
     thread.join()
 
 
+RECORD = logging.makeLogRecord({"msg": "counted"})
 WRITERS = {
     "temporary file": lambda path, _: tempfile.mkstemp(dir=path.parent),
     "link": lambda path, _: os.symlink("nowhere", path),
     "late file": lambda path, count: path.open("a").write(str(count)),
     "wrapped file": lambda path, count: gzip.open(path, "at").write(str(count)),  # noqa: SIM115
     "new handler": lambda path, _: logging.FileHandler(path),
+    "late handler": lambda path, count: logging.FileHandler(path, delay=True).emit(RECORD),
+    "memoized file": lambda path, count: functools.cache(path.open)("a").write(str(count)),
     "thread": functools.partial(in_a_thread, threading.Thread),
     "timer": functools.partial(in_a_thread, lambda target, args: threading.Timer(0, target, args)),
     "native code": lambda path, count: pyarrow.parquet.write_table(pyarrow.table({"n": [count]}), path),
@@ -170,3 +174,47 @@ def test_a_profiler_goes_on_after_a_load():
         load(reporting(id))
         os.getppid()
     assert any("getppid" in str(it.code) for it in profile.getstats())
+
+
+STAMPING = """
+import datetime, time, uuid
+
+def write(*_):
+    return len(f"{time.time()} {datetime.datetime.now()} {uuid.uuid4()}")
+
+info = write
+
+def flush():
+    pass
+"""
+
+
+def by_print(_, h):
+    print("mean", h.mean())
+    return h
+
+
+def by_a_library(self, h):
+    self.logger.info(f"mean {h.mean()}")
+    self.console.log(h.mean())
+    return h
+
+
+@pytest.mark.parametrize("middle", [by_print, by_a_library])
+def test_a_stream_or_a_logger_may_read_the_clock_and_draw_ids_as_jupyters_does(middle):
+    library = type(sys)("stamping")
+    exec(STAMPING, vars(library))
+    console = rich.console.Console()
+    with contextlib.redirect_stdout(library):
+        assert_trains_as_in_pytorch(
+            lambda: Around(middle, lambda self: vars(self).update(logger=library, console=console))
+        )
+
+
+def test_what_a_file_has_not_yet_flushed_is_kept(tmp_path):
+    with (tmp_path / "log").open("w") as file:
+        file.write("before ")
+        assert_refused(counting(lambda count: (file.write(str(count)), file.flush())), "no step would")
+        load(reporting(lambda _: print(end="", file=file)))
+        file.write("after")
+    assert (tmp_path / "log").read_text() == "before after"

@@ -1,5 +1,6 @@
 """A module means what it means in PyTorch, or is refused."""
 
+import contextlib
 import copy
 import importlib
 import os
@@ -13,6 +14,7 @@ import numpy as np
 import pytest
 import torch
 import torchrec
+from known_issues import expect_fixed, known_issue
 from modules import MODULES, trained_in_pytorch
 from safetensors.torch import load_file
 from test_idioms import Function
@@ -122,6 +124,7 @@ def test_a_branch_on_a_length_is_taken_afresh_or_fails_the_step():
         (lambda x: x[::2].sin(), set()),
         (lambda x: x[: len(x) // 2].sin(), set()),
         (lambda x: x[1:].squeeze().softmax(0).sum(), {2}),
+        (lambda x: torch.where(x.max() > 2, x[1:].squeeze().softmax(0).sum(), 0), {2}),
         (lambda x: x.clamp(max=5) if len(x[1:]) == 1 else x, {2}),
     ],
 )
@@ -525,6 +528,30 @@ def test_a_table_that_other_code_has_initialized_does_not_start_as_its_layers_de
         sw.torch.load(make(), ids, sw.Graph())
     model = sw.torch.load(make(), ids, sw.Graph(), init={"table.weight": sw.init.normal(std=0.01)})
     assert 0.009 < run(model(ids)).std() < 0.011
+
+
+def initialize_through_data(layer):
+    layer.weight.data.normal_(std=0.01)
+
+
+def test_nor_does_one_that_the_program_initializes_through_data():
+    table, ids = nn.Embedding(600_000, 4, device="meta").apply(initialize_through_data), torch.arange(500)
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"through .data at \S*test_modules.py:\d+.*init="):
+        sw.torch.load(table, ids, sw.Graph())
+    sw.torch.load(table, ids, sw.Graph(), init={"weight": sw.init.normal(std=0.01)})
+
+
+@pytest.fixture
+def initialized_earlier():
+    return nn.Embedding(600_000, 4, device="meta").apply(initialize_through_data)
+
+
+@known_issue("torch_write_through_data_to_a_meta_weight")
+def test_nor_one_that_code_which_is_no_longer_named_has_initialized_so(initialized_earlier):
+    ids = torch.arange(500)
+    with contextlib.suppress(sw.torch.UnsupportedModel):
+        rows = run(sw.torch.load(initialized_earlier, ids, sw.Graph())(ids))
+        expect_fixed(rows.std() < 0.011, "it starts as its layer's default")
 
 
 @pytest.mark.filterwarnings("ignore:.*deprecated")

@@ -1,9 +1,11 @@
 """A module whose results depend on state in plain Python is refused. Records and caches go on working."""
 
 import collections
+import ctypes
 import dataclasses
 import datetime
 import functools
+import io
 import itertools
 import queue
 import random
@@ -101,6 +103,11 @@ def warm_up_by_a_tensor(kept, h):
     return torch.where(kept[0] < 50, h, h.relu())
 
 
+def warm_up_by_attribute(kept, h):
+    kept.calls = getattr(kept, "calls", 0) + 1
+    return h * (kept.calls < 50)
+
+
 def warm_up_from_nothing(kept, h):
     kept[0] = kept[0] + 1 if torch.is_tensor(kept[0]) else torch.zeros(())
     return h * (kept[0] < 50)
@@ -195,6 +202,13 @@ STATEFUL = {
     "warm-up by the clock": (time.time, lambda start, h: h if time.time() < start + 3600 else -h),
     "warm-up by the date": (list, lambda _, h: h if datetime.datetime.now().year < 3000 else -h),
     "warm-up by a tensor that it makes": (lambda: [None], warm_up_from_nothing),
+    "warm-up in a large array": (lambda: np.zeros(3 << 20), warm_up),
+    "warm-up in an array of objects": (lambda: np.zeros(1, object), warm_up),
+    "warm-up in a masked array": (lambda: np.ma.zeros(1), warm_up),
+    "warm-up in native memory": (lambda: (ctypes.c_int * 1)(), warm_up),
+    "warm-up in a thread's own state": (threading.local, warm_up_by_attribute),
+    "a queue": (queue.Queue, lambda it, h: h if it.empty() else -h),
+    "a file": (lambda: io.StringIO("aab"), lambda it, h: -h if it.read(1) == "b" else h),
     "in place": (lambda: [torch.zeros(4)], write_in_place),
 }
 
@@ -491,3 +505,13 @@ def test_a_call_in_another_thread_does_not_take_this_calls_mode():
     model(x, training=False)
     other.join()
     np.testing.assert_allclose(run(outputs.get_nowait(), {x: batch}), module(batch).detach(), atol=1e-5)
+
+
+def test_a_large_array_may_be_read_and_a_queue_may_be_filled():
+    def middle(self, h):
+        with self.has_news:
+            self.news.put("called")
+        return h * self.table[1]
+
+    kept = {"table": np.arange(3 << 20), "news": queue.Queue(), "has_news": threading.Condition()}
+    assert_trains_as_in_pytorch(lambda: Around(middle, lambda self: vars(self).update(kept)))

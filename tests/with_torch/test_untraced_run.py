@@ -171,3 +171,40 @@ def test_one_that_differs_only_on_other_values_is_right():
     batch = torch.linspace(-50, 50, 4000).view(-1, 4)
     actual = run(sw.torch.load(module, EXAMPLE, sw.Graph())(batch))
     np.testing.assert_allclose(actual, module(batch).detach(), atol=1e-5)
+
+
+def past_an_item(_, h):
+    greatest = h.max().item()
+    return -h if greatest.__class__ is float and greatest > 9 else h
+
+
+@pytest.mark.parametrize(
+    "middle",
+    [
+        past_an_item,
+        lambda _, h: -h if not is_traced(h) and h.size(0) > 99 else h,
+        lambda _, h: h[: h.size(0) if isinstance(h, FakeTensor) else min(h.size(0), 99)],
+    ],
+)
+def test_so_is_one_whose_difference_shows_only_for_other_lengths_or_items(middle):
+    assert_refused(
+        Around(middle), rf"{DIFFERS}: only in PyTorch does it come to the code at \S*test_untraced"
+    )
+
+
+def unless_it_prints_as_nan(_, h):
+    text = f"the mean is {h.mean()}"
+    return torch.zeros_like(h) if "nan" in text else h
+
+
+@pytest.mark.parametrize(
+    "middle",
+    [
+        unless_it_prints_as_nan,
+        lambda _, h: h.nan_to_num() if "nan" in str(h) else h,
+        lambda _, h: h.nan_to_num() if repr(h.sum().item()) == "nan" else h,
+        lambda _, h: (print("NaN"), -h)[1] if "nan" in str(h[0].tolist()) else h,
+    ],
+)
+def test_a_branch_on_the_text_of_values_is_refused(middle):
+    assert_refused(Around(middle), r"makes text of a tensor's values at \S*test_untraced_run.py")

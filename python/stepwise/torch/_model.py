@@ -198,7 +198,7 @@ class Model:
         prefix: str,
         keyed: Mapping[str, sw.Keyed],
     ) -> None:
-        from stepwise.torch._weights import dtype_name, first_value, sparing
+        from stepwise.torch._weights import dtype_name, first_values
 
         weights, problems, declarations = self._tracer.weights, [], []
         counts = shards if isinstance(shards, Mapping) else dict.fromkeys(self._tracer.tables, shards)
@@ -209,30 +209,29 @@ class Model:
             raise graph_error(
                 "torch.load", f"the module has no weights {sorted(unknown)}, only {list(weights)}"
             )
-        with sparing(self._module) as spared:
-            for name, (names, tensor, _) in weights.items():
-                default = (
-                    first_value(self._module, name, tensor, spared)
-                    if dtype_name(tensor.dtype) in dtypes.BY_NAME
-                    else None
+        typed = {
+            name: it.tensor for name, it in weights.items() if dtype_name(it.tensor.dtype) in dtypes.BY_NAME
+        }
+        defaults, write = first_values(self._module, typed)
+        doubt = f", since the write through .data at {write} is lost there" if write else ""
+        for name, (names, tensor, _) in weights.items():
+            default = defaults.get(name)
+            first = (
+                init(name, default)
+                if callable(init)
+                else next((given[it] for it in names if it in given), default)
+            )
+            if dtype_name(tensor.dtype) not in dtypes.BY_NAME:
+                problems.append(
+                    f"{name!r} is {tensor.dtype}, which Stepwise lacks: convert it, as module.float() does"
                 )
-                first = (
-                    init(name, default)
-                    if callable(init)
-                    else next((given[it] for it in names if it in given), default)
+            elif first is None:
+                problems.append(
+                    f"{name!r} is on the meta device, and nothing says what it starts as{doubt}: pass init="
                 )
-                if dtype_name(tensor.dtype) not in dtypes.BY_NAME:
-                    problems.append(
-                        f"{name!r} is {tensor.dtype}, which Stepwise lacks: convert it, as "
-                        "module.float() does"
-                    )
-                elif first is None:
-                    problems.append(
-                        f"{name!r} is on the meta device, and nothing says what it starts as: pass init="
-                    )
-                count = next((counts[it] for it in names if it in counts), 1)
-                count = min(count, max(1, len(tensor) if tensor.ndim else 1))
-                declarations.append((names, tensor, default, first, count))
+            count = next((counts[it] for it in names if it in counts), 1)
+            count = min(count, max(1, len(tensor) if tensor.ndim else 1))
+            declarations.append((names, tensor, default, first, count))
         if problems:
             raise UnsupportedModel(problems)
         for names, tensor, default, first, count in declarations:

@@ -16,7 +16,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 import stepwise as sw
-from stepwise.torch._other_initializers import is_initialized_elsewhere
+from stepwise.torch._other_initializers import UsesOfData, is_initialized_elsewhere, writes_through_data
 
 aten = torch.ops.aten
 
@@ -126,6 +126,16 @@ def sparing(module: torch.nn.Module) -> Iterator[set[int]]:
             for name, x in weights.items():
                 if name not in holder or holder[name] is not x:
                     holder[name] = x
+
+
+def first_values(module: torch.nn.Module, tensors: Mapping[str, torch.Tensor]) -> tuple[dict[str, Any], str]:
+    """The `first_value` of each, and the line of any write that leaves those on the meta device with none."""
+    with sparing(module) as spared, UsesOfData() as repeated:
+        values = {name: first_value(module, name, x, spared) for name, x in tensors.items()}
+    # Such a write leaves no sign on the meta device, so it may have been meant for any weight there.
+    meta = [name for name, x in tensors.items() if x.is_meta]
+    lost = next((it for it in writes_through_data() if it not in repeated.lines), "") if meta else ""
+    return values | dict.fromkeys(meta if lost else ()), lost
 
 
 def first_value(

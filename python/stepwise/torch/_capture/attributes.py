@@ -7,7 +7,6 @@ import collections
 import contextlib
 import functools
 import gc
-import io
 import itertools
 import operator
 import pickle
@@ -25,6 +24,7 @@ from torch._subclasses.fake_tensor import is_fake
 from torch.utils._pytree import tree_leaves
 
 from stepwise.torch._capture.script import held_by
+from stepwise.torch._capture.unseen import Unseen
 
 # What these packages keep for themselves is no state of a module's, and other threads may be using it.
 _OPAQUE = frozenset({*sys.stdlib_module_names, "numpy", "stepwise", "sympy", "torch"}) - {"__main__"}
@@ -35,7 +35,7 @@ _WEIGHTS = ("_parameters", "_buffers", "_flat_weights", "_flat_weight_refs")
 _CONCURRENT = ("_queue", "_thread", "asyncio", "concurrent", "multiprocessing", "queue", "threading")
 _SCALARS = (bool, int, float, complex, str, bytes, type(None))
 _LEAVES = frozenset({*_SCALARS, *np.sctypeDict.values()})
-# A larger array or tensor is taken for a fixed table, and is not copied.
+# A larger array or tensor is not copied, so a write to it is refused without being undone.
 _MOST_COPIED_BYTES = 16 << 20
 # What a longer container holds is watched as a whole.
 _MOST_WATCHED_APART = 256
@@ -115,7 +115,7 @@ class _Table:
         if kind in (dict, collections.defaultdict, collections.Counter):
             self._dicts += parts
             return _chain(map(dict.values, parts))
-        if kind is np.ndarray:
+        if kind is np.ndarray and all(_is_copied(x) or not x.flags.writeable for x in parts):
             self._arrays += filter(_is_copied, parts)
             return ()
         if kind in (list, set, collections.deque):
@@ -148,7 +148,7 @@ class Attributes:
         """The tensors that are neither parameters nor buffers."""
         self.scripts: list[torch.nn.Module] = []
         """The TorchScript modules that it may call, including those that it does not register."""
-        self._iterators: list[str] = []
+        self.unseen = Unseen()
         self._shared_names: list[str] = []
         self._seen: dict[Any, Any] = {id(it): it for it in (*module.parameters(), *module.buffers())}
         self._pending = collections.deque[tuple[str, Any]](module.named_modules())
@@ -188,10 +188,6 @@ class Attributes:
         paths = [name.removeprefix(f"{it}.") for it in self._shared_names if name.startswith(f"{it}.")]
         return bool(paths) and all(re.split(r"\W", path)[0] not in mentioned for path in paths)
 
-    def iterators(self, mentioned: Collection[str]) -> list[str]:
-        """Those that such a call may have advanced, which cannot be seen or undone."""
-        return [it for it in self._iterators if it.partition("[")[0].rpartition(".")[2] in mentioned]
-
     def has_memoized_a_tensor(self) -> bool:
         """Whether a memoized function holds a result that was traced."""
         return any(map(_has_traced_result, self._memoized))
@@ -230,6 +226,7 @@ class Attributes:
     def _walk(self) -> None:
         while self._pending:
             name, value = self._pending.popleft()
+            self.unseen.add_if_opaque(name, value)
             if id(value) not in self._seen:
                 self._seen[id(value)] = value
                 self._visit(name, value)
@@ -254,8 +251,8 @@ class Attributes:
                 self._follow((name, part) for part in _fixed_parts(value))
             if (container := _container(name, value)) is not None:
                 self._hold(container)
-            if issubclass(kind, Iterator) and not issubclass(kind, io.IOBase):
-                self._iterators.append(name)
+            elif issubclass(kind, np.ndarray) and value.flags.writeable:
+                self.unseen.arrays.append((name, value))
             is_namespace = f"{kind.__module__}.{kind.__name__}" in _NAMESPACES
             if issubclass(kind, torch.jit.ScriptModule):
                 self.scripts.append(value)
@@ -423,6 +420,8 @@ def _container(name: str, value: Any) -> _Holder | None:
     kind = type(value)
     if issubclass(kind, dict):
         return _dict(name, value)._replace(is_indexed=True)
+    if issubclass(kind, threading.local):
+        return _dict(name, vars(value))
     if issubclass(kind, list | set | collections.deque | bytearray | array.array):
         return _Holder(name, lambda: _listed(value), lambda it: _refill(value, it.values), is_indexed=True)
     if issubclass(kind, random.Random | np.random.RandomState | np.random.BitGenerator):

@@ -29,6 +29,7 @@ from stepwise.torch._capture.gradients import (
     mark_stopped_gradients,
 )
 from stepwise.torch._capture.idioms import Idioms, lengths_as_ints, noting_comparisons, plain_attention
+from stepwise.torch._capture.instructions import Instructions
 from stepwise.torch._capture.later_calls import MarkedDraws, Poison, Trace, repeated_draws, unsettled_state
 from stepwise.torch._capture.patches import noting_seeds, quietly
 from stepwise.torch._capture.script import given_copies, unoptimized
@@ -59,6 +60,8 @@ class Exported(NamedTuple):
     calls: Sequence[TracedCall]
     transcript: Sequence[Entry]
     """What an untraced run must do too."""
+    instructions: Instructions
+    """All of the module's code that an untraced run may come to."""
 
 
 class _Flat(torch.nn.Module):
@@ -87,7 +90,9 @@ def export(
     """
 
     def retrace(poisoned: Collection[str] | None, **options: Any) -> Trace:
-        return _trace(_Forward(module, arguments, poisoned, **options), weights, specs, foldable)
+        return _trace(
+            _Forward(module, arguments, instructions, poisoned, **options), weights, specs, foldable
+        )
 
     def evaluate(poisoned: Collection[str] | None) -> Trace:
         with in_mode(module, False if poisoned is None else None):
@@ -107,7 +112,8 @@ def export(
             return agree(squeezed(Squeezes.ONE_ROW_KEPT), exact)
         return False
 
-    forward = _Forward(module, arguments, None)
+    instructions = Instructions(module)
+    forward = _Forward(module, arguments, instructions, None)
     first = _trace(forward, weights, specs, foldable)
     trained = [name for name, it in weights.items() if it.tensor.requires_grad and module.training]
     problems = first.problems or unsettled_state(
@@ -116,7 +122,7 @@ def export(
     program = first.program
     if forward.selections.has_any and not problems and not is_right_for_one_row():
         program = squeezed(Squeezes.CHECKED)
-    return Exported(program, first.results, problems, forward.calls, forward.transcript)
+    return Exported(program, first.results, problems, forward.calls, forward.transcript, instructions)
 
 
 def _trace(
@@ -155,12 +161,14 @@ class _Forward:
         self,
         module: torch.nn.Module,
         arguments: Mapping[str, Any],
+        instructions: Instructions,
         poisoned: Collection[str] | None,
         squeezes: Squeezes = Squeezes.AS_WRITTEN,
         evaluates: bool = False,
     ) -> None:
         """`poisoned` is as in `Retrace`. If it `evaluates`, the mode is changed after the earlier call."""
         self.module, self._arguments, self._poisoned, self._evaluates = module, arguments, poisoned, evaluates
+        self._instructions = instructions
         holders = [it for part in module.modules() for it in (part._parameters, part._buffers)]
         self._places = [
             (id(x), holder, key) for holder in holders for key, x in holder.items() if x is not None
@@ -192,7 +200,8 @@ class _Forward:
         if self._poisoned:
             Attributes(self.module).replace(self._poisoned, lambda name, _: Poison(name, poisons_used))
         assignments, attributes = Assignments(self.module), Attributes(self.module)
-        idioms, untraced = Idioms(stand_ins, self.compared), Untraced(self.seeds)
+        idioms, untraced = Idioms(stand_ins, self.compared), Untraced(self.seeds, self._instructions)
+        checksums = attributes.unseen.checksums()
         recording = Recording(self.module, tensors, stand_ins)
         with (
             NotingCalls(self.calls, bool(self.scripts)),
@@ -204,7 +213,8 @@ class _Forward:
         ):
             returned = call_module(self.module, self._arguments, tensors)
         self.problems += [f"it reads {name}, which an earlier call has left" for name in poisons_used]
-        self.problems += untraced.refusals(idioms.frozen, attributes.iterators(untraced.mentioned))
+        unseen = attributes.unseen.used(untraced.mentioned, self._instructions.consulted(), checksums)
+        self.problems += untraced.refusals(idioms.frozen, unseen)
         if self.selections.has_any_in_aten:
             self.problems.append(SQUEEZED_IN_SCRIPT)
         self.changes = attributes.changes(untraced.mentioned)

@@ -20,7 +20,8 @@ import torch
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
-from stepwise.torch._capture.frames import find_caller, is_standard, line_of, package_of
+from stepwise.torch._capture.frames import find_caller, is_only_shown, is_standard, line_of, package_of
+from stepwise.torch._capture.instructions import Instructions
 from stepwise.torch._program import UnsupportedModel
 
 READS_VALUES = (
@@ -34,7 +35,10 @@ _READS_CLOCK = "the forward pass reads the clock at {}, which no step would: tim
 _SAVES = (
     "the forward pass calls torch.save at {}, which no step would: use session.save or model.save_weights"
 )
-_ITERATES = "the forward pass uses the iterators {}, which no step would advance: keep such state in a buffer"
+_UNSEEN = (
+    "the forward pass uses {}, which may hold state that no step would advance or read again: keep such "
+    "state in a buffer, or read it in __init__"
+)
 _LEFT_FROZEN = (
     "the forward pass uses a parameter and then leaves it frozen, so PyTorch would not train it: freeze it "
     "before loading"
@@ -68,10 +72,10 @@ def pytorch_raises(refusal: UnsupportedModel) -> bool:
 class Untraced(TorchFunctionMode):
     """For one call. It looks away while PyTorch works, and so do the modes that are entered before it."""
 
-    def __init__(self, seeds: list[Any]) -> None:
-        """Each generator that is seeded, or whose state is set, is added to `seeds`."""
+    def __init__(self, seeds: list[Any], instructions: Instructions) -> None:
+        """It adds to `seeds` each generator whose state is set, and to `instructions` those that run."""
         super().__init__()
-        self._seeds = seeds
+        self._seeds, self._instructions = seeds, instructions
         self._problems: list[str] = []
         self._codes: set[CodeType] = set()
         self._differentiated: dict[int, torch.Tensor] = {}
@@ -79,29 +83,29 @@ class Untraced(TorchFunctionMode):
 
     @property
     def mentioned(self) -> set[str]:
-        """The names in the module's code that has run in this thread."""
+        """The names in the module's code that has run in this thread, other than for a log."""
         return {name for code in self._codes for name in (*code.co_names, *code.co_freevars)}
 
-    def refusals(self, frozen: Collection[int], iterators: list[str]) -> list[str]:
-        """`frozen` has the ids of the weights that the call left frozen, and `iterators` those it used."""
+    def refusals(self, frozen: Collection[int], unseen: list[str]) -> list[str]:
+        """`frozen` has the ids of the weights that it left frozen. `unseen` is state that it has used."""
         is_left_frozen = not self._differentiated.keys().isdisjoint(frozen)
         return [
             *self._problems,
             *[_LEFT_FROZEN] * is_left_frozen,
-            *[_ITERATES.format(iterators)] * bool(iterators),
+            *[_UNSEEN.format(unseen)] * bool(unseen),
         ]
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
         """Holds for the module's own code, inside the mode."""
         before = _global_draws()
-        with _hooks(self._on_call, self._on_builtin):
+        with hooks(self._on_call, self._on_builtin):
             yield
         if _global_draws() != before:
             self._problems.append(_DRAWS)
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        with _hooks(None, None):
+        with hooks(None, None):
             if function == torch.Tensor.grad.__get__ and package_of(caller := find_caller()) != "torch":
                 self._problems.append(_READS_GRADIENT.format(line_of(caller)))
             result = function(*args, **(kwargs or {}))
@@ -120,13 +124,16 @@ class Untraced(TorchFunctionMode):
             self._problems.append(_DRAWS)
         if package_of(frame) in _TRACERS or is_standard(frame):
             return None
-        self._codes.add(code)
-        frame.f_trace_lines = False
+        if code not in self._codes and not is_only_shown(frame):
+            self._codes.add(code)
+        frame.f_trace_lines, frame.f_trace_opcodes = False, self._instructions.follows(frame)
         return self._on_event
 
     def _on_event(self, frame: FrameType, event: str, raised: Any) -> Any:
         """Sees each error that comes to the module's code, whether or not that goes on to catch it."""
-        if event == "exception" and is_for_want_of_values(raised[1]):
+        if event == "opcode":
+            self._instructions.add(frame)
+        elif event == "exception" and is_for_want_of_values(raised[1]):
             self._problems.append(_CAUGHT.format(line_of(frame), READS_VALUES))
         return self._on_event
 
@@ -149,17 +156,18 @@ def _is_clock(owner: Any, name: str) -> bool:
     )
 
 
-def _is_for_module(frame: FrameType | None) -> bool:
-    """Whether this runs for the forward pass itself, and not for an import that it happens to make."""
+def _is_for_module(innermost: FrameType) -> bool:
+    """Whether this runs for the forward pass itself, and not for an import or a log that it makes."""
+    frame: FrameType | None = innermost
     while frame and frame.f_code.co_name != "call_module":
         if frame.f_code.co_name == "<module>":
             return False
         frame = frame.f_back
-    return True
+    return not is_only_shown(innermost)
 
 
 @contextlib.contextmanager
-def _hooks(trace: Any, profile: Any) -> Iterator[None]:
+def hooks(trace: Any, profile: Any) -> Iterator[None]:
     """Sets the interpreter's, in this thread."""
     earlier_trace, earlier_profile = sys.gettrace(), sys.getprofile()
     sys.settrace(trace)

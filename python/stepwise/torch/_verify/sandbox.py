@@ -19,6 +19,8 @@ from stepwise.torch._capture.patches import quietly
 from stepwise.torch._capture.script import unoptimized
 from stepwise.torch._weights import storage_of, written_by
 
+_ARITHMETIC = ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow")
+
 
 @contextlib.contextmanager
 def sandbox(module: torch.nn.Module) -> Iterator[None]:
@@ -102,30 +104,33 @@ class Withholding(TorchFunctionMode):
     A module that was traced can do nothing else with a value than print it, keep it or compute with it.
     """
 
+    def __init__(self, on_text: Callable[[], None] = lambda: None) -> None:
+        """`on_text` is called whenever the module asks for the text of a value."""
+        super().__init__()
+        self._on_text = on_text
+        self._kinds = {kind: self._withholding(kind) for kind in (int, float)}
+
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if function in (torch.Tensor.__repr__, torch.Tensor.__format__):
-            return "tensor(...)"
+            return f"tensor({self._dots()})"
         result = function(*args, **(kwargs or {}))
-        return tree_map(_withheld, result) if function in (torch.Tensor.item, torch.Tensor.tolist) else result
+        is_plain = function in (torch.Tensor.item, torch.Tensor.tolist)
+        return tree_map(self._withheld, result) if is_plain else result
 
+    def _dots(self) -> str:
+        self._on_text()
+        return "..."
 
-def _withheld(number: Any) -> Any:
-    return _WITHHELD[type(number)](number) if type(number) in _WITHHELD else number
+    def _withheld(self, number: Any) -> Any:
+        return self._kinds[type(number)](number) if type(number) in self._kinds else number
 
+    def _withholding(self, kind: type) -> type:
+        """A kind of number that prints as dots, as does what is computed from it."""
 
-def _withholding(kind: type) -> type:
-    """A kind of number that prints as dots, as does what is computed from it."""
+        def passing_on(name: str) -> Callable[..., Any]:
+            return lambda *operands: self._withheld(getattr(kind, name)(*operands))
 
-    def passing_on(name: str) -> Callable[..., Any]:
-        return lambda *operands: _withheld(getattr(kind, name)(*operands))
-
-    binary = [
-        f"__{side}{it}__"
-        for it in ["add", "sub", "mul", "truediv", "floordiv", "mod", "pow"]
-        for side in ("", "r")
-    ]
-    methods = {name: passing_on(name) for name in [*binary, "__neg__", "__abs__", "__round__"]}
-    return type(kind.__name__, (kind,), methods | dict.fromkeys(("__repr__", "__format__"), lambda *_: "..."))
-
-
-_WITHHELD = {kind: _withholding(kind) for kind in (int, float)}
+        binary = [f"__{side}{it}__" for it in _ARITHMETIC for side in ("", "r")]
+        methods = {name: passing_on(name) for name in [*binary, "__neg__", "__abs__", "__round__"]}
+        texts = dict.fromkeys(("__repr__", "__format__"), lambda *_: self._dots())
+        return type(kind.__name__, (kind,), methods | texts | {"__class__": kind})

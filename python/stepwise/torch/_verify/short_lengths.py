@@ -11,6 +11,7 @@ import contextlib
 import contextvars
 import itertools
 import math
+import re
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -24,7 +25,7 @@ from stepwise.torch._capture.arguments import Spec
 from stepwise.torch._capture.convert import length_of
 from stepwise.torch._capture.shapes import Shaped, TracedCall, map_leaves, shapes_in
 from stepwise.torch._capture.untraced import pytorch_raises
-from stepwise.torch._program import Expression, Program, UnsupportedModel, evaluate, refs_in
+from stepwise.torch._program import Expression, Program, Ref, Type, UnsupportedModel, evaluate, refs_in
 from stepwise.torch._translate.rules import Context
 from stepwise.torch._translate.rules.embeddings import TABLE_OPERATIONS
 from stepwise.torch._translate.translator import translate
@@ -32,6 +33,8 @@ from stepwise.torch._verify.inputs import placeholders
 from stepwise.torch._weights import Weight, dtype_name, to_array
 
 _LOOKUPS = (*TABLE_OPERATIONS, "aten.index.Tensor", "aten.index_select.default", "aten.sym_size.int")
+# These can hide a difference between their operands, for some values.
+_GATES = re.compile(r"aten\.(where|mul|relu|clamp\w*|maximum|minimum|[gl][te]|eq|ne)\..*")
 # The lengths at which a slice such as `x[1:]`, `x[::2]` or `x[3:]` may have one element.
 _SLICED_TO_ONE = range(2, 6)
 # Programs are not run if the weights that they use whole have more elements than this.
@@ -150,8 +153,16 @@ def agree(
     general: Program, exact: Program, arguments: Any, specs: Sequence[Spec], weights: Mapping[str, Weight]
 ) -> bool:
     """Whether two programs are seen to give the same numbers, for made-up weights and inputs."""
+    general, exact = _showing_gates(general), _showing_gates(exact)
     # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
     return contextvars.Context().run(_agree, general, exact, arguments, specs, weights)
+
+
+def _showing_gates(program: Program) -> Program:
+    """Also returns what goes into each gate, since the made-up values may all fall on one of its sides."""
+    floats = {it.name for it in program.nodes if isinstance(it.result, Type) and "float" in it.result.dtype}
+    operands = refs_in([node.args for node in program.nodes if _GATES.fullmatch(node.op)])
+    return program._replace(outputs=[*program.outputs, *(Ref(name) for name in operands if name in floats)])
 
 
 def _agree(

@@ -19,12 +19,13 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from stepwise.torch._capture.answers import pytorchs_answers
 from stepwise.torch._capture.arguments import call_module, flatten_results
 from stepwise.torch._capture.convert import described
-from stepwise.torch._capture.frames import find_caller, required_truth
+from stepwise.torch._capture.export import Exported
+from stepwise.torch._capture.frames import find_caller, is_only_shown, line_of, package_of, required_truth
 from stepwise.torch._capture.gradients import custom_gradients, inference_as_no_grad
 from stepwise.torch._capture.idioms import map_tensors
 from stepwise.torch._capture.patches import noting_seeds
 from stepwise.torch._capture.transcript import Entry, Recording, is_same_call
-from stepwise.torch._program import Program
+from stepwise.torch._capture.untraced import READS_VALUES, hooks
 from stepwise.torch._verify.inputs import lengths_in
 from stepwise.torch._verify.sandbox import Undoing, Withholding, sandbox
 from stepwise.torch._weights import on_the_processor, storage_of, written_by
@@ -35,6 +36,11 @@ _DIFFERS = (
     "the forward pass does something else when it is traced: it comes to {} at {}, where PyTorch comes to {} "
     "at {}. Keep only the branch that is meant"
 )
+_STRAYS = (
+    "the forward pass does something else when it is traced: only in PyTorch does it come to the code at {}. "
+    "Keep only the branch that is meant"
+)
+_READS_TEXT = "the forward pass makes text of a tensor's values at {}, and not to print or log it. {}"
 _FAILS = (
     "it cannot be run in PyTorch, to see that it takes the traced path{}. Pass a real batch as the example"
 )
@@ -46,8 +52,7 @@ class _Stopped(BaseException):
 
 def differences_when_run(
     module: torch.nn.Module,
-    program: Program,
-    transcript: Sequence[Entry],
+    exported: Exported,
     arguments: Mapping[str, Any],
     inputs: Iterable[list[np.ndarray]],
 ) -> list[str]:
@@ -56,10 +61,10 @@ def differences_when_run(
     with warnings.catch_warnings(), np.errstate(all="ignore"):
         warnings.simplefilter("ignore")
         for arrays in inputs:
-            lengths = lengths_in(program, [x.shape for x in arrays])
+            lengths = lengths_in(exported.program, [x.shape for x in arrays])
             tensors = [torch.from_numpy(x.copy()) for x in arrays]
             with sandbox(module), on_the_processor(module, lambda it: stand_ins.by_weight[id(it)]):
-                following = _Following(module, tensors, stand_ins.by_weight, transcript, lengths)
+                following = _Following(module, tensors, stand_ins.by_weight, exported, lengths)
                 try:
                     _run(module, arguments, tensors, stand_ins, following)
                 except (Exception, _Stopped) as error:
@@ -78,17 +83,19 @@ def _run(
     following: _Following,
 ) -> None:
     outputs: list[Any] = []
+    strays: list[str] = []
     with (
         _AroundHollows(stand_ins).undoing(),
         noting_seeds([]),
         pytorchs_answers(),
         inference_as_no_grad(),
         custom_gradients(lambda: False, []),
-        Withholding(),
+        Withholding(following.on_text),
     ):
-        with following.active():
+        with following.active(), hooks(following.instructions.tracer(strays), None):
             returned = call_module(module, arguments, tensors)
         following.finish(flatten_results(returned, outputs), outputs)
+    following.differences += map(_STRAYS.format, strays)
 
 
 class _Following(Recording):
@@ -99,11 +106,12 @@ class _Following(Recording):
         module: torch.nn.Module,
         inputs: Sequence[torch.Tensor],
         stand_ins: Mapping[int, torch.Tensor],
-        transcript: Sequence[Entry],
+        exported: Exported,
         lengths: Mapping[str, int],
     ) -> None:
         super().__init__(module, inputs, stand_ins)
-        self._expected, self._lengths = enumerate(transcript), lengths
+        self._expected, self._lengths = enumerate(exported.transcript), lengths
+        self.instructions = exported.instructions
         self.differences: list[str] = []
 
     def add(self, entry: Entry) -> int:
@@ -115,6 +123,13 @@ class _Following(Recording):
                 name = entry.name if entry.name != traced.name else "the same with other arguments"
                 self.differences.append(_DIFFERS.format(traced.name, traced.line, name, entry.line))
         raise _Stopped
+
+    def on_text(self) -> None:
+        """Neither run has a tensor's real text, so a branch on that would go unseen."""
+        caller = find_caller()
+        if package_of(caller) != "torch" and not is_only_shown(caller):
+            self.differences.append(_READS_TEXT.format(line_of(caller), READS_VALUES))
+            raise _Stopped
 
     def compute(self, function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
         # Each step makes the module's checks, on the values that they are meant for.
