@@ -1,0 +1,106 @@
+# The promises, checked from outside: the sixth check
+
+Someone who wrote none of the engine repeated [the fifth check](promise-check-5.md) on release 0.3, and added rows 90 to 126 for what the documents now promise besides.
+Every node was a process of its own, on one box of 32 cores whose load was between 40 and 165. "Held" speaks only for the cases that were recorded.
+
+## What ran
+
+- **The recorder** of the earlier checks, for rows 1 to 86. It is not in the repository.
+- **The scenarios** of `tools/independent/scenarios`.
+- **The judge of nights**, `tools/independent/nights`, which is new. Eight clients work at once, half of them with two copies, under 20 kinds of fault, on a folder or on SeaweedFS.
+  Some runs used the recorder's bucket instead, which delays, refuses, resets and mutes single requests.
+- **Fourteen probes**, each of which asks one question that the load does not reach. They are not in the repository.
+
+| Commit | The recorder | Scenarios | Nights | Rows broken in the runs |
+|---|---|--:|---|---|
+| `8632039b` | Seeds 401001 to 401003: 281,877 steps, 68 episodes of all 31 kinds, 59 forced rollbacks | 29 | Seeds 1 to 8: 211 faults, 1,453 inspections of a night's model | 80, 111 |
+| `fd2cf37c` | Seeds 403001 and 403002: 186,278 steps, 43 episodes of 30 kinds, 67 forced rollbacks | `imported_models`, the thirtieth | Seeds 11 to 14: 89 faults, 628 inspections | None |
+
+The probes ran at each commit. A cluster of 0.2 was upgraded to the first with a stop, and one of the first to the second while it trained.
+
+## What broke
+
+No save was lost, no value was wrong, and no call was late. The longest wait was 25.1 s. These were all found at `8632039b`, and fixed by `fd2cf37c`:
+
+| Row | What happened | Seen |
+|--:|---|---|
+| 80 | `stepwise store put-back` wrote files, and a new store's folders, that every account could read. Only nodes set their umask | The recorder's seed 401002, and a probe |
+| 111 | When the cluster stopped or lost its log, `sw.evaluate` raised `StepsLost` for its own fork, which it had dropped by then. `session.acknowledge` refused that error as another workspace's | 12 times in 3,430 evaluations, and a probe |
+| 111 | If its fork could not be made, it left an empty workspace behind at each call | A probe |
+
+## The new rows
+
+A name in the third column is a rule of `tools/independent/nights/checker.py`.
+
+| # | Promise | Judged by |
+|--:|---|---|
+| 90 | A named checkpoint stays and loads exactly, through later saves, rollbacks, restores and the loss of the masters' log | `names` |
+| 91 | A named save is of exactly the step at which it was asked for, though steps go on behind it. A name is of one step | `names`, probe |
+| 92 | A name that was refused or released is not there | `no_other_names` |
+| 93 | The final saves of the last seven loops stay | `ends_of_loops_stay`, probe |
+| 94 | A fork has all the variables of its checkpoint, with their values, and a step in it gives what it would have there | `forks` |
+| 95 | A fork needs nothing of its source once it is made, and a workspace that is anything else is refused | Probe |
+| 96 | The export of a name is that checkpoint's whole state | `names`, `whole_states` |
+| 97 | A delta between any two checkpoints has exactly the rows that differ. Applied once or twice, it gives the full export byte for byte | `deltas` |
+| 98 | Another base or a damaged delta changes nothing, and an `apply` that was killed can be repeated | Probe |
+| 99 | With `only_new`, each row is trained once, across crashes, faults and files that come late | `each_row_once` |
+| 100 | The record of files goes back with a restore, and a finished night that is run again trains nothing | `each_row_once` |
+| 101 | `fit` refuses files that were read before, renamed or rewritten, and trains none of them again | Probe |
+| 102 | A keyed table's keys, rows, counts and optimizer state equal those of a serial run that met no fault | `keyed_tables` |
+| 103 | An evaluation is neither a sighting nor a use of a key | `keyed_tables` |
+| 104 | A key is admitted at its count, whatever the shards and replicas | Probe, against a model in plain Python |
+| 105 | `grow` changes no lookup, and a fault leaves the old table or the new | `growth` |
+| 106 | A `grow` that raises, and not `OutcomeUnknown`, has changed nothing | `refused_growth_changes_nothing` |
+| 107 | `sw.init.warm` copies every variable exactly, with keys and optimizer state | `warm_starts` |
+| 108 | A warm start of another shape is refused and makes nothing, unless it says what moved | Probe |
+| 109 | `sw.evaluate` sees one state and each example once: while another session trains or restores, inside a loop, or at a checkpoint | `evaluations` |
+| 110 | Its metrics equal their definitions | Probe |
+| 111 | It raises `StepsLost` only for the present weights, and drops its fork | `errors`, `evaluations_leave_nothing`, probe |
+| 112 | While `fit` runs, its session refuses a write | `loops_refuse_changes` |
+| 113 | If `fit` returns, each batch has run once, and another session's write to its variable stands | `each_batch_once`, `loops_tell_of_lost_writes` |
+| 114 | `fit` raises once every save has failed for `patience` | Probe |
+| 115 | `store put-back` loses no name that the backup held, with the cluster running, stopped or without its log | `names_outlast_backups` |
+| 116 | A backup that lacks a part fails `store check`, and putting it back changes nothing | Probe |
+| 117 | A store that is copied over by hand is left untouched once that is noticed, and no save into it is confirmed | `copy_by_hand_is_left_alone` |
+| 118 | A put-back under a running cluster loses no step | `losses_have_causes` |
+| 119 | `store copy` brings a workspace with its names | Probe |
+| 120 | No copy stays on a compute task once the parameter machines are back. The check allows 30 s | `copies_leave_compute_tasks` |
+| 121 | Parameter machines that join get their share of the homes | Probe |
+| 122 | SIGTERM drains a machine, whose agent exits with 0 in time. Restarting all in turn, by their ready files, loses no step even with one copy | `procedures_work`, `losses_have_causes` |
+| 123 | `masters resume` with two logs of three loses no step | The same |
+| 124 | Saves under a name, `keep`, `release` and listings end within 30 s, and every error has a cause | `bounded`, `errors`, `calls_end` |
+| 125 | A cluster of 0.2 is upgraded with a stop, and loses nothing | `scripts/rehearse-upgrade` |
+| 126 | Builds whose messages differ are upgraded while training goes on | The same |
+
+## The old rows
+
+Rows 1 to 89 held in these runs, but for row 80 before its fix. [The known issues](../docs/known-issues.md) still break rows 8, 18, 22, 26, 37, 39, 41, 42, 45, 58, 71, 76 and 82 at their full strength, in cases that the runs did not meet.
+Row 40 is as it was too: [the first step after a save needs the store](../docs/promises.md#known-gaps). That is now listed as a limit of the design.
+
+## How the recorder was adapted
+
+Its judge is unchanged. These changed in what it does:
+
+- **A backup goes back by `stepwise store put-back --incomplete`, and then `store clean`.** It used to be swapped in by hand, which row 117 now covers. The backup is still a careless copy, and the clean leaves all that came later as lost as before.
+- **For a put-back just as a save ends, the bucket holds the manifest's write, and any repeat of it, until the command has ended.** It used to swap its contents at that write.
+- **Its bucket honours `Range` and `delimiter`,** as S3 does. The engine now needs both.
+
+## Whether the rules can fail
+
+The recorder's judge caught each of the 25 ways in which its own record is doctored. The judge of nights caught 11 of 11 changes to a real record, and `tests/judges/test_nights.py` breaks each of its rules in a small one.
+In one run's 319 inspections, the keyed table had evicted keys in 293 and refused some in 288. A third of that run's evaluations had to fork.
+
+The new checks had four faults of their own, which were corrected:
+
+- It required the very first `status` after `masters resume` to succeed, which for 0.2 s raises `Unavailable` while the masters read who may be let in. It now requires a leader within 30 s.
+- An export of a name that a backup had erased, or from a store that was away, raises `InvalidRequest`. The rules for names now judge that error, as they do `CheckpointError`.
+- A probe exported into the cluster's own folder.
+- The copy of the build lacked a file that the scenario `wrong_clocks` compiles.
+
+One client followed a change of the documents. `fit` now refuses any session's write on the loop's own thread, so the other session of row 113 writes from another thread.
+
+## What it does not show
+
+- The judge of nights excuses a name that was made between a backup and its return, and the serial twin of a month that met a stop and a put-back together. It accepts a passing error, such as `Unavailable`, during any fault.
+- A keyed table's twin is `sw.serial()`, which has the same kernels. Only admission is also held to an independent model, and eviction and halving are not.
+- The tables are small, and no link is thin. A copy by hand was tried only on a folder. Exports went only to folders.
