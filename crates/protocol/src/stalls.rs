@@ -213,6 +213,11 @@ impl Stalls {
         own.map(|span| span.time.end).max()
     }
 
+    /// When a step ahead of this one last committed, or zero.
+    pub fn last_commit_ahead_of(&self, step: CallId) -> Duration {
+        self.counts_from(EVERY_CALL, Waiter { call: step, began: Duration::ZERO, is_step: true })
+    }
+
     /// Whether a silence still counts against this call alone.
     pub fn has_lone_silence(&self, call: CallId, now: Duration) -> bool {
         self.lone_spans.iter().any(|Span { first, time, counts_for }| {

@@ -44,6 +44,32 @@ fn a_shard_moves_from_under_a_writer_that_never_ends() {
 }
 
 #[test]
+fn a_backlog_of_steps_that_fit_between_faults_outlasts_any_number_of_them() {
+    for work in [1, 3, 6, 9] {
+        let mut world = World::new();
+        let mut client = world.client("run");
+        world.run(&mut client, "a").unwrap();
+        world.take_launches();
+        let calls = Vec::from_iter((0..24).map(|key| world.submit(&mut client, &key.to_string())));
+        for _ in 0..24_u64.div_ceil(9 / work) {
+            world.pass(seconds(1));
+            for launch in world.take_launches().iter().take(9 / work as usize) {
+                world.pass(seconds(work));
+                world.stage(launch);
+            }
+            world.pass(seconds(9 % work));
+            world.take_launches();
+            world.disconnect(PARAMETER);
+            world.join(PARAMETER);
+        }
+        for call in calls {
+            let reply = world.reply(&client, call);
+            assert!(matches!(reply, Some(Ok(_))), "{call:?}, of {work} s: {reply:?}");
+        }
+    }
+}
+
+#[test]
 fn a_step_that_outlasts_every_lull_between_faults_fails_in_the_end() {
     for (lull, attempts) in [(20, 2), (31, 10)] {
         let mut world = World::new();

@@ -78,10 +78,11 @@ impl Account {
         let stalled = self.stalls.stalled_for(Waiter { call, began: start, is_step: true }, end);
         if end - start >= LONG_ATTEMPT + stalled {
             self.stalls.note_undone(call, attempt);
-        } else if is_first {
-            self.stalls.note_stall(call, start.max(end.saturating_sub(UNNOTICED))..end);
         } else {
-            self.stalls.note_stall(call, attempt);
+            // Steps are launched together, and the work of those that have committed is not undone.
+            let start = start.max(self.stalls.last_commit_ahead_of(call));
+            let start = if is_first { start.max(end.saturating_sub(UNNOTICED)) } else { start };
+            self.stalls.note_stall(call, start..end);
         }
     }
 
