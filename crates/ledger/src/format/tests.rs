@@ -20,6 +20,7 @@ use crate::history::{Request, RunId, Stretch};
 use crate::keeps::{KeepEdit, Named};
 use crate::layers::Layer;
 use crate::lineage::{Holder, Lineage};
+use crate::loops::{Loop, Loops};
 use crate::manifest::{
     ManifestName, Serial, Token, {self},
 };
@@ -167,6 +168,9 @@ fn metadata_with_additions() -> Metadata {
     metadata.edit_keeps(&KeepEdit::LoopEnd(serial(2, 5), 1));
     metadata.fork =
         Some(Fork { workspace: "prod".into(), checkpoint: "step-3.1.4".into(), names: vec!["night".into()] });
+    let unended = vec![Loop { prefix: "night/fit0/".into(), session: None }];
+    metadata.loops = Loops { unended, last_outside_write: StepNumber(9) };
+    (metadata.losses[0].exact, metadata.losses[0].hides_write) = (false, true);
     metadata
 }
 
