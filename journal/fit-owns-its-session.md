@@ -99,3 +99,7 @@ The coordinator's two tests that training follows an evaluation without the stor
 | `a_step_that_outlasts_every_lull_between_faults_fails_in_the_end` | Ten attempts are still required, at lulls of 31 s. At 20 s it requires exactly two, which is the promise that was withdrawn |
 | `a_long_step_whose_link_keeps_being_reset_ends` | At 13 s it must outlast two resets where it was three, and end by the third where it was the tenth. At 600 s it must outlast nine where it was three. Two periods are new |
 | `test_fit_callbacks.py` | Each old kind is refused, and each refusal's test checks the final value after the same fault. The cases of a step that is handed on were weaker than they looked, as above |
+
+`Stalls::repeats_in_vain` needs one step to repeat over 15 s of work, so it cannot fail a step that fits between faults 10 s apart. But the test of that, `a_backlog_of_steps_that_fit_between_faults_outlasts_any_number_of_them`,
+failed for steps of 6 s by an older rule. Steps are launched together, so an undone attempt was charged with the work of those that had committed ahead of it. It now counts from that commit.
+500 fresh seeds of `relapses` and 900 of all families passed with that.
