@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -339,8 +340,8 @@ def test_only_new_never_puts_back_a_position_that_another_session_has_moved(clus
     with cluster.session(folder.name) as first, cluster.session(folder.name) as second:
         sw.fit(*(monday := night(first, add(folder, 0, 1), only_new=True)), steps=3)
         record = Dataset._record
-        with monkeypatch.context() as patch:
-            patch.setattr(Dataset, "_record", lambda *it: (monday[0].run(), record(*it)))
+        with monkeypatch.context() as patch, ThreadPoolExecutor(1) as pool:
+            patch.setattr(Dataset, "_record", lambda *it: (pool.submit(monday[0].run).result(), record(*it)))
             with pytest.raises(sw.InvalidRequest, match="another session has moved"):
                 sw.fit(*night(second, add(folder, 2), only_new=True))
         sw.fit(*night(second, folder, only_new=True))

@@ -303,7 +303,8 @@ def test_a_write_whose_upload_the_store_has_lost_can_be_made_again(tmp_path, mon
 
     def send_and_lose(upload, *arguments):
         sent = really_send(upload, *arguments)
-        part = tmp_path / "store" / sent[0][-1]["path"]
+        # A file's name has the store's life before its ending.
+        (part,) = folders.files(tmp_path / "store", sent[0][-1]["path"].replace(".", "_*.", 1))
         part.unlink() if harm == "remove" else part.write_bytes(part.read_bytes()[:-1])
         return sent
 
