@@ -8,7 +8,7 @@ use std::sync::Arc;
 use stepwise_graph::{Constraint, Initializer, Origin, TaskKind, Variable};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Allowance, Priority, Subject};
-use stepwise_protocol::keeps::Fork;
+use stepwise_protocol::keeps::{Fork, Provenance};
 use stepwise_protocol::limits::Limit;
 use stepwise_protocol::store_identity::file_of;
 use stepwise_protocol::{ClusterId, Generation, LifeId, Part, StepNumber, Term, VariableId, Version};
@@ -168,6 +168,12 @@ fn metadata_with_additions() -> Metadata {
     metadata.edit_keeps(&KeepEdit::LoopEnd(serial(2, 5), 1));
     metadata.fork =
         Some(Fork { workspace: "prod".into(), checkpoint: "step-3.1.4".into(), names: vec!["night".into()] });
+    let copied = Provenance::Checkpoint { workspace: "prod".into(), id: "step-3.1.4".into() };
+    for (entry, provenance) in
+        metadata.catalog.values_mut().skip(1).zip([Provenance::Graph, copied, Provenance::File(u64::MAX)])
+    {
+        Arc::make_mut(&mut entry.declaration).provenance = provenance;
+    }
     let unended = vec![Loop { prefix: "night/fit0/".into(), session: None }];
     metadata.loops = Loops { unended, last_outside_write: StepNumber(9) };
     (metadata.losses[0].exact, metadata.losses[0].hides_write) = (false, true);
