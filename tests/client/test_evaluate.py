@@ -166,7 +166,9 @@ def test_it_runs_beside_another_threads_loop_and_leaves_no_workspace_behind(tmp_
         try:
             eventually(lambda: session.read(model.bias).any())
             report = eventually(
-                lambda: (it := sw.evaluate(model.score, model.data, [LogLoss()])).checkpoint and it
+                lambda: (
+                    (it := sw.evaluate(model.score, model.data, [LogLoss()], in_flight=1)).checkpoint and it
+                )
             )
         finally:
             stop.set()
