@@ -93,6 +93,8 @@ class Import:
     state: bool = True
     is_optional: bool = False
     """Whether the source may lack it."""
+    is_fork: bool = False
+    """Whether the variable may be created only in an empty workspace."""
     reserved: int = 0
     """The rows that `"repeat"` leaves out, if no column of the graph says so."""
     warm: Warm | None = None

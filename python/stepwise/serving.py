@@ -22,7 +22,7 @@ from stepwise._session.progress import files_bar
 from stepwise._session.records import Checkpoint
 from stepwise.errors import InvalidRequest
 
-__all__ = ["Export", "Rows", "apply", "describe", "export", "load", "read"]
+__all__ = ["Export", "Rows", "apply", "check", "describe", "export", "load", "read"]
 
 Location = str | os.PathLike[str]
 FILES_AT_ONCE = 8
@@ -151,6 +151,17 @@ def load(location: Location) -> dict[str, np.ndarray]:
     with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
         list(pool.map(load_file, range(len(index["export"]["files"]))))
     return values
+
+
+def check(location: Location) -> None:
+    """Raises `CheckpointError` unless every byte of an export or a delta is as it was written.
+
+    `read` and `load` check what they give. This is for a server that opens the files by other means.
+    """
+    shipment = _core.Shipment(os.fspath(location))
+    count = json.loads(shipment.summary())["files"]
+    with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
+        list(pool.map(lambda position: len(shipment.read(position)), range(count)))
 
 
 def _rows_in(shipment: _core.Shipment, index: dict[str, Any], position: int) -> Iterator[Rows]:

@@ -59,6 +59,18 @@ def test_a_restore_moves_no_name_and_a_release_spares_the_checkpoint_that_was_re
     assert session.read("w") == 3
 
 
+def test_a_name_is_of_one_set_of_variables(session):
+    counter(session).run()
+    session.save(keep="without")
+    session.read(sw.Graph().variable("v", (2,), init=3))
+    session.save(keep="old")
+    session.drop("v")
+    session.read(sw.Graph().variable("v", (2,), init=4))
+    for name in ("without", "old"):
+        with pytest.raises(sw.CheckpointError, match="is taken"):
+            session.save(keep=name)
+
+
 def test_a_name_is_of_one_step(session):
     step = counter(session)
     step.run()

@@ -12,6 +12,7 @@ import pytest
 from waiting import eventually
 
 import stepwise as sw
+from stepwise._session import forks
 
 
 @pytest.fixture(scope="module")
@@ -94,6 +95,33 @@ def test_a_fork_that_is_refused_changes_nothing(cluster):
             cluster.session("c", fork="an")
         with cluster.session("c", fork=("a", "n")) as c:
             assert values(c) == values(a)
+
+
+@pytest.mark.parametrize("first", ["fork", "program", "same fork"])
+def test_a_fork_that_loses_a_race_adds_nothing(cluster, monkeypatch, first):
+    left, right, target = (f"{it} {first}".replace(" ", "-") for it in ("left", "right", "target"))
+    for source in (left, right):
+        with cluster.session(source) as session:
+            session.write(sw.Graph().variable(f"of-{source}", (2,)), 1)
+            session.save(keep="n")
+
+    def overtaken(*arguments):
+        monkeypatch.undo()
+        fork = {"fork": (left, "n"), "same fork": (right, "n")}.get(first)
+        with cluster.session(target, fork=fork) as winner:
+            winner.read(sw.Graph().variable("own", ()))
+            won.update(values(winner))
+        return forks._create(*arguments)
+
+    won = {}
+    monkeypatch.setattr(forks, "_create", overtaken)
+    if first == "same fork":
+        cluster.session(target, fork=(right, "n")).close()
+    else:
+        with pytest.raises(sw.InvalidRequest, match=f"not a fork of .* in '{right}'"):
+            cluster.session(target, fork=(right, "n"))
+    with cluster.session(target) as session:
+        assert values(session) == won != {}
 
 
 def test_a_fork_of_a_damaged_checkpoint_makes_no_variable(cluster):
@@ -181,3 +209,22 @@ def test_the_ends_of_loops_make_way_for_saves_within_a_quota():
 
         eventually(saves_with_room_made)
         assert ends[-1] in session.checkpoints()
+
+
+def test_the_ends_of_loops_make_way_for_uploads_and_for_other_workspaces():
+    with sw.local(1, 1, tls=True) as cluster, cluster.session("old", user="ada") as old:
+        step = old.compile(updates=sw.Graph().variable("w", (1 << 10, 256), "float32").add(1))
+        ends = [sw.fit(step, 1).checkpoint for _ in range(7)]
+        for _ in range(5):
+            step.run()
+            old.save()
+        # The five newest take 5 MiB, and the ends of loops 7 more.
+        cluster.allow(user="ada", limits={"store_bytes": 11 << 20})
+        eventually(lambda: ends[0] not in old.checkpoints())
+        with cluster.session("new", user="ada") as new:
+            w = sw.Graph().variable("w", (1 << 11, 256), "float32")
+            new.write(w, np.ones(w.shape, "float32"))
+            new.save()
+            eventually(lambda: ends[2] not in old.checkpoints())
+            new.save()
+        assert ends[-1] in old.checkpoints()

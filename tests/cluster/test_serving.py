@@ -10,6 +10,8 @@ import subprocess
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from safetensors import safe_open
 
@@ -18,6 +20,7 @@ from harness.seaweed import Seaweed
 from stepwise._local.command import executable
 
 SMALL_FILES = 64 << 10
+ONES = np.ones(64, "float32").tobytes()
 
 
 def files(folder):
@@ -158,6 +161,33 @@ def test_variables_are_chosen(export):
         chosen("c", variables="items/adagrad", weights_only=True)
 
 
+def test_weights_only_leaves_out_just_what_the_package_keeps_for_training(tmp_path):
+    pq.write_table(pa.table({"id": np.arange(64)}), tmp_path / "log.parquet")
+    g = sw.Graph()
+    ids = sw.data.parquet(g, "log", tmp_path / "log.parquet", {"id": "int64"}, batch_size=8).batch()["id"]
+    keyed = sw.nn.KeyedEmbedding(g, "keyed", 64, 2, admit_after=2)
+    names = [
+        "user",
+        "user/bias",
+        "user/step",
+        "keyed/scale",
+        "block/weight",
+        "log/weight",
+        "my_random_counter",
+    ]
+    own = [g.variable(name, (64, 2), init=1) for name in names]
+    others = [g.variable("block/position", (), "int64"), g.variable("user/momentum", (3,))]
+    loss = sum(it[ids] for it in [keyed, *own]).sum()
+    optimizers = [sw.optim.Adam(), sw.optim.SGD(0.1, 0.9), sw.optim.Adagrad(0.1), sw.optim.RowAdagrad(0.1)]
+    trained = [keyed.weight, *own[1:]]
+    with sw.local(1, 1, read_roots=tmp_path) as cluster, cluster.session("prod") as session:
+        updates = [it.minimize(loss, trained[at::4]) for at, it in enumerate(optimizers)]
+        sw.fit(session.compile(others, updates), 2)
+        exported = sw.serving.export(cluster.store, "prod", tmp_path / "out", weights_only=True)
+        assert set(exported.shapes) == {"keyed", "keyed/keys", *names, *(it.name for it in others)}
+        assert {"log/files0", "keyed/used", "keyed/adam_m"} < {it.name for it in session.variables()}
+
+
 @pytest.mark.parametrize(
     ("how", "words"),
     [
@@ -212,6 +242,40 @@ def test_a_damaged_delta_or_an_altered_base_changes_nothing(export):
         assert files(base) == before
         path.write_bytes(sound)
     assert sw.serving.apply(base, delta)
+
+
+def test_damage_to_an_export_is_found_by_its_reader_even_after_a_delta(export):
+    base, delta = export("base", "trained"), export("delta", "added", since="trained")
+    path = next(base.glob("frozen-00001*"))
+    sound = path.read_bytes()
+    flipped, swapped = sound[:-1] + bytes([sound[-1] ^ 1]), sound[:-32] + sound[-16:] + sound[-32:-16]
+    for contents in (flipped, swapped):
+        path.write_bytes(contents)
+        sw.serving.apply(base, delta)
+        for read in (sw.serving.load, lambda it: list(sw.serving.read(it)), sw.serving.check):
+            with pytest.raises(sw.CheckpointError, match="frozen-00001.* is not what was written"):
+                read(base)
+    path.write_bytes(sound)
+    sw.serving.check(base)
+    index = base / "index.json"
+    index.write_text(index.read_text().replace('"step":42', '"step":43'))
+    with pytest.raises(sw.CheckpointError, match="not what was written"):
+        sw.serving.describe(base)
+
+
+def test_damage_to_the_older_checkpoint_hides_no_change(tmp_path):
+    with sw.local(1, 1) as cluster, cluster.session("prod") as session:
+        table = sw.Graph().variable("items", (1 << 19, 64), "float32")
+        session.write(table, 1, rows=[300_000, 400_000])
+        session.save(keep="a")
+        (part,) = (
+            it for it in Path(cluster.store).glob("**/parts/**/*.safetensors") if ONES in it.read_bytes()
+        )
+        session.write(table, 0, rows=[400_000])
+        session.save(keep="b")
+        part.write_bytes(part.read_bytes()[: -len(ONES)] + bytes(len(ONES)))
+        with pytest.raises(sw.CheckpointError, match="damaged"):
+            sw.serving.export(cluster.store, "prod", tmp_path / "delta", "b", since="a")
 
 
 def test_an_application_that_dies_is_finished_by_the_same_delta_alone(export):
@@ -282,7 +346,8 @@ def test_a_delta_reads_little_of_a_large_table_and_ships_nothing_damaged(tmp_pat
         session.save(keep="b")
         before = bytes_read()
         delta = sw.serving.export(cluster.store, "prod", tmp_path / "delta", "b", since="a")
-        assert delta.rows == 128 and delta.bytes < 40 << 10 and bytes_read() - before < 8 << 20
+        # Of the 128 MiB, it must read the part of each shard in which compaction has rewritten unchanged rows.
+        assert delta.rows == 128 and delta.bytes < 40 << 10 and bytes_read() - before < 12 << 20
         part = max(set(Path(cluster.store).glob("**/parts/**/*.safetensors")) - parts, key=os.path.getsize)
         part.write_bytes(part.read_bytes()[:-1] + b"!")
         with pytest.raises(sw.CheckpointError, match="damaged"):

@@ -19,6 +19,8 @@ from stepwise._local import executable
         "docs/from-tensorflow.md",
         "docs/data.md",
         "docs/evaluating.md",
+        "docs/nights.md",
+        "docs/serving.md",
         "docs/warm-starts.md",
         "docs/keyed-tables.md",
         "docs/placement.md",

@@ -20,9 +20,9 @@ impl Selection {
     /// The chosen ones among a checkpoint's variables, in the order that they were created.
     pub fn of<'a>(&self, state: &'a SavedState) -> Vec<&'a SavedVariable> {
         let patterns: Vec<_> = self.patterns.iter().map(|pattern| WildMatch::new(pattern)).collect();
-        let is_chosen = |Variable { name, .. }: &Variable| {
-            (patterns.is_empty() || patterns.iter().any(|pattern| pattern.matches(name)))
-                && !(self.weights_only && is_only_for_training(state, name))
+        let is_chosen = |variable: &Variable| {
+            (patterns.is_empty() || patterns.iter().any(|pattern| pattern.matches(&variable.name)))
+                && !(self.weights_only && is_only_for_training(state, variable))
         };
         state.variables.values().filter(|saved| is_chosen(&saved.declaration.variable)).collect()
     }
@@ -40,16 +40,40 @@ impl Selection {
     }
 }
 
-/// State is named `VARIABLE/...` after the variable that it belongs to, and a dataset's variables are beside its `position`. Of all
-/// that, a server needs only a keyed table's keys.
-fn is_only_for_training(state: &SavedState, name: &str) -> bool {
-    let is_dataset = |owner: &str| {
-        let position = state.variable(&format!("{owner}/position")).map(|it| &it.declaration.variable);
-        position.is_some_and(|it| it.shape.is_empty() && it.dtype == DType::I64)
+/// The last parts of the names that the package's optimizers give their state for a variable `NAME`, and of its other records about that.
+const STATE: [&str; 8] =
+    ["momentum", "adagrad", "row_adagrad", "adam_m", "adam_v", "adam_steps", "hashed", "has_changed"];
+/// What a table by key has beside its `keys`, and needs only to admit and evict them.
+const KEY_UPKEEP: [&str; 6] = ["used", "sightings", "step", "admitted", "evicted", "refused"];
+
+/// A checkpoint does not say what a variable is for. So this knows the very names, types and shapes that the package makes, and takes
+/// anything else for a weight: to export too much does no harm.
+fn is_only_for_training(state: &SavedState, variable: &Variable) -> bool {
+    let find = |name: &str| state.variable(name).map(|it| &it.declaration.variable);
+    let is_count = |it: &Variable| it.dtype == DType::I64 && it.shape.is_empty();
+    let Some((owner, last)) = variable.name.rsplit_once('/') else {
+        return variable.name.ends_with("random_counter") && is_count(variable);
     };
-    match name.rsplit_once('/') {
-        _ if name.ends_with("random_counter") => true,
-        Some((owner, last)) => last != "keys" && state.variable(owner).is_some() || is_dataset(owner),
-        None => false,
+    let beside = |last: &str| find(&format!("{owner}/{last}"));
+    let is_keyed =
+        || beside("keys").is_some() && KEY_UPKEEP[2..].iter().all(|it| beside(it).is_some_and(is_count));
+    let is_dataset = || beside("position").is_some_and(is_count) && beside("order").is_some();
+    let is_numbered = |prefix| {
+        last.strip_prefix(prefix)
+            .is_some_and(|it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_hexdigit()))
+    };
+    let has_its_rows =
+        |it: &Variable| variable.shape.is_empty() || it.shape.first() == variable.shape.first();
+    if STATE.contains(&last) {
+        find(owner).is_some_and(has_its_rows)
+    } else if KEY_UPKEEP.contains(&last) {
+        is_keyed()
+    } else if ["position", "order", "chosen"].contains(&last)
+        || is_numbered("files")
+        || is_numbered("inherited-")
+    {
+        variable.dtype == DType::I64 && is_dataset()
+    } else {
+        last.ends_with("random_counter") && is_count(variable)
     }
 }

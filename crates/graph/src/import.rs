@@ -29,6 +29,9 @@ pub struct Import {
     /// Whether the checkpoint or the file may lack it, as it may an optimizer's state. `rest` then gives all of it.
     #[serde(default)]
     pub is_optional: bool,
+    /// Whether it is part of a fork, and so may be created only in a workspace that has nothing else.
+    #[serde(default)]
+    pub is_fork: bool,
 }
 
 /// Where an [`Import`]'s values are.
@@ -72,7 +75,7 @@ pub struct Part {
 impl Import {
     /// From a source that must be there, with the variable's shape.
     pub fn new(source: ImportSource, rest: Initializer) -> Self {
-        Self { source, rest, fit: Fit::Exact, is_optional: false }
+        Self { source, rest, fit: Fit::Exact, is_optional: false, is_fork: false }
     }
 
     /// The parts, if it is an upload.

@@ -7,6 +7,7 @@ use rustc_hash::FxHashSet;
 use stepwise_protocol::{Part, VariableId};
 
 use super::catalog::{Declaration, Entry, SavedState, SavedVariable};
+use super::manifest::Serial;
 use super::workspace::Metadata;
 
 impl SavedVariable {
@@ -93,10 +94,13 @@ impl Metadata {
         states().zip(std::iter::once(None).chain(states().map(Some)))
     }
 
-    /// What its kept checkpoints and its variables' first values take in the store.
-    pub fn store_bytes(&self) -> u64 {
+    /// What its kept checkpoints and its variables' first values would take in the store, without these checkpoints.
+    pub fn store_bytes(&self, without: &[Serial]) -> u64 {
+        let checkpoints =
+            self.checkpoints.iter().filter(|it| !without.contains(&it.serial)).cloned().collect();
+        let kept = Self { checkpoints, ..Self::default() };
         let first_values = self.catalog.values().filter_map(|entry| entry.declaration.first_value.as_deref());
-        let parts = self.needed_parts().map(|(_, part)| part);
+        let parts = kept.needed_parts().map(|(_, part)| part);
         let mut seen = FxHashSet::default();
         let distinct = parts.chain(first_values.flatten()).filter(|part| seen.insert(part.path.as_str()));
         distinct.map(|part| part.bytes).fold(0, u64::saturating_add)

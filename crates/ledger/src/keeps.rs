@@ -146,6 +146,15 @@ impl Metadata {
         });
     }
 
+    /// The checkpoints that stay only as the ends of loops, oldest first.
+    pub fn spare_checkpoints(&self, newest: usize) -> Vec<Serial> {
+        let keeps = Keeps { names: self.keeps.names.clone(), loop_ends: Vec::new() };
+        let mut without =
+            Self { checkpoints: self.checkpoints.clone(), base: self.base, keeps, ..Self::default() };
+        without.retire_checkpoints(newest);
+        self.keeps.loop_ends.iter().copied().filter(|&end| without.checkpoint(Some(end)).is_none()).collect()
+    }
+
     /// What the named checkpoints and one more take in a manifest.
     pub fn named_manifest_bytes(&self, also: &Arc<SavedState>) -> u64 {
         let named =

@@ -433,14 +433,15 @@ impl PyStep {
         variables.filter(|it| it.import().is_some_and(|it| it.is_optional)).map(|it| &*it.name).collect()
     }
 
-    /// The same step, in which these variables are imports. Each has the JSON of its source, its fit and whether it is
-    /// optional, and then the initializer for the rest, as JSON or as an array.
+    /// The same step, in which these variables are imports. Each has the JSON of its source, its fit, whether it is
+    /// optional and whether it is of a fork, and then the initializer for the rest, as JSON or as an array.
     fn with_imports(&self, imports: BTreeMap<String, (String, Bound<'_, PyAny>)>) -> PyResult<Self> {
         let mut step = Step::clone(&self.step);
         for (id, variable) in (0..).map(VariableRef).zip(self.step.graph.variables()) {
             let Some((json, rest)) = imports.get(&variable.name) else { continue };
-            let (source, fit, is_optional) = parse(json, &variable.origin.0)?;
-            let import = Import { source, rest: initializer(rest, &variable.origin.0)?, fit, is_optional };
+            let (source, fit, is_optional, is_fork) = parse(json, &variable.origin.0)?;
+            let import =
+                Import { source, rest: initializer(rest, &variable.origin.0)?, fit, is_optional, is_fork };
             step.graph.set_initializer(id, Initializer::Import(Box::new(import))).map_err(graph_error)?;
         }
         Ok(Self { step: Arc::new(step) })

@@ -5,15 +5,14 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
-use std::hash::Hasher;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use safetensors::SafeTensors;
-use twox_hash::XxHash3_64;
 
-use crate::index::{self, Delta, Export, INDEX, Index, Slice, hash};
+use crate::checksum::Checksum;
+use crate::index::{self, Delta, Export, INDEX, Index, Replacement, Slice, hash};
 use crate::{Error, Progress, Result, Shipment};
 
 /// Changed rows are read and written together if no more than this lies between them.
@@ -85,13 +84,18 @@ pub fn apply(folder: &Path, delta: &str, progress: &Progress) -> Result<bool> {
             .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
             .map_err(at(&path))?;
     }
-    let write_index = |mut file: File| {
-        file.write_all(&Index::new(new.clone(), None).encode()).and_then(|()| file.sync_all())
-    };
-    File::create(&marker)
-        .and_then(write_index)
-        .and_then(|()| fs::rename(&marker, &index))
-        .map_err(at(&index))?;
+    // The marker is the base's index until the new one takes its place, whole.
+    let marked = Index::decode(&fs::read(&marker).map_err(at(&marker))?, &folder.display().to_string())?;
+    if marked.export != *new {
+        let (bytes, draft) =
+            (application.index_after(&marked)?.encode(), folder.join(format!("{INDEX}.draft")));
+        let write = |mut file: File| file.write_all(&bytes).and_then(|()| file.sync_all());
+        File::create(&draft)
+            .and_then(write)
+            .and_then(|()| fs::rename(&draft, &marker))
+            .map_err(at(&draft))?;
+    }
+    fs::rename(&marker, &index).map_err(at(&index))?;
     sync_folder().map(|()| true)
 }
 
@@ -161,19 +165,48 @@ impl<'a> Application<'a> {
 
     /// Checks one file of the delta, and that the base has the very rows that it replaces.
     fn check_patch(&self, position: usize) -> Result<()> {
-        let (bytes, mut replaced) = (self.shipment.read(position)?, XxHash3_64::new());
-        for change in self.changes(position, &bytes)?.iter().filter(|change| change.positions.is_some()) {
+        let (bytes, patch) = (self.shipment.read(position)?, &self.delta.files[position]);
+        for change in self.changes(position, &bytes)? {
+            let Some(positions) = &change.positions else { continue };
             let (path, start) = self.old_place(change.slice)?;
             let file = File::open(&path).map_err(at(&path))?;
-            change.each_window(&file, start, false, |row, _| replaced.write(row)).map_err(at(&path))?;
-        }
-        if format!("{:016x}", replaced.finish()) != self.delta.files[position].replaces {
-            let (folder, name) = (self.folder.display(), &self.delta.files[position].name);
-            return Err(Error::Refused(format!(
-                "{folder} does not have the rows that {name} replaces, so it has been altered since it was exported"
-            )));
+            let (mut ids, mut found) =
+                (positions.iter().map(|at| change.slice.rows.start + at), Checksum::default());
+            let add = |row: &mut [u8], _: &[u8]| found.add(ids.next().expect("each row has one"), row);
+            change.each_window(&file, start, false, add).map_err(at(&path))?;
+            if patch.replacements.get(&change.slice.variable).and_then(|it| it.old) != Some(found) {
+                return Err(Error::Refused(format!(
+                    "{} does not have the rows that {} replaces. It has been altered since it was exported, or the older \
+                     checkpoint is damaged in the store: export the newer one in full",
+                    self.folder.display(),
+                    patch.name
+                )));
+            }
         }
         Ok(())
+    }
+
+    /// The index of the new export. Its checksums follow from the base's and the delta's, and not from the files, so damage to a row
+    /// that the delta leaves alone is still found by whoever reads it.
+    fn index_after(&self, base: &Index) -> Result<Index> {
+        let slices = base.export.files.iter().flat_map(|file| &file.slices);
+        let before: HashMap<_, _> = slices.zip(base.checksums.iter().flatten().copied()).collect();
+        let patches: HashMap<_, _> =
+            self.delta.files.iter().map(|it| (it.target, &it.replacements)).collect();
+        let after = |target, slice: &Slice| match patches.get(&target).and_then(|it| it.get(&slice.variable))
+        {
+            None => before.get(slice).copied(),
+            Some(&Replacement { old: None, new }) => Some(new),
+            Some(&Replacement { old: Some(old), new }) => before.get(slice).map(|it| it.replacing(old, new)),
+        };
+        let of_file =
+            |(target, file): (usize, &index::File)| file.slices.iter().map(|it| after(target, it)).collect();
+        let checksums: Option<_> = self.new.files.iter().enumerate().map(of_file).collect();
+        Ok(Index::of_export(self.new.clone(), checksums.ok_or_else(|| self.contradiction())?))
+    }
+
+    fn contradiction(&self) -> Error {
+        Error::Damaged(format!("{}/{INDEX} contradicts itself", self.shipment.location()))
     }
 
     /// Makes a file that the base lacks, with the slices that the base has elsewhere.
@@ -246,8 +279,8 @@ impl<'a> Application<'a> {
     }
 
     fn old_place(&self, slice: &Slice) -> Result<(PathBuf, u64)> {
-        let misfit = || Error::Damaged(format!("{}/{INDEX} contradicts itself", self.shipment.location()));
-        self.old_places.get(slice).map(|&(name, start)| (self.folder.join(name), start)).ok_or_else(misfit)
+        let place = self.old_places.get(slice).ok_or_else(|| self.contradiction());
+        place.map(|&(name, start)| (self.folder.join(name), start))
     }
 }
 

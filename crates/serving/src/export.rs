@@ -1,17 +1,18 @@
 //! Writes a checkpoint as an export, or as the delta from another.
 
 use std::collections::BTreeMap;
-use std::hash::Hasher;
 use std::path::Path;
 
 use serde_json::json;
 use stepwise_checkpoint::{Created, Selection, Store, read_manifest};
 use stepwise_ledger::catalog::{SavedState, SavedVariable};
 use stepwise_ledger::workspace::Metadata;
-use twox_hash::XxHash3_64;
 
+use crate::checksum::Checksum;
 use crate::file::{NOTES, header};
-use crate::index::{self, Delta, ENDING, Export, Exported, File, INDEX, Index, Patch, Summary, Type, hash};
+use crate::index::{
+    self, Delta, ENDING, Export, Exported, File, INDEX, Index, Patch, Replacement, Summary, Type, hash,
+};
 use crate::rows::{Parts, Reader, Stack, Use};
 use crate::work::{Progress, runtime};
 use crate::{Error, Precision, Result};
@@ -92,11 +93,10 @@ pub fn export(order: &Order, progress: &Progress) -> Result<Summary> {
     if let Some(written) = writer.prepare(&new.export, old.as_ref().map(|old| &old.export))? {
         return Ok(written.summary());
     }
-    let delta = match old {
-        Some(old) => Some(writer.write_delta(old, &new)?),
-        None => writer.write_whole(&new).map(|()| None)?,
+    let index = match old {
+        Some(old) => Index::of_delta(new.export.clone(), writer.write_delta(old, &new)?),
+        None => Index::of_export(new.export.clone(), writer.write_whole(&new)?),
     };
-    let index = Index::new(new.export, delta);
     writer.write(INDEX, index.encode())?;
     Ok(index.summary())
 }
@@ -181,7 +181,8 @@ impl Writer<'_> {
         Ok(None)
     }
 
-    fn write_whole(&self, Side { state, export }: &Side) -> Result<()> {
+    /// Gives the checksums of each file's slices.
+    fn write_whole(&self, Side { state, export }: &Side) -> Result<Vec<Vec<Checksum>>> {
         let mut parts = Parts::default();
         let mut stacks_of = |file: &File| {
             Vec::from_iter(
@@ -197,9 +198,10 @@ impl Writer<'_> {
             );
             bytes.extend(header);
             stacks.into_iter().try_for_each(|stack| self.append_rows(&stack, &mut bytes))?;
-            self.write(&file.name, bytes)
+            let checksums = export.checksums_in(file, &bytes);
+            self.write(&file.name, bytes).map(|()| checksums)
         };
-        self.progress.run(jobs, write).map(drop)
+        self.progress.run(jobs, write)
     }
 
     fn write_delta(&self, old: Side, new: &Side) -> Result<Delta> {
@@ -223,19 +225,23 @@ impl Writer<'_> {
     ) -> Result<Option<Patch>> {
         let (mut id_tensors, mut row_tensors, mut all_ids, mut all_rows) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        let (mut count, mut replaced) = (0, XxHash3_64::new());
+        let (mut count, mut replacements) = (0, BTreeMap::new());
         for comparison in comparisons {
             let (name, mut rows) = (&comparison.new.variable.name, comparison.new.rows.len());
             if let Some(before) = &comparison.old {
-                let ids = self.append_changes(before, &comparison, &mut all_rows, &mut replaced)?;
+                let (ids, replacement) = self.append_changes(before, &comparison, &mut all_rows)?;
                 if ids.is_empty() {
                     continue;
                 }
                 rows = ids.len();
+                replacements.insert(name.clone(), replacement);
                 id_tensors.push((format!("{name}.ids"), Type::Int64, vec![rows]));
                 all_ids.extend(ids.into_iter().flat_map(i64::to_le_bytes));
             } else {
+                let (start, width) = (all_rows.len(), new.variables[name].row_bytes());
                 self.append_rows(&comparison.new, &mut all_rows)?;
+                let checksum = Checksum::of(comparison.new.rows.start, width, &all_rows[start..]);
+                replacements.insert(name.clone(), Replacement { old: None, new: checksum });
             }
             count += rows as u64;
             row_tensors.push((
@@ -251,40 +257,74 @@ impl Writer<'_> {
             json!({"checkpoint": new.checkpoint, "since": old.checkpoint, "workspace": new.workspace});
         let bytes = [header(id_tensors.into_iter().chain(row_tensors), notes), all_ids, all_rows].concat();
         let name = format!("{}.delta{ENDING}", new.files[target].name.trim_end_matches(ENDING));
-        let replaces = format!("{:016x}", replaced.finish());
-        let patch =
-            Patch { name, target, rows: count, bytes: bytes.len() as u64, checksum: hash(&bytes), replaces };
+        let patch = Patch {
+            name,
+            target,
+            rows: count,
+            bytes: bytes.len() as u64,
+            checksum: hash(&bytes),
+            replacements,
+        };
         self.write(&patch.name, bytes).map(|()| Some(patch))
     }
 
-    /// Adds the rows whose exported bytes differ to `bytes`, and what they were to `replaced`. Gives their ids.
+    /// Adds the rows whose exported bytes differ to `bytes`. Gives their ids, and their checksums before and after.
     fn append_changes(
         &self,
         old: &Stack,
         Comparison { new, is_same_variable, .. }: &Comparison,
         bytes: &mut Vec<u8>,
-        replaced: &mut XxHash3_64,
-    ) -> Result<Vec<i64>> {
+    ) -> Result<(Vec<i64>, Replacement)> {
         let suspects = match is_same_variable {
             true => self.reader.suspects(old, new)?,
             false => new.rows.clone().map(|row| row as i64).collect(),
         };
         let (mut changed, mut before, mut after) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut old_sum, mut new_sum) = (Checksum::default(), Checksum::default());
         for ids in suspects.chunks(COMPARED_BYTES.div_ceil(new.row_bytes().max(1))) {
             self.reader.gather(new, ids, Use::Shipping, &mut after)?;
             self.round(new, &mut after, 0)?;
-            self.reader.gather(old, ids, Use::Comparing, &mut before)?;
-            self.precision.round(old.variable.dtype, &mut before, 0);
             let width = (after.len() / ids.len()).max(1);
+            self.gather_old(old, ids, (&after, width), &mut before)?;
             let pairs = before.chunks_exact(width).zip(after.chunks_exact(width));
             for (&id, (before, after)) in ids.iter().zip(pairs).filter(|(_, (before, after))| before != after)
             {
                 changed.push(id);
-                replaced.write(before);
+                old_sum.add(id as usize, before);
+                new_sum.add(id as usize, after);
                 bytes.extend_from_slice(after);
             }
         }
-        Ok(changed)
+        Ok((changed, Replacement { old: Some(old_sum), new: new_sum }))
+    }
+
+    /// Makes `before` the exported bytes of these rows in the old checkpoint. Those that differ from `after` may be unchecked: they
+    /// are never shipped, and `apply` compares them with its base.
+    ///
+    /// Rule: a row is left out of a delta only on the evidence of parts whose checksums have been checked.
+    fn gather_old(
+        &self,
+        old: &Stack,
+        ids: &[i64],
+        (after, width): (&[u8], usize),
+        before: &mut Vec<u8>,
+    ) -> Result<()> {
+        let gather = |ids: &[i64], purpose, rows: &mut Vec<u8>| -> Result<bool> {
+            let is_checked = self.reader.gather(old, ids, purpose, rows)?;
+            self.precision.round(old.variable.dtype, rows, 0);
+            Ok(is_checked)
+        };
+        if gather(ids, Use::Comparing, before)? {
+            return Ok(());
+        }
+        let pairs = before.chunks_exact(width).zip(after.chunks_exact(width)).enumerate();
+        let (same, mut checked) =
+            (Vec::from_iter(pairs.filter(|(_, (a, b))| a == b).map(|it| it.0)), Vec::new());
+        gather(&Vec::from_iter(same.iter().map(|&at| ids[at])), Use::Shipping, &mut checked)?;
+        for (at, row) in same.into_iter().zip(checked.chunks_exact(width)) {
+            before[at * width..][..width].copy_from_slice(row);
+        }
+        Ok(())
     }
 
     fn append_rows(&self, stack: &Stack, bytes: &mut Vec<u8>) -> Result<()> {

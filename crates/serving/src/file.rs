@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 
-use crate::index::{Export, File, Type};
+use crate::checksum::Checksum;
+use crate::index::{Export, File, Slice, Type};
 
 /// The key under which a header has its own notes, and which no tensor can therefore have.
 pub(crate) const NOTES: &str = "__metadata__";
@@ -57,5 +58,14 @@ impl Export {
             bytes += (slice.rows.len() * variable.row_bytes()) as u64;
         }
         Places { header, starts, bytes }
+    }
+
+    /// The checksum of each slice in a file's bytes, which must be of the right length.
+    pub(crate) fn checksums_in(&self, file: &File, bytes: &[u8]) -> Vec<Checksum> {
+        let of = |(slice, start): (&Slice, u64)| {
+            let width = self.variables[&slice.variable].row_bytes();
+            Checksum::of(slice.rows.start, width, &bytes[start as usize..][..slice.rows.len() * width])
+        };
+        file.slices.iter().zip(self.place(file).starts).map(of).collect()
     }
 }

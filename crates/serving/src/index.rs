@@ -1,6 +1,6 @@
 //! The index of an export or a delta, and how an export's variables are divided among its files.
 //!
-//! These structs are the format. To change it, raise [`VERSION`] and go on reading the earlier ones.
+//! These structs are the format. To change it, raise [`VERSION`] and go on reading the earlier ones, which `tests/golden` has.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,6 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use crate::checksum::Checksum;
 use crate::{Error, Result};
 
 /// The index's name. It is written last, so a folder that has one is whole.
@@ -31,6 +32,11 @@ pub struct Index {
     /// A delta's own fields.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) delta: Option<Delta>,
+    /// In a full export, the checksum of each slice of each file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) checksums: Vec<Vec<Checksum>>,
+    /// A hash of the fields above.
+    index_checksum: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,8 +107,17 @@ pub(crate) struct Patch {
     pub rows: u64,
     pub bytes: u64,
     pub checksum: String,
-    /// A hash of the listed rows as the base has them.
-    pub replaces: String,
+    /// What it does to each slice that it changes, by the variable's name.
+    pub replacements: BTreeMap<String, Replacement>,
+}
+
+/// The checksums of the rows that a delta has for one slice.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Replacement {
+    /// As the base has them. There is none if the slice is sent whole.
+    pub old: Option<Checksum>,
+    pub new: Checksum,
 }
 
 /// What users are told of an export or a delta.
@@ -218,8 +233,22 @@ impl Export {
 }
 
 impl Index {
-    pub(crate) fn new(export: Export, delta: Option<Delta>) -> Self {
-        Self { stepwise_export: VERSION, export, delta }
+    pub(crate) fn of_export(export: Export, checksums: Vec<Vec<Checksum>>) -> Self {
+        Self::new(export, None, checksums)
+    }
+
+    pub(crate) fn of_delta(export: Export, delta: Delta) -> Self {
+        Self::new(export, Some(delta), Vec::new())
+    }
+
+    fn new(export: Export, delta: Option<Delta>, checksums: Vec<Vec<Checksum>>) -> Self {
+        let index =
+            Self { stepwise_export: VERSION, export, delta, checksums, index_checksum: String::new() };
+        Self { index_checksum: index.own_checksum(), ..index }
+    }
+
+    fn own_checksum(&self) -> String {
+        hash(&serde_json::to_vec(&(&self.export, &self.delta, &self.checksums)).expect("it is plain data"))
     }
 
     /// The contents of its file.
@@ -246,8 +275,13 @@ impl Index {
             delta.base.is_consistent()
                 && delta.files.iter().all(|it| is_own_name(&it.name) && it.target < index.export.files.len())
         };
-        if !index.export.is_consistent() || !index.delta.as_ref().is_none_or(is_sound) {
+        let has_checksums =
+            || index.checksums.iter().map(Vec::len).eq(index.export.files.iter().map(|it| it.slices.len()));
+        if !index.export.is_consistent() || !index.delta.as_ref().map_or_else(has_checksums, is_sound) {
             return Err(damaged("it contradicts itself".into()));
+        }
+        if index.index_checksum != index.own_checksum() {
+            return Err(damaged("it is not what was written".into()));
         }
         Ok(index)
     }

@@ -4,6 +4,7 @@
 //! one gives the other, byte for byte.
 
 mod apply;
+mod checksum;
 mod export;
 mod file;
 mod index;

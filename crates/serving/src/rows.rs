@@ -50,7 +50,7 @@ pub(crate) struct Stack<'a> {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Use {
     Shipping,
-    /// They only decide whether other values have changed.
+    /// They only show that other values have changed. Damage may make a row seem changed, which is safe, or unchanged, which is not.
     Comparing,
 }
 
@@ -144,9 +144,9 @@ impl Reader<'_> {
         Ok(ids)
     }
 
-    /// Makes `values` those of the rows with these ids, which ascend.
-    pub fn gather(&self, stack: &Stack, ids: &[i64], purpose: Use, values: &mut Vec<u8>) -> Result<()> {
-        let width = stack.row_bytes();
+    /// Makes `values` those of the rows with these ids, which ascend. Says whether all that it read has been checked.
+    pub fn gather(&self, stack: &Stack, ids: &[i64], purpose: Use, values: &mut Vec<u8>) -> Result<bool> {
+        let (width, mut is_checked) = (stack.row_bytes(), true);
         let mut is_found = vec![false; ids.len()];
         values.clear();
         values.resize(ids.len() * width, 0);
@@ -174,6 +174,7 @@ impl Reader<'_> {
                     .zip(held)
                     .for_each(|(&at, position)| put(at, &piece.values.bytes()[position * width..]));
             } else {
+                is_checked = false;
                 let outline = shared.outline.get_or_try_init(|| self.store.outline_part(&shared.part, width));
                 let outline = self.runtime.block_on(outline)?;
                 pair(outline.rows());
@@ -195,7 +196,7 @@ impl Reader<'_> {
                     .copy_from_slice(&made.bytes()[(ids[at] as usize - first) * width..][..width]);
             }
         }
-        Ok(())
+        Ok(is_checked)
     }
 
     fn pieces<'p>(&self, stack: &Stack, parts: &'p [Arc<Shared>]) -> Result<Vec<&'p Piece>> {

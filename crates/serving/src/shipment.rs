@@ -37,9 +37,9 @@ impl Shipment {
         self.store.location()
     }
 
-    /// The file at this position in its list. A delta's is checked by its checksum, and an export's by its size and header.
+    /// The file at this position in its list, once every byte of it has been checked.
     pub fn read(&self, position: usize) -> Result<Vec<u8>> {
-        let Index { export, delta, .. } = &self.index;
+        let Index { export, delta, checksums, .. } = &self.index;
         let name = match delta {
             Some(delta) => &delta.files[position].name,
             None => &export.files[position].name,
@@ -49,8 +49,10 @@ impl Shipment {
         let is_sound = match delta {
             Some(delta) => hash(&bytes) == delta.files[position].checksum,
             None => {
-                let places = export.place(&export.files[position]);
-                bytes.len() as u64 == places.bytes && bytes.starts_with(&places.header)
+                let (file, places) = (&export.files[position], export.place(&export.files[position]));
+                bytes.len() as u64 == places.bytes
+                    && bytes.starts_with(&places.header)
+                    && export.checksums_in(file, &bytes) == checksums[position]
             }
         };
         if is_sound { Ok(bytes) } else { Err(damaged("is not what was written")) }

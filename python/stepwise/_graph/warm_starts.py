@@ -106,7 +106,10 @@ class WarmStarts:
             if warm is not None and (unused := warm.unused_moves()):
                 raise graph_error("warm", f"moved= has {unused}, which no variable of the model matches")
         imports = {
-            name: (encode([plan.source, plan.fit, plan.start.is_optional]), self._native(name, plan.rest))
+            name: (
+                encode([plan.source, plan.fit, plan.start.is_optional, plan.start.is_fork]),
+                self._native(name, plan.rest),
+            )
             for name, plan in plans.items()
         }
         return step.with_imports(imports) if imports else step

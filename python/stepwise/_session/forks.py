@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +13,7 @@ from stepwise._session import control
 from stepwise._session.base import Session
 from stepwise._session.connection import Connection
 from stepwise._session.records import Checkpoint
-from stepwise.errors import CheckpointError, Denied, InvalidRequest
+from stepwise.errors import CheckpointError, Denied, GraphError, InvalidRequest
 from stepwise.init import from_checkpoint
 
 Fork = tuple[str, Checkpoint | str] | tuple[str, Checkpoint | str, str]
@@ -44,8 +45,12 @@ def source_of(fork: Fork | None, workspace: str) -> Source | None:
 def make(session: Session, connection: Connection, source: Source) -> None:
     """Makes the session's workspace that fork, unless it is already."""
     if control.beginning(connection) == "Empty":
-        source = _create(session, source)
-    # Another program may have come first.
+        try:
+            source = _create(session, source)
+        except (InvalidRequest, GraphError):
+            # Another program may have come first, and the workspace then says what it is.
+            if control.beginning(connection) == "Empty":
+                raise
     _check_is_fork(session, connection, source)
 
 
@@ -58,6 +63,7 @@ def _create(session: Session, source: Source) -> Source:
     source = source._replace(checkpoint=checkpoint.id)
     graph = Graph()
     first = from_checkpoint(source.workspace, checkpoint=source.checkpoint, owner=source.owner, state=False)
+    first = dataclasses.replace(first, is_fork=True)
     for it in variables:
         # An optimizer's state is named after its variable, and lives with it.
         parent = graph.variables.get(it.name.rpartition("/")[0])

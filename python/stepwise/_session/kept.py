@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dataclasses
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from stepwise._session.records import Checkpoint
@@ -41,10 +42,18 @@ class Kept(Generic[V]):
     def summaries(self) -> list[Checkpoint]:
         return [self.summary(it) for it in self._saved]
 
-    def add(self, checkpoint: Checkpoint, values: V, name: str | None, ends_loop: bool) -> Checkpoint:
+    def add(
+        self,
+        checkpoint: Checkpoint,
+        values: V,
+        name: str | None,
+        ends_loop: bool,
+        is_same: Callable[[V], bool],
+    ) -> Checkpoint:
+        """Keeps it, unless its name is that of a checkpoint whose values are the same."""
         if name is not None:
-            if name in self._names and (same := self.summary(self._names[name])).step == checkpoint.step:
-                return same
+            if name in self._names and is_same(self.find(name)):
+                return self.summary(self._names[name])
             self._check_free(name, replace=False)
             self._names[name] = checkpoint.id
         self._saved[checkpoint.id], self.base = (checkpoint, values), checkpoint.id

@@ -64,6 +64,9 @@ class _Saved(NamedTuple):
     ids: dict[str, int]
     copied: dict[str, Provenance | None]
 
+    def is_same(self, other: _Saved) -> bool:
+        return (self.checkpoint.step, self.ids) == (other.checkpoint.step, other.ids)
+
 
 class _Drop(NamedTuple):
     """Of a variable that a step had used."""
@@ -149,7 +152,7 @@ class SerialSession(Session):
             records = dict(self._keys), dict(self._identified()), dict(self._copied)
             saved = _Saved(checkpoint, self._open.copy(), *records)
             try:
-                return _resolved(self._saved.add(checkpoint, saved, name, ends_loop))
+                return _resolved(self._saved.add(checkpoint, saved, name, ends_loop, saved.is_same))
             except CheckpointError as error:
                 return failed(error)
 

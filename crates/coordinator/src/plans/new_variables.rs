@@ -16,6 +16,7 @@ use stepwise_tensor::Tensor;
 use super::Plans;
 use super::compiled::Compiled;
 use super::compiles::SessionSteps;
+use super::first_values::{check_may_fork, fork_made_by};
 use super::planning::{Bindings, Planning};
 use crate::cluster::hosts::await_parameter_tasks;
 use crate::context::Context;
@@ -36,6 +37,7 @@ impl Plans {
         let variables = compiled.step.graph.variables();
         let missing = (0..bindings.len()).filter(|&index| bindings[index].is_none());
         let new = missing.clone().map(|index| &variables[index]);
+        check_may_fork(cx.metadata(self.id), new.clone()).map_err(Wait::Hopeless)?;
         await_parameter_tasks(cx, new.clone())?;
         if new.clone().next().is_some() {
             cx.await_room_for_recovered()?;
@@ -71,6 +73,10 @@ impl Plans {
     ) -> bool {
         let is_within_quota = cx.check_quota(self.id, &declarations).is_ok()
             && check_new_variables(cx, budget, declarations.iter().map(|it| &it.variable)).is_ok();
+        // A step that needs no variable may have committed since they were declared.
+        if check_may_fork(cx.metadata(self.id), new_variables(&compiled, &bindings)).is_err() {
+            return false;
+        }
         let held = bindings.iter().zip(homes.iter().zip(standbys)).filter(|(bound, _)| bound.is_none());
         let new: Vec<_> = declarations.into_iter().zip(held.map(|(_, held)| held)).collect();
         if !is_within_quota || !fit(cx, self.id, &used, &new) {
@@ -82,14 +88,12 @@ impl Plans {
             return false;
         }
         let declared = compiled.step.graph.variables();
-        if let Some(fork) = super::first_values::fork_made_by(&cx.ledger, cx.metadata(self.id), declared) {
+        if let Some(fork) = fork_made_by(&cx.ledger, cx.metadata(self.id), declared) {
             cx.edit(self.id, Edit::Fork(fork));
         }
         let mut has_changed = !new.is_empty();
         let is_for_compile = self.is_compiling(compiled.fingerprint);
-        let variables = compiled.step.graph.variables().iter().zip(&bindings);
-        let missing = variables.filter(|(_, bound)| bound.is_none()).map(|(variable, _)| variable);
-        for (variable, (declaration, (homes, standbys))) in missing.zip(new) {
+        for (variable, (declaration, (homes, standbys))) in new_variables(&compiled, &bindings).zip(new) {
             // An upload could not be had again.
             if !is_for_compile && variable.upload().is_none() {
                 self.provisional.note_next(cx, self.id, variable.name.clone());
@@ -133,6 +137,11 @@ impl Plans {
             }
         }
     }
+}
+
+fn new_variables<'a>(compiled: &'a Compiled, bindings: &'a Bindings) -> impl Iterator<Item = &'a Variable> {
+    let variables = compiled.step.graph.variables().iter().zip(bindings);
+    variables.filter(|(_, bound)| bound.is_none()).map(|(variable, _)| variable)
 }
 
 /// The users of the sessions that have compiled a step, and with whose rights it may create variables.

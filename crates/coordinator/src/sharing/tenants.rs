@@ -53,6 +53,8 @@ pub(crate) struct Usage {
     pub snapshots: u64,
     pub kept_fetch_bytes: u64,
     pub store_bytes: u64,
+    /// What the ends of old loops take beside that. They give way to anything else, so they count against nothing.
+    pub spare_store_bytes: u64,
     /// The chores that are using the store, counting a task's loads or imports as one.
     pub store_chores: u64,
     /// The tasks that they are on, and the agents that take its uploads.
@@ -239,7 +241,7 @@ impl Context {
         Limit::StoreBytes.check(wanted, self.limit_in(id, Limit::StoreBytes))
     }
 
-    /// What a workspace may keep in the store, beside its owner's other workspaces and uploads.
+    /// What a workspace may keep in the store, beside its owner's uploads and what the other workspaces must keep.
     pub fn store_room(&self, id: WorkspaceId) -> u64 {
         let uploads = self.states_beside(id).flat_map(|state| state.uploads.values()).map(|it| it.bytes);
         let taken = uploads.fold(self.used_elsewhere(id, |it| it.store_bytes), u64::saturating_add);

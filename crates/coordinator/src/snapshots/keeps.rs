@@ -9,7 +9,7 @@ use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::{CallId, Checkpoint, Error, SessionId};
 use stepwise_protocol::keeps::{Keep, check_checkpoint_name};
-use stepwise_protocol::{StepNumber, WorkspaceId};
+use stepwise_protocol::{StepNumber, VariableId, WorkspaceId};
 
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
@@ -25,12 +25,14 @@ pub struct Keeping {
     keep: Keep,
     /// The last step when the save took its place in the order.
     asked_after: StepNumber,
+    /// The variables then. To create, drop or grow one takes no step.
+    variables: Vec<VariableId>,
     by: (SessionId, CallId),
 }
 
 impl Keeping {
     pub fn new(metadata: &Metadata, keep: Keep, by: (SessionId, CallId)) -> Self {
-        Self { keep, asked_after: metadata.head, by }
+        Self { keep, asked_after: metadata.head, variables: metadata.catalog.keys().copied().collect(), by }
     }
 
     /// Whether the save must be of the very step at which it was asked for.
@@ -45,13 +47,15 @@ impl Keeping {
         Some(metadata.summary_of(metadata.checkpoint(Some(named.checkpoint))?))
     }
 
-    /// Checks that the name may be given. If a sound checkpoint of the same step has it already, gives that.
+    /// Checks that the name may be given. If a sound checkpoint of the same step and variables has it already, gives that.
     pub fn admit(&self, cx: &Context, id: WorkspaceId) -> Result<Option<Checkpoint>, Error> {
         let Keep::Name(name) = &self.keep else { return Ok(None) };
         let state = cx.state(id);
         check_name(&state.metadata, name)?;
         match state.metadata.find_checkpoint(name) {
-            Some(other) if other.step != self.asked_after => Err(taken(name, other)),
+            Some(other) if other.step != self.asked_after || !other.variables.keys().eq(&self.variables) => {
+                Err(taken(name, other))
+            }
             same => Ok(same
                 .filter(|it| state.saving.damage_in(it).is_none())
                 .map(|it| state.metadata.summary_of(it))),
@@ -147,20 +151,28 @@ pub(super) fn make_room(
     durability: &mut WorkspaceDurability,
     fits: impl Fn(&Metadata) -> bool,
 ) -> bool {
-    let (mut trial, mut edits) = (cx.metadata(id).clone(), Vec::new());
+    let (mut trial, mut ends) = (cx.metadata(id).clone(), Vec::new());
     while !fits(&trial) {
         let Some(&oldest) = trial.keeps.loop_ends().iter().find(|&&it| !trial.keeps.is_named(it)) else {
             return false;
         };
-        edits.push(KeepEdit::Release(oldest));
+        ends.push(oldest);
         trial.edit_keeps(&KeepEdit::Release(oldest));
         trial.retire_checkpoints(cx.settings.checkpoints_kept);
     }
-    for edit in edits {
-        log_in!(warn, cx.state(id), "the last checkpoint of an old loop is let go, to make room for a save");
-        edit_keeps(cx, id, durability, edit);
-    }
+    ends.into_iter().for_each(|end| release_loop_end(cx, id, durability, end));
     true
+}
+
+/// Lets the end of an old loop go, since its owner keeps more in the store than is allowed.
+pub fn release_loop_end(
+    cx: &mut Context,
+    id: WorkspaceId,
+    durability: &mut WorkspaceDurability,
+    end: Serial,
+) {
+    log_in!(warn, cx.state(id), "the last checkpoint of an old loop is let go, to make room");
+    edit_keeps(cx, id, durability, KeepEdit::Release(end));
 }
 
 /// The edits that move whatever keeps a damaged base checkpoint to a save that has the same values. The base must still be the former.
@@ -172,8 +184,11 @@ pub(super) fn handover(cx: &Context, id: WorkspaceId, written: &SavedState) -> V
             && base.variables.keys().all(|id| written.variables.contains_key(id))
     };
     if let Some(base) = state.metadata.base().filter(is_replaced) {
-        let (keeps, named) = (&state.metadata.keeps, Named { checkpoint: written.serial, by: None });
-        edits.extend(keeps.names_of(base.serial).map(|name| KeepEdit::Name(name.clone(), named)));
+        let keeps = &state.metadata.keeps;
+        // The save that gave a name may yet be sent again.
+        let moved =
+            |name: &String| Named { checkpoint: written.serial, by: keeps.named(name).and_then(|it| it.by) };
+        edits.extend(keeps.names_of(base.serial).map(|name| KeepEdit::Name(name.clone(), moved(name))));
         if keeps.loop_ends().contains(&base.serial) {
             edits.extend([
                 KeepEdit::Release(base.serial),

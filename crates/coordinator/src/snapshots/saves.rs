@@ -80,17 +80,11 @@ impl Snapshots {
     pub fn save(
         &mut self,
         cx: &mut Context,
-        durability: &mut WorkspaceDurability,
         SaveRequest { session, caller, user, keeping }: SaveRequest,
         purpose: Purpose,
         present: &[Ticket],
     ) -> Result<(), Error> {
-        if let Err(exceeded) = cx.check_store_bytes(self.id, 0) {
-            let room = cx.store_room(self.id);
-            if !keeps::make_room(cx, self.id, durability, |metadata| metadata.store_bytes() < room) {
-                return Err(exceeded.into());
-            }
-        }
+        cx.check_store_bytes(self.id, 0)?;
         if self.saves.queue.len() >= SAVES_WAITING {
             return Err(Error::Overloaded("too many saves are waiting".into()));
         }
@@ -107,14 +101,13 @@ impl Snapshots {
     pub fn save_in_full(
         &mut self,
         cx: &mut Context,
-        durability: &mut WorkspaceDurability,
         request: SaveRequest,
         present: &[Ticket],
     ) -> Result<(), Error> {
         let state = cx.state(self.id);
         let unfinished = state.saving.full_since();
         let since = unfinished.unwrap_or(state.metadata.serial);
-        self.save(cx, durability, request, Purpose::Full(since), present)?;
+        self.save(cx, request, Purpose::Full(since), present)?;
         if unfinished.is_none() {
             cx.edit(self.id, Edit::Saving(SavingEdit::Full(Some(since))));
         }

@@ -81,6 +81,23 @@ fn one_that_is_sent_again_after_later_steps_finds_its_own_checkpoint_or_fails() 
 }
 
 #[test]
+fn one_that_is_sent_again_after_a_repair_finds_the_repaired_checkpoint() {
+    let mut world = World::new();
+    let (mut client, mut other) = (world.client("run"), world.client("other"));
+    world.run(&mut client, "a").unwrap();
+    let call = world.send(&mut client, named("a"));
+    let damaged = saved(&mut world, &client, call);
+    world.store.retain(|path, _| !path.contains("/parts/"));
+    world.call(&mut other, Request::Save).unwrap();
+    world.run(&mut other, "b").unwrap();
+    world.elect();
+    world.reconnect(&mut client);
+    world.send_as(&client, call, named("a"));
+    let repaired = saved(&mut world, &client, call);
+    assert!(repaired.step == damaged.step && repaired.id != damaged.id, "{repaired:?}");
+}
+
+#[test]
 fn neither_names_nor_the_ends_of_loops_leave_saves_without_room_in_the_manifest() {
     let mut world = World::new();
     world.settings.manifest_bytes = 16 << 10;

@@ -197,10 +197,10 @@ impl Workspace {
     ) -> Outcome {
         self.steps.check_losses(cx, session)?;
         let request = SaveRequest { session, caller, user: self.steps.user_of(session), keeping };
-        let (durability, present) = (&mut self.durability, self.steps.pins_of_present(cx));
+        let present = self.steps.pins_of_present(cx);
         match is_full {
-            true => self.snapshots.save_in_full(cx, durability, request, &present)?,
-            false => self.snapshots.save(cx, durability, request, Purpose::Checkpoint, &present)?,
+            true => self.snapshots.save_in_full(cx, request, &present)?,
+            false => self.snapshots.save(cx, request, Purpose::Checkpoint, &present)?,
         }
         Ok(None)
     }
@@ -242,7 +242,7 @@ impl Workspace {
         if self.shards.check_reshard(cx, &counts)? {
             let request = SaveRequest { session, caller, user: self.steps.user_of(session), keeping: None };
             let present = self.steps.pins_of_present(cx);
-            self.snapshots.save(cx, &mut self.durability, request, Purpose::Reshard(counts), &present)?;
+            self.snapshots.save(cx, request, Purpose::Reshard(counts), &present)?;
             return Ok(None);
         }
         self.durability.reply_when_published(cx, caller, Reply::Done);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use stepwise_ledger::change::Edit;
+use stepwise_ledger::keeps::Keeps;
 use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_program::TaskId;
@@ -13,6 +14,7 @@ use super::Workspace;
 use crate::context::Context;
 use crate::sharing::budget::{Budget, record_bytes_of_metadata};
 use crate::sharing::tenants::Usage;
+use crate::snapshots::keeps::release_loop_end;
 
 /// What all of a user's workspaces together keep of fetches, for retries. Each then keeps only [`LEAST_KEPT_BYTES`].
 const KEPT_FETCH_BYTES: u64 = 64 << 20;
@@ -24,18 +26,26 @@ const RENEWALS_A_LEASE: u32 = 4;
 /// What a workspace keeps in the store. Adding that up goes through every part, so it is done only after a change.
 #[derive(Debug, Default)]
 pub struct StoreBytes {
+    /// Without the spare checkpoints.
     bytes: u64,
+    /// Those that stay only as the ends of loops, oldest first.
+    spares: Vec<Serial>,
+    spare_bytes: u64,
     /// The checkpoints then, how many variables there were, and the id of the next.
     counted_at: (Vec<Serial>, usize, VariableId),
+    counted_keeps: Keeps,
 }
 
 impl StoreBytes {
-    fn update(&mut self, metadata: &Metadata) {
+    fn update(&mut self, metadata: &Metadata, newest: usize) {
         let checkpoints = metadata.checkpoints.iter().map(|state| state.serial).collect();
         let now = (checkpoints, metadata.catalog.len(), metadata.next_variable);
-        if self.counted_at != now {
-            self.counted_at = now;
-            self.bytes = metadata.store_bytes();
+        if self.counted_at != now || self.counted_keeps != metadata.keeps {
+            (self.counted_at, self.counted_keeps) = (now, metadata.keeps.clone());
+            self.spares = metadata.spare_checkpoints(newest);
+            self.bytes = metadata.store_bytes(&self.spares);
+            self.spare_bytes =
+                if self.spares.is_empty() { 0 } else { metadata.store_bytes(&[]) - self.bytes };
         }
     }
 }
@@ -52,6 +62,7 @@ impl Workspace {
             snapshots: self.snapshots.count() as u64,
             kept_fetch_bytes: cx.state(self.id).fetches.weight() as u64,
             store_bytes: self.store_bytes.bytes,
+            spare_store_bytes: self.store_bytes.spare_bytes,
             store_chores: at_store.len() as u64,
             store_tasks: (BTreeSet::from_iter(at_store).len() + self.plans.uploading_agents().len()) as u64,
             priority: cx.priority(self.id),
@@ -97,13 +108,24 @@ impl Workspace {
     /// Counts what is too slow to count for each request, and takes back kept fetches if the owner has too many.
     pub(super) fn review_usage(&mut self, cx: &mut Context) {
         let state = cx.state(self.id);
-        self.store_bytes.update(&state.metadata);
+        self.store_bytes.update(&state.metadata, cx.settings.checkpoints_kept);
         self.metadata_bytes = record_bytes_of_metadata(&state.metadata);
         let (own, elsewhere) =
             (state.fetches.weight() as u64, cx.used_elsewhere(self.id, |it| it.kept_fetch_bytes));
         let most = KEPT_FETCH_BYTES.saturating_sub(elsewhere).max(LEAST_KEPT_BYTES);
         if own > 2 * most {
             cx.edit(self.id, Edit::TrimFetches(most as usize));
+        }
+        self.shed_loop_end(cx);
+    }
+
+    /// Lets the oldest spare checkpoint go if its owner is over `store_bytes`, and would not be without all such.
+    fn shed_loop_end(&mut self, cx: &mut Context) {
+        let StoreBytes { bytes, ref spares, spare_bytes, .. } = self.store_bytes;
+        let Some(&oldest) = spares.first().filter(|_| spare_bytes > 0) else { return };
+        let all_spare = spare_bytes.saturating_add(cx.used_elsewhere(self.id, |it| it.spare_store_bytes));
+        if cx.store_room(self.id).checked_sub(bytes).is_some_and(|room| all_spare > room) {
+            release_loop_end(cx, self.id, &mut self.durability, oldest);
         }
     }
 }

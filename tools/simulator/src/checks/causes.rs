@@ -88,6 +88,12 @@ impl<'a> Causes<'a> {
         damaging.any(|strike| !history.iter().any(|scrub| clears(scrub, strike.time.end)))
     }
 
+    /// Whether the log really lacked a checkpoint when a call that named it was refused.
+    pub fn had_retired(&self, call: &Call, checkpoint: &str) -> bool {
+        let kept = |at| self.world.env.reliance.checkpoints(&call.workspace, at);
+        call.ended.is_some_and(|at| kept(at).iter().all(|id| id != checkpoint))
+    }
+
     /// Whether the log had really retired a checkpoint when a restore of it was refused, and a fault then took the log or its end
     /// before `listed_at`, with the last save that it had.
     pub fn explain_revival(

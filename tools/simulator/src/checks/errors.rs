@@ -45,7 +45,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
             {
                 // A backup may bring back a checkpoint that was retired after it was taken.
                 may_be_retired(evidence, call, checkpoint)
-                    || evidence.erased.iter().any(|it| call.ended > Some(it.start) && call.began < it.end)
+                    || evidence.causes.had_retired(call, &checkpoint.id)
+                        && evidence.erased.iter().any(|it| call.ended > Some(it.start) && call.began < it.end)
             }
             (
                 Some(Error::SaveUnfinished(_)),

@@ -9,6 +9,10 @@ use crate::history::{Ask, Call};
 pub fn check(evidence: &Evidence) -> Verdict {
     for naming in &evidence.calls {
         let (Ask::SaveNamed(name) | Ask::Name(_, name)) = &naming.ask else { continue };
+        if let Some(Reply::Saved(named)) = naming.reply() {
+            let is_as_asked = !matches!(&naming.ask, Ask::Name(asked, _) if asked.step != named.step);
+            require!(is_as_asked && named.names.contains(name), "names", "{naming} gave {named:?}");
+        }
         let is_release =
             |call: &&&Call| matches!(&call.ask, Ask::Release(it) if it == name) && !call.is_refused_change();
         let releases = || evidence.calls.iter().filter(is_release);

@@ -48,7 +48,7 @@ async fn fork_once(caller: &Caller) -> Result<(), Error> {
         let (workspace, checkpoint) = (workspace.clone(), Some(contents.checkpoint.id.clone()));
         let source = ImportSource::Checkpoint { workspace, variable: name.clone(), checkpoint, owner: None };
         let rest = Initializer::Value(Tensor::zeros(dtype, &[]).expect("a scalar fits"));
-        let init = Initializer::Import(Box::new(Import::new(source, rest)));
+        let init = Initializer::Import(Box::new(Import { is_fork: true, ..Import::new(source, rest) }));
         let (cuts, constraint, origin) = Default::default();
         let variable = Variable { name, dtype, shape, shards, cuts, copies: 1, init, constraint, origin };
         let variable = graph.declare(variable).expect("the variable is sound");

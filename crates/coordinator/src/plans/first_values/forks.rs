@@ -43,10 +43,24 @@ pub fn beginning_of(metadata: &Metadata) -> Beginning {
     }
 }
 
+/// Rule: a fork adds nothing to a workspace in which another fork or program has come first.
+pub fn check_may_fork<'a>(
+    metadata: &Metadata,
+    mut new: impl Iterator<Item = &'a Variable>,
+) -> Result<(), Error> {
+    if beginning_of(metadata) != Beginning::Empty && new.any(|it| it.import().is_some_and(|it| it.is_fork)) {
+        return Err(Error::Invalid(format!(
+            "the workspace '{}' is not empty, so it cannot become a fork",
+            metadata.name
+        )));
+    }
+    Ok(())
+}
+
 /// What a workspace is a fork of, if it is about to create these variables as they are declared.
 pub fn fork_made_by(ledger: &Ledger, metadata: &Metadata, variables: &[Variable]) -> Option<Fork> {
     fn copied(target: &Variable) -> Option<(&String, &String)> {
-        match &target.import()?.source {
+        match &target.import().filter(|it| it.is_fork)?.source {
             ImportSource::Checkpoint { workspace, variable, checkpoint: Some(id), .. }
                 if *variable == target.name =>
             {

@@ -325,7 +325,8 @@ impl Job {
     }
 
     fn add(&mut self, cx: &mut Context, folder: &str, variable: &Variable, homes: &Homes) {
-        let Import { source, rest, fit, is_optional } = variable.import().expect("only imports are copied");
+        let Import { source, rest, fit, is_optional, .. } =
+            variable.import().expect("only imports are copied");
         let is_file = matches!(source, ImportSource::File { .. });
         let saved =
             if is_file { None } else { find_saved(&cx.ledger, variable).expect("it has been checked") };

@@ -26,8 +26,8 @@ use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{ChoreId, Piece, WorkspaceId};
 use stepwise_tensor::Tensor;
 
-pub(super) use self::forks::fork_made_by;
 pub use self::forks::{beginning_of, checkpoint_contents};
+pub(super) use self::forks::{check_may_fork, fork_made_by};
 use self::imports::Imports;
 use self::inline::{InlineValues, LOGGED_BYTES};
 use self::rewrites::Rewrites;

@@ -1,0 +1,71 @@
+"""Exports and deltas of every version of their format are read and applied. Never edit those files.
+
+To write a new version's, run this file with the folder for them.
+"""
+
+import json
+import shutil
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import stepwise as sw
+
+VERSIONS = sorted(Path(__file__).parent.glob("export-*"))
+BEFORE = {
+    "items": np.arange(400, dtype="float32").reshape(100, 4) % 64,
+    "top/flags": np.array([True, False]),
+    "steps": np.array(7),
+    "dropped": np.array([1, 2], "int32"),
+}
+AFTER = {
+    "items": np.where(np.isin(np.arange(100), [3, 99])[:, None], np.float32(-0.5), BEFORE["items"]),
+    "top/flags": BEFORE["top/flags"],
+    "steps": np.array(8),
+    "added": np.array([0.1, 0.2]),
+}
+
+
+def write(folder):
+    how = {"dtype": "bfloat16", "file_bytes": 1024}
+    with sw.local(1, 1) as cluster, cluster.session("golden") as session:
+        for night, values in {"before": BEFORE, "after": AFTER}.items():
+            for name, value in values.items():
+                session.write(sw.Graph().variable(name, value.shape, value.dtype), value)
+            for name in {it.name for it in session.variables()} - set(values):
+                session.drop(name)
+            sw.serving.export(cluster.store, "golden", folder / night, session.save(keep=night), **how)
+        sw.serving.export(cluster.store, "golden", folder / "delta", "after", since="before", **how)
+
+
+def files(folder):
+    return {path.name: path.read_bytes() for path in folder.iterdir()}
+
+
+@pytest.mark.parametrize("golden", VERSIONS, ids=lambda it: it.name)
+def test_an_export_is_read_and_its_delta_applied(golden, tmp_path):
+    served = shutil.copytree(golden / "before", tmp_path / "served")
+    np.testing.assert_equal(sw.serving.load(served), BEFORE)
+    assert sw.serving.apply(served, golden / "delta")
+    np.testing.assert_equal(sw.serving.load(served), AFTER)
+    assert golden != VERSIONS[-1] or files(served) == files(golden / "after")
+
+
+def test_the_latest_is_what_this_release_writes(tmp_path):
+    write(tmp_path)
+    written, golden = files(tmp_path / "after"), files(VERSIONS[-1] / "after")
+    ours, theirs = (json.loads(it.pop("index.json")) for it in (written, golden))
+    assert written == golden and ours.keys() == theirs.keys()
+    assert all(ours[key] == theirs[key] for key in ("stepwise_export", "checksums"))
+
+
+def test_a_later_version_is_refused(tmp_path):
+    (tmp_path / "index.json").write_text('{"stepwise_export": 1000}')
+    with pytest.raises(sw.InvalidRequest, match="version 1000"):
+        sw.serving.load(tmp_path)
+
+
+if __name__ == "__main__":
+    write(Path(sys.argv[1]))
