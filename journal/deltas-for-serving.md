@@ -12,14 +12,25 @@ checkpoints, whose application gives the full export byte for byte, and whose si
 | Compare the rows of the parts that the two do not share | **Chosen.** One rule covers forwards, backwards and across a restore |
 
 The old values are in large parts, of which a delta needs a few rows. Reading those whole, for their checksums, makes every delta cost the table. So they are read by ranges, unchecked,
-and only to compare. Whatever is shipped comes from a part that was checked. Damage in the old values makes a row seem changed, and `apply` then refuses, since the delta has a hash of the
-rows that it replaces. What is left: damage that keeps a part's ids in order, and sends the lookup to an older value that equals the new one, would leave a row out.
+and only to compare. Whatever is shipped comes from a part that was checked. Damage that makes a row seem changed is harmless, and `apply` refuses, since the delta has a checksum of the
+rows that it replaces.
+
+Damage that makes a row seem the same was first thought too unlikely to matter. It is not: a zeroed block and a row that was reset to zero do it, and the row was left out in silence.
+Now a row that seems the same is read again from its whole, checked part. After 128 saves that costs nothing, since all parts are read anyway. After a few it costs the parts that
+compaction has touched: the test's delta of 128 rows from a table of 128 MiB reads 10.3 MiB, and its bound rose from 8 MiB to 12. In 16 bits, rows that round to what they were cost their parts too.
+The alternative was to list such rows in the delta, for `apply` to check. That leaves a server that uses `read` unguarded, and makes a delta depend on compaction.
 
 ## The files
 
 A file's name is a hash of its layout, and its header names no checkpoint. So a delta patches files in place, touches no file whose rows are the same, and makes a new file only where a variable
-has come, gone or changed shape. Checksums of a full export's files would have to be recomputed by each `apply`, which costs the table, so it has none. Sending all small variables whole would have been simpler,
+has come, gone or changed shape. Sending all small variables whole would have been simpler,
 but a delta would not then have exactly the rows that differ.
+
+A full export first had no checksums, since `apply` would have had to read the table to renew them, and a flipped bit was served. Now a slice's checksum is the sum of its rows' hashes, each
+with its id. A delta has that sum for the rows that it takes out and for those that it puts in, so `apply` renews the checksums by arithmetic. It never hashes the files, so it cannot bless damage.
+
+`--weights-only` first dropped every `NAME/...` where `NAME` was a variable, which lost a user's `user/bias`, and everything beside any `position`. A role in each declaration would be exact, but the
+variables of older workspaces have none. So it now drops only the names and shapes that the package makes, and errs towards exporting more.
 
 While a delta is applied, the index is renamed after that delta. That one rename both hides the folder from readers and says which delta may finish the work.
 

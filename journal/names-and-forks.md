@@ -43,3 +43,14 @@ So it costs two to four loads: it reads, writes and reads again.
 
 The families `names` and `named-backups` give, use and release names among other families' faults. One seed in 3,000 broke a rule of the new check itself: naming a retired checkpoint was
 refused, and the checkpoint was listed again afterwards. A backup had come back, from which retired checkpoints are salvaged. The check now allows that, if the refusal came within what the backup erased.
+
+## A second look
+
+- **The ends of loops could cost a save after all.** They gave way only to a save in their own workspace, and so refused uploads, and saves in their owner's other workspaces. Now no refusal counts them,
+  and each workspace lets its oldest go at a tick while its owner is over the limit. The manifest's bound was sound, and the limit on records never counted checkpoints.
+- **A name was of a step, but variables are made, dropped and grown without one.** Saving under the same name after that returned the old checkpoint as if it were the present. It is now refused.
+- **A repair forgot which call had given a name,** so that call, sent again, was told that its name was taken.
+- **A fork that lost a race added its variables to the winner's.** The leader could not tell it from a warm start. Its imports now say that they are a fork's, and are refused unless the workspace is empty.
+
+The judges' changes were read against the release before. `saved` rightly skips the naming of a checkpoint, which saves nothing, but nothing then checked that call's answer; `names` now does. `imports` excuses a
+missing name only because `names` checks it. The rule that was widened for a backup excused any refusal in the erased time, true or not. It now also needs the log to have really lacked the checkpoint.

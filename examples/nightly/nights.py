@@ -1,4 +1,4 @@
-"""A model's whole working life: one night, a second with new items, and the weights back in PyTorch.
+"""A week in the life of a PyTorch ranker, on a cluster of three machines on this one. See docs/a-week.md.
 
 python examples/nightly/nights.py FOLDER
 """
@@ -13,65 +13,116 @@ from ranker import Ranker
 
 import stepwise as sw
 
-HISTORY, REPLICAS = 20, 4
+REPLICAS = 4
 COLUMNS = {
-    "item": "int64",
-    "seen.item": sw.data.padded(HISTORY, "int64"),
+    "item": sw.data.key(),
+    "seen.item": sw.data.padded(20, sw.data.key()),
     "price": "float32",
+    "rating": sw.data.column("float32", default=3, optional=True),
     "clicked": "float32",
 }
-EXAMPLE = (torch.ones(2, dtype=torch.long), torch.ones(2, HISTORY, dtype=torch.long), torch.ones(2))
 
 
-def night(session: sw.Session, folder: Path, module: Ranker, init=None) -> tuple[float, float]:
-    """Trains on one day's files, and puts the weights in `module`. Gives the AUC before and after."""
-    g = sw.Graph()
-    model = sw.torch.load(module, EXAMPLE, g, shards=2, init=init)
-    train = sw.data.parquet(g, "train", folder / "train", COLUMNS, batch_size=256, seed=1, epochs=2)
-    held_out = sw.data.parquet(g, "held_out", folder / "held_out", COLUMNS, batch_size=1024)
+class Night:
+    """One night's graph. It is built afresh each time, as by a program that starts each night."""
 
-    def tower(data: sw.data.Dataset) -> dict[str, sw.Tensor]:
-        batch = data.batch()
-        return batch | {"score": model(batch["item"], batch["seen.item"], batch["price"])}
+    def __init__(self, session: sw.Session, root: Path, day: int, rate: float = 0.1) -> None:
+        self.session, self.curve, g = session, root / "curves" / session.workspace, sw.Graph()
+        self.features = ["item", "seen.item", "price", *(["rating"] if day >= 3 else [])]
+        numbers = [torch.ones(2) for _ in self.features[2:]]
+        example = (torch.ones(2, dtype=torch.long), torch.ones(2, 20, dtype=torch.long), *numbers)
+        keyed = {"items.weight": sw.Keyed(admit_after=2)}
+        init = add_rating(session) if day >= 3 else None
+        torch.manual_seed(0)
+        model = sw.torch.load(Ranker(len(numbers)), example, g, shards=2, keyed=keyed, init=init)
+        self.logs = sw.data.parquet(g, "logs", root / "logs", COLUMNS, batch_size=256, seed=1, only_new=True)
+        self.held_out = sw.data.parquet(g, "held_out", root / "held_out" / str(day), COLUMNS, batch_size=4096)
 
-    scored = sw.replicate(lambda: tower(train), REPLICAS)()
-    loss = sw.nn.sigmoid_cross_entropy(scored["score"], scored["clicked"]).mean()
-    step = session.compile({"loss": loss}, sw.optim.Adagrad(0.1, initial_accumulator=1e-4).minimize(loss))
-    model.eval()
-    evaluation = session.compile(sw.replicate(lambda: tower(held_out), REPLICAS)())
+        def tower(data: sw.data.Dataset) -> dict[str, sw.Tensor]:
+            batch = data.batch()
+            return batch | {"labels": batch["clicked"], "logits": model(*(batch[it] for it in self.features))}
 
-    def evaluate() -> dict[str, np.ndarray]:
-        held_out.restart(session)
-        results = [future.result() for future in [evaluation.submit() for _ in range(held_out.steps)]]
-        return {name: np.concatenate([result[name] for result in results]) for name in results[0]}
+        scored = sw.replicate(lambda: tower(self.logs), REPLICAS)()
+        loss = sw.nn.sigmoid_cross_entropy(scored["logits"], scored["labels"]).mean()
+        optimizer = sw.optim.Adagrad(rate, initial_accumulator=1e-4)
+        self.step = session.compile({"loss": loss}, optimizer.minimize(loss))
+        model.eval()
+        self.score = session.compile(sw.replicate(lambda: tower(self.held_out), REPLICAS)())
 
-    before = evaluate()
-    sw.fit(step, train, skip_nonfinite=True)
-    after = evaluate()
+    def train(self, name: str, on_result=None) -> float:
+        """Reads the files that are new, names the last checkpoint, and gives the held-out AUC."""
+        report = sw.fit(self.step, self.logs, keep=name, logdir=self.curve, on_result=on_result)
+        auc = sw.evaluate(self.score, self.held_out, [sw.metrics.AUC()], logdir=self.curve)["auc"]
+        steps = f"{report.steps} steps, {report.lost_steps} run again"
+        print(f"{self.session.workspace}, {name}: {steps}, held-out AUC {auc:.3f}")
+        return auc
 
-    module.load_state_dict(model.state_dict(session))
-    in_pytorch = module.eval()(*(torch.from_numpy(after[name]) for name in ("item", "seen.item", "price")))
-    np.testing.assert_allclose(in_pytorch.detach(), after["score"], atol=1e-4)
-    return tuple(sw.metrics.auc(each["clicked"], each["score"]) for each in (before, after))
+    def check(self, served: Path) -> None:
+        """A server has only PyTorch and the exported files, and must predict as the cluster does."""
+        server = sw.torch.load_weights(Ranker(len(self.features) - 2), sw.serving.load(served)).eval()
+        self.held_out.restart(self.session)
+        batch = self.score.run().value
+        with torch.no_grad():
+            logits = server(*(torch.tensor(batch[it]) for it in self.features))
+        np.testing.assert_allclose(logits, batch["logits"], atol=1e-4)
+
+
+def ship(store: str, root: Path, name: str, since: str | None) -> None:
+    """Brings the server's files up to this checkpoint. With `since`, only the changed rows are sent."""
+    folder = root / "deltas" / f"{since}-to-{name}" if since else root / "served"
+    sent = sw.serving.export(store, "prod", folder, name, since=since, weights_only=True)
+    if since:
+        sw.serving.apply(root / "served", folder)
+    print(f"prod, {name}: shipped {sent.rows} rows")
+
+
+def add_rating(session: sw.Session) -> sw.init.Warm:
+    """The first layer gains an input whose weights are 0. On later nights this changes nothing."""
+    for old in session.variables():
+        if old.name.startswith("head.0.weight") and old.shape == (64, 49):  # with its optimizer state
+            session.drop(old.name)
+    return sw.init.warm(session.workspace, moved={"head.0.weight": sw.init.columns(range(49))})
 
 
 def main(root: Path) -> None:
-    torch.manual_seed(0)
-    # The rows of items that Monday had not seen begin at random.
-    from_monday = sw.init.warm("monday", moved={"*items*": sw.init.normal(std=0.1)})
-    days = {"monday": (400, None), "tuesday": (480, from_monday)}
-    for seed, (day, (items, _)) in enumerate(days.items()):
-        clicks.write(root / day / "train", items, 40_000, 2 * seed)
-        clicks.write(root / day / "held_out", items, 4_096, 2 * seed + 1)
-    with sw.local(parameter_tasks=2, compute_tasks=REPLICAS, read_roots=root) as cluster:
-        for day, (items, init) in days.items():
-            module = Ranker(items)
-            with cluster.session(day) as session:
-                before, after = night(session, root / day, module, init)
-            print(f"{day}: {items} items, and the held-out AUC went from {before:.3f} to {after:.3f}")
-            assert after > 0.8 and (before > 0.7) == (init is not None)
-    torch.save(module.state_dict(), root / "ranker.pt")
+    root.mkdir(parents=True, exist_ok=True)
+    with sw.local(3, REPLICAS, machines=3, read_roots=root) as cluster, cluster.session("prod") as prod:
+
+        def kill_a_machine(index: int, _: sw.Result) -> None:
+            """It comes back without its shards, and `sw.fit` runs the lost steps again."""
+            if index == 40 and not killed:
+                table = next(it for it in prod.variables() if it.name == "items.weight")
+                killed.append(next(it.machine for it in cluster.nodes() if it.name == table.homes[0]))
+                cluster.restart(killed[0])
+
+        killed: list[str] = []
+        last, aucs = None, {}
+        for day in range(1, 8):
+            name = f"day-{day}"
+            clicks.write(root / "logs" / f"day={day}", day, 30_000, seed=0, is_broken=day == 4)
+            clicks.write(root / "held_out" / str(day), day, 4096, seed=1)
+            night = Night(prod, root, day)
+            aucs[day] = night.train(name, on_result=kill_a_machine if day == 6 else None)
+            ship(cluster.store, root, name, since=last)
+
+            if day == 4:  # The labels were wrong. Go back, and train again on the mended log.
+                prod.restore(last)
+                ship(cluster.store, root, last, since=name)
+                prod.release(name)
+                clicks.write(root / "logs" / f"day={day}", day, 30_000, seed=0)
+                night, name, bad_auc = Night(prod, root, day), "day-4-mended", aucs[day]
+                aucs[day] = night.train(name)
+                ship(cluster.store, root, name, since=last)
+
+            if day == 5:  # Would a lower rate have done better tonight?
+                with cluster.session("trial", fork=("prod", last)) as trial:
+                    Night(trial, root, day, rate=0.03).train(name)
+                    trial.drop_workspace()
+
+            night.check(root / "served")
+            last = name
+        assert bad_auc < 0.5 and aucs[2] + 0.03 < min(aucs[day] for day in range(3, 8))
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    main(Path(sys.argv[1]).resolve())

@@ -253,7 +253,7 @@ def test_damage_to_an_export_is_found_by_its_reader_even_after_a_delta(export):
         path.write_bytes(contents)
         sw.serving.apply(base, delta)
         for read in (sw.serving.load, lambda it: list(sw.serving.read(it)), sw.serving.check):
-            with pytest.raises(sw.CheckpointError, match="frozen-00001.* is not what was written"):
+            with pytest.raises(sw.CheckpointError, match=r"frozen-00001.* is not what was written"):
                 read(base)
     path.write_bytes(sound)
     sw.serving.check(base)
@@ -346,7 +346,7 @@ def test_a_delta_reads_little_of_a_large_table_and_ships_nothing_damaged(tmp_pat
         session.save(keep="b")
         before = bytes_read()
         delta = sw.serving.export(cluster.store, "prod", tmp_path / "delta", "b", since="a")
-        # Of the 128 MiB, it must read the part of each shard in which compaction has rewritten unchanged rows.
+        # Of the 128 MiB, it must check the part of each shard whose rows compaction has rewritten.
         assert delta.rows == 128 and delta.bytes < 40 << 10 and bytes_read() - before < 12 << 20
         part = max(set(Path(cluster.store).glob("**/parts/**/*.safetensors")) - parts, key=os.path.getsize)
         part.write_bytes(part.read_bytes()[:-1] + b"!")

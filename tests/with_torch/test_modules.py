@@ -4,6 +4,7 @@ import contextlib
 import copy
 import importlib
 import os
+import re
 import resource
 import signal
 import subprocess
@@ -592,6 +593,11 @@ def test_a_night_of_failures_ends_with_the_same_bits_dropout_and_batch_norm_incl
     assert not victims and report.lost_steps > 0 and state == train(sw.serial())[1]
 
 
-def test_the_example_of_two_nights(tmp_path):
+def test_the_example_of_a_week(tmp_path):
     example = Path(__file__).parents[2] / "examples" / "nightly" / "nights.py"
-    subprocess.run([sys.executable, example, tmp_path], check=True)
+    command = [sys.executable, "-W", "error::UserWarning", example, tmp_path]
+    told = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    nights = re.findall(r"prod, day-(\S+): (\d+) steps, (\d+) run again", told)
+    assert [(day, int(steps), int(again) > 0) for day, steps, again in nights] == [
+        (day, 118, day == "6") for day in ("1", "2", "3", "4", "4-mended", "5", "6", "7")
+    ]

@@ -2,5 +2,6 @@
 
 from stepwise.torch._model import Model, load, operations
 from stepwise.torch._program import UnsupportedModel
+from stepwise.torch._served import load_weights
 
-__all__ = ["Model", "UnsupportedModel", "load", "operations"]
+__all__ = ["Model", "UnsupportedModel", "load", "load_weights", "operations"]
