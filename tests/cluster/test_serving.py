@@ -20,7 +20,6 @@ from harness.seaweed import Seaweed
 from stepwise._local.command import executable
 
 SMALL_FILES = 64 << 10
-ONES = np.ones(64, "float32").tobytes()
 
 
 def files(folder):
@@ -265,15 +264,15 @@ def test_damage_to_an_export_is_found_by_its_reader_even_after_a_delta(export):
 
 def test_damage_to_the_older_checkpoint_hides_no_change(tmp_path):
     with sw.local(1, 1) as cluster, cluster.session("prod") as session:
-        table = sw.Graph().variable("items", (1 << 19, 64), "float32")
-        session.write(table, 1, rows=[300_000, 400_000])
-        session.save(keep="a")
-        (part,) = (
-            it for it in Path(cluster.store).glob("**/parts/**/*.safetensors") if ONES in it.read_bytes()
-        )
-        session.write(table, 0, rows=[400_000])
+        table = sw.Graph().variable("items", (1 << 19, 64), "float32", init=1)
+        session.write(table, 2, rows=[0])
+        session.save(full=True, keep="a")
+        parts = Path(cluster.store).glob("**/parts/**/*.safetensors")
+        last = max(parts, key=lambda it: int(safe_open(it, "np").metadata()["first_row"]))
+        session.write(table, 0, rows=[len(table) - 1])
         session.save(keep="b")
-        part.write_bytes(part.read_bytes()[: -len(ONES)] + bytes(len(ONES)))
+        # Both checkpoints have this part, and the damage gives its last row the new value.
+        last.write_bytes(last.read_bytes()[:-256] + bytes(256))
         with pytest.raises(sw.CheckpointError, match="damaged"):
             sw.serving.export(cluster.store, "prod", tmp_path / "delta", "b", since="a")
 
