@@ -112,7 +112,7 @@ impl<'a> Causes<'a> {
         is_retired && is_save_gone && self.strikes.iter().any(takes_log)
     }
 
-    /// Whether a call's variables had no holders yet, and faults left too few parameter machines to take them.
+    /// Whether a call's variables had no holders yet, or it had values to upload, and faults left too few parameter machines to take them.
     fn explain_homelessness(&self, call: &Call, time: &Range<Duration>) -> bool {
         let says = |words| call.error().is_some_and(|error| error.to_string().contains(words));
         let is_first_compile = matches!(call.ask, Ask::Compile(_))
@@ -135,7 +135,7 @@ impl<'a> Causes<'a> {
         };
         let (struck, well): (Vec<Node>, _) =
             hosts.iter().filter(|it| machines.contains(it)).partition(|it| is_struck(it));
-        (is_first_compile || says("has no task to live on"))
+        (is_first_compile || says("has no task to live on") || says("no machine is up that could take"))
             && !struck.is_empty()
             && well.len() <= says("2 copies").into()
     }

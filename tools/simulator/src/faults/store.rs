@@ -90,7 +90,7 @@ pub const PUT_BACK: Fault = Fault {
 pub const PUT_ALL_BACK: Fault = Fault {
     name: "back the whole store up, and later put the backup in its place",
     harm: Harm::Time,
-    strike: |world, _| put_all_back(world, loaded_first_values),
+    strike: |world, _| put_all_back(world, loaded_first_values, awaited_parts),
 };
 
 /// The backup has every workspace and every first value, so there is something to go back to even if the shards are lost.
@@ -99,7 +99,7 @@ pub const PUT_USABLE_BACK: Fault = Fault {
     harm: Harm::Time,
     strike: |world, _| {
         let has_all = world.workspaces.iter().all(|name| world.env.store.has_manifest_of(name));
-        has_all.then(|| put_all_back(world, |_| BTreeSet::new()))?
+        has_all.then(|| put_all_back(world, |_| BTreeSet::new(), |_| Vec::new()))?
     },
 };
 
@@ -123,12 +123,39 @@ pub const COPY_OVER: Fault = Fault {
     },
 };
 
-fn put_all_back(world: &mut World, lost_first_values: fn(&World) -> BTreeSet<String>) -> Option<Injection> {
-    let backup = world.env.store.back_up(world.env.now())?;
+fn put_all_back(
+    world: &mut World,
+    lost_first_values: fn(&World) -> BTreeSet<String>,
+    spared_parts: fn(&World) -> Vec<String>,
+) -> Option<Injection> {
+    let mut backup = world.env.store.back_up(world.env.now())?;
     damaging(Injection::new("the store", move |world| {
+        world.env.store.add_to(&mut backup, spared_parts(world));
         let (lost, now) = (lost_first_values(world), world.env.now());
         world.env.store.put_back(backup, &lost, now)
     }))
+}
+
+/// The saved parts of the variables with a shard that a rollback has given up, and that no task has loaded yet. The store has their only copy.
+fn awaited_parts(world: &World) -> Vec<String> {
+    let mut paths = Vec::new();
+    for (&workspace, state) in &world.env.log.ledger().workspaces {
+        let is_awaited = |variable| {
+            let Some(entry) = state.metadata.catalog.get(&variable).filter(|entry| entry.is_pristine())
+            else {
+                return false;
+            };
+            entry.shards().any(|(index, _)| {
+                let tasks = world.machines().flat_map(|machine| machine.tasks());
+                let mut copies =
+                    tasks.filter_map(|task| task.shards().get(&(workspace, ShardId { variable, index })));
+                !copies.any(|shard| shard.holds(entry.version_of(index)))
+            })
+        };
+        let parts = state.metadata.needed_parts();
+        paths.extend(parts.filter(|&(variable, _)| is_awaited(variable)).map(|(_, part)| part.path.clone()));
+    }
+    paths
 }
 
 /// The paths of the first values of those variables of which every copy of every shard has been made.
