@@ -59,9 +59,10 @@ manifest or file of history is sent again after 2 s, as reads were. That is [not
 Of 50,000 fresh seeds from 72000000, `backups` and `stores` in turn, these failed at the first version of this design.
 
 - **`backups` 72003734.** A machine was frozen beyond its grace, and its shard was given up for the backup's checkpoint. 40 ms later a second backup came back, from before the workspace
-  was made. Its variables then give `CheckpointError`, as `docs/promises.md` says, but the check of progress allows that only where no shard is lost. Neither was changed.
+  was made. Its variables then give `CheckpointError`, as `docs/promises.md` says, but the check of progress allows that only where no shard is lost. The fault was wrong: it is meant to cost only time, and took the only copy of a shard that had been given up. It now spares such parts, as it did first values, and the check is as it was.
 - **`backups` 72030598.** A deletion that was on its way spoilt a copy by hand. The simulated operator backed that copy up, and later put it back with `--incomplete`, which fell back past an
-  acknowledged save and said so. Without the flag the command refuses such a backup. The simulator now takes no backup of a copy by hand.
+  acknowledged save and said so. Without the flag the command refuses such a backup. The simulator of `1ba85748` left out just such deletions. At first it was changed to take no backup of any copy by hand, which went too far. It now takes one unless a file of the copy has gone.
+- **`uploads` 74002615.** Every machine was off for 41 s, and an upload was rightly refused. The check of causes knew that case only for compiles, and now knows it for uploads, on the same terms.
 
 ## Programs that the rule made invalid
 
@@ -93,6 +94,7 @@ Those held. These did not, and each has a test in `tests/cluster/test_backups.py
 **The limits.** A copy by hand can be spoilt only by work that was under way, since each manifest looks back first. No S3 request can prevent that, and the copy is never used unchecked. Masters with no log have nothing to compare a copy with. Both are true limits.
 The bare names of older stores are not: that is the old bug, and is listed as open.
 
-**The fault tests** were read against `1ba85748`. The simulator's checks are unchanged but for the new `places`, and its store no longer leaves out any deletion. The `backups` test has a third more seeds for a fourth list of faults, so each old list has as many as before.
+**The fault tests** were read against `1ba85748`. The simulator's checks have only gained cases and new ones, and its store no longer leaves out any deletion. The `backups` test has a third more seeds for a fourth list of faults, so each old list has as many as before.
 The judges put backups back by the command, and one scenario also expects the refusal. Every coordinator test that went was of marks, bins or the order of deletions, or has its case in `copied_over.rs`.
-One protection went with them: a folder that was swapped for a backup was spared a deletion under way, and is now like a bucket.
+`scripts/remove-rules` still notices all 32 removals, each within 1,200 seeds.
+One protection went with the tests: a folder that was swapped for a backup was spared a deletion under way, and is now like a bucket.

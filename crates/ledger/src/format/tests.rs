@@ -177,6 +177,11 @@ fn metadata_with_additions() -> Metadata {
     let unended = vec![Loop { prefix: "night/fit0/".into(), session: None }];
     metadata.loops = Loops { unended, last_outside_write: StepNumber(9) };
     (metadata.losses[0].exact, metadata.losses[0].hides_write) = (false, true);
+    let from_checkpoint = Provenance::Checkpoint { workspace: "prod".into(), id: "step-3.1.4".into() };
+    let provenances = [Provenance::Graph, Provenance::File(u64::MAX), from_checkpoint];
+    for (entry, provenance) in metadata.catalog.values_mut().skip(2).zip(provenances) {
+        Arc::make_mut(&mut entry.declaration).provenance = provenance;
+    }
     metadata
 }
 
