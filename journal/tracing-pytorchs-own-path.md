@@ -63,3 +63,18 @@ show a refusal, or PyTorch's own result.
 
 A second reader compared them with those of `1ba85748`. Three cases had been dropped, and are back in `test_logging.py`: a handler that opens its file late, a memoized file, and text that is not yet flushed.
 Those of workers, locks and wrapped logs in made-up calls all had a module that counts its calls, whose refusal is shown.
+
+## The time of a load
+
+Processor time for TorchRec's DLRM_DCN with meta tables, on a busy shared machine, so the figures are rough.
+
+| | 8 tables | 100 tables |
+|---|--:|--:|
+| `1ba85748`, one run | 10.3 s | 48.0 s |
+| With the four rules | 4.9 s | 23.6 to 25.6 s |
+| A feature's offsets as one operation, one run | | 21.8 s |
+| And no garbage collection during a trace, three runs | | 16.7 to 18.1 s |
+
+PyTorch finds the shape of a `cumsum` through a square mask, symbolically and for each feature, which was 15% of a profile. The new operation translates into the same nodes.
+Collection took 3.2 s, and the peak of memory rose by 1% without it. A callback that timed the collector also had four of six loads refused for reading the clock, which is how that was found.
+Most of what is left is the exporter's two passes.

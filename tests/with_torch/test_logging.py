@@ -4,6 +4,7 @@ import contextlib
 import cProfile
 import csv
 import functools
+import gc
 import gzip
 import json
 import logging.handlers
@@ -14,6 +15,7 @@ import sqlite3
 import sys
 import tempfile
 import threading
+import time
 
 import pyarrow.parquet
 import pytest
@@ -218,3 +220,16 @@ def test_what_a_file_has_not_yet_flushed_is_kept(tmp_path):
         load(reporting(lambda _: print(end="", file=file)))
         file.write("after")
     assert (tmp_path / "log").read_text() == "before after"
+
+
+def test_a_monitor_of_the_garbage_collector_is_not_taken_for_the_module():
+    def monitor(*_):
+        times.append(time.monotonic())
+
+    times = []
+    gc.callbacks.append(monitor)
+    try:
+        load(reporting(lambda _: [[] for _ in range(10_000)]))
+    finally:
+        gc.callbacks.remove(monitor)
+    assert times and gc.isenabled()

@@ -205,13 +205,20 @@ def bags_in(structure: Any) -> list[tuple[Slot, ...]]:
     return [bag for item in items for bag in bags_in(item)] if isinstance(items, list | tuple) else []
 
 
+@torch.library.custom_op("stepwise::offsets", mutates_args=())
+def _offsets(lengths: torch.Tensor) -> torch.Tensor:
+    """As one operation, since the exporter takes long to find the shape of a `cumsum`, for each feature."""
+    return torch.nn.functional.pad(lengths.cumsum(0), (1, 0))
+
+
+_offsets.register_fake(lambda lengths: lengths.new_empty(lengths.size(0) + 1, dtype=torch.int64))
+
+
 def _jagged(structure: Jagged, bags: Sequence[Sequence[torch.Tensor]]) -> Any:
     from torchrec import JaggedTensor
 
     def one(values: torch.Tensor, lengths: torch.Tensor, weights: torch.Tensor | None = None) -> Any:
-        offsets = torch.nn.functional.pad(lengths.cumsum(0), (1, 0)).to(
-            values.dtype if not values.is_floating_point() else torch.int64
-        )
+        offsets = _offsets(lengths).to(values.dtype if not values.is_floating_point() else torch.int64)
         return JaggedTensor(values, weights, lengths, offsets)
 
     if structure.keys is None:

@@ -31,7 +31,7 @@ from stepwise.torch._capture.gradients import (
 from stepwise.torch._capture.idioms import Idioms, lengths_as_ints, noting_comparisons, plain_attention
 from stepwise.torch._capture.instructions import Instructions
 from stepwise.torch._capture.later_calls import MarkedDraws, Poison, Trace, repeated_draws, unsettled_state
-from stepwise.torch._capture.patches import noting_seeds, quietly
+from stepwise.torch._capture.patches import noting_seeds, quietly, uncollected
 from stepwise.torch._capture.script import given_copies, unoptimized
 from stepwise.torch._capture.selections import SQUEEZED_IN_SCRIPT, SqueezedSelections, Squeezes
 from stepwise.torch._capture.shapes import NotingCalls, TracedCall
@@ -125,6 +125,7 @@ def export(
     return Exported(program, first.results, problems, forward.calls, forward.transcript, instructions)
 
 
+@uncollected()
 def _trace(
     forward: _Forward, weights: Mapping[str, Weight], specs: Sequence[Spec], foldable: Collection[str]
 ) -> Trace:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import gc
 import inspect
 import logging
 import sys
@@ -41,6 +42,18 @@ def quietly() -> Iterator[None]:
         with contextlib.suppress(AttributeError):
             stack.enter_context(replacing(sys.stderr, "write", len))
         yield
+
+
+@contextlib.contextmanager
+def uncollected() -> Iterator[None]:
+    """Puts garbage collection off. Its callbacks would be taken for the module's code, and it is slow here."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 @contextlib.contextmanager

@@ -3,7 +3,13 @@
 from __future__ import annotations
 
 import stepwise as sw
+from stepwise.torch._translate.rules.layout import pad
 from stepwise.torch._translate.rules.table import Length, Tensor, Unsupported, as_tensor, fixed, rule
+
+
+@rule("stepwise::offsets")
+def offsets_of_an_input(lengths: Tensor) -> Tensor:
+    return pad(sw.cumsum(lengths.astype("int64"), 0), [1, 0], 0.0)
 
 
 @rule("fbgemm::asynchronous_complete_cumsum")
