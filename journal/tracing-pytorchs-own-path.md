@@ -51,6 +51,8 @@ Sixteen modules in the idioms of ranking were trained beside PyTorch on batches 
 | A stream or a logger that reads the clock or draws an id was refused | What other files do for a line that prints or logs is not the module's | A list of logging libraries |
 | A length's guard was lifted if two traces agreed on made-up values, and `where(x.max() > 2, wrong, 0)` agreed | The operands of each selection, comparison, clamp and product must agree too | Never lifting one, which fails the last batch of any module that ends in `squeeze()` |
 
+Python 3.12 and 3.13 each left out a frame's first instructions, which would have refused any module. A small copy of the hooks, without PyTorch, showed that and its cure on both. The tests run on 3.11 alone.
+
 ## What is still trusted
 
 The list of reviewed functions, and that installed helper libraries do not combine a test for the tracer with one of a length. That a difference at a short length shows in some result or operand, for made-up values.

@@ -52,7 +52,7 @@ class Instructions:
         def on_event(frame: FrameType, event: str, _: Any) -> Any:
             if frame.f_code not in self._offsets:
                 return None
-            frame.f_trace_opcodes = True
+            frame.f_trace, frame.f_trace_opcodes = on_event, True
             if event == "opcode" and not found and self.is_new(frame):
                 found.append(f"{frame.f_code.co_filename}:{frame.f_lineno}")
             return on_event

@@ -46,7 +46,7 @@ def quietly() -> Iterator[None]:
 
 @contextlib.contextmanager
 def uncollected() -> Iterator[None]:
-    """Puts garbage collection off. Its callbacks would be taken for the module's code, and it is slow here."""
+    """Puts garbage collection off. It is slow here, and its callbacks would pass for the module's code."""
     was_enabled = gc.isenabled()
     gc.disable()
     try:

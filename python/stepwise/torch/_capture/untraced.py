@@ -126,6 +126,8 @@ class Untraced(TorchFunctionMode):
             return None
         if code not in self._codes and not is_only_shown(frame):
             self._codes.add(code)
+        # Python 3.13 reports a frame's instructions only if it already has its function.
+        frame.f_trace = self._on_event
         frame.f_trace_lines, frame.f_trace_opcodes = False, self._instructions.follows(frame)
         return self._on_event
 
@@ -170,6 +172,8 @@ def _is_for_module(innermost: FrameType) -> bool:
 def hooks(trace: Any, profile: Any) -> Iterator[None]:
     """Sets the interpreter's, in this thread."""
     earlier_trace, earlier_profile = sys.gettrace(), sys.getprofile()
+    # Python 3.12 reports no instructions unless some frame has asked for them before this.
+    sys._getframe().f_trace_opcodes = True
     sys.settrace(trace)
     sys.setprofile(profile)
     try:
