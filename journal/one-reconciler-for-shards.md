@@ -57,5 +57,10 @@ So they stay open, and only those that have kept up with the most endangered are
 On real processes, with 1.2 GB of shards and steps running, SIGTERM lost no step: with one copy, during an election, with the leader killed half way, with the destination given notice too, and with every parameter machine at once.
 The last takes two rounds of copies, and on an overloaded box it once outlasted the notice, by when one copy was safe. Levelling moved nothing in calm runs of `larkspur` under three placers, or of `irregular` under `round_robin`.
 
+Ten variables on two tasks that were over half full spread to a third in one round, and then stayed. With a hot shard under `--churn`, only `heat` moved shards, and the run equalled its replay.
+
+`--churn` on 20 machines, side by side with a calm run of two copies on one overloaded box, made 1,411 steps a minute against 1,485, with a longest pause of 0.54 s. That ran once, and on a box that is short of cores a lost machine
+takes no capacity with it. Runs on 14 and 30 machines lost no step, equalled their replays, and paused for at most 0.48 and 0.76 s. The longest pauses follow a parameter machine's loss.
+
 The changed tests were read against their old forms. The late join now comes on a connection that was opened first, as a real one does, and the test asks for more than before. The drain test lost a wait after which the copy
 would no longer be on a compute task, and still asserts that it is. The `places` check and the `PREEMPT` fault only add to what seeds must pass.
