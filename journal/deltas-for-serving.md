@@ -53,6 +53,16 @@ eight other builds (load 55 to 90), so they are rough.
 The small table has two files, and so two threads, where the large one has eight. The first version took 0.9 and 0.6 s for the large delta, and its profile was mostly the kernel zeroing fresh pages:
 ranged reads were joined across gaps of 4 KiB, and whole files were compared at once. Gaps of 512 bytes and blocks of 2 MiB went in together, and were not timed apart. `load` took 4.3 and 5.2 s on one thread.
 
+With checksums, at load 70 and on like tables, three runs took these times. They were not taken in turn with those above, so what the checksums cost by themselves is not known.
+
+| | 128 MiB | 1.25 GiB |
+|---|---|---|
+| Export, float32 | 0.43, 0.60, 0.27 | 3.93, 1.63, 2.28 |
+| Delta over 10 saves | 0.21, 0.24, 0.17 | 0.49, 0.37, 0.62 |
+| Apply | 0.23, 0.27, 0.18 | 0.87, 0.76, 1.76 |
+| `load` | 0.41, 0.39, 0.21 | 2.32, 2.13, 2.74 |
+| `check` | 0.27, 0.27, 0.30 | 0.84, 1.27, 1.36 |
+
 ## What is missed
 
 **The time to make a real night's delta follows the table.** Each save compacts at least 1/128 of a changed shard, so after an hour the two checkpoints share no part, and both are read in full. The wrong guess

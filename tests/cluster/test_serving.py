@@ -176,7 +176,7 @@ def test_weights_only_leaves_out_just_what_the_package_keeps_for_training(tmp_pa
     ]
     own = [g.variable(name, (64, 2), init=1) for name in names]
     others = [g.variable("block/position", (), "int64"), g.variable("user/momentum", (3,))]
-    loss = sum(it[ids] for it in [keyed, *own]).sum()
+    loss = (sum(it[ids] for it in [keyed, *own[:-1]]) + own[-1][sw.hash(ids) % 64]).sum()
     optimizers = [sw.optim.Adam(), sw.optim.SGD(0.1, 0.9), sw.optim.Adagrad(0.1), sw.optim.RowAdagrad(0.1)]
     trained = [keyed.weight, *own[1:]]
     with sw.local(1, 1, read_roots=tmp_path) as cluster, cluster.session("prod") as session:
@@ -184,7 +184,9 @@ def test_weights_only_leaves_out_just_what_the_package_keeps_for_training(tmp_pa
         sw.fit(session.compile(others, updates), 2)
         exported = sw.serving.export(cluster.store, "prod", tmp_path / "out", weights_only=True)
         assert set(exported.shapes) == {"keyed", "keyed/keys", *names, *(it.name for it in others)}
-        assert {"log/files0", "keyed/used", "keyed/adam_m"} < {it.name for it in session.variables()}
+        assert {"log/files0", "keyed/used", "keyed/adam_m", f"{names[-1]}/hashed"} < {
+            it.name for it in session.variables()
+        }
 
 
 @pytest.mark.parametrize(

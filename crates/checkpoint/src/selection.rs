@@ -41,8 +41,8 @@ impl Selection {
 }
 
 /// The last parts of the names that the package's optimizers give their state for a variable `NAME`, and of its other records about that.
-const STATE: [&str; 8] =
-    ["momentum", "adagrad", "row_adagrad", "adam_m", "adam_v", "adam_steps", "hashed", "has_changed"];
+const STATE: [&str; 7] =
+    ["momentum", "adagrad", "row_adagrad", "adam_m", "adam_v", "adam_steps", "has_changed"];
 /// What a table by key has beside its `keys`, and needs only to admit and evict them.
 const KEY_UPKEEP: [&str; 6] = ["used", "sightings", "step", "admitted", "evicted", "refused"];
 
@@ -58,20 +58,16 @@ fn is_only_for_training(state: &SavedState, variable: &Variable) -> bool {
     let is_keyed =
         || beside("keys").is_some() && KEY_UPKEEP[2..].iter().all(|it| beside(it).is_some_and(is_count));
     let is_dataset = || beside("position").is_some_and(is_count) && beside("order").is_some();
-    let is_numbered = |prefix| {
-        last.strip_prefix(prefix)
-            .is_some_and(|it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_hexdigit()))
-    };
+    let is_page = last.strip_prefix("files").is_some_and(|number| number.parse::<u32>().is_ok());
     let has_its_rows =
         |it: &Variable| variable.shape.is_empty() || it.shape.first() == variable.shape.first();
-    if STATE.contains(&last) {
+    if last == "hashed" {
+        find(owner).is_some() && variable.dtype == DType::I64 && variable.shape.last() == Some(&3)
+    } else if STATE.contains(&last) {
         find(owner).is_some_and(has_its_rows)
     } else if KEY_UPKEEP.contains(&last) {
         is_keyed()
-    } else if ["position", "order", "chosen"].contains(&last)
-        || is_numbered("files")
-        || is_numbered("inherited-")
-    {
+    } else if ["position", "order", "chosen"].contains(&last) || is_page {
         variable.dtype == DType::I64 && is_dataset()
     } else {
         last.ends_with("random_counter") && is_count(variable)
