@@ -75,6 +75,8 @@ These put a backup into place by hand, and expected the cluster to mend it. `tes
 | A repair hides a saved model behind an empty checkpoint | `a_checkpoint_that_is_whole_is_not_repaired` |
 | A restore gives up the shards for parts that are gone | `a_restore_of_a_checkpoint_that_went_with_the_store_is_refused`, and the same Python test |
 
+All four pass if the command follows the copy by 7 s. If it is never run, two end in a refusal with nothing lost. The other two go on to kill a shard or the whole cluster, and so lose what the copy had erased.
+
 The tests of marks, bins and the order of deletions went with them. The simulator no longer leaves out any deletion, and its `backups` family also copies backups over the store by hand.
 
 ## A second look
