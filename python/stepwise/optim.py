@@ -29,6 +29,8 @@ __all__ = [
 ]  # fmt: skip
 
 _MOST_NAMED = 8
+_STATE_NAMES = ("momentum", "adagrad", "row_adagrad", "adam_m", "adam_v", "adam_steps", "has_changed")
+"""As in `STATE` in crates/checkpoint/src/selection.rs."""
 _LARGE_UNIT = 2.0**544
 """In this unit, float64 holds the square of any number whose own square overflows either type of float."""
 _FAINT = 2.0**-50
@@ -79,6 +81,18 @@ def _rows_of(gradient: Any, variable: sw.Variable) -> tuple[sw.Tensor | None, An
         raise graph_error("optimizer", f"a gradient of shape {gradient.shape} is not one of {variable!r}")
     merged = gradient._merged()
     return merged.ids, merged.values
+
+
+def _refuse_name_of_state(variable: sw.Variable) -> None:
+    """A checkpoint does not say what a variable is for, so an export tells state by its name and rows."""
+    owner_name, _, last = variable.name.rpartition("/")
+    owner = variable.graph.variables.get(owner_name)
+    if last in _STATE_NAMES and owner is not None and variable.shape[:1] in ((), owner.shape[:1]):
+        raise graph_error(
+            "optimizer",
+            f"it will not train {variable.name!r}, which has the name and rows of an optimizer's state for "
+            f"{owner_name!r}, so an export of weights would leave it out. Give it another name",
+        )
 
 
 def _checked_gradient(gradient: Any, variable: sw.Variable) -> Any:
@@ -244,6 +258,7 @@ class Optimizer:
                 continue
             if variable._refusal:
                 raise graph_error("optimizer", f"it will not train {variable.name!r}: {variable._refusal}")
+            _refuse_name_of_state(variable)
             ids, values = _rows_of(gradient, variable)
             rows, values = Rows(ids, check_finite), sw.asarray(values, variable.dtype)
             if self.weight_decay:

@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 from probes import bits
 from safetensors.numpy import save_file
 
@@ -353,6 +354,17 @@ def test_any_change_of_hash_that_the_graph_shows_is_refused(nights, files, befor
             hashed_lookups(session, files, after, init=init)
         session.drop("table/hashed")
         hashed_lookups(session, files, after, init=init)
+
+
+@known_issue("columns_that_swap_hash_counts_are_not_seen")
+def test_two_columns_of_one_table_may_not_swap_their_counts(files):
+    with sw.serial("swapped") as session:
+        hashed_lookups(session, files, [20, 10])
+        try:
+            hashed_lookups(session, files, [10, 20])
+        except sw.GraphError:
+            return
+    expect_fixed(False, "each column was looked up with the other's count")
 
 
 def test_a_table_with_no_record_gets_one_though_its_source_has_gone(nights, files):

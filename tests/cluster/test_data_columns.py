@@ -268,6 +268,8 @@ class Bucket(BaseHTTPRequestHandler):
         status, headers, body = 200, {"ETag": '"1"', "Last-Modified": "Fri, 01 Mar 2024 00:00:00 GMT"}, b""
         if self.server.refusal:
             status = self.server.refusal
+        elif "list-type" in query and not query.get("prefix", [""])[0].startswith(self.server.listable):
+            status = 403
         elif "list-type" in query:
             time = "<LastModified>2024-03-01T00:00:00Z</LastModified>"
             entry = "<Contents><Key>{}</Key><Size>1</Size>" + time + "</Contents>"
@@ -305,6 +307,7 @@ def bucket():
     ]
     with ThreadingHTTPServer(("127.0.0.1", 0), Bucket) as server:
         server.objects, server.refusal = dict.fromkeys(names, write_to.getvalue()), None
+        server.listable = ""
         query = f"?endpoint=http://127.0.0.1:{server.server_port}&access_key_id=a&secret_access_key=b"
         server.url = lambda path: f"s3://data/{path}{query}"
         threading.Thread(target=server.serve_forever).start()
@@ -324,6 +327,17 @@ def test_a_buckets_names_are_taken_as_it_shows_them(bucket):
         )
         step = session.compile(data.batch()["at"])
         assert step.run().value == sw.data.key_ids("12:00")
+
+
+@pytest.mark.parametrize(
+    "log", [f"_delta_log/{0:020}.json", "_delta_log/_last_checkpoint", "_spark_metadata/0"]
+)
+def test_a_log_that_a_bucket_will_not_list_is_asked_for_by_name(bucket, log):
+    bucket.listable = "logs/at=13"
+    assert read(bucket.url("logs/at=13")) == [1]
+    bucket.objects[f"logs/{log}"] = b'{"version": 1}'
+    with refused(r"logs belongs to .*(Delta|Spark)"):
+        read(bucket.url("logs/at=13"))
 
 
 @pytest.mark.parametrize("status", [301, 400, 403])

@@ -1,5 +1,6 @@
 """From night to night no file is trained on twice, or left out, unless the program says so."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -9,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 from probes import send
 
 import stepwise as sw
@@ -307,6 +309,21 @@ def test_a_compaction_is_not_trained_on_again(session, folder, name, keep):
     add(folder / "monday", 3)
     sw.fit(*night(session, folder, only_new=True))
     assert passes(session) == [1] * 4 and is_even(session)
+
+
+@known_issue("rows_repacked_elsewhere_are_trained_again")
+@pytest.mark.parametrize(("numbers", "name"), [((1, 2), "compacted/all"), ((1, 2, 3), "hourly/all")])
+def test_nor_one_into_another_folder_or_with_new_rows(folder, numbers, name):
+    with sw.serial() as session:
+        sw.fit(*night(session, add(folder / "hourly", 0, 1, 2).parent, only_new=True))
+        parts = [add(folder / "hourly", 3) / f"{number}.parquet" for number in numbers]
+        (merged := folder / f"{name}.parquet").parent.mkdir(exist_ok=True)
+        pq.write_table(pq.read_table(parts), merged)
+        for part in parts:
+            part.unlink()
+        with contextlib.suppress(sw.InvalidRequest):
+            sw.fit(*night(session, folder, only_new=True))
+        expect_fixed(max(passes(session)) == 1, f"the files were read {passes(session)} times")
 
 
 def test_nor_without_only_new(session, folder):

@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 from safetensors import safe_open
 
 import stepwise as sw
@@ -158,6 +159,34 @@ def test_variables_are_chosen(export):
     assert chosen("b", variables=["items*", "n"]) == {"items", "items/adagrad", "n"}
     with pytest.raises(sw.InvalidRequest, match="no weight 'items/adagrad'"):
         chosen("c", variables="items/adagrad", weights_only=True)
+
+
+@pytest.mark.parametrize("shape", [(), (4,), (4, 2)])
+def test_a_weight_that_an_export_would_take_for_state_is_not_trained(shape):
+    g = sw.Graph()
+    loss = g.variable("w/momentum", shape).sum() + g.variable("w", (4, 2)).sum()
+    with pytest.raises(sw.GraphError, match=r"'w/momentum'.*another name"):
+        sw.optim.SGD(0.1).minimize(loss)
+
+
+def test_state_may_be_declared_ahead_and_a_weight_that_is_unlike_it_may_be_trained():
+    g = sw.Graph()
+    g.variable("w/momentum", (4, 2))
+    weights = [g.variable("w", (4, 2)), g.variable("w/adagrad", 3), g.variable("norm/momentum", 4)]
+    with sw.serial() as session:
+        session.compile(updates=sw.optim.SGD(1, 0.9).minimize(sum(it.sum() for it in weights))).run()
+        assert all((session.read(it) == -1).all() for it in weights)
+
+
+@known_issue("untrained_weight_named_like_state_is_not_exported")
+def test_weights_only_keeps_a_frozen_weight_that_is_named_like_state(tmp_path):
+    g = sw.Graph()
+    output = g.variable("w", 4, init=1) * g.variable("w/momentum", 4, init=2, trainable=False)
+    with sw.local(1, 1) as cluster, cluster.session("prod") as session:
+        session.compile(output).run()
+        session.save()
+        exported = sw.serving.export(cluster.store, "prod", tmp_path / "out", weights_only=True)
+    expect_fixed("w/momentum" in exported.shapes, f"it has only {list(exported.shapes)}")
 
 
 def test_weights_only_leaves_out_just_what_the_package_keeps_for_training(tmp_path):

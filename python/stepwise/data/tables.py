@@ -24,6 +24,8 @@ _LOGS = {
 }
 """The folder that each format keeps at its root, and how a name in that begins."""
 _LOG = re.compile("|".join(f"/({re.escape(name)})/(?:{inside})" for name, (_, inside) in _LOGS.items()))
+_FIXED_NAMES = {"_delta_log": (f"{0:020}.json", "_last_checkpoint"), "_spark_metadata": ("0",)}
+"""Files of a log that can be asked for by name, in a bucket that lets a user read more than list."""
 _OWN_NAMES = {
     "a transactional Hive table": re.compile(r"/(base_\d{7,}|(delete_)?delta_\d{7,}_\d{7,})(_v?\d+)*/"),
     "a DuckLake table": re.compile(r"/ducklake-[0-9a-f-]{36}[^/]*$"),
@@ -70,7 +72,20 @@ def _probe(reader: _core.Files, bucket: str, folder: str) -> list[str]:
         raise
     except OSError:
         # It is not there, or is not this user's to see. A local folder that is closed still shows its name.
-        return [f"{folder}/"] if not bucket and os.path.isdir(folder) else []
+        if not bucket:
+            return [f"{folder}/"] if os.path.isdir(folder) else []
+    names = _FIXED_NAMES.get(posixpath.basename(folder), ())
+    return [f"{folder}/{name}" for name in names if _is_readable(reader, bucket + folder, name)]
+
+
+def _is_readable(reader: _core.Files, folder: str, name: str) -> bool:
+    try:
+        reader.survey(folder, [name], "[]")
+    except TimeoutError:
+        raise
+    except OSError:
+        return False
+    return True
 
 
 def _unsettled(listed: Iterable[str], folders: set[str]) -> list[str]:
