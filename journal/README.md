@@ -115,6 +115,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Saying maybe, and whose keys were lost](saying-maybe.md)
 - [Checking the round](checking-the-round.md), and [the soak's rare failures, hung files and tiny variables](rare-failures.md)
 - [Checks that could not fail](checks-that-could-not-fail.md), and [tests that failed by chance](tests-that-failed-by-chance.md)
+- [The tests that changed for 0.3](tests-that-changed-for-0.3.md)
 - [Replaying a run on 1.2 TB in one process](replaying-terabytes.md)
 - [Files and columns from night to night](files-from-night-to-night.md)
 - [Chaos](chaos.md), and [one harness for every judge](one-harness.md)

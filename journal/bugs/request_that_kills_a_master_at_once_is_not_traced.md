@@ -10,7 +10,7 @@ carry the name to the others. That puts off such a death by about 0.4 s. The nam
 to tell, died of the same request at every start. In two runs of three masters that were restarted a second after each abort, the user was barred after two deaths and after three, since a note
 can be lost while there is no quorum.
 
-**What is left is a limit of the design,** and is among the known gaps, since no request is known to meet it. The kernel's kill for memory runs no handler, so it blames nobody unless it comes in a turn that has already taken a second. Decoding has no payer. A leader could name each user before it handles their
+**Still open.** The kernel's kill for memory runs no handler, so it blames nobody unless it comes in a turn that has already taken a second. Decoding has no payer. A leader could name each user before it handles their
 request, and wait for the others to hear. That would cost a round trip for each request, and any kill would blame whoever was being served.
 
 Three more ways were weighed, and none was built. A thread was timed to fill 1 GiB in 0.5 s, so a master with under 2 GiB to spare dies before it names anyone.
@@ -21,4 +21,4 @@ Three more ways were weighed, and none was built. A thread was timed to fill 1 G
 
 Naming the user whose request is being decoded would not be enough either, since a bar keeps only sessions out, and a request is decoded before it needs one.
 
-**Test.** `a_leader_that_aborts_names_whom_it_was_working_for` and the test after it, in `crates/master/src/tests.rs`. The test that was expected to fail showed no request, only that a turn of half a second blames nobody, and is gone.
+**Test.** `a_leader_that_aborts_names_whom_it_was_working_for` and the test after it, in `crates/master/src/tests.rs`. `a_turn_for_which_the_kernel_kills_the_process_within_a_second_has_been_blamed`, in `crates/master/src/strikes.rs`, is expected to fail.

@@ -1,5 +1,6 @@
 """Other sessions may write a loop's variables, and `sw.fit` raises if a rollback undoes such a write."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -10,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 from test_fit_callbacks import adding, lose_the_log, lose_the_shard, refused
 from test_fit_recovery import Crash, crash
 from waiting import eventually, in_a_thread
@@ -221,6 +223,35 @@ def test_the_loop_goes_on_without_the_store_while_a_write_beside_it_is_not_confi
         assert not sw.fit(adding(session, 1), 10, 2, None, on_result=script(actions)).losses
         bonus.run(key="bonus")
         assert session.read("total") == 1010
+
+
+def end_a_twin(cluster):
+    with cluster.session("shared", "night") as twin:
+        sw.fit(adding(twin, 1), 4, 1)
+
+
+def crowd_out(cluster):
+    with cluster.session("shared", "sweep") as other:
+        step = other.compile(updates=sw.Graph().variable("spare", ()).add(1))
+        for number in range(64):
+            with pytest.raises(Crash):
+                sw.fit(step, 2, 1, None, name=f"trial-{number}", on_result=script({0: crash}))
+        for number in range(64):
+            sw.fit(step, 2, 1, None, name=f"trial-{number}", final_save=False)
+
+
+@known_issue("leader_forgets_a_loop_that_is_running")
+@pytest.mark.parametrize("meanwhile", [end_a_twin, crowd_out])
+def test_it_raises_for_a_lost_write_whatever_other_loops_have_ended(cluster, session, meanwhile):
+    actions = {
+        2: lambda: in_a_thread(lambda: meanwhile(cluster)),
+        5: session.save,
+        6: lambda: (write_elsewhere(cluster), striking(cluster, session, lose_the_log)()),
+    }
+    with contextlib.suppress(sw.StepsLost):
+        sw.fit(adding(session, 1), 10, 1, None, on_result=script(actions))
+        expect_fixed(session.read("total") == 1010, "it returned without the write")
+    assert not actions
 
 
 def test_another_sessions_reads_end_nothing_when_the_log_is_lost(cluster, session):

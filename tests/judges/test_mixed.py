@@ -72,5 +72,9 @@ def test_the_promises_are_kept_and_a_doctored_record_is_caught(folder):
         doctored = json.loads(json.dumps(calls))
         spoil(rule, doctored)
         assert rule in check(doctored, replay=rule in ("saved", "serial", "warm"), causes=causes)[0]
+    doctored = json.loads(json.dumps(calls))
+    intrusion = next(call for call in doctored if call.get("intrudes"))
+    intrusion.update(outcome="Denied", message="the workspace 'mixed' does not belong to the user 'local'")
+    assert "access" in check(doctored, replay=False, causes=causes)[0]
     spared = causes._replace(harms=[harm for harm in causes.harms if harm.kind == "store"])
     assert any("generation" in it for it in check(calls, replay=False, causes=spared)[0]["causes"])

@@ -130,4 +130,13 @@ mod tests {
             assert_eq!(costs.check(false, next.clone(), 2 * SUSPICIOUS), next);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: request_that_kills_a_master_at_once_is_not_traced")]
+    fn a_turn_for_which_the_kernel_kills_the_process_within_a_second_has_been_blamed() {
+        assert!(
+            named_after(5, 100).is_some(),
+            "known issue: request_that_kills_a_master_at_once_is_not_traced"
+        );
+    }
 }

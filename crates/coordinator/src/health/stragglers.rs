@@ -184,4 +184,12 @@ mod tests {
         let left = [0.01, 0.5, 60.0].map(|seconds| worth_leaving(&stragglers, 12, seconds));
         assert_eq!(left, [4, 2, 1]);
     }
+
+    #[test]
+    fn mild_noise_on_many_machines_costs_a_long_step_none_of_them() {
+        let noise = |machine: u32| if machine % 29 < 4 { 40 + u64::from(machine % 20) } else { 0 };
+        let left = |stragglers: Vec<Finding>| ids(&stragglers[..worth_leaving(&stragglers, 200, 1.0)]);
+        assert_eq!(left(among(200, noise)), [0; 0]);
+        assert_eq!(left(among(200, |machine| if machine == 77 { 300 } else { noise(machine) })), [77]);
+    }
 }
