@@ -12,6 +12,10 @@ __all__ = ["AUC", "Calibration", "LogLoss", "Measure", "NormalizedEntropy", "Str
 
 _MIDDLE_LOGIT = 16.0
 """Half of the bins are for logits nearer to 0 than this. The others widen to cover every float."""
+_PLACES = 4096
+"""How many places within a bin are told apart, which is finer than float32."""
+_MOST_ESTIMATED = 0.003
+"""The most of an AUC that may come from estimates within bins."""
 
 
 def auc(labels: Any, scores: Any) -> Any:
@@ -31,39 +35,49 @@ def auc(labels: Any, scores: Any) -> Any:
 
 
 class StreamingAUC:
-    """The AUC of many steps' probabilities, counted in `bins` bins. Those in one bin count as ties.
+    """The AUC of many steps' probabilities, within 0.001, from counts in `bins` bins.
 
-    The bins follow the logit, so rare events are told apart as well as even ones. By default a bin spans a
-    change in the odds of 0.01% at a probability of a half, and of 0.04% at one in a million.
+    The bins follow the logit, so rare events are told apart as well as even ones. Within a bin, the order is
+    estimated from the scores' moments. The result is NaN if too much of it rests on that, as it can when the
+    logits all lie within about a thousandth of each other.
     """
 
     def __init__(self, graph: sw.Graph, name: str, bins: int = 2**18) -> None:
         self.name = name
         self.counts = graph.variable(f"{name}/by_logit", (bins, 2), "int64", trainable=False)
         """The negatives and the positives in each bin."""
-        graph._tallies.add(self.counts.name)
+        # For each bin, the count and the sum of the places of each class, and the sum of all their squares.
+        self._moments = graph.variable(f"{name}/within_bins", (bins, 5), "int64", trainable=False)
+        graph._tallies.update([self.counts.name, self._moments.name])
 
     def __repr__(self) -> str:
         return f"StreamingAUC({self.name!r}, bins={len(self.counts)})"
 
     def update(self, labels: Any, probabilities: Any) -> sw.Update:
         """Counts a batch. A probability below 0 or over 1, as a logit may be, fails the step. So does NaN."""
-        bins, flat, classes = len(self.counts), sw.ravel(probabilities), sw.ravel(labels)
+        flat, classes = sw.ravel(probabilities), sw.ravel(labels)
         classes = sw.check_finite(classes, "a label is not finite") if classes.dtype.kind == "f" else classes
         flat = sw.check(~((flat < 0) | (flat > 1)), "a probability is below 0 or over 1", flat)
         flat = sw.check_finite(flat, "a probability is NaN") if flat.dtype.kind == "f" else flat
-        return self._as_own(self.counts.scatter_add(_bin_of(flat, bins), _sides(classes > 0.5)))
+        ranks, sides = _rank_of(flat, len(self.counts) * _PLACES), _sides(classes > 0.5)
+        bins, places = ranks // _PLACES, (ranks % _PLACES)[:, None]
+        moments = sw.concatenate([sides, sides * places, places * places], axis=1)
+        updates = self.counts.scatter_add(bins, sides), self._moments.scatter_add(bins, moments)
+        return sw.group(*map(self._as_own, updates))
 
     def result(self) -> sw.Tensor:
         """The AUC of what earlier steps counted."""
-        return _area(self.counts)
+        negatives, positives = self.counts.astype("float64").T
+        within = (negatives * positives * _lead(self._moments)).sum() / (negatives.sum() * positives.sum())
+        return sw.where(sw.abs(within) <= _MOST_ESTIMATED, _area(self.counts) + within, float("nan"))
 
     def reset(self) -> sw.Update:
         """Forgets what was counted."""
-        update = self._as_own(self.counts.assign(0))
+        updates = {it.name: self._as_own(it.assign(0)) for it in (self.counts, self._moments)}
         if conditions.current.get() is None:
-            self.counts.graph._resets.update(dict.fromkeys(update._members, self.counts.name))
-        return update
+            for name, update in updates.items():
+                self.counts.graph._resets.update(dict.fromkeys(update._members, name))
+        return sw.group(*updates.values())
 
     def _as_own(self, update: sw.Update) -> sw.Update:
         for node in update._members:
@@ -71,11 +85,23 @@ class StreamingAUC:
         return update
 
 
-def _bin_of(probabilities: sw.Tensor, bins: int) -> sw.Tensor:
+def _rank_of(probabilities: sw.Tensor, ranks: int) -> sw.Tensor:
     exact = probabilities.astype("float64")
     logits = (sw.log(exact) - sw.log1p(-exact)).clip(-1e3, 1e3)
     squashed = logits / (sw.abs(logits) + _MIDDLE_LOGIT)
-    return ((squashed + 1) * (bins / 2)).astype("int64")
+    return ((squashed + 1) * (ranks / 2)).astype("int64")
+
+
+def _lead(moments: sw.Tensor) -> sw.Tensor:
+    """For each bin, by how much the chance that a positive outscores a negative exceeds a half.
+
+    It is exact for equal scores, and right to the first order for scores that fill the bin evenly.
+    """
+    negatives, positives, negative_sum, positive_sum, squares = moments.astype("float64").T
+    count = negatives + positives
+    variance = squares / count - sw.square((negative_sum + positive_sum) / count)
+    gap = positive_sum / positives - negative_sum / negatives
+    return sw.where((negatives * positives > 0) & (variance > 0), gap / sw.sqrt(12 * variance), 0)
 
 
 def _sides(positive: sw.Tensor) -> sw.Tensor:

@@ -200,6 +200,21 @@ def test_a_streaming_auc_is_within_a_thousandth_at_any_base_rate(logit, spread):
     assert counted == pytest.approx(sw.metrics.auc(labels, scores), abs=1e-3)
 
 
+@pytest.mark.parametrize("spread", [0, 1e-5, 1e-4, 3e-4, 1e-3, 3e-3, 1e-2])
+@pytest.mark.parametrize("logit", [-20, -9.7, 0])
+@pytest.mark.parametrize("shape", ["normal", "exponential"])
+def test_a_streaming_auc_of_nearly_equal_scores_is_right_or_nan(shape, logit, spread):
+    random = np.random.default_rng(0)
+    labels = random.integers(0, 2, 20_000)
+    logits = logit + spread * (getattr(random, shape)(size=len(labels)) + labels)
+    scores, stream = (1 / (1 + np.exp(-logits))).astype("float32"), sw.metrics.StreamingAUC(sw.Graph(), "auc")
+    with sw.serial() as session:
+        session.compile(updates=stream.update(labels, scores)).run()
+        counted = session.compile(stream.result()).run().value
+    is_right = counted == pytest.approx(sw.metrics.auc(labels, scores), abs=1e-3)
+    assert is_right or (np.isnan(counted) and 0 < spread < 3e-3)
+
+
 class Foreign:
     """An array that speaks nothing but DLPack."""
 
