@@ -38,6 +38,8 @@ pub struct Backup {
     /// For each workspace, the one of them that a cluster may fall back on.
     marked: Vec<ManifestName>,
     findings: Findings,
+    /// A manifest that went after it was listed, as in a store that is in use. Its workspace is then left out.
+    vanished: Option<String>,
 }
 
 /// The files that have been found sound and copied, each with the part that it is, if it is one.
@@ -60,6 +62,7 @@ impl Backup {
     /// The same for just one of its workspaces.
     pub async fn open_workspace(store: &Store, workspace: &str) -> Result<Self> {
         let backup = Self::open_stems(store, Some(&manifest::stem_of_name(workspace))).await?;
+        backup.require(&backup.findings, false)?;
         if backup.manifests.last().is_none_or(|(newest, _)| newest.is_tombstone) {
             return Err(StoreError::Invalid(format!("{} has no workspace '{workspace}'", store.location())));
         }
@@ -85,7 +88,8 @@ impl Backup {
         let fences = source.list(FENCES).await?.into_iter().filter(|path| !is_draft(path)).collect();
         let files = paths.into_iter().filter(|path| !is_draft(path)).map(|path| (path, None)).collect();
         let (manifests, marked, findings) = Default::default();
-        let mut backup = Self { source, identity, files, fences, manifests, marked, findings };
+        let mut backup =
+            Self { source, identity, files, fences, manifests, marked, findings, vanished: None };
         let range_tombstone = backup.range_tombstone(by_stem.get(RANGE_TOMBSTONES)).await?;
         for (_, names) in by_stem.iter().filter(|(stem, _)| only.is_none_or(|only| only == *stem)) {
             backup.choose_manifests(names, range_tombstone.as_ref()).await?;
@@ -100,19 +104,20 @@ impl Backup {
     }
 
     async fn range_tombstone(
-        &self,
+        &mut self,
         names: Option<&BTreeSet<ManifestName>>,
     ) -> Result<Option<manifest::RangeTombstone>> {
         let Some(name) = names.and_then(BTreeSet::last) else { return Ok(None) };
-        let spared = format::decode_range_tombstone(&self.read(name).await?).ok();
+        let spared = self.read(name).await?.and_then(|bytes| format::decode_range_tombstone(&bytes).ok());
         Ok(spared.map(|spared| manifest::RangeTombstone { serial: name.serial, spared }))
     }
 
-    async fn read(&self, name: &ManifestName) -> Result<Vec<u8>> {
-        self.source.get(&name.path()).await?.ok_or_else(|| StoreError::Unavailable {
-            place: self.source.place(&name.path()),
-            reason: "it has just been deleted, so a cluster is using the backup".into(),
-        })
+    async fn read(&mut self, name: &ManifestName) -> Result<Option<Vec<u8>>> {
+        let bytes = self.source.get(&name.path()).await?;
+        if bytes.is_none() {
+            self.vanished = Some(name.path());
+        }
+        Ok(bytes)
     }
 
     /// Takes the newest manifest of a stem. If that is not whole, it notes why, and takes the newest whole one too.
@@ -122,14 +127,16 @@ impl Backup {
         range_tombstone: Option<&manifest::RangeTombstone>,
     ) -> Result<()> {
         let newest = names.last().expect("a stem has a manifest");
-        let bytes = self.read(newest).await?;
+        let Some(bytes) = self.read(newest).await? else { return Ok(()) };
         let flaw = match newest.stem.as_str() {
             ALLOWANCES => format::decode_allowances(&bytes).err(),
             RANGE_TOMBSTONES => format::decode_range_tombstone(&bytes).err(),
             _ if newest.is_tombstone => {
                 // One manifest beside it has the next leader finish the drop.
-                if let Some(older) = names.iter().nth_back(1) {
-                    self.manifests.push((older.clone(), self.read(older).await?));
+                if let Some(older) = names.iter().nth_back(1)
+                    && let Some(bytes) = self.read(older).await?
+                {
+                    self.manifests.push((older.clone(), bytes));
                 }
                 format::decode_tombstone(&bytes).err()
             }
@@ -149,7 +156,8 @@ impl Backup {
         let newest = names.last().expect("a stem has a manifest");
         let mut usable = Vec::new();
         for name in names.iter().rev().take_while(|name| !name.is_tombstone) {
-            let bytes = if name == newest { newest_bytes.clone() } else { self.read(name).await? };
+            let bytes = if name == newest { Some(newest_bytes.clone()) } else { self.read(name).await? };
+            let Some(bytes) = bytes else { return Ok(()) };
             let metadata = match format::decode_manifest(&bytes) {
                 Ok(it) if range_tombstone.is_some_and(|range| range.drops(&it.folder, newest.serial)) => {
                     return Ok(());
@@ -230,6 +238,7 @@ impl Backup {
 
     /// Reads every file that a manifest names, and says what is wrong. Nothing is written.
     pub async fn check(&self) -> Result<Findings> {
+        self.require(&self.findings, false)?;
         self.copy_files(None, &mut Copied::new()).await
     }
 
@@ -262,6 +271,10 @@ impl Backup {
     }
 
     fn require(&self, findings: &Findings, must_be_whole: bool) -> Result<()> {
+        if let Some(path) = &self.vanished {
+            let reason = "it has just been deleted, so a cluster is using the backup".into();
+            return Err(StoreError::Unavailable { place: self.source.place(path), reason });
+        }
         if must_be_whole && !findings.flaws.is_empty() {
             return Err(StoreError::NotWhole {
                 place: self.source.location().into(),

@@ -16,6 +16,8 @@ use crate::{Result, Store, StoreError};
 
 /// The file in which a life lists those that the store had before it, one identity a line.
 const REPLACED: &str = "replaced";
+/// How often a store that is put back onto itself is listed, while deletions that were on their way still land.
+const MOST_LISTINGS: usize = 10;
 /// The prefixes of all the files that belong to a life.
 const OF_A_LIFE: [&str; 4] = [MANIFESTS, WORKSPACES, FENCES, REPLACED];
 
@@ -23,7 +25,10 @@ impl Backup {
     /// Makes this backup what a store holds, unless it has flaws and must be whole. The store may be empty, or be the backup itself.
     /// It keeps the files of its earlier lives, until [`Store::delete_other_lives`].
     pub async fn put_back(&self, store: &Store, must_be_whole: bool) -> Result<Findings> {
-        self.require(&self.findings, must_be_whole)?;
+        // The store itself changes while it is listed, so it is judged only by a later listing, once its saves have stopped.
+        if !store.shown_identity().await.is_ok_and(|shown| shown == Some(self.identity)) {
+            self.require(&self.findings, must_be_whole)?;
+        }
         store.make_root().await?;
         let (before, life) = (self.require_same_store(store).await?, identity::new_life());
         match self.fill_life(store, before, life, must_be_whole).await {
@@ -70,7 +75,12 @@ impl Backup {
             )));
         }
         store.replace(identity::NAME, identity::encode_unfinished(Some(self.identity)), None).await?;
-        let latest = Self::open(store).await?;
+        let mut latest = Self::open(store).await?;
+        for _ in 1..MOST_LISTINGS {
+            if latest.vanished.is_some() {
+                latest = Self::open(store).await?;
+            }
+        }
         let findings = latest.copy_files(Some(&target), &mut copied).await?;
         target
             .delete(self.files.keys().filter(|&path| !latest.files.contains_key(path)).cloned().collect())
