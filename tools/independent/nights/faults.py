@@ -34,12 +34,14 @@ KINDS: dict[str, tuple[int, ...]] = {
     "drain_holders": (),
     "store_away": (),
     "put_back": (),
+    "put_back_onto_itself": (),
     "copy_by_hand": (),
     "kill_holder": (1,),
     "kill_holders": (1, 2),
     "lose_log": (1, 2),
     "stop_everything": (1, 2),
     "storm": (1, 2),
+    "put_back_and_lose_shards": (1, 2),
     "put_back_after_a_stop": (1, 2),
     "put_back_without_the_log": (1, 2),
 }
@@ -60,14 +62,17 @@ def hold(heal: inject.Heal, seconds: float) -> None:
     heal()
 
 
-def command(*arguments: object) -> subprocess.CompletedProcess:
-    return subprocess.run([executable(), *map(str, arguments)], capture_output=True, text=True, timeout=200)
+def command(*arguments: object, seconds: float = 200) -> subprocess.CompletedProcess:
+    return subprocess.run(
+        [executable(), *map(str, arguments)], capture_output=True, text=True, timeout=seconds
+    )
 
 
 class Faults:
     def __init__(self, cluster: Cluster, store: Folder | Bucket, record: Record, folder: Path, seed: int):
         self.cluster, self.store, self.record, self.folder = cluster, store, record, folder
         self.rng, self.clients = random.Random(f"{seed}/faults"), list[Client]()
+        self.has_gone_back = False
         self.holders = [it for it in cluster.machines if it.parameter_tasks]
         self.workers = [it for it in cluster.machines if not it.parameter_tasks]
 
@@ -268,11 +273,34 @@ class Faults:
             time.sleep(self.rng.uniform(2, 6))
             yield backup
             entry["flaws"] = command("store", "check", backup).stderr[-400:]
-            for action in (["put-back", backup, *["--incomplete"] * bool(entry["flaws"])], ["clean"]):
-                with self.record.call("procedure", what=action[0]) as step:
-                    done = command("store", *action, "--store", self.store.direct_url)
-                    step |= {"is_done": not done.returncode, "why": done.stderr[-400:]}
+            self.run_put_back(backup, is_whole=not entry["flaws"])
+        self.has_gone_back = True
         shutil.rmtree(backup)
+
+    def run_put_back(self, backup: Path | str, is_whole: bool) -> None:
+        """It may be killed first, and is then run again. The old life is deleted at once."""
+        put_back = ["put-back", backup, *["--incomplete"] * (not is_whole)]
+        if self.rng.random() < 0.5:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                command(
+                    "store", *put_back, "--store", self.store.direct_url, seconds=self.rng.uniform(0, 1.5)
+                )
+        for action in (put_back, ["clean"]):
+            with self.record.call("procedure", what=action[0]) as entry:
+                done = command("store", *action, "--store", self.store.direct_url)
+                entry |= {"is_done": not done.returncode, "why": done.stderr[-400:]}
+
+    def put_back_onto_itself(self) -> None:
+        """That erases nothing. A name that an earlier backup lacked may still be listed as damaged."""
+        with self.record.call("away"):
+            self.run_put_back(self.store.direct_url, is_whole=not self.has_gone_back)
+
+    def put_back_and_lose_shards(self) -> None:
+        """Before the cluster can have saved them all again."""
+        with self.going_back(is_stopped=True):
+            pass
+        time.sleep(self.rng.uniform(0, 2))
+        inject.kill(self.rng.sample(self.holders, self.rng.randint(1, 3)))()
 
     def put_back(self) -> None:
         with self.going_back(is_stopped=False):
