@@ -88,6 +88,7 @@ def test_a_sound_record_passes():
         ("keyed_tables", "night", {"keys": [3, 2]}),
         ("growth", "grown", {"lookups": [5, 6]}),
         ("growth", "sizes", {"rows": [48, 96]}),
+        ("growth", "sizes", {"rows": [0, 0], "old": 0}),
         ("refused_growth_changes_nothing", "sizes", {"rows": [96, 96]}),
         ("warm_starts", "warm", {"got": {"items": 1}}),
         ("loops_refuse_changes", "loop", {"own_write": "done"}),
@@ -114,7 +115,7 @@ def test_a_doctored_record_breaks_its_rule(rule, call, change):
 
 def test_a_short_run_keeps_the_promises(tmp_path):
     command = [sys.executable, "-m", "independent.nights", "run", tmp_path / "run", "--seconds", "0"]
-    command += ["--faults", "kill_holder", "give_notice", "put_back"]
+    command += ["--faults", "kill_holder", "give_notice", "put_back", "put_back_onto_itself"]
     done = subprocess.run(
         command, env=os.environ | {"PYTHONPATH": str(TOOLS)}, capture_output=True, text=True
     )

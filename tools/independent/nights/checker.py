@@ -62,6 +62,11 @@ class Checker:
         erasures = [it for it in self.erasures if it["is_stopped"] or not only_stopped]
         return any(overlap(fault, it) for it in erasures for fault in self.during(span))
 
+    def is_newer_than_a_backup(self, call: dict) -> bool:
+        """Whether a backup went back that was taken before the first night of the call's month had ended."""
+        first = self.of("night", workspace=call["workspace"])[0]
+        return any(it["start"] < first["end"] and first["start"] < it["end"] + 30 for it in self.erasures)
+
     def cluster(self) -> None:
         for fault in self.faults:
             self.require("work_resumes", fault["resumed"], fault)
@@ -207,7 +212,8 @@ class Checker:
             if call["op"] == "grown" and not self.may_be_erased(call, only_stopped=True):
                 self.require("growth", len(set(call["lookups"])) == 1, call)
             elif call["op"] == "sizes" and is_ok(call):
-                self.require("growth", len(set(call["rows"])) == 1, call)
+                has_table = all(call["rows"]) or self.is_newer_than_a_backup(call)
+                self.require("growth", has_table and len(set(call["rows"])) == 1, call)
                 before = last.get(call["workspace"], {"op": None})
                 if before["op"] == "grow" and is_refused(before):
                     self.require("refused_growth_changes_nothing", call["rows"][0] == call["old"], before)

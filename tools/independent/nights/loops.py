@@ -6,6 +6,7 @@ import shutil
 import threading
 import time
 import zlib
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
@@ -195,9 +196,9 @@ class Nightly(Client):
 
         def sizes() -> list[int]:
             with self.call("sizes", old=wanted // 2) as entry:
-                shapes = {it.name: it.shape for it in self.session.variables()}
-                entry["rows"] = [shapes[f"items{it}"][0] for it in ("", "/adagrad", "/used")]
-                entry["rows"] += [8 * shapes[f"items/{it}"][0] for it in ("keys", "sightings")]
+                rows = Counter({it.name: it.shape[0] for it in self.session.variables() if it.shape})
+                entry["rows"] = [rows[f"items{it}"] for it in ("", "/adagrad", "/used")]
+                entry["rows"] += [8 * rows[f"items/{it}"] for it in ("keys", "sightings")]
             return entry["rows"]
 
         def grow_once() -> None:
