@@ -1,13 +1,13 @@
 # The promises, checked from outside: the sixth check
 
-Someone who wrote none of the engine repeated [the fifth check](promise-check-5.md) on release 0.3, and added rows 90 to 126 for what the documents now promise besides.
+Someone who wrote none of the engine repeated [the fifth check](promise-check-5.md) on release 0.3, and added rows 90 to 127 for what the documents now promise besides.
 Every node was a process of its own, on one box of 32 cores whose load was between 40 and 165. "Held" speaks only for the cases that were recorded.
 
 ## What ran
 
 - **The recorder** of the earlier checks, for rows 1 to 86. It is not in the repository.
 - **The scenarios** of `tools/independent/scenarios`.
-- **The judge of nights**, `tools/independent/nights`, which is new. Eight clients work at once, half of them with two copies, under 20 kinds of fault, on a folder or on SeaweedFS.
+- **The judge of nights**, `tools/independent/nights`, which is new. Eight clients work at once, half of them with two copies, under 22 kinds of fault, on a folder or on SeaweedFS.
   Some runs used the recorder's bucket instead, which delays, refuses, resets and mutes single requests.
 - **Fourteen probes**, each of which asks one question that the load does not reach. They are not in the repository.
 
@@ -15,18 +15,24 @@ Every node was a process of its own, on one box of 32 cores whose load was betwe
 |---|---|--:|---|---|
 | `8632039b` | Seeds 401001 to 401003: 281,877 steps, 68 episodes of all 31 kinds, 59 forced rollbacks | 29 | Seeds 1 to 8: 211 faults, 1,453 inspections of a night's model | 80, 111 |
 | `fd2cf37c` | Seeds 403001 and 403002: 186,278 steps, 43 episodes of 30 kinds, 67 forced rollbacks | `imported_models`, the thirtieth | Seeds 11 to 14: 89 faults, 628 inspections | None |
+| `5a26c2dc` | Seed 404001: 113,262 steps, 23 episodes, 44 forced rollbacks | | Seeds 21 to 26: 185 faults | 37, 127 |
+| `5bf3e74b` | Seed 405002: 54,854 steps, 13 episodes, 20 forced rollbacks | | Seed 31: 24 faults. Seed 32 ended at its violation | 62, 105, 115 |
 
-The probes ran at each commit. A cluster of 0.2 was upgraded to the first with a stop, and one of the first to the second while it trained.
+The probes ran at each commit but `5a26c2dc`. A cluster of 0.2 was upgraded to the first with a stop, and one of the first to the second while it trained.
 
 ## What broke
 
-No save was lost, no value was wrong, and no call was late. The longest wait was 25.1 s. These were all found at `8632039b`, and fixed by `fd2cf37c`:
+No acknowledged save was lost, and no step gave a wrong value.
 
-| Row | What happened | Seen |
-|--:|---|---|
-| 80 | `stepwise store put-back` wrote files, and a new store's folders, that every account could read. Only nodes set their umask | The recorder's seed 401002, and a probe |
-| 111 | When the cluster stopped or lost its log, `sw.evaluate` raised `StepsLost` for its own fork, which it had dropped by then. `session.acknowledge` refused that error as another workspace's | 12 times in 3,430 evaluations, and a probe |
-| 111 | If its fork could not be made, it left an empty workspace behind at each call | A probe |
+| Row | What happened | Seen | Now |
+|--:|---|---|---|
+| 105, 115 | A table grew after a backup was taken. When that went back into a stopped cluster, the table did not: it could not be loaded, or after two growths was gone, and the next `compile` made an empty one | Nights' seed 32, and then a program that always shows it | [Open](bugs/growth_outlasts_the_backup_that_is_put_back.md) |
+| 37 | A save was acknowledged after 31.0 s, on a store that took 0.5 to 2.5 s over each request. No save of its workspace was ahead of it. The load was 52, and the recorder was not kept waiting | The recorder's seed 404001 | [Open](bugs/small_saves_crawl_on_a_slow_store.md), as in the fifth check |
+| 62 | Two loops raised `ResultExpired` for fetches of under 300 bytes, when answers were lost and then the masters' log. Their weights ended right | The recorder's seed 405002 | The documents now allow it, so it breaks only the row's old wording. Their advice to fetch under 64 KiB does not help there |
+| 127 | Putting a busy cluster's store back onto itself failed 45 times in 46, on a manifest that had just been replaced | Nights' seeds 21 to 24 | [Fixed](bugs/put_back_onto_a_busy_store_fails.md) by `3121cd83` |
+| 80 | `stepwise store put-back` wrote files, and a new store's folders, that every account could read. Only nodes set their umask | The recorder's seed 401002, and a probe | Fixed by `fd2cf37c` |
+| 111 | When the cluster stopped or lost its log, `sw.evaluate` raised `StepsLost` for its own fork, which it had dropped by then. `session.acknowledge` refused that error as another workspace's | 12 times in 3,430 evaluations, and a probe | Fixed by `fd2cf37c` |
+| 111 | If its fork could not be made, it left an empty workspace behind at each call | A probe | Fixed by `fd2cf37c` |
 
 ## The new rows
 
@@ -59,7 +65,7 @@ A name in the third column is a rule of `tools/independent/nights/checker.py`.
 | 112 | While `fit` runs, its session refuses a write | `loops_refuse_changes` |
 | 113 | If `fit` returns, each batch has run once, and another session's write to its variable stands | `each_batch_once`, `loops_tell_of_lost_writes` |
 | 114 | `fit` raises once every save has failed for `patience` | Probe |
-| 115 | `store put-back` loses no name that the backup held, with the cluster running, stopped or without its log | `names_outlast_backups` |
+| 115 | `store put-back` loses nothing that the backup held, with the cluster running, stopped or without its log | `names_outlast_backups`, `growth` |
 | 116 | A backup that lacks a part fails `store check`, and putting it back changes nothing | Probe |
 | 117 | A store that is copied over by hand is left untouched once that is noticed, and no save into it is confirmed | `copy_by_hand_is_left_alone` |
 | 118 | A put-back under a running cluster loses no step | `losses_have_causes` |
@@ -71,10 +77,11 @@ A name in the third column is a rule of `tools/independent/nights/checker.py`.
 | 124 | Saves under a name, `keep`, `release` and listings end within 30 s, and every error has a cause | `bounded`, `errors`, `calls_end` |
 | 125 | A cluster of 0.2 is upgraded with a stop, and loses nothing | `scripts/rehearse-upgrade` |
 | 126 | Builds whose messages differ are upgraded while training goes on | The same |
+| 127 | A store can be put back onto itself under a running cluster, also after that command was killed, and no save is lost | `procedures_work`, `names` |
 
 ## The old rows
 
-Rows 1 to 89 held in these runs, but for row 80 before its fix. [The known issues](../docs/known-issues.md) still break rows 8, 18, 22, 26, 37, 39, 41, 42, 45, 58, 71, 76 and 82 at their full strength, in cases that the runs did not meet.
+Rows 1 to 89 held in these runs, but for rows 37, 62 and 80 as above. [The known issues](../docs/known-issues.md) still break rows 8, 18, 22, 26, 37, 39, 41, 42, 45, 58, 71, 76 and 82 at their full strength, in cases that the runs did not meet.
 Row 40 is as it was too: [the first step after a save needs the store](../docs/promises.md#known-gaps). That is now listed as a limit of the design.
 
 ## How the recorder was adapted
@@ -90,10 +97,11 @@ Its judge is unchanged. These changed in what it does:
 The recorder's judge caught each of the 25 ways in which its own record is doctored. The judge of nights caught 11 of 11 changes to a real record, and `tests/judges/test_nights.py` breaks each of its rules in a small one.
 In one run's 319 inspections, the keyed table had evicted keys in 293 and refused some in 288. A third of that run's evaluations had to fork.
 
-The new checks had four faults of their own, which were corrected:
+The new checks had five faults of their own, which were corrected:
 
 - It required the very first `status` after `masters resume` to succeed, which for 0.2 s raises `Unavailable` while the masters read who may be let in. It now requires a leader within 30 s.
 - An export of a name that a backup had erased, or from a store that was away, raises `InvalidRequest`. The rules for names now judge that error, as they do `CheckpointError`.
+- A client crashed on the missing table of seed 32, and the checker on that record. A missing table now breaks the rule `growth`.
 - A probe exported into the cluster's own folder.
 - The copy of the build lacked a file that the scenario `wrong_clocks` compiles.
 
@@ -101,6 +109,7 @@ One client followed a change of the documents. `fit` now refuses any session's w
 
 ## What it does not show
 
-- The judge of nights excuses a name that was made between a backup and its return, and the serial twin of a month that met a stop and a put-back together. It accepts a passing error, such as `Unavailable`, during any fault.
+- The judge of nights excuses a name that was made between a backup and its return, and the serial twin of a month that met a stop and a put-back together. It also excuses any month that cannot go on after a put-back, which hid the bug of rows 105 and 115 until a client stumbled on it.
+  It accepts a passing error, such as `Unavailable`, during any fault.
 - A keyed table's twin is `sw.serial()`, which has the same kernels. Only admission is also held to an independent model, and eviction and halving are not.
 - The tables are small, and no link is thin. A copy by hand was tried only on a folder. Exports went only to folders.
