@@ -9,3 +9,5 @@ never given a task.
 **Fix.** `drifters` offers only the families of variables that some operation uses. The others keep the homes that they were first given.
 
 **Test.** `test_a_new_variable_that_the_step_does_not_read_is_placed` in `tests/cluster/test_task_memory.py`.
+The program that first showed the bug also gives the variable as a step's only update. `compile` now refuses `updates=` that update nothing, so the
+test puts a check beside it.
