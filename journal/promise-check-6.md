@@ -1,7 +1,10 @@
 # The promises, checked from outside: the sixth check
 
 Someone who wrote none of the engine repeated [the fifth check](promise-check-5.md) on release 0.3, and added rows 90 to 127 for what the documents now promise besides.
-Every node was a process of its own, on one box of 32 cores whose load was between 40 and 165. "Held" speaks only for the cases that were recorded.
+Every node was a process of its own, on one box of 32 cores whose load was between 40 and 240. "Held" speaks only for the cases that were recorded.
+
+On the final code, `53d74f57`, 103 of the 127 rows held. Three were broken in the runs or by a test that came from them, and 21 more are broken by other known issues or by a limit of the design.
+The gravest new one is that [a growth outlasts the backup that is put back](bugs/growth_outlasts_the_backup_that_is_put_back.md).
 
 ## What ran
 
@@ -17,8 +20,10 @@ Every node was a process of its own, on one box of 32 cores whose load was betwe
 | `fd2cf37c` | Seeds 403001 and 403002: 186,278 steps, 43 episodes of 30 kinds, 67 forced rollbacks | `imported_models`, the thirtieth | Seeds 11 to 14: 89 faults, 628 inspections | None |
 | `5a26c2dc` | Seed 404001: 113,262 steps, 23 episodes, 44 forced rollbacks | | Seeds 21 to 26: 185 faults | 37, 127 |
 | `5bf3e74b` | Seed 405002: 54,854 steps, 13 episodes, 20 forced rollbacks | | Seed 31: 24 faults. Seed 32 ended at its violation | 62, 105, 115 |
+| `53d74f57` | Seeds 406001 to 406003: 276,203 steps, 47 episodes of all 31 kinds, 35 forced rollbacks | All 30 | Seeds 41 to 44: 83 faults, 718 inspections | 62. The test of 105 and 115 still fails |
 
 The probes ran at each commit but `5a26c2dc`. A cluster of 0.2 was upgraded to the first with a stop, and one of the first to the second while it trained.
+Both were repeated with the final code as the target, from 0.2 and from `fd2cf37c`. In the final runs the longest wait was 25.1 s, and all 19 put-backs of a busy store onto itself succeeded.
 
 ## What broke
 
@@ -28,7 +33,7 @@ No acknowledged save was lost, and no step gave a wrong value.
 |--:|---|---|---|
 | 105, 115 | A table grew after a backup was taken. When that went back into a stopped cluster, the table did not: it could not be loaded, or after two growths was gone, and the next `compile` made an empty one | Nights' seed 32, and then a program that always shows it | [Open](bugs/growth_outlasts_the_backup_that_is_put_back.md) |
 | 37 | A save was acknowledged after 31.0 s, on a store that took 0.5 to 2.5 s over each request. No save of its workspace was ahead of it. The load was 52, and the recorder was not kept waiting | The recorder's seed 404001 | [Open](bugs/small_saves_crawl_on_a_slow_store.md), as in the fifth check |
-| 62 | Two loops raised `ResultExpired` for fetches of under 300 bytes, when answers were lost and then the masters' log. Their weights ended right | The recorder's seed 405002 | The documents now allow it, so it breaks only the row's old wording. Their advice to fetch under 64 KiB does not help there |
+| 62 | Two loops raised `ResultExpired` for fetches of under 300 bytes, when answers were lost and then the masters' log. Their weights ended right | The recorder's seed 405002, and one more loop in 406002 | The documents now allow it, so it breaks only the row's old wording. Their advice to fetch under 64 KiB does not help there |
 | 127 | Putting a busy cluster's store back onto itself failed 45 times in 46, on a manifest that had just been replaced | Nights' seeds 21 to 24 | [Fixed](bugs/put_back_onto_a_busy_store_fails.md) by `3121cd83` |
 | 80 | `stepwise store put-back` wrote files, and a new store's folders, that every account could read. Only nodes set their umask | The recorder's seed 401002, and a probe | Fixed by `fd2cf37c` |
 | 111 | When the cluster stopped or lost its log, `sw.evaluate` raised `StepsLost` for its own fork, which it had dropped by then. `session.acknowledge` refused that error as another workspace's | 12 times in 3,430 evaluations, and a probe | Fixed by `fd2cf37c` |
@@ -79,10 +84,18 @@ A name in the third column is a rule of `tools/independent/nights/checker.py`.
 | 126 | Builds whose messages differ are upgraded while training goes on | The same |
 | 127 | A store can be put back onto itself under a running cluster, also after that command was killed, and no save is lost | `procedures_work`, `names` |
 
-## The old rows
+## Rows that the runs did not break, and that are broken all the same
 
-Rows 1 to 89 held in these runs, but for rows 37, 62 and 80 as above. [The known issues](../docs/known-issues.md) still break rows 8, 18, 22, 26, 37, 39, 41, 42, 45, 58, 71, 76 and 82 at their full strength, in cases that the runs did not meet.
-Row 40 is as it was too: [the first step after a save needs the store](../docs/promises.md#known-gaps). That is now listed as a limit of the design.
+| Rows | By |
+|---|---|
+| 5, 13, 48, 50, 53 | [Two buckets that were begun before 0.3](bugs/buckets_of_an_earlier_release_can_harm_each_other.md) |
+| 71 | [A write through `.data` to a meta weight](bugs/torch_write_through_data_to_a_meta_weight.md) |
+| 99 | [Rows that are repacked elsewhere](bugs/rows_repacked_elsewhere_are_trained_again.md) |
+| 113 | [A running loop that the leader forgets](bugs/leader_forgets_a_loop_that_is_running.md) |
+| 8, 18, 22, 26, 37, 39, 41, 42, 45, 58, 76, 82 | [The late and needless errors](../docs/known-issues.md) that the fifth check also lists. Row 37 was met at `5a26c2dc`, and not in the final runs |
+| 40 | [The first step after a save needs the store](../docs/promises.md#known-gaps), which is now listed as a limit of the design |
+
+Two known issues fall under no row: [swapped hash counts](bugs/columns_that_swap_hash_counts_are_not_seen.md), and [a weight that is named like state](bugs/untrained_weight_named_like_state_is_not_exported.md).
 
 ## How the recorder was adapted
 
