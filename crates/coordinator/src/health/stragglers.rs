@@ -40,6 +40,15 @@ pub struct Finding {
     pub lag: Duration,
 }
 
+impl Finding {
+    /// The longer of two lags of one machine. Flapping stays its symptom, since outages show as late answers too, and need no trial.
+    fn worse(self, other: Self) -> Self {
+        let longer = std::cmp::max_by_key(self, other, |it| it.lag);
+        let flaps = [self, other].iter().any(|it| it.symptom == Symptom::Flapping);
+        Self { symptom: if flaps { Symptom::Flapping } else { longer.symptom }, ..longer }
+    }
+}
+
 impl std::fmt::Display for Finding {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self.symptom {
@@ -107,7 +116,7 @@ impl Stragglers {
         for &finding in &findings {
             if let Some((worst, _)) = self.current.get_mut(&finding.machine) {
                 self.verdicts += u64::from(finding.lag > FAR_WORSE * worst.lag);
-                *worst = std::cmp::max_by_key(finding, *worst, |it| it.lag);
+                *worst = finding.worse(*worst);
                 continue;
             }
             if self.current.len() >= LEAST_ALLOWED.max(machines / 2) {
@@ -176,6 +185,17 @@ mod tests {
             );
         }
         assert_eq!(ids(stragglers.iter()), [0, 2, 4]);
+    }
+
+    #[test]
+    fn a_machine_whose_outages_also_show_as_late_answers_is_flapping() {
+        let found = |symptom, ms| Finding { machine: MachineId(1), symptom, lag: Duration::from_millis(ms) };
+        let mut stragglers = Stragglers::default();
+        for second in 0..2 {
+            let findings = vec![found(Symptom::Flapping, 300), found(Symptom::LateAnswers, 1200)];
+            stragglers.review(findings, 6, Duration::from_secs(second));
+            assert_eq!(stragglers.get(MachineId(1)), Some(&found(Symptom::Flapping, 1200)));
+        }
     }
 
     #[test]
