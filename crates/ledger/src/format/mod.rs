@@ -32,7 +32,7 @@ pub use self::history::{decode_history, encode_history};
 pub use self::workspace::{decode_manifest, encode_manifest};
 
 /// The version of the stored format that this build writes.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 /// The oldest version that it reads, which release 0.2 wrote.
 const OLDEST_VERSION: u32 = 3;
 /// How objects began in versions 1 and 2, which were never released and cannot be read.

@@ -329,8 +329,8 @@ fn any_flipped_bit_or_lost_end_is_noticed() {
 
 #[test]
 fn another_version_or_kind_is_refused_by_name() {
-    let newer = String::from_utf8(encode_tombstone("w")).unwrap().replacen(" 5 ", " 6 ", 1);
-    assert!(decode_tombstone(newer.as_bytes()).unwrap_err().contains("version 6"));
+    let newer = String::from_utf8(encode_tombstone("w")).unwrap().replacen(" 6 ", " 7 ", 1);
+    assert!(decode_tombstone(newer.as_bytes()).unwrap_err().contains("version 7"));
     assert!(decode_manifest(b"stepwise\x02...").unwrap_err().contains("older than version 3"));
     assert!(decode_manifest(&encode_tombstone("w")).unwrap_err().contains("tombstone"));
 }
