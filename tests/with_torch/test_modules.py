@@ -1,9 +1,9 @@
 """A module means what it means in PyTorch, or is refused."""
 
-import contextlib
 import copy
 import importlib
 import os
+import pickle
 import re
 import resource
 import signal
@@ -15,11 +15,11 @@ import numpy as np
 import pytest
 import torch
 import torchrec
-from known_issues import expect_fixed, known_issue
 from modules import MODULES, trained_in_pytorch
 from safetensors.torch import load_file
 from test_idioms import Function
 from torch import nn
+from torch.distributed.fsdp._init_utils import _materialize_meta_module
 
 import stepwise as sw
 
@@ -547,12 +547,12 @@ def initialized_earlier():
     return nn.Embedding(600_000, 4, device="meta").apply(initialize_through_data)
 
 
-@known_issue("torch_write_through_data_to_a_meta_weight")
-def test_nor_one_that_code_which_is_no_longer_named_has_initialized_so(initialized_earlier):
-    ids = torch.arange(500)
-    with contextlib.suppress(sw.torch.UnsupportedModel):
-        rows = run(sw.torch.load(initialized_earlier, ids, sw.Graph())(ids))
-        expect_fixed(rows.std() < 0.011, "it starts as its layer's default")
+def test_one_with_no_sign_of_such_a_write_starts_as_pytorch_would_start_it(initialized_earlier):
+    assert pickle.dumps(initialized_earlier) == pickle.dumps(nn.Embedding(600_000, 4, device="meta"))
+    ids = torch.arange(5000)
+    rows = run(sw.torch.load(initialized_earlier, ids, sw.Graph())(ids))
+    _materialize_meta_module(initialized_earlier, torch.device("cpu"), set(), None)
+    assert rows.std() == pytest.approx(initialized_earlier.weight.std().item(), rel=0.05)
 
 
 @pytest.mark.filterwarnings("ignore:.*deprecated")
