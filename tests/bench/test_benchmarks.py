@@ -45,6 +45,8 @@ def test_the_command_starts_its_own_cluster_and_reports_every_figure():
     found = json.loads(output.splitlines()[-1])
     assert all(found[key] is not None for key in KEYS)
     assert found["verified"] is True and found["loss_fell"]
+    assert sum(found["core_ms_by_role"].values()) == pytest.approx(found["core_ms_per_step"], abs=0.1)
+    assert found["core_ms_by_role"]["compute task"] > 0 and found["core_ms_by_role"]["master"] > 0
     assert [found[key] for key in ("tasks", "tasks_per_step", "machines", "masters")] == [24, 24, 3, 3]
     assert (
         found["operations"] > found["operations_as_written"] and found["busiest_machine_bytes_per_step"] > 0

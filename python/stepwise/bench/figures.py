@@ -36,6 +36,8 @@ class Meter:
             "benchmark": options.name,
             **speed(record, self._opened),
             "seconds_to_ready": round(self._opened - site.began, 3),
+            "core_ms_per_step": None,
+            **record.usage,
             **load,
             **plan(record),
             **learning(record),

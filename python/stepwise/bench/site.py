@@ -93,19 +93,25 @@ class Site:
         epoch = next(space["epoch"] for space in status["workspaces"] if space["name"] == self.workspace)
         return {**status["load"], "epoch": epoch}
 
-    def memory_bytes(self) -> int | None:
-        """The proportional set size of the cluster's processes, if they are on this box.
+    def processes(self) -> dict[int, str]:
+        """The role of each of the cluster's processes, by its id, if they are on this box.
 
         The masters count only if the benchmark started them: a cluster does not tell their processes.
         """
-        if self.cluster is not None:
-            pids = [node.pid for node in self.cluster.nodes() if node.pid is not None]
-        else:
-            machines = self.machines()
-            if not all(machine["address"].startswith(("127.", "[::1]")) for machine in machines):
-                return None
-            pids = [node["pid"] for machine in machines for node in (machine, *machine["tasks"])]
-        return sum(map(_proportional_set_bytes, pids)) or None
+        machines = self.machines()
+        if not all(machine["address"].startswith(("127.", "[::1]")) for machine in machines):
+            return {}
+        masters = self.cluster.nodes("master") if self.cluster is not None else []
+        roles = {master.pid: "master" for master in masters}
+        for machine in machines:
+            kinds = " and ".join(sorted({task["kind"] for task in machine["tasks"]}))
+            roles[machine["pid"]] = f"{kinds} agent"
+            roles |= {task["pid"]: f"{task['kind']} task" for task in machine["tasks"]}
+        return {pid: role for pid, role in roles.items() if pid}
+
+    def memory_bytes(self) -> int | None:
+        """The proportional set size of those processes."""
+        return sum(map(_proportional_set_bytes, self.processes())) or None
 
 
 @contextlib.contextmanager

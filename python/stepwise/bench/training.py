@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 import contextlib
+import os
 import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import FIRST_EXCEPTION, Executor, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import stepwise as sw
 from stepwise.bench.churn import Strike, churn
@@ -16,9 +17,12 @@ from stepwise.bench.job import Client, Feeds
 from stepwise.bench.night import bad_night
 from stepwise.bench.prefetch import Prefetcher
 from stepwise.bench.site import Site
+from stepwise.bench.usage import Sample
 
 FEED_THREADS = 4
 STEPS_BEFORE_TRACE = 100
+STEPS_BEFORE_USAGE = 20
+"""The processor's time is counted from here, so that loading and compiling are left out."""
 
 
 class Seen(NamedTuple):
@@ -40,6 +44,8 @@ class Record:
     struck: list[Strike] = field(default_factory=list)
     """What `--churn` has killed, and when it really did."""
     trace: Future[sw.Trace] | None = None
+    usage: dict[str, Any] = field(default_factory=dict)
+    """What a step cost the processor, if that is known."""
     first_predictions: list[float] = field(init=False)
     """Each step's predicted seconds before it had run."""
 
@@ -65,7 +71,9 @@ def train(site: Site, clients: Sequence[Client]) -> Record:
         ]
         feeders = stack.enter_context(ThreadPoolExecutor(FEED_THREADS))
         threads = stack.enter_context(ThreadPoolExecutor(len(clients)))
-        driver = _Driver(site, clients, feeders, Record(steps, time.monotonic()))
+        roles = site.processes()
+        roles = roles and roles | {os.getpid(): "client"}
+        driver = _Driver(site, clients, feeders, roles, Record(steps, time.monotonic()))
         stack.callback(driver.stopped.set)
         stack.enter_context(bad_night(site, driver.record.began, driver.record.seen.__len__))
         stack.enter_context(churn(site, driver.record.began, driver.record.struck))
@@ -77,6 +85,8 @@ def train(site: Site, clients: Sequence[Client]) -> Record:
             wait(fits, return_when=FIRST_EXCEPTION)
             driver.stopped.set()
             driver.record.reports = [fit.result() for fit in fits]
+        if driver.sample:
+            driver.record.usage = driver.sample.per_step_until(len(driver.record.seen))
         # The plans may have changed, and cannot be asked for once the sessions close.
         for step in steps:
             step.explain()
@@ -88,7 +98,9 @@ class _Driver:
     site: Site
     clients: Sequence[Client]
     feeders: Executor
+    roles: dict[int, str]
     record: Record
+    sample: Sample | None = None
     stopped: threading.Event = field(default_factory=threading.Event)
 
     def fit(self, number: int) -> sw.FitReport:
@@ -102,6 +114,8 @@ class _Driver:
 
         def note(index: int, result: sw.Result) -> None:
             self.record.seen.append(Seen(time.monotonic(), result))
+            if (number, index) == (0, STEPS_BEFORE_USAGE):
+                self.sample = Sample(self.roles, len(self.record.seen))
             if options.trace and (number, index) == (0, STEPS_BEFORE_TRACE):
                 self.record.trace = self.site.session.trace(4)
 
