@@ -9,8 +9,11 @@
 
 An exact loss lists the write's key, so the loop raises for that in both cases. The writer's own run hears of any loss.
 
-**Still open.** An entry for each session would mend the first, but the ledger cannot tell a paused session from a dead one, and a dead one's entry would stay for good. The loop could instead
-check at recovery that it is still listed, but a manifest can lag behind either its start or its twin's end. Entries should go when their session has ended and their prefix has been finished,
-and a 65th running loop should be refused. That needs the ends of sessions in the log.
+**Fix.** The ledger cannot tell a paused session from a dead one, so it no longer tries. A loop leaves the list without a trace only if its one session ends it, or its run ends. Otherwise its prefix goes into a set of *forgotten* loops,
+which every manifest has, and such a loop raises for any loss that is not exact. Writes are still recorded until a manifest says so. The same path clears a loop that has had no batch for 1,000 saves.
+A call that finds all its batches standing is exempt, or a program that had once crashed could never again be run from the top after a lost log.
 
-**Test.** `test_it_raises_for_a_lost_write_whatever_other_loops_have_ended` in `tests/client/test_fit_beside_others.py`, which is expected to fail.
+An entry for each session was the first idea, but a dead session's would have stayed for good. Having the loop check that it is still listed fails because a manifest can lag behind either its start or its twin's end.
+The price is a needless `StepsLost` after a lost log, for a loop that was resumed after a crash, finished, and then extended under the same name.
+
+**Tests.** `test_it_raises_for_a_lost_write_whatever_other_loops_have_ended` in `tests/client/test_fit_beside_others.py`, and `crates/coordinator/src/tests/loops.rs`.

@@ -1,6 +1,5 @@
 """Other sessions may write a loop's variables, and `sw.fit` raises if a rollback undoes such a write."""
 
-import contextlib
 import os
 import signal
 import subprocess
@@ -11,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 from test_fit_callbacks import adding, lose_the_log, lose_the_shard, refused
 from test_fit_recovery import Crash, crash
 from waiting import eventually, in_a_thread
@@ -240,7 +238,6 @@ def crowd_out(cluster):
             sw.fit(step, 2, 1, None, name=f"trial-{number}", final_save=False)
 
 
-@known_issue("leader_forgets_a_loop_that_is_running")
 @pytest.mark.parametrize("meanwhile", [end_a_twin, crowd_out])
 def test_it_raises_for_a_lost_write_whatever_other_loops_have_ended(cluster, session, meanwhile):
     actions = {
@@ -248,10 +245,11 @@ def test_it_raises_for_a_lost_write_whatever_other_loops_have_ended(cluster, ses
         5: session.save,
         6: lambda: (write_elsewhere(cluster), striking(cluster, session, lose_the_log)()),
     }
-    with contextlib.suppress(sw.StepsLost):
+    with pytest.raises(sw.StepsLost, match="not this loop's"):
         sw.fit(adding(session, 1), 10, 1, None, on_result=script(actions))
-        expect_fixed(session.read("total") == 1010, "it returned without the write")
     assert not actions
+    with cluster.session("shared", "night") as later, pytest.raises(sw.StepsLost, match="cannot run"):
+        sw.fit(adding(later, 1), 10, 1, None)
 
 
 def test_another_sessions_reads_end_nothing_when_the_log_is_lost(cluster, session):

@@ -3,6 +3,9 @@
 //! A loop runs its own batches again after a rollback, and must raise if that has undone anyone else's write. A loss lists
 //! keys, but not once the log is lost. So a manifest says whether such a write has followed its checkpoint. Only the writer
 //! waits for that manifest, and only once for each save.
+//!
+//! A loop leaves the list without a trace only when nobody can go on with it. Otherwise it is *forgotten*, and raises
+//! for any loss that is not exact.
 
 use std::collections::BTreeSet;
 
@@ -15,8 +18,12 @@ use super::history::{Request, RunId};
 use super::manifest::Serial;
 use super::workspace::WorkspaceState;
 
-/// The oldest loop is forgotten beyond this many. Its batches then count as outside writes, which is the safe mistake.
+/// The most unended loops that a workspace keeps track of. The oldest is forgotten beyond that.
 const MOST_LOOPS: usize = 64;
+/// A loop counts as abandoned, and is forgotten, once its workspace has been saved so many times since its last batch.
+const ABANDONED_AFTER_SAVES: u32 = 1000;
+/// The most forgotten loops that a workspace names. Beyond that, all its loops count as forgotten.
+const MOST_FORGOTTEN_LOOPS: usize = 1024;
 
 /// What a manifest holds of a workspace's loops.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,6 +32,9 @@ pub struct Loops {
     pub unended: Vec<Loop>,
     /// The last write since the last rollback that no loop would run again, and that was made beside one.
     pub last_outside_write: StepNumber,
+    /// Writes may have gone unrecorded beside any loop whose prefix begins with one of these.
+    #[serde(default)]
+    pub forgotten: BTreeSet<String>,
 }
 
 /// A loop that is running, or that may be resumed.
@@ -34,6 +44,23 @@ pub struct Loop {
     pub prefix: String,
     /// The session that is running it, and so refuses any other change. The store does not have this.
     pub session: Option<SessionId>,
+    /// Whether another session may be running it too. A paused one cannot be told from a dead one.
+    #[serde(default)]
+    is_shared: bool,
+    /// How many saves have followed its last batch.
+    #[serde(default)]
+    idle_saves: u32,
+}
+
+impl Loop {
+    /// A loop of which only the store knows, so that anyone may be running it.
+    pub fn recovered(prefix: String) -> Self {
+        Self { prefix, session: None, is_shared: true, idle_saves: 0 }
+    }
+
+    fn has_batch(&self, request: &Request) -> bool {
+        request.key.strip_prefix(&self.prefix).is_some_and(|index| index.parse::<u64>().is_ok())
+    }
 }
 
 /// The manifest that is owed for the first outside write since a save.
@@ -64,39 +91,89 @@ impl WorkspaceState {
 
     pub(super) fn set_loop(&mut self, prefix: &str, session: SessionId, state: LoopState) {
         let unended = &mut self.metadata.loops.unended;
-        unended.retain(|it| it.prefix != prefix);
+        let earlier = unended.iter().position(|it| it.prefix == prefix).map(|at| unended.remove(at));
+        let is_shared = earlier.is_some_and(|it| it.is_shared || it.session.is_some_and(|it| it != session));
         if let LoopState::Ended(last) = state {
-            if !unended.is_empty() {
+            if self.records_outside_writes() {
                 self.note_outside_write(last.min(self.metadata.head), None);
+            }
+            if is_shared {
+                self.forget_loop(prefix.into());
             }
         } else {
             let session = (state == LoopState::Running).then_some(session);
-            unended.push(Loop { prefix: prefix.into(), session });
-            unended.drain(..unended.len().saturating_sub(MOST_LOOPS));
+            unended.push(Loop { prefix: prefix.into(), session, is_shared, idle_saves: 0 });
+            if unended.len() > MOST_LOOPS {
+                let oldest = unended.remove(0);
+                self.forget_loop(oldest.prefix);
+            }
+        }
+    }
+
+    /// Follows the end of a run, whose loops nobody can resume.
+    pub(super) fn end_loops_of(&mut self, run: &str) {
+        let (loops, runs) = (&mut self.metadata.loops, &self.metadata.runs);
+        let is_of = |prefix: &str, run: &str| prefix.strip_prefix(run).is_some_and(|it| it.starts_with('/'));
+        // One run's name may begin with another's.
+        let is_over = |prefix: &str| {
+            is_of(prefix, run) && runs.iter().all(|(name, it)| it.ended || !is_of(prefix, name))
+        };
+        loops.forgotten.retain(|prefix| !is_over(prefix));
+        let ended = loops.unended.extract_if(.., |it| is_over(&it.prefix)).count();
+        if ended > 0 && self.records_outside_writes() {
+            self.note_outside_write(self.metadata.head, None);
         }
     }
 
     /// Follows the commit of the step that is now the head.
     pub(super) fn note_commit_beside_loops(&mut self, commit: &Commit) {
-        let unended = &self.metadata.loops.unended;
+        let mut is_of_a_loop = false;
+        for it in &mut self.metadata.loops.unended {
+            if it.session == Some(commit.session) || it.has_batch(&commit.request) {
+                (is_of_a_loop, it.idle_saves) = (true, 0);
+            }
+        }
         if !commit.writes.is_empty()
-            && !unended.is_empty()
-            && unended.iter().all(|it| it.session != Some(commit.session))
-            && !self.is_batch(&commit.request)
+            && !is_of_a_loop
+            && self.records_outside_writes()
             && !only_evaluates(&commit.request.key)
         {
             self.note_outside_write(self.metadata.head, Some(commit.request.run));
         }
     }
 
+    /// Follows a save.
+    pub(super) fn forget_abandoned_loops(&mut self) {
+        let is_abandoned = |it: &mut Loop| {
+            it.idle_saves += 1;
+            it.idle_saves >= ABANDONED_AFTER_SAVES
+        };
+        let abandoned: Vec<_> = self.metadata.loops.unended.extract_if(.., is_abandoned).collect();
+        abandoned.into_iter().for_each(|it| self.forget_loop(it.prefix));
+    }
+
     /// Follows a manifest.
     pub(super) fn note_loops_published(&mut self, serial: Serial) {
         self.owed_manifest.take_if(|owed| owed.after < serial);
+        self.forgot_loop_after.take_if(|after| *after < serial);
+    }
+
+    fn forget_loop(&mut self, prefix: String) {
+        let forgotten = &mut self.metadata.loops.forgotten;
+        forgotten.insert(prefix);
+        if forgotten.len() > MOST_FORGOTTEN_LOOPS {
+            *forgotten = BTreeSet::from([String::new()]);
+        }
+        self.forgot_loop_after = Some(self.metadata.serial);
+    }
+
+    /// Whether a loop relies on the record. One that is forgotten does so until a manifest says that it is.
+    fn records_outside_writes(&self) -> bool {
+        !self.metadata.loops.unended.is_empty() || self.forgot_loop_after.is_some()
     }
 
     fn is_batch(&self, request: &Request) -> bool {
-        let index = |it: &Loop| request.key.strip_prefix(&it.prefix).map(str::parse::<u64>);
-        self.metadata.loops.unended.iter().filter_map(index).any(|index| index.is_ok())
+        self.metadata.loops.unended.iter().any(|it| it.has_batch(request))
     }
 
     fn note_outside_write(&mut self, step: StepNumber, writer: Option<RunId>) {

@@ -79,6 +79,9 @@ pub struct WorkspaceState {
     /// What the writers beside its loops are waiting for.
     #[serde(default)]
     pub(super) owed_manifest: Option<OwedManifest>,
+    /// Only a manifest newer than this knows of the last loop that was forgotten.
+    #[serde(default)]
+    pub(super) forgot_loop_after: Option<Serial>,
     /// The variables that no step has read or written. The store does not have this, so after a recovery there are none.
     pub unused_variables: BTreeSet<VariableId>,
     /// Each hears of a step before any client does, unless the store has.
@@ -337,6 +340,7 @@ impl WorkspaceState {
             unpublished_variables: BTreeMap::new(),
             evaluations: Evaluations::default(),
             owed_manifest: None,
+            forgot_loop_after: None,
             unused_variables: BTreeSet::new(),
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
@@ -543,6 +547,7 @@ impl WorkspaceState {
             Edit::Loop(prefix, session, state) => self.set_loop(prefix, *session, *state),
             Edit::EndRun(run) => {
                 metadata.runs.entry(run.clone()).and_modify(|run| run.ended = true);
+                self.end_loops_of(run);
             }
             Edit::TrimFetches(most) => self.fetches.trim(*most),
             Edit::Session(session, edit) => self.sessions.edit(*session, edit, metadata.generation()),
@@ -551,6 +556,7 @@ impl WorkspaceState {
             Edit::Saved { state, keep } => {
                 metadata.add_checkpoint(state, *keep);
                 self.saving.note_checkpoint(state, metadata);
+                self.forget_abandoned_loops();
             }
             Edit::Keep { edit, newest } => {
                 metadata.edit_keeps(edit);

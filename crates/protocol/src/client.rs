@@ -450,8 +450,13 @@ pub enum Reply {
     Contents(CheckpointContents),
     /// How the workspace began.
     Beginning(Beginning),
-    /// How the keys begin of each of the workspace's loops that has not ended.
-    Loops(Vec<String>),
+    /// How the keys of a workspace's loops begin.
+    Loops {
+        /// Those that are running, or may be resumed.
+        unended: Vec<String>,
+        /// For a loop whose prefix begins with one of these, [`Loss::hides_write`] may be false though a write was lost.
+        forgotten: Vec<String>,
+    },
 }
 
 /// Why a request failed. Each says whether a step happened.

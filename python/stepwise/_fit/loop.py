@@ -272,8 +272,8 @@ class Loop:
         elif result is None and self.on_result is not None:
             raise ResultExpired(
                 f"batch {self.done} has committed, but a fault has lost its result, so on_result cannot be "
-                "called. Call fit again, which goes on after the batches that have committed. Only fetches "
-                "of up to 64 KiB are kept through a fault"
+                "called. Call fit again, which goes on after the batches that have committed. Fetches "
+                "are kept through a fault only up to 64 KiB a step, and only while the masters' log survives"
             )
         if result is not None:
             self.report.last = self.unreported[self.done] = result
@@ -459,7 +459,8 @@ class Loop:
                 f"{rollback} undid the drop of {names[0]!r}, so an older variable may have that name again: "
                 f"{last.reason}. Call session.acknowledge(error), and drop it again"
             )
-        if undone := self.others.find_undone(history, losses):
+        had_ended = self.reached is None and self._standing(history) >= self._limit()
+        if undone := self.others.find_undone(history, losses, had_ended):
             notes.refused[self.prefix] = last.generation
             return (
                 f"{rollback} {undone}. It is not this loop's, so the loop cannot run it again: "

@@ -5,7 +5,7 @@ of a loop that has not ended, which runs it again. Or it may have labels that na
 variables.
 
 A loss that is not exact may list nothing. But the leader knows that a loop is under way, and so has had the
-store record any write beside it: see `ledger::loops`.
+store record any write beside it: see `ledger::loops`. If it has forgotten the loop, any such loss counts.
 """
 
 from __future__ import annotations
@@ -25,19 +25,22 @@ class Others:
         self._session, self._loop = session, loop
         self._labels = {label for name in loop.variables for label in evaluations.labels_of(name)}
         self._unended = [loop.prefix]
+        self._is_forgotten = False
         self._last_change: str | None = None
         """The key of the last change in the history that the loop went on from."""
 
     def announce(self) -> None:
         """Tells the leader of the loop. The history comes after this, and has any earlier write."""
         self._session._set_loop(self._loop.prefix, "Running")
-        self._unended = [self._loop.prefix, *self._session._unended_loops()]
+        known = self._session._known_loops()
+        self._unended = [self._loop.prefix, *known.unended]
+        self._is_forgotten = self._loop.prefix.startswith(tuple(known.forgotten))
 
     def go_on_from(self, history: list[Commit]) -> None:
         self._last_change = next((key for _, key in reversed(history) if self._is_change(key)), None)
 
-    def find_undone(self, history: list[Commit], losses: list[Loss]) -> str | None:
-        """Describes a change that these losses undid."""
+    def find_undone(self, history: list[Commit], losses: list[Loss], had_ended: bool) -> str | None:
+        """Describes a change that these losses undid. The loop may have ended before them."""
         standing = {key for _, key in history}
         if self._last_change is not None and self._last_change not in standing:
             return f"undid the step {self._last_change!r}"
@@ -49,6 +52,8 @@ class Others:
                     return f"undid the step {key!r}"
         if any(loss.hides_write for loss in losses):
             return "undid a write that may have changed its variables"
+        if self._is_forgotten and not had_ended and not all(loss.exact for loss in losses):
+            return "may have undone a write of which the masters kept no record"
         return None
 
     def _is_change(self, key: str, is_of_run: bool = False) -> bool:

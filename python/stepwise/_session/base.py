@@ -28,6 +28,7 @@ from stepwise._session.records import (
     Commit,
     DamagedPart,
     Explanation,
+    KnownLoops,
     LoopState,
     Result,
     SavedVariable,
@@ -528,9 +529,8 @@ class Session(ABC):
     def _interrupt_loop(self, prefix: str) -> None:  # noqa: B027
         """The same for a loop that is raising. It neither waits nor fails."""
 
-    def _unended_loops(self) -> list[str]:
-        """The prefixes of the workspace's loops that are running, or may be resumed."""
-        return []
+    def _known_loops(self) -> KnownLoops:
+        return KnownLoops([], [])
 
     def _streak(self) -> int:
         """Changes when steps may go ahead again, after some have failed for the cluster's reasons."""

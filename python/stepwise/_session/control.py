@@ -20,6 +20,7 @@ from stepwise._session.records import (
     Commit,
     DamagedPart,
     Explanation,
+    KnownLoops,
     LoopState,
     SavedVariable,
     VariableInfo,
@@ -202,8 +203,8 @@ def start_set_loop(connection: Connection, prefix: str, state: LoopState) -> Fut
     return connection.start({"Loop": [prefix, state]})
 
 
-def unended_loops(connection: Connection) -> list[str]:
-    return connection.call("Loops")
+def known_loops(connection: Connection) -> KnownLoops:
+    return KnownLoops(**connection.call("Loops"))
 
 
 def explain(connection: Connection, compiled: int) -> Explanation:

@@ -68,6 +68,14 @@ class Result:
         return f"Result(step={self.step}, value={self.value!r})"
 
 
+class KnownLoops(NamedTuple):
+    """How the keys of a workspace's loops begin."""
+
+    unended: list[str]
+    forgotten: list[str]
+    """Beside these, the leader may not have recorded other sessions' writes."""
+
+
 LoopState = str | dict[str, int]
 """The protocol's: `"Running"`, `"Interrupted"` or `{"Ended": step}`."""
 

@@ -30,6 +30,7 @@ from stepwise._session.records import (
     Commit,
     DamagedPart,
     Explanation,
+    KnownLoops,
     LoopState,
     Result,
     SavedVariable,
@@ -304,8 +305,8 @@ class RemoteSession(Session):
         with contextlib.suppress(Error):
             control.start_set_loop(self._connection, prefix, "Interrupted")
 
-    def _unended_loops(self) -> list[str]:
-        return control.unended_loops(self._connection)
+    def _known_loops(self) -> KnownLoops:
+        return control.known_loops(self._connection)
 
     def _streak(self) -> int:
         return self._native.streak()

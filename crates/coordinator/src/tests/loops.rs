@@ -115,3 +115,43 @@ fn only_the_writer_waits_for_the_store_under_this_leader_and_the_next() {
     world.store_is_hung = false;
     assert!(lost_log_hides_write(&mut world));
 }
+
+/// How many loops are unended, and how many are forgotten.
+fn known(world: &mut World) -> (usize, usize) {
+    let mut client = world.client("onlooker");
+    let Ok(Reply::Loops { unended, forgotten }) = world.call(&mut client, Request::Loops) else { panic!() };
+    (unended.len(), forgotten.len())
+}
+
+#[test]
+fn a_loop_that_its_twin_ends_is_told_of_writes_until_the_store_knows_that_it_is_forgotten() {
+    for is_published in [false, true] {
+        let (mut world, _, mut writer) = looping();
+        let mut twin = world.client("run");
+        world.store_is_hung = !is_published;
+        tell(&mut world, &mut twin, "run/fit0/", LoopState::Running);
+        tell(&mut world, &mut twin, "run/fit0/", LoopState::Ended(StepNumber(0)));
+        if is_published {
+            world.pass(seconds(5));
+        }
+        world.store_is_hung = false;
+        world.run(&mut writer, "bonus").unwrap();
+        assert_eq!(lost_log_hides_write(&mut world), !is_published);
+        assert_eq!(known(&mut world), (0, 1));
+    }
+}
+
+#[test]
+fn an_abandoned_loop_is_forgotten_and_goes_with_its_run() {
+    let (mut world, mut client, mut writer) = looping();
+    for save in 0..1000 {
+        if save == 999 {
+            assert_eq!(known(&mut world), (1, 0));
+        }
+        world.run(&mut writer, &format!("bonus-{save}")).unwrap();
+        world.call(&mut writer, Request::Save).unwrap();
+    }
+    assert_eq!(known(&mut world), (0, 1));
+    world.call(&mut client, Request::EndRun).unwrap();
+    assert_eq!(known(&mut world), (0, 0));
+}

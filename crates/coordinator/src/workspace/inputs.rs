@@ -105,9 +105,10 @@ impl Workspace {
             }
             Request::Loops => {
                 access?;
-                let prefixes =
-                    cx.metadata(self.id).loops.unended.iter().map(|it| it.prefix.clone()).collect();
-                cx.out.reply(caller, Ok(Reply::Loops(prefixes)));
+                let loops = &cx.metadata(self.id).loops;
+                let unended = loops.unended.iter().map(|it| it.prefix.clone()).collect();
+                let forgotten = loops.forgotten.iter().cloned().collect();
+                cx.out.reply(caller, Ok(Reply::Loops { unended, forgotten }));
             }
             Request::LastLoop => {
                 access?;

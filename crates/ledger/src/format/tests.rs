@@ -174,8 +174,8 @@ fn metadata_with_additions() -> Metadata {
     {
         Arc::make_mut(&mut entry.declaration).provenance = provenance;
     }
-    let unended = vec![Loop { prefix: "night/fit0/".into(), session: None }];
-    metadata.loops = Loops { unended, last_outside_write: StepNumber(9) };
+    let unended = vec![Loop::recovered("night/fit0/".into())];
+    metadata.loops = Loops { unended, last_outside_write: StepNumber(9), ..Loops::default() };
     (metadata.losses[0].exact, metadata.losses[0].hides_write) = (false, true);
     let from_checkpoint = Provenance::Checkpoint { workspace: "prod".into(), id: "step-3.1.4".into() };
     let provenances = [Provenance::Graph, Provenance::File(u64::MAX), from_checkpoint];

@@ -108,6 +108,9 @@ struct StoredLoops {
     unended: Vec<String>,
     /// The last write beside them that none would run again, or 0.
     last_outside_write: u64,
+    /// How the keys begin of the loops beside which writes may have gone unrecorded. Since version 6.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    forgotten: Vec<String>,
 }
 
 /// The last loop that a run began.
@@ -215,6 +218,7 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         loops: (metadata.loops != Loops::default()).then(|| StoredLoops {
             unended: metadata.loops.unended.iter().map(|it| it.prefix.clone()).collect(),
             last_outside_write: metadata.loops.last_outside_write.0,
+            forgotten: metadata.loops.forgotten.iter().cloned().collect(),
         }),
         keeps: StoredKeeps::new(&metadata.keeps),
         fork: metadata.fork.as_ref().map(StoredFork::new),
@@ -249,8 +253,9 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
             undone_drops,
             hides_write,
         };
-    let load_loops = |StoredLoops { unended, last_outside_write }| Loops {
-        unended: unended.into_iter().map(|prefix| Loop { prefix, session: None }).collect(),
+    let load_loops = |StoredLoops { unended, last_outside_write, forgotten }| Loops {
+        unended: unended.into_iter().map(Loop::recovered).collect(),
+        forgotten: forgotten.into_iter().collect(),
         last_outside_write: StepNumber(last_outside_write),
     };
     let load_archive =
