@@ -4,9 +4,12 @@
 
 **Cause.** `NAME/hashed` holds the set of a table's hashes, and not which column has which. One column that takes on another's count passes too.
 
-**Still open.** Each row of the record could hold a hash of the column's source name, and a known name with another count could be refused, while a renamed column passes as now.
-That needs a row for each column where the record has 16, one for each count, and a rule for a source that is hashed in two ways.
+**Fix.** Where a table's record lists several hashes, each feature has a record of the same form, `NAME/hashed/DIGEST`. A feature is a column's name, its source, or the
+expression that `sw.hash` is given. One wider record was the other choice. It would have had a limit on columns, could not have learnt a column that is added later, and
+needed a migration, where `NAME/hashed` now stays as it is. A step that is refused leaves no new record behind.
+
+`test_any_change_of_hash_that_the_graph_shows_is_refused` had relied on the bug: to leave out the first of two columns, it gave that one the second's count.
 
 Two related cases are limits, since nothing shows the hash: ids that the program hashes itself and feeds, and the first compile over a table from before 0.3, which kept no record.
 
-**Test.** `test_two_columns_of_one_table_may_not_swap_their_counts` in `tests/cluster/test_changed_models.py`, which is expected to fail.
+**Test.** `test_two_columns_of_one_table_may_not_swap_their_counts` in `tests/cluster/test_changed_models.py`, and the three after it.

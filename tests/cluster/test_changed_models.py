@@ -8,7 +8,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 from probes import bits
 from safetensors.numpy import save_file
 
@@ -333,13 +332,13 @@ def test_the_store_records_where_a_variable_came_from(tmp_path):
 
 
 def hashed_lookups(session, files, counts, rows=20, init=RANDOM):
-    """A count above zero is a hashed column's, and one below zero is for `sw.hash`."""
+    """A count above zero is a hashed column's, one below zero is for `sw.hash`, and zero is no column."""
     pq.write_table(pa.table({"id": np.arange(64) * 977}), path := files / f"{session.workspace}.parquet")
-    columns = {f"{at}": sw.data.hashed(abs(count), source="id") for at, count in enumerate(counts)}
+    columns = {f"{at}": sw.data.hashed(abs(count), source="id") for at, count in enumerate(counts) if count}
     graph = sw.Graph()
     batch = sw.data.parquet(graph, secrets.token_hex(), path, columns | {"id": "int64"}, 64).batch()
     table = graph.variable("table", (rows, 2), init=init)
-    ids = [batch[f"{at}"] if it > 0 else sw.hash(batch["id"]) % -it for at, it in enumerate(counts)]
+    ids = [batch[f"{at}"] if it > 0 else sw.hash(batch["id"]) % -it for at, it in enumerate(counts) if it]
     return session.compile([table[it] for it in ids]).run()
 
 
@@ -347,7 +346,7 @@ def hashed_lookups(session, files, counts, rows=20, init=RANDOM):
 def test_any_change_of_hash_that_the_graph_shows_is_refused(nights, files, before, after):
     old, new = nights
     hashed_lookups(old, files, before)
-    hashed_lookups(old, files, before[-1:])
+    hashed_lookups(old, files, [0] * (len(before) - 1) + before[-1:])
     old.save()
     for session, init in (old, RANDOM), (new, sw.init.from_checkpoint(old.workspace)):
         with pytest.raises(sw.GraphError, match="its rows are for"):
@@ -356,15 +355,64 @@ def test_any_change_of_hash_that_the_graph_shows_is_refused(nights, files, befor
         hashed_lookups(session, files, after, init=init)
 
 
-@known_issue("columns_that_swap_hash_counts_are_not_seen")
-def test_two_columns_of_one_table_may_not_swap_their_counts(files):
-    with sw.serial("swapped") as session:
-        hashed_lookups(session, files, [20, 10])
-        try:
-            hashed_lookups(session, files, [10, 20])
-        except sw.GraphError:
-            return
-    expect_fixed(False, "each column was looked up with the other's count")
+@pytest.mark.parametrize("after", [[10, 20], [20, 20], [10]])
+def test_two_columns_of_one_table_may_not_swap_their_counts(nights, files, after):
+    old, new = nights
+    hashed_lookups(old, files, [20, 10])
+    old.save()
+    for session, init in (old, RANDOM), (new, sw.init.from_checkpoint(old.workspace)):
+        with pytest.raises(sw.GraphError, match=r"its rows are for .* of '[01]'"):
+            hashed_lookups(session, files, after, init=init)
+        hashed_lookups(session, files, [20, 10], init=init)
+        session.drop("table/hashed")
+        hashed_lookups(session, files, after, init=init)
+        with pytest.raises(sw.GraphError, match="its rows are for"):
+            hashed_lookups(session, files, [20, 10], init=init)
+
+
+def test_a_column_is_known_by_its_name_and_by_its_source(files):
+    pq.write_table(pa.table({it: np.arange(8) for it in "abcd"}), path := files / "sources.parquet")
+
+    def look_up(**columns):
+        graph = sw.Graph()
+        columns = {name: sw.data.hashed(count, source=source) for name, (source, count) in columns.items()}
+        batch = sw.data.parquet(graph, secrets.token_hex(), path, columns, 8).batch()
+        table = graph.variable("table", (20, 2))
+        session.compile([table[batch[name]] for name in columns]).run()
+
+    with sw.serial("sources") as session:
+        look_up(x=("a", 20), y=("b", 10))
+        look_up(renamed=("a", 20), y=("b", 10), added=("c", 10))
+        for columns in {"p": ("a", 10), "q": ("b", 20)}, {"x": ("d", 10)}, {"added": ("c", 20)}:
+            with pytest.raises(sw.GraphError, match="its rows are for"):
+                look_up(**columns)
+        # What was refused has left no record of its new names.
+        look_up(p=("a", 20), q=("b", 10), x=("d", 20))
+
+
+@pytest.mark.parametrize("are_slices", [False, True])
+def test_nor_may_two_features_that_the_graph_hashes(are_slices):
+    def look_up(*counts):
+        graph = sw.Graph()
+        table, both = graph.variable("table", (20, 2)), graph.input("both", (4, 2), "int64")
+        ids = [both[:, at] if are_slices else graph.input(f"id{at}", 4, "int64") for at in range(2)]
+        step = session.compile([table[sw.hash(it) % count] for it, count in zip(ids, counts, strict=True)])
+        step.run({"both": np.ones((4, 2), "int64")} if are_slices else {"id0": [1] * 4, "id1": [2] * 4})
+
+    with sw.serial("hashed") as session:
+        look_up(20, 10)
+        look_up(20, 10)
+        with pytest.raises(sw.GraphError, match="its rows are for"):
+            look_up(10, 20)
+
+
+def test_a_table_whose_features_have_no_records_gets_them(nights, files):
+    hashed_lookups(session := nights[0], files, [20, 10])
+    for name in [it.name for it in session.variables() if it.name.startswith("table/hashed/")]:
+        session.drop(name)
+    hashed_lookups(session, files, [20, 10])
+    with pytest.raises(sw.GraphError, match="its rows are for"):
+        hashed_lookups(session, files, [10, 20])
 
 
 def test_a_table_with_no_record_gets_one_though_its_source_has_gone(nights, files):

@@ -145,9 +145,13 @@ impl PyGraph {
         Ok(self.graph.declare(variable).map_err(graph_error)?.0)
     }
 
-    /// Whether the ids of a variable's lookups are computed from a hash, each fixed `n` of a `hash(x) % n` in that, and all the
-    /// integers that they come from.
-    fn id_sources(&self, variable: u32) -> (bool, BTreeSet<i64>, BTreeSet<PyValue>) {
+    /// Whether the ids of a variable's lookups are computed from a hash; for each `hash(x) % n` in that, the fixed `n` and the
+    /// [`recipe`] of `x`; and all the integers that they come from.
+    fn id_sources(
+        &self,
+        variable: u32,
+        names: BTreeMap<PyValue, String>,
+    ) -> (bool, BTreeSet<(i64, String)>, BTreeSet<PyValue>) {
         let lookups = self.graph.nodes().iter().filter(|node| node.op == Op::Lookup(VariableRef(variable)));
         let mut pending: Vec<Value> = lookups.map(|node| node.inputs[0]).collect();
         let (mut seen, mut has_hash, mut moduli) = (BTreeSet::new(), false, BTreeSet::new());
@@ -162,7 +166,8 @@ impl PyGraph {
                 && let Op::Pure(Pure::Constant(modulus)) = &self.graph.node(node.inputs[1].node).op
                 && modulus.dtype() == stepwise_tensor::DType::I64
             {
-                moduli.extend(modulus.values::<i64>());
+                let hashed = recipe(&self.graph, node.inputs[0], &names);
+                moduli.extend(modulus.values::<i64>().iter().map(|&it| (it, hashed.clone())));
             }
             match &node.op {
                 op if is_named(op, "hash") => has_hash = true,
@@ -487,4 +492,24 @@ impl PyStep {
     fn operations(&self) -> Vec<(String, Option<u32>)> {
         self.step.graph.nodes().iter().map(|node| (node.op.name(&self.step.graph), node.replicas)).collect()
     }
+}
+
+/// Spells out how a value is computed from named ones, in a way that does not depend on the rest of the graph.
+fn recipe(graph: &Graph, value: Value, names: &BTreeMap<PyValue, String>) -> String {
+    let (mut pending, mut seen, mut words) = (vec![value], BTreeSet::new(), Vec::new());
+    while let Some(Value { node: id, output }) = pending.pop() {
+        let node = graph.node(id);
+        if let Some(name) = names.get(&(id.0, output)) {
+            words.push(name.clone());
+        } else if seen.insert((id.0, output)) {
+            match &node.op {
+                Op::Pure(Pure::Constant(tensor)) if !tensor.shape().is_empty() => {}
+                Op::Pure(Pure::ReadBatch(_)) => {}
+                Op::Pure(pure) => words.push(serde_json::to_string(pure).expect("operations are plain data")),
+                _ => {}
+            }
+            pending.extend(&node.inputs);
+        }
+    }
+    words.join(" ")
 }

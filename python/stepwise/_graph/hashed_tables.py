@@ -1,12 +1,15 @@
 """Which tables a graph looks up by hashed ids, and a record in the workspace of how those were hashed.
 
 A table means nothing under another hash, and its shape need not show the change. So each table that hashed
-ids feed has a variable `NAME/hashed`, which no step uses, and which each compile compares.
+ids feed has a variable `NAME/hashed`, which no step uses, and which each compile compares. If that
+lists several hashes, then each feature has a record of the same form too, `NAME/hashed/DIGEST`, of its own.
 """
 
 from __future__ import annotations
 
 import contextvars
+import hashlib
+from collections import defaultdict
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
@@ -39,20 +42,35 @@ class Hash(NamedTuple):
         return column if self.is_column else f"sw.hash(x) % {self.buckets}"
 
 
+class _Record(NamedTuple):
+    """The hashes that a graph has for a table, or for one of its features."""
+
+    table: Variable
+    hashes: list[Hash]
+    feature: str | None = None
+
+
 def hashes_of(table: Variable) -> tuple[bool, set[Hash]]:
     """Whether a table's ids are hashed, and in which ways, as far as the graph shows."""
-    nodes = table.graph._nodes
-    has_hash, moduli, values = nodes.native.id_sources(table._index)
-    if f"{table.name}/keys" in table.graph.variables:
+    is_hashed, features = _features(table, by_source=False)
+    return is_hashed, {it for _, it in features}
+
+
+def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Hash]]]:
+    """As `hashes_of`, with what each hash is of. A column goes by its name in the files, or in the batch."""
+    graph, nodes = table.graph, table.graph._nodes
+    names, columns = {nodes.value(it): name for name, it in graph.inputs.items()}, {}
+    for data in graph._datasets:
+        for name, read in (data._batch or {}).items():
+            column, value = data.columns[name], nodes.value(read[0] if isinstance(read, tuple) else read)
+            names[value] = (column.source or name) if by_source else name
+            if column.buckets is not None:
+                columns[value] = Hash(column.buckets, column.reserve, True)
+    has_hash, moduli, values = nodes.native.id_sources(table._index, names)
+    if f"{table.name}/keys" in graph.variables:
         return has_hash, set()
-    columns = {
-        Hash(column.buckets, column.reserve, True)
-        for data in table.graph._datasets
-        for name, read in (data._batch or {}).items()
-        if (column := data.columns[name]).buckets is not None
-        and nodes.value(read[0] if isinstance(read, tuple) else read) in values
-    }
-    return has_hash or bool(columns), columns | {Hash(it, 0, False) for it in moduli if it > 0}
+    found = {(names[value], it) for value, it in columns.items() if value in values}
+    return has_hash or bool(found), found | {(of, Hash(it, 0, False)) for it, of in moduli if it > 0}
 
 
 def _encode(hashes: list[Hash], rows: int) -> np.ndarray:
@@ -72,28 +90,81 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
     graph = step.graph
     if graph is None or not any(name in ("read_batch", "hash") for name, _ in step.native.operations()):
         return
-    wanted = contextvars.Context().run(_declare_records, graph, set(step.native.read_variables()))
-    if not wanted:
+    tables = {}
+    for table in (graph.variables[name] for name in sorted(set(step.native.read_variables()))):
+        if table.ndim and table.trainable and (hashes := _fitting(table, hashes_of(table)[1])):
+            tables[table.name + RECORD] = _Record(table, hashes)
+    if not tables:
         return
+    held = {info.name for info in session.variables()}
+    # The features' records go with their table's, which the program has dropped.
+    absent = tables.keys() - held
+    for name in sorted(it for it in held if it.rpartition("/")[0] in absent):
+        session.drop(name)
+        held.remove(name)
+    features: dict[str, _Record] = {}
+    for name, recorded in _compare(session, graph, tables, held).items():
+        if len(recorded) > 1:
+            features |= _feature_records(tables[name].table)
+    try:
+        if features:
+            _compare(session, graph, features, held)
+    except GraphError:
+        # A step that is refused must leave no record of its new features, whose hashes may be wrong too.
+        for info in session.variables():
+            if info.name in features and info.name not in held:
+                session._drop(info.name)
+        raise
 
-    def read(snapshot: Snapshot) -> dict[str, np.ndarray]:
-        infos = (info for info in snapshot.variables if info.name in wanted)
-        return {info.name: snapshot.read(info, range(_MOST_HASHES)) for info in infos}
 
-    if missing := sorted(wanted.keys() - {info.name for info in session.variables()}):
-        _create_records(session, graph, {name: wanted[name] for name in missing})
-    for name, record in session._with_snapshot(read).items():
-        table = graph.variables[name.removesuffix(RECORD)]
-        if not set(wanted[name]).issubset(before := hashes_in(record, len(table))):
+def _fitting(table: Variable, hashes: set[Hash]) -> list[Hash]:
+    return sorted(it for it in hashes if it.buckets <= len(table))[:_MOST_HASHES]
+
+
+def _feature_records(table: Variable) -> dict[str, _Record]:
+    """A column with a `source` has a record under each of its names, so that either may change."""
+    by_feature = defaultdict(set)
+    for feature, it in _features(table, False)[1] | _features(table, True)[1]:
+        by_feature[feature].add(it)
+    records = {}
+    for feature, hashes in sorted(by_feature.items()):
+        digest = hashlib.sha256(feature.encode()).hexdigest()[:12]
+        if fitting := _fitting(table, hashes):
+            records[f"{table.name}{RECORD}/{digest}"] = _Record(table, fitting, feature)
+    return records
+
+
+def _compare(
+    session: Session, graph: Graph, wanted: dict[str, _Record], held: set[str]
+) -> dict[str, list[Hash]]:
+    """Makes the records that are not `held`, and gives what all say. None may lack a wanted hash."""
+    for name in wanted:
+        if name not in graph.variables:
+            contextvars.Context().run(_declare, graph, name, wanted[name])
+    _create_records(session, graph, {name: it for name, it in wanted.items() if name not in held})
+
+    def read(snapshot: Snapshot) -> dict[str, list[Hash]]:
+        return {
+            info.name: hashes_in(snapshot.read(info, range(_MOST_HASHES)), len(wanted[info.name].table))
+            for info in snapshot.variables
+            if info.name in wanted
+        }
+
+    recorded = session._with_snapshot(read)
+    for name, before in recorded.items():
+        table, hashes, feature = wanted[name]
+        if not set(hashes).issubset(before):
+            which = f" of {feature!r:.80}" if feature else ""
             raise graph_error(
                 f"variable {table.name!r}",
-                f"its rows are for {' and '.join(map(str, before))}, so under another hash nearly every id "
-                f"would get another's row. Keep that hash. If you start the table afresh, or have only added "
-                f"a feature to it, call session.drop({name!r}) and compile again",
+                f"its rows are for {' and '.join(map(str, before))}{which}, so under another hash nearly "
+                f"every id would get another's row. Keep that hash. If you start the table afresh, or have "
+                f"only added a feature to it, call session.drop({table.name + RECORD!r}) and compile again",
             )
+    return recorded
 
 
-def _create_records(session: Session, graph: Graph, wanted: dict[str, list[Hash]]) -> None:
+def _create_records(session: Session, graph: Graph, wanted: dict[str, _Record]) -> None:
     """Each follows its table's warm start, unless the program has dropped it or the source cannot give it."""
 
     def follow(names: list[str]) -> bool:
@@ -103,34 +174,20 @@ def _create_records(session: Session, graph: Graph, wanted: dict[str, list[Hash]
             return False
         return True
 
-    fresh = [name for name in wanted if name in session._notes.drops]
+    fresh = [name for name, it in wanted.items() if {name, it.table.name + RECORD} & session._notes.drops]
     kept = [name for name in wanted if name not in fresh]
     if kept and not follow(kept):
         fresh += [name for name in kept if not follow([name])]
     if fresh:
         cold = type(graph)()
         for name in fresh:
-            contextvars.Context().run(
-                _declare, cold, graph.variables[name.removesuffix(RECORD)], wanted[name]
-            )
+            contextvars.Context().run(_declare, cold, name, wanted[name])
         session.compile(list(cold.variables.values()))
 
 
-def _declare(graph: Graph, table: Variable, hashes: list[Hash]) -> None:
-    name, record = table.name + RECORD, _encode(hashes, len(table))
+def _declare(graph: Graph, name: str, wanted: _Record) -> None:
+    table, record = wanted.table, _encode(wanted.hashes, len(wanted.table))
     with graph.place():
         graph.variable(name, record.shape, "int64", record, trainable=False, copies=table.copies)
     graph._warm_starts.attached[name] = False
     graph._side_effects.add(name)
-
-
-def _declare_records(graph: Graph, names: set[str]) -> dict[str, list[Hash]]:
-    """Gives the hashes that each record should have."""
-    wanted = {}
-    for table in (graph.variables[name] for name in sorted(names)):
-        hashes = hashes_of(table)[1] if table.ndim and table.trainable else set()
-        if fitting := sorted(it for it in hashes if it.buckets <= len(table))[:_MOST_HASHES]:
-            wanted[table.name + RECORD] = fitting
-            if table.name + RECORD not in graph.variables:
-                _declare(graph, table, fitting)
-    return wanted

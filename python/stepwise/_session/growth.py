@@ -80,7 +80,7 @@ def followers(
 ) -> tuple[list[VariableInfo], list[VariableInfo]]:
     """The variables `NAME/...` with a row for each of a table's rows, and those with one for each bucket."""
     state = {it.name.removeprefix(table.name): it for it in variables if it.name.startswith(f"{table.name}/")}
-    state.pop(RECORD, None)
+    state = {part: it for part, it in state.items() if not f"{part}/".startswith(f"{RECORD}/")}
     keys = state["/keys"].shape if "/keys" in state else ()
     is_keyed = len(keys) == 2 and keys[1] == WAYS and (keys[0] * WAYS,) == table.shape[:1]
     by_bucket = [state[part] for part in ("/keys", "/sightings") if is_keyed and part in state]
