@@ -2,12 +2,12 @@
 
 **How it showed.** `stepwise export --weights-only` of a model with weights `w` and `w/momentum`, of the same rows, wrote only `w`.
 
-**Cause.** A checkpoint does not say what a variable is for, so `selection.rs` goes by names and shapes.
+**Cause.** A checkpoint did not say what a variable is for, so `selection.rs` went by names and shapes.
 
-**Fixed in part.** An optimizer refuses to train a weight with the name and rows of optimizer state. To refuse its declaration would break ordinary use: a program declares `w/momentum` to read the
-state, to warm-start it or for an optimizer written by hand, and `trainable` is true by default.
+**A first fix** had optimizers refuse to train a weight with the name and rows of state. It needed a second list of the names, in Python, and missed variables that were frozen, updated by hand or declared in another graph.
 
-**Still open.** A variable that is frozen or updated by hand is still left out. So is one whose owner is declared only later or in another graph, and one that mimics another record, such as
-`NAME/used` of a table by key. The cure is a role in each declaration, which the package sets on what it makes and the manifest keeps. Names would then decide only for older checkpoints.
+**Fix.** Each declaration has a role, which the manifest keeps (store format 6). The package marks what it makes as state, and all else is a weight. The graph that creates a variable decides. If that one
+only reads an optimizer's state, the state is exported too, which does no harm. Forks and growth declare no role, and the leader gives each copy its source's. Names decide only for variables from older stores.
+The refusal by name is gone. What is still refused is a real clash: one variable that a graph both trains and uses as state.
 
-**Test.** `test_weights_only_keeps_a_frozen_weight_that_is_named_like_state` in `tests/cluster/test_serving.py`, which is expected to fail.
+**Test.** `test_weights_only_goes_by_roles_through_a_fork_a_growth_and_a_resharding` in `tests/cluster/test_serving.py`.

@@ -118,6 +118,8 @@ class KeyedEmbedding:
         self._used = self._part("used", (self.capacity,), "int32")
         self._sightings = self._part("sightings", (self._buckets, _SIGHTING_WORDS), "int32")
         self._step, *self._counts = (self._part(it, (), "int64") for it in ("step", *KeyCounts._fields))
+        for record in (self._used, self._sightings, self._step, *self._counts):
+            record._used_as("State")
         graph._warm_starts.attached[self.keys.name] = True
         self._lookups: list[_Lookup] = []
         graph._gradient_nodes[self.weight] = []

@@ -29,8 +29,6 @@ __all__ = [
 ]  # fmt: skip
 
 _MOST_NAMED = 8
-_STATE_NAMES = ("momentum", "adagrad", "row_adagrad", "adam_m", "adam_v", "adam_steps", "has_changed")
-"""As in `STATE` in crates/checkpoint/src/selection.rs."""
 _LARGE_UNIT = 2.0**544
 """In this unit, float64 holds the square of any number whose own square overflows either type of float."""
 _FAINT = 2.0**-50
@@ -81,18 +79,6 @@ def _rows_of(gradient: Any, variable: sw.Variable) -> tuple[sw.Tensor | None, An
         raise graph_error("optimizer", f"a gradient of shape {gradient.shape} is not one of {variable!r}")
     merged = gradient._merged()
     return merged.ids, merged.values
-
-
-def _refuse_name_of_state(variable: sw.Variable) -> None:
-    """A checkpoint does not say what a variable is for, so an export tells state by its name and rows."""
-    owner_name, _, last = variable.name.rpartition("/")
-    owner = variable.graph.variables.get(owner_name)
-    if last in _STATE_NAMES and owner is not None and variable.shape[:1] in ((), owner.shape[:1]):
-        raise graph_error(
-            "optimizer",
-            f"it will not train {variable.name!r}, which has the name and rows of an optimizer's state for "
-            f"{owner_name!r}, so an export of weights would leave it out. Give it another name",
-        )
 
 
 def _checked_gradient(gradient: Any, variable: sw.Variable) -> Any:
@@ -258,7 +244,7 @@ class Optimizer:
                 continue
             if variable._refusal:
                 raise graph_error("optimizer", f"it will not train {variable.name!r}: {variable._refusal}")
-            _refuse_name_of_state(variable)
+            variable._used_as("Weight")
             ids, values = _rows_of(gradient, variable)
             rows, values = Rows(ids, check_finite), sw.asarray(values, variable.dtype)
             if self.weight_decay:
@@ -281,7 +267,10 @@ class Optimizer:
         shape: Sequence[int] | None = None,
         dtype: str | None = None,
     ) -> sw.Variable:
-        """The variable called `<variable>/<name>`, whose rows live with those of `variable`."""
+        """The variable called `<variable>/<name>`, whose rows live with those of `variable`.
+
+        An export of weights leaves it out.
+        """
         shape = variable.shape if shape is None else shape
         with variable.graph.place(near=variable):
             return variable.graph.variable(
@@ -292,7 +281,7 @@ class Optimizer:
                 variable.shards if shape else 1,
                 trainable=False,
                 copies=variable.copies,
-            )
+            )._used_as("State")
 
     def rate(self, variable: sw.Variable) -> float | sw.Tensor:
         """The learning rate, in a form that does not widen the variable's type."""

@@ -13,7 +13,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 from safetensors import safe_open
 
 import stepwise as sw
@@ -161,12 +160,12 @@ def test_variables_are_chosen(export):
         chosen("c", variables="items/adagrad", weights_only=True)
 
 
-@pytest.mark.parametrize("shape", [(), (4,), (4, 2)])
-def test_a_weight_that_an_export_would_take_for_state_is_not_trained(shape):
+@pytest.mark.parametrize("names", [("w", "w/momentum"), ("w/momentum", "w")])
+def test_a_variable_cannot_be_both_trained_and_state(names):
     g = sw.Graph()
-    loss = g.variable("w/momentum", shape).sum() + g.variable("w", (4, 2)).sum()
+    loss = sum(g.variable(name, (4, 2)).sum() for name in names)
     with pytest.raises(sw.GraphError, match=r"'w/momentum'.*another name"):
-        sw.optim.SGD(0.1).minimize(loss)
+        sw.optim.SGD(0.1, 0.9).minimize(loss)
 
 
 def test_state_may_be_declared_ahead_and_a_weight_that_is_unlike_it_may_be_trained():
@@ -178,15 +177,36 @@ def test_state_may_be_declared_ahead_and_a_weight_that_is_unlike_it_may_be_train
         assert all((session.read(it) == -1).all() for it in weights)
 
 
-@known_issue("untrained_weight_named_like_state_is_not_exported")
-def test_weights_only_keeps_a_frozen_weight_that_is_named_like_state(tmp_path):
+@pytest.mark.parametrize("trainable", [False, True])
+def test_weights_only_goes_by_roles_through_a_fork_a_growth_and_a_resharding(tmp_path, trainable):
+    class Trace(sw.optim.SGD):
+        def minimize(self, loss):
+            return [super().minimize(loss), self.state(w, "trace").add(w)]
+
     g = sw.Graph()
-    output = g.variable("w", 4, init=1) * g.variable("w/momentum", 4, init=2, trainable=False)
-    with sw.local(1, 1) as cluster, cluster.session("prod") as session:
-        session.compile(output).run()
-        session.save()
-        exported = sw.serving.export(cluster.store, "prod", tmp_path / "out", weights_only=True)
-    expect_fixed("w/momentum" in exported.shapes, f"it has only {list(exported.shapes)}")
+    w = g.variable("w", (4, 2), init=1)
+    alike = {"w/momentum": (4, 2), "w/adagrad": (4,), "w/adam_steps": ()}
+    loss = sum(g.variable(it, alike[it], init=2, trainable=trainable).sum() for it in alike) * w.sum()
+    counter = g.variable("random_counter", (), "int64")
+    with sw.local(1, 1) as cluster:
+
+        def check(session, folder):
+            session.save()
+            exported = sw.serving.export(
+                cluster.store, session.workspace, tmp_path / folder, weights_only=True
+            )
+            assert set(exported.shapes) == {"w", "random_counter", *alike}
+            assert "w/trace" in {it.name for it in session.variables()}
+
+        with cluster.session("prod") as session:
+            session.compile(counter, Trace(0.1).minimize(loss)).run()
+            check(session, "first")
+            saved = session.save()
+        with cluster.session("trial", fork=("prod", saved.id)) as session:
+            check(session, "forked")
+            session.grow("w", 2)
+            session.reshard("w", 2)
+            check(session, "grown")
 
 
 def test_weights_only_leaves_out_just_what_the_package_keeps_for_training(tmp_path):

@@ -1,6 +1,6 @@
 //! Which of a checkpoint's variables an export has.
 
-use stepwise_graph::Variable;
+use stepwise_graph::{Role, Variable};
 use stepwise_ledger::catalog::{SavedState, SavedVariable};
 use stepwise_tensor::DType;
 use wildmatch::WildMatch;
@@ -46,9 +46,17 @@ const STATE: [&str; 7] =
 /// What a table by key has beside its `keys`, and needs only to admit and evict them.
 const KEY_UPKEEP: [&str; 6] = ["used", "sightings", "step", "admitted", "evicted", "refused"];
 
-/// A checkpoint does not say what a variable is for. So this knows the very names, types and shapes that the package makes, and takes
-/// anything else for a weight: to export too much does no harm.
 fn is_only_for_training(state: &SavedState, variable: &Variable) -> bool {
+    match variable.role {
+        Role::Weight => false,
+        Role::State => true,
+        Role::Unknown => looks_like_state(state, variable),
+    }
+}
+
+/// A variable from before store format 6 has no role. So this knows the very names, types and shapes that the package made until then,
+/// and takes anything else for a weight: to export too much does no harm. No name need ever be added.
+fn looks_like_state(state: &SavedState, variable: &Variable) -> bool {
     let find = |name: &str| state.variable(name).map(|it| &it.declaration.variable);
     let is_count = |it: &Variable| it.dtype == DType::I64 && it.shape.is_empty();
     let Some((owner, last)) = variable.name.rsplit_once('/') else {

@@ -637,8 +637,18 @@ fn declaring_a_variable() -> Step {
     let (mut graph, first) = (Graph::default(), Tensor::scalar(0_i64));
     let (cuts, constraint, origin) = Default::default();
     let (name, dtype, init) = ("v".into(), first.dtype(), Initializer::Value(first));
-    let variable =
-        Variable { name, dtype, shape: vec![], shards: 1, cuts, copies: 1, init, constraint, origin };
+    let variable = Variable {
+        name,
+        dtype,
+        shape: vec![],
+        shards: 1,
+        cuts,
+        copies: 1,
+        init,
+        constraint,
+        origin,
+        role: Default::default(),
+    };
     graph.declare(variable).unwrap();
     Step { graph, feeds: vec![], fetches: vec![], plotted: vec![] }
 }

@@ -199,6 +199,11 @@ impl Graph {
         variable.copies = variable.copies.max(copies);
     }
 
+    /// Says what a variable is for, which changes nothing that the graph computes.
+    pub fn set_role(&mut self, id: VariableRef, role: crate::Role) {
+        self.variables[id.index()].role = role;
+    }
+
     /// Says where a variable's shards have been cut, which changes nothing that the graph computes.
     pub fn set_cuts(&mut self, id: VariableRef, cuts: crate::Cuts) {
         self.variables[id.index()].cuts = cuts;

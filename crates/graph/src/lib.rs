@@ -34,4 +34,4 @@ pub use outline::{Needs, Outline, Region};
 pub use sharding::{Cuts, Sharding};
 pub use step::Step;
 pub use types::{Dim, TensorType};
-pub use variable::{Variable, VariableRef};
+pub use variable::{Role, Variable, VariableRef};

@@ -9,6 +9,18 @@ stepwise_tensor::id! {
     VariableRef(u32)
 }
 
+/// What a variable is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Not said. A variable that starts from a checkpoint then takes its source's role. Those made before store format 6 have none.
+    #[default]
+    Unknown,
+    /// The user's own, which the model may need for its answers.
+    Weight,
+    /// Needed only for training, as an optimizer's state or a dataset's position is.
+    State,
+}
+
 /// A graph's declaration of a named, persistent tensor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Variable {
@@ -30,6 +42,9 @@ pub struct Variable {
     pub constraint: Constraint,
     /// The user's line.
     pub origin: Origin,
+    /// What it is for. Like the initializer, this matters only to the graph that creates it.
+    #[serde(default)]
+    pub role: Role,
 }
 
 impl Variable {

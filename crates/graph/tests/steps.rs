@@ -34,6 +34,7 @@ impl Builder {
         let variable = Variable {
             cuts: Default::default(),
             copies: 1,
+            role: Default::default(),
             name: name.into(),
             dtype: DType::F32,
             shape: vec![6, 2],

@@ -141,7 +141,18 @@ impl PyGraph {
         let (dtype, shape) = (parse(&format!("{:?}", ty.0), origin)?, ty.1);
         let Context { constraint, origin, .. } = context(scope, origin)?;
         let ((shards, copies), cuts) = (kept_as, Default::default());
-        let variable = Variable { name, dtype, shape, shards, cuts, copies, init, constraint, origin };
+        let variable = Variable {
+            name,
+            dtype,
+            shape,
+            shards,
+            cuts,
+            copies,
+            init,
+            constraint,
+            origin,
+            role: stepwise_graph::Role::Weight,
+        };
         Ok(self.graph.declare(variable).map_err(graph_error)?.0)
     }
 
@@ -176,6 +187,12 @@ impl PyGraph {
             }
         }
         (has_hash, moduli, seen)
+    }
+
+    /// See [`Graph::set_role`].
+    fn set_role(&mut self, variable: u32, role: &str, origin: &str) -> PyResult<()> {
+        self.graph.set_role(VariableRef(variable), parse(&format!("{role:?}"), origin)?);
+        Ok(())
     }
 
     /// See [`Graph::raise_copies`].

@@ -188,6 +188,8 @@ def _create_records(session: Session, graph: Graph, wanted: dict[str, _Record]) 
 def _declare(graph: Graph, name: str, wanted: _Record) -> None:
     table, record = wanted.table, _encode(wanted.hashes, len(wanted.table))
     with graph.place():
-        graph.variable(name, record.shape, "int64", record, trainable=False, copies=table.copies)
+        graph.variable(name, record.shape, "int64", record, trainable=False, copies=table.copies)._used_as(
+            "State"
+        )
     graph._warm_starts.attached[name] = False
     graph._side_effects.add(name)

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Mapping
 from contextvars import ContextVar
 from types import MappingProxyType
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import numpy as np
 
@@ -43,7 +43,7 @@ class Variable(Tensor):
     An update that is made under `sw.when` applies only if its condition holds.
     """
 
-    __slots__ = ("_changes", "_index", "_refusal", "copies", "name", "origin", "shards", "trainable")
+    __slots__ = ("_changes", "_index", "_refusal", "_role", "copies", "name", "origin", "shards", "trainable")
 
     shape: tuple[int, ...]
     """The length of each axis. A variable's never vary."""
@@ -76,6 +76,20 @@ class Variable(Tensor):
         self._changes: list[Change] = []
         self._refusal: str | None = None
         """Why optimizers must refuse to train it, if an importer knows that its gradient may be wrong."""
+        self._role: str | None = None
+
+    def _used_as(self, role: Literal["Weight", "State", "Unknown"]) -> Variable:
+        """Records what the package uses it for. An export of weights leaves out state, and a variable of an
+        unknown role takes that of the one that it is copied from. If nothing is said, it is a weight."""
+        if self._role not in (None, role):
+            raise graph_error(
+                f"variable {self.name!r}",
+                "it is trained as a weight, and is also the state of an optimizer or another part of the "
+                "package. Give the weight another name",
+            )
+        self._role = role
+        self.graph._nodes.native.set_role(self._index, role, self.origin)
+        return self
 
     def __repr__(self) -> str:
         return f"Variable({self.name!r}, {self.dtype}, shape={self.shape}, shards={self.shards})"

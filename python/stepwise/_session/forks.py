@@ -68,7 +68,9 @@ def _create(session: Session, source: Source) -> Source:
         # An optimizer's state is named after its variable, and lives with it.
         parent = graph.variables.get(it.name.rpartition("/")[0])
         with graph.place(near=parent if parent is not None and it.shards in (1, parent.shards) else None):
-            graph.variable(it.name, it.shape, it.dtype, first, it.shards, copies=it.copies)
+            graph.variable(it.name, it.shape, it.dtype, first, it.shards, copies=it.copies)._used_as(
+                "Unknown"
+            )
     session.compile([it[np.zeros(0, np.int64)] if it.shape else it for it in graph.variables.values()])
     session._await_loads(None)
     return source

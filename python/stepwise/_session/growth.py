@@ -46,7 +46,7 @@ class Growth(NamedTuple):
                 made.append(
                     graph.variable(name, self.shape(info), info.dtype, init, info.shards, copies=copies)
                 )
-        return made
+        return [it._used_as("Unknown") for it in made]
 
 
 def reserve_of(table: VariableInfo, record: np.ndarray | None, given: int | None) -> int:

@@ -94,7 +94,9 @@ class Dataset:
             raise self._error(
                 "each dataset needs a name of its own. To change one, begin again with a new sw.Graph()"
             )
-        self.position: Variable = graph.variable(f"{name}/position", (), "int64", trainable=False)
+        self.position: Variable = graph.variable(f"{name}/position", (), "int64", trainable=False)._used_as(
+            "State"
+        )
         """How many batches have been taken. It suits a schedule, or a random operation's counter."""
         self._advance = self._outside_blocks(lambda: self.position.add(1))
         graph._side_effects.update([self.position.name, f"{name}/order"])
@@ -300,7 +302,7 @@ class Dataset:
     def _declare(self, name: str, length: int, init: Any) -> Variable:
         self._graph._side_effects.add(name)
         with self._graph.place(near=self.position):
-            return self._graph.variable(name, length, "int64", init, trainable=False)
+            return self._graph.variable(name, length, "int64", init, trainable=False)._used_as("State")
 
     def _create_ledger(self, session: Session, built: BuiltStep, _answer: object) -> None:
         """No step reads the ledger, but it must be made with the position, to say which files that is in."""

@@ -49,7 +49,7 @@ def copy(session: Session, graph: Graph, name: str, saved: dict[str, Any], goes_
         copies = Graph(copies=graph.copies)
         for target, it in wanted.items():
             first = from_checkpoint(workspace, it.name, checkpoint, state=False, owner=owner)
-            copies.variable(target, it.shape, it.dtype, first)
+            copies.variable(target, it.shape, it.dtype, first)._used_as("State")
         return list(copies.variables.values())
 
     if wanted:

@@ -14,7 +14,18 @@ use super::world::{Client, Outcome, World, seconds};
 fn variable(shape: Vec<usize>, shards: u32) -> Variable {
     let (cuts, constraint, origin) = Default::default();
     let (name, dtype, init) = ("v".into(), DType::F32, Initializer::Value(Tensor::scalar(0f32)));
-    Variable { name, dtype, shape, shards, cuts, copies: 1, init, constraint, origin }
+    Variable {
+        name,
+        dtype,
+        shape,
+        shards,
+        cuts,
+        copies: 1,
+        init,
+        constraint,
+        origin,
+        role: Default::default(),
+    }
 }
 
 /// Applies so many operations to a variable of 256 shards, each of which the planner repeats on every shard.

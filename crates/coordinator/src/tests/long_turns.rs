@@ -25,8 +25,18 @@ fn adding_to_all(variables: usize, shards: u32, rows: usize) -> Step {
     let mut update = |index| {
         let (cuts, constraint, origin) = Default::default();
         let (name, dtype, init) = (format!("v{index}"), DType::I64, Initializer::Value(Tensor::scalar(0i64)));
-        let variable =
-            Variable { name, dtype, shape: vec![rows], shards, cuts, copies: 1, init, constraint, origin };
+        let variable = Variable {
+            name,
+            dtype,
+            shape: vec![rows],
+            shards,
+            cuts,
+            copies: 1,
+            init,
+            constraint,
+            origin,
+            role: Default::default(),
+        };
         let variable = graph.declare(variable).unwrap();
         graph.add(Op::Update(variable, UpdateKind::Add), &[x], Default::default()).unwrap()
     };

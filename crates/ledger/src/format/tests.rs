@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use stepwise_graph::{Constraint, Initializer, Origin, TaskKind, Variable};
+use stepwise_graph::{Constraint, Initializer, Origin, Role, TaskKind, Variable};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Allowance, Priority, Subject};
 use stepwise_protocol::keeps::{Fork, Provenance};
@@ -62,7 +62,18 @@ fn part(path: &str, span: std::ops::Range<usize>) -> Part {
 fn variable(name: &str, dtype: DType, init: Initializer) -> Variable {
     let (cuts, constraint) = Default::default();
     let (name, origin) = (name.into(), Origin("train.py:7".into()));
-    Variable { name, dtype, shape: vec![6, 2], shards: 1, cuts, copies: 1, init, constraint, origin }
+    Variable {
+        name,
+        dtype,
+        shape: vec![6, 2],
+        shards: 1,
+        cuts,
+        copies: 1,
+        init,
+        constraint,
+        origin,
+        role: Default::default(),
+    }
 }
 
 /// Every type, every kind of initializer, and every field away from its default.
@@ -192,6 +203,11 @@ fn a_manifest_matches_its_golden_file() {
     };
     check("manifest", metadata());
     check("manifest-with-additions", metadata_with_additions());
+    let mut with_roles = metadata();
+    for (entry, role) in with_roles.catalog.values_mut().skip(1).zip([Role::Weight, Role::State]) {
+        Arc::make_mut(&mut entry.declaration).variable.role = role;
+    }
+    check("manifest-with-roles", with_roles);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
-use stepwise_graph::{Constraint, Initializer, Origin, TaskKind, Variable};
+use stepwise_graph::{Constraint, Initializer, Origin, Role, TaskKind, Variable};
 use stepwise_program::{Homes, MachineId, TaskId};
 use stepwise_protocol::VariableId;
 use stepwise_protocol::keeps::Provenance;
@@ -55,6 +55,16 @@ pub(super) struct StoredDeclaration {
     task_kind: Option<StoredTaskKind>,
     /// The user's file and line.
     origin: String,
+    /// Since version 6, for the variables that have been made since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    role: Option<StoredRole>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum StoredRole {
+    Weight,
+    State,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,7 +147,7 @@ impl StoredVariable {
 
 impl StoredDeclaration {
     fn new(Declaration { variable, first_value, provenance }: &Declaration) -> Self {
-        let Variable { name, dtype, shape, shards, cuts, copies, init, constraint, origin } = variable;
+        let Variable { name, dtype, shape, shards, cuts, copies, init, constraint, origin, role } = variable;
         Self {
             name: name.clone(),
             dtype: match dtype {
@@ -167,6 +177,11 @@ impl StoredDeclaration {
                 TaskKind::Compute => StoredTaskKind::Compute,
             }),
             origin: origin.to_string(),
+            role: match role {
+                Role::Unknown => None,
+                Role::Weight => Some(StoredRole::Weight),
+                Role::State => Some(StoredRole::State),
+            },
         }
     }
 
@@ -192,6 +207,11 @@ impl StoredDeclaration {
             init: self.init.load(dtype)?,
             constraint: Constraint { tasks: self.tasks, kind, near: None },
             origin: Origin(self.origin.into()),
+            role: match self.role {
+                None => Role::Unknown,
+                Some(StoredRole::Weight) => Role::Weight,
+                Some(StoredRole::State) => Role::State,
+            },
         };
         variable.check().map_err(|error| error.to_string())?;
         let first_value = self.first_value.map(|parts| parts.into_iter().map(StoredPart::load).collect());

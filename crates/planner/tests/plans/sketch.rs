@@ -62,6 +62,7 @@ impl Sketch {
             shards,
             cuts: Default::default(),
             copies: 1 + u32::from(self.is_copied),
+            role: Default::default(),
             init,
             constraint,
             origin,

@@ -52,7 +52,7 @@ class Calls(Implied):
             flag = self._graph.variable(
                 f"{self._variables[name].name}/has_changed", (), "bool", trainable=False
             )
-        self._has_changed[name] = flag
+        self._has_changed[name] = flag._used_as("State")
 
     def add(self, program: Program, inputs: Sequence[sw.Tensor]) -> list[Any]:
         """Adds a forward pass to the graph, and gives its outputs."""
@@ -167,7 +167,7 @@ class Calls(Implied):
 
     def _counter(self) -> sw.Variable:
         with self._graph.place():
-            return self._graph.variable(self._counter_name, (), "int64", trainable=False)
+            return self._graph.variable(self._counter_name, (), "int64", trainable=False)._used_as("State")
 
 
 def _after(checks: Sequence[sw.Tensor], x: sw.Tensor) -> sw.Tensor:

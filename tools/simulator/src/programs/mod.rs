@@ -94,6 +94,7 @@ impl Workspace {
         let variable = |name: &str, dtype, shape: &[usize], shards: usize, init| Variable {
             cuts: Default::default(),
             copies: 1,
+            role: Default::default(),
             name: name.into(),
             dtype,
             shape: shape.into(),

@@ -50,7 +50,18 @@ async fn fork_once(caller: &Caller) -> Result<(), Error> {
         let rest = Initializer::Value(Tensor::zeros(dtype, &[]).expect("a scalar fits"));
         let init = Initializer::Import(Box::new(Import { is_fork: true, ..Import::new(source, rest) }));
         let (cuts, constraint, origin) = Default::default();
-        let variable = Variable { name, dtype, shape, shards, cuts, copies: 1, init, constraint, origin };
+        let variable = Variable {
+            name,
+            dtype,
+            shape,
+            shards,
+            cuts,
+            copies: 1,
+            init,
+            constraint,
+            origin,
+            role: Default::default(),
+        };
         let variable = graph.declare(variable).expect("the variable is sound");
         reads.push(graph.add(Op::Read(variable), &[], Default::default()).expect("the read is sound").into());
     }

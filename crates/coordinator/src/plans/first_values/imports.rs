@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_graph::{Fit, Import, ImportSource, Initializer, Variable};
+use stepwise_graph::{Fit, Import, ImportSource, Initializer, Role, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::manifest::{Serial, initializers_of};
@@ -49,7 +49,7 @@ struct Job {
     /// Names the folder of its parts.
     serial: Serial,
     /// What each variable will be declared with, and the positions of its ranges. Their parts are laid over that initializer.
-    variables: BTreeMap<String, (Initializer, Provenance, Range<usize>)>,
+    variables: BTreeMap<String, (Initializer, Role, Provenance, Range<usize>)>,
     ranges: Vec<RangeCopy>,
     /// The workspaces whose checkpoints it reads, and the users by whose right it does.
     sources: BTreeSet<WorkspaceId>,
@@ -154,7 +154,7 @@ impl Imports {
     /// What to put in the catalog for a variable, if its copy is complete.
     pub fn declaration(&self, step: Fingerprint, variable: &Variable) -> Option<Declaration> {
         let job = self.jobs.get(&step).filter(|job| job.failure.is_none() && job.is_done())?;
-        let (init, mut provenance, positions) = job.variables.get(&variable.name)?.clone();
+        let (init, role, mut provenance, positions) = job.variables.get(&variable.name)?.clone();
         let ranges = job.ranges[positions].iter();
         let parts: Vec<_> = ranges.flat_map(|range| range.parts.iter().flatten()).cloned().collect();
         if let Some(Import { source: ImportSource::File { path, .. }, is_optional, .. }) = variable.import()
@@ -164,7 +164,7 @@ impl Imports {
             provenance = Provenance::File(stamp);
         }
         Some(Declaration {
-            variable: Variable { init, ..variable.clone() },
+            variable: Variable { init, role, ..variable.clone() },
             first_value: Some(parts),
             provenance,
         })
@@ -379,7 +379,12 @@ impl Job {
             },
             _ => Provenance::Unknown,
         };
-        self.variables.insert(variable.name.clone(), (init.clone(), provenance, first..self.ranges.len()));
+        let role = match (variable.role, saved) {
+            (Role::Unknown, Some((_, saved))) => saved.declaration.variable.role,
+            (role, _) => role,
+        };
+        self.variables
+            .insert(variable.name.clone(), (init.clone(), role, provenance, first..self.ranges.len()));
         if let Some((metadata, saved)) = saved {
             let parts = saved.parts_for(saved.rows()).into_iter().map(|part| part.path.clone()).collect();
             self.sources.extend(cx.ledger.workspace_named(&metadata.name));

@@ -160,6 +160,7 @@ pub fn adding_with_copies(name: &str, init: Tensor, rows: usize, copies: u32) ->
         shards: 2,
         cuts: Default::default(),
         copies,
+        role: Default::default(),
         init,
         constraint,
         origin,
