@@ -46,8 +46,7 @@ without a manifest. A drop now also deletes the files of older namesakes. Until 
 - **A copy by hand** can be spoilt by requests until the leader notices, within 5 s. Each manifest first looks for the one before it, and if one lands all the same, the log keeps
   the name of the missing one. If a second copy of the newest manifest lands in such a copy, it looks well, and the missing parts are mended as damage at the next manifest or save.
 - **The refusal has a price.** The cluster used to mend a copy by hand unasked. Now, until the command has run, the shards are the only copy of what that lacks, and losing one loses it.
-- **A store that an earlier release began** keeps its bare names, since it must open with no step, and an old cluster that is still running looks for bare fences. Two such buckets can
-  [still harm each other](bugs/buckets_of_an_earlier_release_can_harm_each_other.md), now only between one proof and its write.
+- **A store that an earlier release began** keeps its bare names, since it must open with no step. They are now [a read-only layer under a life](bugs/buckets_of_an_earlier_release_can_harm_each_other.md).
 
 ## Small saves
 

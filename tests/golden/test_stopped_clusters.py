@@ -2,11 +2,18 @@
 
 import json
 import shutil
+import subprocess
 import tarfile
 from pathlib import Path
 
 import pytest
+from pyarrow import fs
 from stopped_cluster import STEPS, facts, start, train
+from waiting import eventually
+
+import stepwise as sw
+from harness.seaweed import ACCESS_KEY, BUCKET, SECRET_KEY, Seaweed
+from stepwise._local import executable
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 
@@ -33,3 +40,40 @@ def test_the_parts_open_without_the_log(tmp_path, expected):
     shutil.rmtree(tmp_path / "master-0")
     with start(tmp_path) as cluster, cluster.session("model") as session:
         assert {name: session.read(name).tobytes().hex() for name in expected["values"]} == expected["values"]
+
+
+@pytest.fixture
+def bucket(tmp_path, expected):
+    """The same store, in S3."""
+    server = Seaweed(tmp_path / "seaweed")
+    try:
+        server.start()
+        endpoint = f"http://127.0.0.1:{server.ports['s3.port']}"
+        s3 = fs.S3FileSystem(
+            access_key=ACCESS_KEY, secret_key=SECRET_KEY, region="us-east-1", endpoint_override=endpoint
+        )
+        for path in filter(Path.is_file, (tmp_path / "store").rglob("*")):
+            with s3.open_output_stream(f"{BUCKET}/{path.relative_to(tmp_path)}") as copy:
+                copy.write(path.read_bytes())
+        yield server.url("store")
+    finally:
+        server.stop()
+
+
+def test_a_bucket_opens_and_its_status_says_what_cleaning_frees(bucket, expected):
+    def command(*words):
+        return subprocess.run([executable(), *words], capture_output=True, text=True).stdout
+
+    def values(session):
+        return {name: session.read(name).tobytes().hex() for name in expected["values"]}
+
+    with sw.local(2, 2, machines=4, store=bucket) as cluster, cluster.session("model") as session:
+        assert values(session) == expected["values"]
+        train(session, [STEPS + 20])
+        session.save()
+        trained = values(session)
+        eventually(lambda: "stepwise store clean" in command("status", "--connect", cluster.address), 120)
+        assert int(command("store", "clean", "--store", bucket).split()[1]) > 0
+        assert not session.scrub()
+    with sw.local(2, 2, machines=4, store=bucket) as cluster, cluster.session("model") as session:
+        assert values(session) == trained

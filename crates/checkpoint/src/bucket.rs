@@ -14,7 +14,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
     BackoffConfig, ClientConfigKey, Error, ListResult, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
-    PutPayload, RetryConfig,
+    PutPayload, RetryConfig, UpdateVersion,
 };
 use stepwise_tensor::Tensor;
 use url::Url;
@@ -177,6 +177,34 @@ impl Bucket {
             io::Write::write_all(&mut room, &chunk)?;
         }
         if room.is_empty() { Ok(Fetched::Whole(contents)) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    }
+
+    /// Replaces a small object if its contents pass a test. The write names their ETag, so it can change no other bucket's.
+    pub(crate) async fn replace_if(
+        &self,
+        name: &Path,
+        test: impl Fn(&[u8]) -> bool,
+        contents: &[u8],
+    ) -> io::Result<()> {
+        self.ask(|| async {
+            let object = self.client()?.get(name).await?;
+            let mode = PutMode::Update(UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None });
+            if test(&object.bytes().await?) {
+                self.client()?.put_opts(name, contents.to_vec().into(), mode.into()).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub(crate) async fn size_of(&self, name: &Path) -> io::Result<Option<u64>> {
+        self.ask(|| async {
+            match self.client()?.head(name).await {
+                Err(error) if is_missing_object(&error) => Ok(None),
+                object => Ok(Some(object?.size)),
+            }
+        })
+        .await
     }
 
     /// Ranges that are near each other come in one request.

@@ -171,6 +171,14 @@ impl Held<'_> {
         Ok(Fetched::Whole(contents))
     }
 
+    pub fn size_of(&self, name: &str) -> io::Result<Option<u64>> {
+        let size = match fs::metadata(self.root.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            found => Some(found?.len()),
+        };
+        self.require_root().and_then(|()| self.require_identity()).map(|()| size)
+    }
+
     pub fn read_ranges(&self, name: &str, ranges: &[std::ops::Range<u64>]) -> io::Result<Vec<u8>> {
         direct::read_ranges(&File::open(self.root.join(name))?, ranges)
     }

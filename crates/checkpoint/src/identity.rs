@@ -4,9 +4,12 @@
 
 use std::hash::{BuildHasher, RandomState};
 
+use stepwise_protocol::store_identity::UPGRADED;
 use stepwise_protocol::{LifeId, StoreIdentity};
 
 pub(crate) const NAME: &str = "identity";
+/// The file in which a life lists those that the store had before it, one identity a line.
+pub(crate) const REPLACED: &str = "replaced";
 pub(crate) const WRONG_STORE: &str = "this is not the cluster's checkpoint store";
 
 /// Begins the file while a backup is being put back, if no cluster may use the store meanwhile.
@@ -47,7 +50,10 @@ pub(crate) fn new_life() -> LifeId {
 }
 
 pub(crate) fn encode(identity: StoreIdentity) -> Vec<u8> {
-    format!("{identity}\n").into_bytes()
+    match identity.life {
+        Some(_) => format!("{identity}\n").into_bytes(),
+        None => format!("{identity} {UPGRADED}\n").into_bytes(),
+    }
 }
 
 pub(crate) fn encode_unfinished(before: Option<StoreIdentity>) -> Vec<u8> {

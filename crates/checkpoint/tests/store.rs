@@ -178,12 +178,11 @@ async fn a_part_that_a_working_store_cannot_give_fails_verification() {
 async fn each_life_has_its_own_files_and_a_store_that_loses_its_identity_keeps_its_only_life() {
     let (root, unknown) = folder();
     fs::write(root.path().join("identity"), "7").unwrap();
-    let first = unknown.as_shown().await.unwrap();
-    assert_eq!(first.create("fences/1", "first").await, Ok(Created::New));
+    assert_eq!(unknown.create("fences/1", "first").await, Ok(Created::New));
     fs::write(root.path().join("identity"), "7 a").unwrap();
     let second = unknown.as_shown().await.unwrap();
     assert_eq!(second.list("fences/").await, Ok(Vec::new()));
-    for name in ["fences/1", "fences/2"] {
+    for name in ["fences/1", "fences/2", "replaced"] {
         assert_eq!(second.create(name, "second").await, Ok(Created::New));
     }
     second.delete(vec!["fences/1".into()]).await.unwrap();

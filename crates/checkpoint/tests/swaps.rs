@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 
-use stepwise_checkpoint::{Created, Store, StoreError};
+use stepwise_checkpoint::{Backup, Created, Store, StoreError};
 use stepwise_protocol::{Part, Piece, Rows, StoreId, StoreIdentity};
 use stepwise_tensor::Tensor;
 use tempfile::TempDir;
@@ -50,8 +50,10 @@ impl Case {
         // In a store that release 0.2 began, the names tell nothing.
         fs::create_dir(parent.path().join("store")).unwrap();
         fs::write(parent.path().join("store/identity"), "7").unwrap();
-        let store = store.as_shown().await.unwrap();
         let part = store.write_part("w/part", &piece()).await.unwrap();
+        let store = store.as_shown().await.unwrap();
+        assert_eq!(store.try_part(&part).await, Ok(()));
+        assert_eq!(store.outline_part(&part, 8).await.unwrap().rows(), &piece().rows);
         fs::write(parent.path().join("store/w/record"), "ours").unwrap();
         let folder = parent.path().join("other");
         match other {
@@ -139,6 +141,10 @@ async fn nothing_is_deleted_from_it() {
 
 type Objects = BTreeMap<String, Vec<u8>>;
 
+fn etag(contents: &[u8]) -> u64 {
+    contents.iter().map(|&byte| u64::from(byte)).sum()
+}
+
 /// A small S3 server with two buckets, the store and another cluster's, behind one address.
 #[derive(Default)]
 struct Server {
@@ -174,6 +180,12 @@ impl Server {
             {
                 ("412 Precondition Failed", Vec::new())
             }
+            ("PUT", _)
+                if head.contains("if-match")
+                    && !head.contains(&format!("if-match: {}\r", etag(&objects[&key]))) =>
+            {
+                ("412 Precondition Failed", Vec::new())
+            }
             ("PUT", _) => {
                 objects.insert(key, body);
                 ("200 OK", Vec::new())
@@ -205,9 +217,10 @@ impl Server {
                 socket.read_exact(&mut body).await.unwrap();
                 let (status, body) = shared.lock().unwrap().answer(&head, body);
                 let head = format!(
-                    "HTTP/1.1 {status}\r\ncontent-length: {}\r\netag: a\r\nconnection: close\r\n\
+                    "HTTP/1.1 {status}\r\ncontent-length: {}\r\netag: {}\r\nconnection: close\r\n\
                      last-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n\r\n",
-                    body.len()
+                    body.len(),
+                    etag(&body)
                 );
                 let _ = socket.write_all(&[head.as_bytes(), &body].concat()).await;
             }
@@ -257,17 +270,82 @@ async fn a_bucket_that_stands_in_keeps_its_files_and_is_not_believed_to_lack_our
     }
 }
 
-/// The other bucket takes the store's place just after the proof, and neither has a life in its names.
+/// Two buckets that an earlier release began, with the same bare names.
+fn old_buckets() -> [Objects; 2] {
+    ["7", "8"].map(|id| {
+        let names = ["identity", "fences/1", "workspaces/a", "workspaces/b", &format!("workspaces/of{id}")]
+            .map(String::from);
+        Objects::from(names.map(|name| (name, id.into())))
+    })
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: buckets_of_an_earlier_release_can_harm_each_other")]
 async fn so_does_one_that_an_earlier_release_began_as_it_began_ours() {
     let (server, unknown) = Server::start().await;
-    let buckets =
-        ["7", "8"].map(|id| Objects::from(["identity", "w/part"].map(|name| (name.into(), id.into()))));
-    *server.lock().unwrap() = Server { buckets: buckets.clone(), away: 1..2, ..Server::default() };
-    let _ = unknown.expecting(StoreIdentity::parse("7")).delete(vec!["w/part".into()]).await;
-    let after = server.lock().unwrap().buckets[1].clone();
-    assert!(after == buckets[1], "known issue: buckets_of_an_earlier_release_can_harm_each_other");
+    let (before, store) = (old_buckets(), unknown.expecting(StoreIdentity::parse("7")));
+    for away in (0..8).flat_map(|start| (1..5).map(move |count| start..start + count)) {
+        for call in 0..5 {
+            *server.lock().unwrap() = Server { buckets: before.clone(), ..Server::default() };
+            store.get("workspaces/a").await.unwrap();
+            *server.lock().unwrap() =
+                Server { buckets: before.clone(), away: away.clone(), ..Server::default() };
+            let is_right = match call {
+                0 => store.get("workspaces/a").await.map(|found| found == Some("7".into())),
+                1 => store.list("workspaces/o").await.map(|names| names == ["workspaces/of7"]),
+                2 => store.create("fences/2", "x").await.map(|created| created == Created::New),
+                3 => store.write_part("workspaces/a", &piece()).await.map(|_| true),
+                _ => store.delete(vec!["workspaces/a".into()]).await.map(|()| true),
+            };
+            assert!(
+                matches!(is_right, Ok(true) | Err(StoreError::Unavailable { .. })),
+                "{away:?} {call}: {is_right:?}"
+            );
+            let mut after = server.lock().unwrap().buckets[1].clone();
+            after.retain(|name, _| !name.contains("_0000000000000007"));
+            assert_eq!(after, before[1], "{away:?} {call}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_releases_files_are_read_through_and_stay_until_the_bucket_is_cleaned() {
+    let (server, unknown) = Server::start().await;
+    server.lock().unwrap().buckets = old_buckets();
+    let part = unknown.write_part("workspaces/part.safetensors", &piece()).await.unwrap();
+    let store = unknown.as_shown().await.unwrap();
+    let objects = || server.lock().unwrap().buckets[0].clone();
+    assert_eq!(store.read_part(&part).await, Ok(piece()));
+    assert_eq!(store.create("fences/1", "x").await, Ok(Created::AlreadyThere));
+    assert_eq!(store.create("fences/2", "x").await, Ok(Created::New));
+    assert_eq!(objects()["identity"], b"0000000000000007 upgraded\n");
+
+    store.delete(vec!["workspaces/a".into(), part.path.clone()]).await.unwrap();
+    assert!(objects().contains_key("workspaces/a"));
+    assert_eq!(store.reclaimable_bytes().await, Ok(1 + part.bytes));
+    let check = async |store: &Store| {
+        assert_eq!(store.list("workspaces/").await.unwrap(), ["workspaces/b", "workspaces/of7"]);
+        assert_eq!(store.list("fences/").await.unwrap(), ["fences/1", "fences/2"]);
+        assert_eq!(store.get("workspaces/a").await, Ok(None));
+        assert_eq!(store.get("workspaces/b").await, Ok(Some("7".into())));
+    };
+    check(&store).await;
+
+    let folder = tempfile::tempdir().unwrap();
+    for (name, bytes) in objects() {
+        fs::create_dir_all(folder.path().join(&name).parent().unwrap()).unwrap();
+        fs::write(folder.path().join(name), bytes).unwrap();
+    }
+    let copy = Store::open(folder.path().to_str().unwrap()).unwrap();
+    check(&copy.as_shown().await.unwrap()).await;
+    Backup::open(&copy).await.unwrap().put_back(&copy, true).await.unwrap();
+    copy.delete_other_lives().await.unwrap();
+    check(&copy.as_shown().await.unwrap()).await;
+
+    server.lock().unwrap().buckets[0].remove("identity");
+    assert_eq!(unknown.identify(StoreId(9)).await.ok(), StoreIdentity::parse("7"));
+    assert_eq!(unknown.delete_other_lives().await, Ok(2));
+    assert_eq!((objects().len(), store.reclaimable_bytes().await), (5, Ok(0)));
+    check(&store).await;
 }
 
 #[tokio::test]

@@ -38,6 +38,7 @@ struct LeaderTerm {
     leadership: Leadership<Replicated>,
     coordinator: Coordinator,
     store: Store,
+    reclaimable: store::Reclaimable,
     began: Instant,
     /// The processor time that had been taken by then.
     cpu_before: f64,
@@ -76,6 +77,7 @@ impl LeaderTerm {
         Self {
             coordinator: Coordinator::new(ledger, terms, master.settings.clone(), Duration::ZERO),
             store: Store::clone(&master.store),
+            reclaimable: store::Reclaimable::default(),
             leadership,
             began: Instant::now(),
             cpu_before: cpu_seconds(),
@@ -140,6 +142,9 @@ impl LeaderTerm {
         self.handle(Input::Tick);
         self.shares.review(&self.coordinator);
         self.planners.start_due();
+        if let Some(measurement) = self.reclaimable.measure_if_due(&self.store) {
+            self.tasks.spawn(measurement);
+        }
     }
 
     /// Handles an input, at the cost of the client who sent it, if one did. Gives that client's share.
@@ -220,6 +225,11 @@ impl LeaderTerm {
                 if let Ok(Reply::Status(status)) = &mut outcome {
                     status.load.seconds = self.began.elapsed().as_secs_f64();
                     status.load.cpu_seconds = cpu_seconds() - self.cpu_before;
+                }
+                if let Ok(Reply::VitalsReport(report)) = &mut outcome
+                    && let Some(bytes) = &mut report.reclaimable_bytes
+                {
+                    *bytes = self.reclaimable.bytes();
                 }
                 self.audit.answered(id, call, &outcome);
                 if let Some(Outbox::Client(outbox)) = self.links.get(&id) {

@@ -1,12 +1,47 @@
 //! The coordinator's calls to the checkpoint store.
 
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use stepwise_checkpoint::{Created, Store, StoreError};
 use stepwise_coordinator::{StoreCall, StoreOutput};
 
 /// A last resort, for a store that keeps a call for one object barely alive. It gives up on a silent one sooner by itself.
 const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// What an earlier release has left in the store is measured at most this often.
+const MEASURE_EVERY: Duration = Duration::from_secs(30);
+/// After such a measurement, the leader also waits for this many times as long as it took.
+const REST_AFTER_MEASURING: u32 = 100;
+
+/// The last [`Store::reclaimable_bytes`], and when to ask again, unless that is under way.
+pub(crate) struct Reclaimable(Arc<Mutex<(u64, Option<Instant>)>>);
+
+impl Default for Reclaimable {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new((0, Some(Instant::now() + MEASURE_EVERY)))))
+    }
+}
+
+impl Reclaimable {
+    pub fn bytes(&self) -> u64 {
+        self.0.lock().expect("nothing panics under this lock").0
+    }
+
+    pub fn measure_if_due(&self, store: &Store) -> Option<impl Future<Output = ()> + use<>> {
+        let began = Instant::now();
+        self.0.lock().expect("nothing panics under this lock").1.take_if(|due| *due <= began)?;
+        let (store, shared) = (store.clone(), self.0.clone());
+        Some(async move {
+            let bytes = store.reclaimable_bytes().await;
+            let mut state = shared.lock().expect("nothing panics under this lock");
+            *state = (
+                bytes.unwrap_or(state.0),
+                Some(began + MEASURE_EVERY + began.elapsed() * REST_AFTER_MEASURING),
+            );
+        })
+    }
+}
 
 pub(crate) async fn call(store: &Store, call: StoreCall) -> Result<StoreOutput, String> {
     // These take a request for each page or object, and the store bounds each of those.

@@ -13,6 +13,8 @@ use crate::{LifeId, StoreId};
 const SEPARATOR: char = '_';
 /// How many hexadecimal digits the life has there.
 const LIFE_DIGITS: usize = 16;
+/// Follows an identity that has no life, so that release 0.2 cannot read it.
+pub const UPGRADED: &str = "upgraded";
 
 /// What a store's file `identity` says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,11 +26,16 @@ pub struct StoreIdentity {
 }
 
 impl StoreIdentity {
+    /// The life in the names of the files that this release writes. A store that has none uses its own number, which is as random.
+    pub fn life_of_new_files(self) -> LifeId {
+        self.life.unwrap_or(LifeId(self.store.0))
+    }
+
     /// Reads what [`Display`](fmt::Display) wrote.
     pub fn parse(text: &str) -> Option<Self> {
         let number = |word| u64::from_str_radix(word, 16).ok();
         match text.split_whitespace().collect::<Vec<_>>()[..] {
-            [store] => Some(Self { store: StoreId(number(store)?), life: None }),
+            [store] | [store, UPGRADED] => Some(Self { store: StoreId(number(store)?), life: None }),
             [store, life] => Some(Self { store: StoreId(number(store)?), life: Some(LifeId(number(life)?)) }),
             _ => None,
         }

@@ -105,6 +105,9 @@ pub struct VitalsReport {
     pub revoked: Vec<String>,
     /// Those that the caller may open.
     pub workspaces: Vec<Vitals>,
+    /// How much `stepwise store clean` would free of what an earlier release wrote. Only a node is told.
+    #[serde(default)]
+    pub reclaimable_bytes: Option<u64>,
 }
 
 /// How one workspace is doing.

@@ -72,7 +72,7 @@ impl Backup {
     async fn open_stems(store: &Store, only: Option<&str>) -> Result<Self> {
         let (source, identity) = match store.shown().await? {
             Shown::Sound(identity) => (store.expecting(Some(identity)), identity),
-            Shown::Unfinished(Some(identity)) => (store.in_life(identity.life), identity),
+            Shown::Unfinished(Some(identity)) => (store.assuming(identity), identity),
             _ => {
                 let why =
                     format!("{} is no checkpoint store: it has no sound file 'identity'", store.location());

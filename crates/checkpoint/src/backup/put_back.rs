@@ -11,11 +11,10 @@ use stepwise_protocol::store_identity::path_of;
 use stepwise_protocol::{LifeId, StoreIdentity};
 
 use super::{Backup, COPIES_AT_ONCE, Copied, Findings};
-use crate::identity::{self, Shown};
+use crate::identity::{self, REPLACED, Shown};
+use crate::store::inherited::hidden_by;
 use crate::{Result, Store, StoreError};
 
-/// The file in which a life lists those that the store had before it, one identity a line.
-const REPLACED: &str = "replaced";
 /// How often a store that is put back onto itself is listed, while deletions that were on their way still land.
 const MOST_LISTINGS: usize = 10;
 /// The prefixes of all the files that belong to a life.
@@ -57,7 +56,8 @@ impl Backup {
         if before.whole().is_none() {
             store.replace(identity::NAME, identity::encode_unfinished(None), None).await?;
         }
-        let lives = store.lives().await?.into_iter().chain(before.whole().map(|it| it.life));
+        let lives =
+            store.lives(self.identity.store).await?.into_iter().chain(before.whole().map(|it| it.life));
         let lines: BTreeSet<_> =
             lives.map(|life| format!("{}\n", StoreIdentity { life, ..self.identity })).collect();
         target.replace(REPLACED, String::from_iter(lines).into_bytes(), None).await?;
@@ -168,7 +168,8 @@ async fn give_up(store: &Store, before: Shown, life: LifeId) -> Result<()> {
 }
 
 impl Store {
-    /// Deletes the files of every life but the present one, and says how many there were. No backup may be on its way back.
+    /// Deletes the files of every life but the present one, and those inherited ones that it has deleted. Says how many there were.
+    /// No backup may be on its way back.
     pub async fn delete_other_lives(&self) -> Result<usize> {
         let store = self.as_shown().await?;
         let Some(identity) = store.identity() else {
@@ -178,7 +179,7 @@ impl Store {
         let replaced = String::from_utf8_lossy(&store.get(REPLACED).await?.unwrap_or_default()).into_owned();
         let known: BTreeSet<_> =
             replaced.lines().filter_map(StoreIdentity::parse).chain([identity]).map(|it| it.life).collect();
-        if let Some(&life) = store.lives().await?.difference(&known).next() {
+        if let Some(&life) = store.lives(identity.store).await?.difference(&known).next() {
             return Err(StoreError::Invalid(format!(
                 "{} has a life that no backup was put back over, as when one has been copied in by hand, so nothing is deleted. \
                  Its file 'identity' says '{identity}'. If the other life is the one to keep, write '{}' there. \
@@ -187,12 +188,19 @@ impl Store {
                 StoreIdentity { life, ..identity }
             )));
         }
-        let mut others = Vec::new();
+        let (mut others, mut whiteouts) = (Vec::new(), Vec::new());
         for prefix in OF_A_LIFE {
-            let files = store.list_files(prefix).await?;
-            others.extend(files.into_iter().filter(|file| path_of(file).1 != identity.life));
+            for file in store.list_stored(prefix).await? {
+                if ![identity.life, Some(identity.life_of_new_files())].contains(&path_of(&file).1) {
+                    others.push(file);
+                } else if let Some((hidden, _)) = hidden_by(&file) {
+                    others.push(hidden);
+                    whiteouts.push(file);
+                }
+            }
         }
         let count = others.len();
-        store.by_real_names().delete(others).await.map(|()| count)
+        store.by_real_names().delete(others).await?;
+        store.by_real_names().delete(whiteouts).await.map(|()| count)
     }
 }

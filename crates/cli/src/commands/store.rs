@@ -42,7 +42,7 @@ enum Action {
         #[command(flatten)]
         target: Target,
     },
-    /// Delete what the store held before a backup was put back. Never run this beside `put-back`
+    /// Delete what the store held before a backup was put back, and an earlier release's unneeded files. Never run this beside `put-back`
     Clean {
         #[command(flatten)]
         target: Target,

@@ -101,6 +101,12 @@ pub(super) fn describe(vitals_report: &VitalsReport) -> String {
     text.extend(
         vitals_report.store_error.iter().map(|error| format!("The checkpoint store is failing: {error}\n")),
     );
+    if let Some(bytes @ 1..) = vitals_report.reclaimable_bytes {
+        text += &format!(
+            "The checkpoint store keeps {} that an earlier release wrote and nothing needs. `stepwise store clean` frees it\n",
+            ByteSize(bytes)
+        );
+    }
     text + &describe_unrecovered(vitals_report)
 }
 

@@ -57,6 +57,8 @@ impl Coordinator {
             slow_machines: slow.map(|(_, entry)| entry.name.clone()).collect(),
             store_error: store_error.or_else(|| self.cx.damage_to_allowances()),
             unrecoverable: damaged.chain(orphans).collect(),
+            // The driver measures it.
+            reclaimable_bytes: user.is_none().then_some(0),
             recovering: self.recovering_names(user),
             revoked: self.cx.revoked_users().filter(|_| user.is_none()).map(String::from).collect(),
             workspaces: workspaces

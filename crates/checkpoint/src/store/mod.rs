@@ -1,6 +1,8 @@
 //! One interface to both kinds of store.
 
-use std::collections::BTreeSet;
+pub(crate) mod inherited;
+mod lives;
+
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -8,9 +10,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use stepwise_ledger::manifest::FENCES;
 use stepwise_protocol::store_identity::{file_of, path_of};
-use stepwise_protocol::{LifeId, Part, Piece, StoreId, StoreIdentity};
+use stepwise_protocol::{LifeId, Part, Piece, StoreIdentity};
 use stepwise_tensor::{DType, Tensor};
 use url::Url;
 
@@ -19,7 +20,7 @@ use crate::folder::{Folder, Held, NO_FOLDER};
 use crate::format::{
     Encoded, {self},
 };
-use crate::identity::{self, Shown};
+use crate::identity;
 use crate::{Result, StoreError};
 
 /// The largest record, such as a manifest, that is written to the store or read from it.
@@ -28,6 +29,7 @@ pub(crate) const MAX_RECORD_BYTES: u64 = 1 << 30;
 const DELETES_AT_ONCE: usize = 16;
 /// For this long after a bucket has proved its identity, writes to it begin without asking again.
 const PROOF_LASTS: Duration = Duration::from_secs(5);
+const UNSTEADY: &str = "it has changed between two requests";
 
 /// Where checkpoints are kept. Cheap to clone. Its methods need a Tokio runtime with time and I/O enabled.
 ///
@@ -40,6 +42,8 @@ pub struct Store {
     location: Arc<str>,
     /// The life whose files the names mean.
     life: Option<LifeId>,
+    /// Whether they also mean the [`inherited`] files of an earlier release.
+    inherits: bool,
     /// The identity that it must show, and when it last did.
     identity: Option<StoreIdentity>,
     proved_at: Arc<Mutex<Option<Instant>>>,
@@ -105,82 +109,10 @@ impl Store {
             backend,
             location: public.trim_end_matches('/').into(),
             life: None,
+            inherits: false,
             identity: None,
             proved_at: Arc::default(),
         })
-    }
-
-    /// The same store, but unavailable whenever it does not show this identity.
-    ///
-    /// No file of another store is changed, and nothing that another store says is believed: not that a record has been
-    /// created, nor that something is missing or damaged.
-    #[must_use]
-    pub fn expecting(&self, identity: Option<StoreIdentity>) -> Self {
-        let proved_at = if identity == self.identity { self.proved_at.clone() } else { Arc::default() };
-        Self { life: identity.and_then(|it| it.life), identity, proved_at, ..self.clone() }
-    }
-
-    /// The same store, expecting the identity that it shows now. This is how a tool that has no cluster opens one.
-    pub async fn as_shown(&self) -> Result<Self> {
-        match self.shown().await? {
-            Shown::Unfinished(_) => Err(self.away(identity::NOT_PUT_BACK)),
-            shown => Ok(self.expecting(shown.whole())),
-        }
-    }
-
-    /// The files of a life, whichever identity the store shows.
-    pub(crate) fn in_life(&self, life: Option<LifeId>) -> Self {
-        Self { life, ..self.expecting(None) }
-    }
-
-    /// The same store, in which names are those that [`Self::list_files`] gives.
-    pub(crate) fn by_real_names(&self) -> Self {
-        Self { life: None, ..self.clone() }
-    }
-
-    /// The store's identity. A store that has none is given the one proposed, in its first life.
-    pub async fn identify(&self, proposed: StoreId) -> Result<StoreIdentity> {
-        self.make_root().await?;
-        if self.shown().await? == Shown::Missing {
-            let life = self.only_life(proposed).await?;
-            let first = identity::encode(StoreIdentity { store: proposed, life });
-            let _ = self.put(identity::NAME, first, None, Mode::IfAbsent).await?;
-        }
-        let found = self.as_shown().await?.identity;
-        found
-            .ok_or_else(|| self.unavailable(identity::NAME, io::Error::other("it is not a store's identity")))
-    }
-
-    /// The life of a store that has lost only its identity, or else a first one.
-    async fn only_life(&self, store: StoreId) -> Result<Option<LifeId>> {
-        let mut lives = self.in_life(None).lives().await?;
-        if lives.len() > 1 {
-            let lines: Vec<_> =
-                lives.into_iter().map(|life| StoreIdentity { store, life }.to_string()).collect();
-            return Err(self.away(&format!(
-                "its file '{}' is missing, and it has had several lives. Write the line of the present one there: {lines:?}",
-                identity::NAME
-            )));
-        }
-        Ok(lives.pop_first().unwrap_or(Some(identity::new_life())))
-    }
-
-    /// The lives that have a fence, as each does that a cluster has used.
-    pub(crate) async fn lives(&self) -> Result<BTreeSet<Option<LifeId>>> {
-        Ok(self.list_files(FENCES).await?.iter().map(|fence| path_of(fence).1).collect())
-    }
-
-    /// The identity that the store has, if it has one. Nothing is written.
-    pub async fn shown_identity(&self) -> Result<Option<StoreIdentity>> {
-        Ok(if let Shown::Sound(identity) = self.shown().await? { Some(identity) } else { None })
-    }
-
-    pub(crate) async fn shown(&self) -> Result<Shown> {
-        Ok(Shown::of(self.read_record(identity::NAME).await?.as_deref()))
-    }
-
-    pub(crate) fn identity(&self) -> Option<StoreIdentity> {
-        self.identity
     }
 
     pub(crate) async fn make_root(&self) -> Result<()> {
@@ -247,6 +179,10 @@ impl Store {
 
     /// Asks for a part's first byte and its last, which takes no memory. It shows only whether the store answers for that part.
     pub async fn try_part(&self, part: &Part) -> Result<()> {
+        self.in_either_layer(&part.path, |layer| async move { layer.try_file(part).await }).await
+    }
+
+    async fn try_file(&self, part: &Part) -> Result<()> {
         let (path, offsets) = (self.file(&part.path)?, [0, part.bytes.saturating_sub(1)]);
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
@@ -260,6 +196,11 @@ impl Store {
 
     /// These ranges of a part's bytes, one after another.
     pub(crate) async fn read_ranges(&self, name: &str, ranges: Vec<Range<u64>>) -> Result<Vec<u8>> {
+        let ranges = &ranges;
+        self.in_either_layer(name, |layer| async move { layer.read_file(name, ranges.clone()).await }).await
+    }
+
+    async fn read_file(&self, name: &str, ranges: Vec<Range<u64>>) -> Result<Vec<u8>> {
         let path = self.file(name)?;
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
@@ -298,6 +239,9 @@ impl Store {
             return Err(StoreError::Invalid(why));
         }
         self.prove_identity_before_writing().await?;
+        if self.is_inherited(name).await? {
+            return Ok(Created::AlreadyThere);
+        }
         let created = self.put(name, contents, None, Mode::IfAbsent).await?;
         self.prove_identity().await.map(|()| created)
     }
@@ -307,6 +251,14 @@ impl Store {
         let contents = self.read_record(name).await;
         if !matches!(contents, Err(StoreError::Unavailable { .. })) {
             self.prove_identity().await?;
+        }
+        // Another bucket can have a record of the same bare name.
+        if self.inherits
+            && self.is_doubted()
+            && matches!(contents, Ok(Some(_)))
+            && self.read_record(name).await != contents
+        {
+            return Err(self.unavailable(name, io::Error::other(UNSTEADY)));
         }
         if contents == Ok(None)
             && self.is_doubted()
@@ -334,19 +286,35 @@ impl Store {
     /// ones also gets those whose writers died.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
         let files = self.list_files(prefix).await?;
-        let own = files.iter().map(|file| path_of(file)).filter(|(_, life)| *life == self.life);
+        let own = files
+            .iter()
+            .map(|file| path_of(file))
+            .filter(|(_, life)| *life == self.life || self.inherits && life.is_none());
         let mut names: Vec<_> = own.map(|(name, _)| name).collect();
         names.sort_unstable();
+        names.dedup();
         Ok(names)
     }
 
     /// The same for the files of every life, under the names that they really have.
     pub async fn list_files(&self, prefix: &str) -> Result<Vec<String>> {
+        let mut files = self.list_stored(prefix).await?;
+        inherited::apply_whiteouts(&mut files);
+        Ok(files)
+    }
+
+    /// The same, with whiteouts and the files that they hide.
+    pub(crate) async fn list_stored(&self, prefix: &str) -> Result<Vec<String>> {
         let mut pages = self.list_pages(prefix).await?;
         self.prove_identity().await?;
         let is_ours = |page: &Vec<String>| page.iter().any(|file| path_of(file).1 == self.life);
         if self.is_doubted() && !pages.iter().all(is_ours) {
             let again = self.list_pages(prefix).await?;
+            let bare =
+                |pages: &[Vec<String>]| pages.concat().into_iter().filter(|file| path_of(file).1.is_none());
+            if self.inherits && !bare(&again).eq(bare(&pages)) {
+                return Err(self.by_real_names().unavailable(prefix, io::Error::other(UNSTEADY)));
+            }
             if again != pages {
                 self.prove_identity().await?;
                 pages.extend(again);
@@ -391,6 +359,11 @@ impl Store {
     }
 
     async fn delete_one(&self, name: &str) -> Result<()> {
+        self.delete_inherited(name).await?;
+        self.delete_file(name).await
+    }
+
+    async fn delete_file(&self, name: &str) -> Result<()> {
         let path = self.file(name)?;
         let outcome = match &self.backend {
             Backend::Folder(folder) => self.holding(folder, move |held| held.delete(path.as_ref())).await,
@@ -428,7 +401,7 @@ impl Store {
 
     async fn put(&self, name: &str, head: Vec<u8>, body: Option<Tensor>, mode: Mode) -> Result<Created> {
         let path = self.file(name)?;
-        let identity = self.identity.filter(|_| name != identity::NAME);
+        let identity = self.identity.filter(|_| self.inherits || name != identity::NAME);
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
                 let put = move |folder: &Folder| {
@@ -445,6 +418,16 @@ impl Store {
 
     /// Also gives whether the very folder that answered shows the identity.
     async fn fetch(&self, name: &str, sizes: RangeInclusive<u64>) -> Result<(Fetched, Result<()>)> {
+        let own = self.fetch_file(name, sizes.clone()).await?;
+        let ((Fetched::Missing, Ok(())), Some(bare)) = (&own, self.inherited(name)) else { return Ok(own) };
+        let inherited = bare.fetch_file(name, sizes).await?;
+        match &inherited.0 {
+            Fetched::Whole(file) if self.has_whiteout(name, file.bytes().len() as u64).await? => Ok(own),
+            _ => Ok(inherited),
+        }
+    }
+
+    async fn fetch_file(&self, name: &str, sizes: RangeInclusive<u64>) -> Result<(Fetched, Result<()>)> {
         let (path, is_identity) = (self.file(name)?, name == identity::NAME);
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
