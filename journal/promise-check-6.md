@@ -31,7 +31,7 @@ No acknowledged save was lost, and no step gave a wrong value.
 
 | Row | What happened | Seen | Now |
 |--:|---|---|---|
-| 105, 115 | A table grew after a backup was taken. When that went back into a stopped cluster, the table did not: it could not be loaded, or after two growths was gone, and the next `compile` made an empty one | Nights' seed 32, and then a program that always shows it | [Open](bugs/growth_outlasts_the_backup_that_is_put_back.md) |
+| 105, 115 | A table grew after a backup was taken. When that went back into a stopped cluster, the table did not: it could not be loaded, or after two growths was gone, and the next `compile` made an empty one | Nights' seed 32, and then a program that always shows it | [Fixed](bugs/growth_outlasts_the_backup_that_is_put_back.md) |
 | 37 | A save was acknowledged after 31.0 s, on a store that took 0.5 to 2.5 s over each request. No save of its workspace was ahead of it. The load was 52, and the recorder was not kept waiting | The recorder's seed 404001 | [Open](bugs/small_saves_crawl_on_a_slow_store.md), as in the fifth check |
 | 62 | Two loops raised `ResultExpired` for fetches of under 300 bytes, when answers were lost and then the masters' log. Their weights ended right | The recorder's seed 405002, and one more loop in 406002 | The documents now allow it, so it breaks only the row's old wording. Their advice to fetch under 64 KiB does not help there |
 | 127 | Putting a busy cluster's store back onto itself failed 45 times in 46, on a manifest that had just been replaced | Nights' seeds 21 to 24 | [Fixed](bugs/put_back_onto_a_busy_store_fails.md) by `3121cd83` |

@@ -7,6 +7,9 @@ After one growth the grown variables stay instead, and give `CheckpointError`, s
 **Cause.** `replace`, in the coordinator's `workspace/barriers.rs`, removes the old table by an ordinary drop, at the step of the save that `grow` has just made. A drop that directly follows a
 checkpoint stands through a rollback to it (`variable_drops.rs` in the ledger). So the old table never comes back from a checkpoint of that step, such as the last night's final save.
 
-**Still open.** A drop that is part of a replacement should not stand when its successor cannot be loaded. The checkpoint is unharmed, and `session.restore` of it brings the table back.
+**Fix.** The ledger records that the old variable was replaced, and such a drop never stands through a loss. A growth that has returned is in a checkpoint of its own, so only a
+rollback past that one undoes it. A grown copy whose first value went with the store is also a reason to fall back to the backup, where it used to count as beyond help.
 
-**Test.** `test_the_rollback_brings_back_the_table_of_the_backup`, in `tests/cluster/test_growth_and_backups.py`, is expected to fail.
+Letting any drop fall when its name's next variable cannot be loaded would have needed no new field. But a user who drops a variable and makes another of its name wants the first one gone.
+
+**Test.** `tests/cluster/test_growth_and_backups.py`.

@@ -221,6 +221,8 @@ pub enum Edit {
     Loop(String, SessionId, LoopState),
     /// The shard's present home is where it has been asked for.
     Asked(ShardId),
+    /// Drops a variable whose name a copy of it is about to take.
+    ReplaceVariable(VariableId),
 }
 
 impl Edit {
@@ -230,6 +232,7 @@ impl Edit {
             Self::Commit(_)
             | Self::CreateVariable(..)
             | Self::DropVariable(_)
+            | Self::ReplaceVariable(_)
             | Self::Reshard(..)
             | Self::Saved { .. }
             | Self::Keep { .. }

@@ -67,6 +67,7 @@ impl LaggingCopies {
             Edit::RollBack(_)
             | Edit::MoveVariable(..)
             | Edit::DropVariable(_)
+            | Edit::ReplaceVariable(_)
             | Edit::Reshard(..)
             | Edit::Resplit(..) => self.0.clear(),
             _ => {}

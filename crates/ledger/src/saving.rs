@@ -134,13 +134,14 @@ impl Saving {
         self.repair != Repair::NotOwed
     }
 
-    /// Where to go back to, for as long as the base checkpoint is damaged and that one is not.
+    /// Where to go back to, for as long as the base checkpoint or a growth since then is damaged, and that one is not.
     pub fn fallback(&self, metadata: &Metadata) -> Option<&Fallback> {
         let Repair::Owed(Some(fallback)) = &self.repair else { return None };
         let is_sound = |state: &Arc<SavedState>| self.damage_in(state).is_none();
         let is_usable =
             fallback.checkpoint.is_none() || metadata.checkpoint(fallback.checkpoint).is_some_and(is_sound);
-        (is_usable && !metadata.base().is_none_or(is_sound)).then_some(fallback)
+        let is_needed = !metadata.base().is_none_or(is_sound) || !metadata.lost_replacements(self).is_empty();
+        (is_usable && is_needed).then_some(fallback)
     }
 
     /// Whether loading these rows of a variable in the catalog would read a damaged part.

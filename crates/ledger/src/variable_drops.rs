@@ -2,6 +2,9 @@
 //!
 //! Rule: a fault undoes only the drops that came after a step which it undoes. That step may need the variable when it is run
 //! again, whereas the steps after an earlier drop would run again on a variable that they never had.
+//!
+//! A variable that gives way to a grown copy of itself is recorded as a drop too, but nobody wanted it gone. So that never stands
+//! through a loss: the variable has the size that it has in the checkpoint.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -35,6 +38,9 @@ pub(crate) struct VariableDrop {
     pub after: StepNumber,
     /// Whether any step may have read or written it.
     pub was_used: bool,
+    /// Whether a copy of it took its name.
+    #[serde(default)]
+    pub was_replaced: bool,
 }
 
 impl VariableDrop {
@@ -42,9 +48,11 @@ impl VariableDrop {
         size_of::<Self>() + self.name.len()
     }
 
-    /// Whether the checkpoint has the variable, and no step came between the two.
+    /// Whether the checkpoint has the variable, and it was dropped for good with no step between the two.
     fn directly_follows(&self, checkpoint: &SavedState) -> bool {
-        self.after == checkpoint.step && checkpoint.variables.contains_key(&self.variable)
+        !self.was_replaced
+            && self.after == checkpoint.step
+            && checkpoint.variables.contains_key(&self.variable)
     }
 }
 
@@ -56,9 +64,12 @@ impl VariableDrops {
 
     /// The variables whose last drop directly followed this checkpoint.
     pub(crate) fn standing(&self, checkpoint: &SavedState) -> BTreeSet<VariableId> {
+        self.last_of_each().filter(|it| it.directly_follows(checkpoint)).map(|it| it.variable).collect()
+    }
+
+    fn last_of_each(&self) -> impl Iterator<Item = &VariableDrop> {
         let mut seen = BTreeSet::new();
-        let last = self.kept.iter().rev().filter(|it| seen.insert(it.variable));
-        last.filter(|it| it.directly_follows(checkpoint)).map(|it| it.variable).collect()
+        self.kept.iter().rev().filter(move |it| seen.insert(it.variable))
     }
 
     /// Those that directly follow the `base` checkpoint are never forgotten. It has only so many variables.
@@ -89,9 +100,27 @@ impl Metadata {
         self.dropped_since(base).filter(|(id, _)| !standing.contains(id)).collect()
     }
 
-    pub(crate) fn drop_variable(&mut self, variable: VariableId, was_used: bool) {
+    /// The variables that have the names of those of a checkpoint which were replaced. A loss that goes back to it undoes them.
+    pub fn replacements_since(&self, checkpoint: &SavedState) -> impl Iterator<Item = VariableId> {
+        let replaced = self
+            .drops
+            .last_of_each()
+            .filter(|it| it.was_replaced && checkpoint.variables.contains_key(&it.variable));
+        replaced.filter_map(|it| self.variable(&it.name).map(|(id, _)| id).filter(|&id| id != it.variable))
+    }
+
+    /// The replacements since the base checkpoint that cannot be loaded.
+    pub(crate) fn lost_replacements(&self, saving: &Saving) -> Vec<VariableId> {
+        let replacements = self.base().into_iter().flat_map(|base| self.replacements_since(base));
+        replacements
+            .filter(|&id| saving.has_damaged_rows(self, id, 0..self.catalog[&id].sharding().rows))
+            .collect()
+    }
+
+    pub(crate) fn drop_variable(&mut self, variable: VariableId, was_used: bool, was_replaced: bool) {
         let Some(entry) = self.catalog.get(&variable) else { return };
-        let drop = VariableDrop { variable, name: entry.name().into(), after: self.head, was_used };
+        let drop =
+            VariableDrop { variable, name: entry.name().into(), after: self.head, was_used, was_replaced };
         let base = self.base().cloned();
         self.drops.remember(drop, base.as_deref());
         self.catalog.remove(&variable);
@@ -108,6 +137,7 @@ impl Metadata {
         is_restore: bool,
         version: Version,
     ) {
+        self.lost_replacements(saving).iter().for_each(|id| self.catalog.remove(id));
         let saved = match self.base() {
             Some(base) if is_restore => self.dropped_since(base).collect(),
             _ => self.undoable_drops(),
@@ -194,7 +224,9 @@ mod tests {
         for number in 1..=1000 {
             let name = format!("{number:01000}").into();
             let (variable, after) = (VariableId(number), StepNumber(number.into()));
-            metadata.drops.remember(VariableDrop { variable, name, after, was_used: true }, None);
+            metadata
+                .drops
+                .remember(VariableDrop { variable, name, after, was_used: true, was_replaced: false }, None);
         }
         assert!(metadata.drops.bytes() <= KEPT_BYTES);
         for (to, is_told) in [(900, false), (100, true)] {

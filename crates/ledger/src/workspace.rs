@@ -506,8 +506,9 @@ impl WorkspaceState {
                     entry.copies = *copies;
                 }
             }
-            Edit::DropVariable(id) => {
-                metadata.drop_variable(*id, !self.unused_variables.remove(id));
+            Edit::DropVariable(id) | Edit::ReplaceVariable(id) => {
+                let was_replaced = matches!(edit, Edit::ReplaceVariable(_));
+                metadata.drop_variable(*id, !self.unused_variables.remove(id), was_replaced);
                 self.unpublished_variables.remove(id);
                 self.evaluations.forget(*id);
                 self.drop_change_count = self.change_count;

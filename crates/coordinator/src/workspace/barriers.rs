@@ -290,7 +290,7 @@ impl Workspace {
             let Some((variable, _)) = cx.metadata(self.id).variable(name) else {
                 return Err(Error::Invalid(format!("there is no variable '{name}'")));
             };
-            self.remove_variable(cx, variable);
+            self.remove_variable(cx, variable, Edit::DropVariable);
             self.note_removal(cx, session, caller);
         }
         self.confirm_removal(cx, caller)
@@ -307,8 +307,10 @@ impl Workspace {
     ) -> Outcome {
         if self.steps.already_did(cx, session, caller)?.is_none() {
             self.steps.check_losses(cx, session)?;
-            for (removed, declaration, like) in replacements(cx.metadata(self.id), checkpoint, pairs)? {
-                removed.into_iter().for_each(|variable| self.remove_variable(cx, variable));
+            for ([old, stand_in], declaration, like) in replacements(cx.metadata(self.id), checkpoint, pairs)?
+            {
+                self.remove_variable(cx, old, Edit::ReplaceVariable);
+                self.remove_variable(cx, stand_in, Edit::DropVariable);
                 self.plans.create_variable(cx, &mut self.shards, declaration, &like.homes, &like.standbys);
             }
             self.note_removal(cx, session, caller);
@@ -335,11 +337,11 @@ impl Workspace {
     }
 
     /// Tasks let a dropped variable go when they enter the next epoch. That waits for a protected step that does not use it.
-    fn remove_variable(&mut self, cx: &mut Context, variable: VariableId) {
+    fn remove_variable(&mut self, cx: &mut Context, variable: VariableId, edit: fn(VariableId) -> Edit) {
         let present = self.steps.pins_of_present(cx);
         self.snapshots.release_variable(cx, &mut self.durability, variable, &present);
         self.shards.forget_variable(cx, variable);
-        cx.edit(self.id, Edit::DropVariable(variable));
+        cx.edit(self.id, edit(variable));
         self.durability.note_change();
         self.durability.note_garbage();
         self.steps.withdraw_users_of(variable, cx.now);
@@ -353,7 +355,7 @@ impl Workspace {
         unwanted.retain(|&variable| !self.snapshots.includes(variable));
         if !unwanted.is_empty() {
             Probe::RefusedStepsVariableDropped.hit();
-            unwanted.into_iter().for_each(|variable| self.remove_variable(cx, variable));
+            unwanted.into_iter().for_each(|variable| self.remove_variable(cx, variable, Edit::DropVariable));
             self.plans.check_variables(cx);
         }
     }

@@ -135,8 +135,13 @@ fn metadata() -> Metadata {
         last_loop: None,
     };
     let reason = "a shard was lost".into();
-    let drop =
-        VariableDrop { variable: VariableId(5), name: "old".into(), after: StepNumber(8), was_used: true };
+    let drop = VariableDrop {
+        variable: VariableId(5),
+        name: "old".into(),
+        after: StepNumber(8),
+        was_used: true,
+        was_replaced: false,
+    };
     Metadata {
         name: "ranker é".into(),
         folder: manifest::new_folder("ranker é", serial(1, 1)),

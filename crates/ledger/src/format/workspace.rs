@@ -79,6 +79,9 @@ struct StoredDrop {
     after: u64,
     /// Whether any step may have read or written it.
     used: bool,
+    /// Whether a copy of it took its name. Since version 6.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    replaced: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -190,6 +193,7 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         name: drop.name.to_string(),
         after: drop.after.0,
         used: drop.was_used,
+        replaced: drop.was_replaced,
     };
     let VariableDrops { kept, forgotten } = &metadata.drops;
     let stored = StoredManifest {
@@ -282,11 +286,12 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
         archives: decode_all(stored.history, load_archive)?,
         drops: VariableDrops::default(),
     };
-    let load_drop = |StoredDrop { id, name, after, used }| VariableDrop {
+    let load_drop = |StoredDrop { id, name, after, used, replaced }| VariableDrop {
         variable: VariableId(id),
         name: name.into(),
         after: StepNumber(after),
         was_used: used,
+        was_replaced: replaced,
     };
     metadata.drops = match stored.drops {
         Some(StoredDrops { kept, forgotten }) => VariableDrops {
@@ -307,7 +312,7 @@ fn evident_drops(metadata: &Metadata, listed: &[u32]) -> VariableDrops {
     let stands = |id: &VariableId| base.step == metadata.head || listed.contains(&id.0);
     let kept = metadata.dropped_since(base).filter(|(id, _)| stands(id)).map(|(variable, saved)| {
         let name = saved.declaration.variable.name.as_str().into();
-        VariableDrop { variable, name, after: base.step, was_used: true }
+        VariableDrop { variable, name, after: base.step, was_used: true, was_replaced: false }
     });
     VariableDrops { kept: kept.collect(), ..VariableDrops::default() }
 }

@@ -1,5 +1,6 @@
 //! Finds a checkpoint to fall back on, after a backup has been put back that lacks what the log's last one needs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stepwise_ledger::catalog::{SavedState, disown};
@@ -77,7 +78,11 @@ impl Salvage {
         if !self.has_gone_back || whole.is_none() && !self.was_unsaved {
             return None;
         }
-        let is_stranded = |id: &VariableId| whole.is_none_or(|whole| !whole.variables.contains_key(id));
+        let undone: BTreeSet<_> =
+            whole.into_iter().flat_map(|whole| metadata.replacements_since(whole)).collect();
+        let is_stranded = |id: &VariableId| {
+            !undone.contains(id) && whole.is_none_or(|whole| !whole.variables.contains_key(id))
+        };
         let missing = missing::first_values(metadata).filter(|(_, part)| !listing.has(&part.path));
         let stranded = missing.map(|(id, _)| id).filter(is_stranded).collect();
         Some(Fallback { checkpoint: whole.map(|whole| whole.serial), stranded })
