@@ -4,8 +4,13 @@
 
 **Cause.** The ledger knows files, not rows. `refuse_rewritten` compares only the counts of rows that have left and entered one folder.
 
-**Still open.** By counts, both cases look like a folder whose old files expire as new ones come, which is ordinary. To refuse whenever a file goes and another comes would stop such a job every night.
-Comparing sums across folders would catch only a night with no new rows, and a folder that has been emptied is not known to have been listed. What could work is a fingerprint of a few rows of
-each file in the ledger, to be sought in new files when known ones have gone. That reads the new files an extra time, and changes the ledger's format. The footers' ranges of a time column are a cheaper hint.
+**Options.** By counts, both cases look like a folder whose old files expire as new ones come, which is ordinary, so refusing whenever a file goes would stop such a job every night.
+The footers' ranges cost nothing, but prove nothing either: without a column of times, 24 new files cover an old one's ranges in three columns 78% of the time, and a column of row numbers always does.
+A hash of every row would have the client read everything.
 
-**Test.** `test_nor_one_into_another_folder_or_with_new_rows` in `tests/cluster/test_data_nights.py`, which is expected to fail.
+**Fix.** The ledger (format 2; format 1 still opens, and gains samples of the files that are still there) keeps a hash of each file's first eight rows, over one column that tells rows apart and the
+smallest others, such as the label. When a known file is missing, or a new one begins with a sampled row, the new files are searched, by that one column first. A sample counts as found only if chance would
+explain it less than once in 10^8 times: in order, by the rows' own frequencies; in any order, by Good and Turing's estimate from the new rows. So data with few distinct rows is never refused.
+`fit` then raises, since it cannot read part of a file. [The guide](../../docs/data.md#the-next-night) lists what a sample cannot show.
+
+**Tests.** `test_nor_one_into_another_folder_or_with_new_rows` and the three after it, in `tests/cluster/test_data_nights.py`.

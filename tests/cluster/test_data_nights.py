@@ -1,6 +1,5 @@
 """From night to night no file is trained on twice, or left out, unless the program says so."""
 
-import contextlib
 import os
 import shutil
 import signal
@@ -10,11 +9,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 from probes import send
 
 import stepwise as sw
 from stepwise.data.dataset import Dataset
+from stepwise.data.ledger import Ledger
 
 ROWS, MOST_FILES = 50, 8
 
@@ -269,8 +268,9 @@ def test_any_run_of_late_files_stops_and_restores_ends_with_each_row_once(tmp_pa
             assert session.read("seen").max() <= 1
             if late and random.random() < 0.3:
                 session.restore(checkpoints[-2:][0])
-        add(tmp_path / "last", 0)
-        sw.fit(*night(session, tmp_path, only_new=True))
+        step, data = night(session, add(tmp_path / "last", 0).parent, only_new=True)
+        data.resume(session)
+        sw.fit(step, data)
         assert passes(session) == [2] + [1] * (MOST_FILES - 1) and is_even(session)
 
 
@@ -311,19 +311,87 @@ def test_a_compaction_is_not_trained_on_again(session, folder, name, keep):
     assert passes(session) == [1] * 4 and is_even(session)
 
 
-@known_issue("rows_repacked_elsewhere_are_trained_again")
-@pytest.mark.parametrize(("numbers", "name"), [((1, 2), "compacted/all"), ((1, 2, 3), "hourly/all")])
-def test_nor_one_into_another_folder_or_with_new_rows(folder, numbers, name):
+def repack(folder, numbers, name, change=lambda table: [table], keeps_parts=False):
+    parts = [folder / "hourly" / f"{number}.parquet" for number in numbers]
+    (folder / name).parent.mkdir(exist_ok=True)
+    for at, table in enumerate(change(pq.read_table(parts))):
+        pq.write_table(table, folder / f"{name}{at}.parquet", row_group_size=37)
+    for part in () if keeps_parts else parts:
+        part.unlink()
+
+
+REPACKINGS = {
+    "in order": lambda table: [table],
+    "shuffled": lambda table: [table.take(np.random.default_rng(0).permutation(len(table)))],
+    "dealt out": lambda table: [table[at::3] for at in range(3)],
+    "filtered": lambda table: [table.filter(np.arange(len(table)) % ROWS != 2)],
+    "retyped": lambda table: [pa.table({"more": table["id"], "id": table["id"].cast("int32")})],
+}
+
+
+@pytest.mark.parametrize("change", REPACKINGS)
+@pytest.mark.parametrize(
+    ("numbers", "name"), [((1, 2), "compacted/all"), ((1, 2, 3), "hourly/all"), ((3, 0, 1, 2), "daily/all")]
+)
+def test_nor_one_into_another_folder_or_with_new_rows(folder, numbers, name, change):
     with sw.serial() as session:
         sw.fit(*night(session, add(folder / "hourly", 0, 1, 2).parent, only_new=True))
-        parts = [add(folder / "hourly", 3) / f"{number}.parquet" for number in numbers]
-        (merged := folder / f"{name}.parquet").parent.mkdir(exist_ok=True)
-        pq.write_table(pq.read_table(parts), merged)
-        for part in parts:
-            part.unlink()
-        with contextlib.suppress(sw.InvalidRequest):
-            sw.fit(*night(session, folder, only_new=True))
-        expect_fixed(max(passes(session)) == 1, f"the files were read {passes(session)} times")
+        repack(add(folder / "hourly", 3).parent, numbers, name, REPACKINGS[change])
+        step, data = night(session, add(folder / "hourly", 4).parent, only_new=True)
+        with pytest.raises(sw.InvalidRequest, match=r"compaction.*already_read"):
+            sw.fit(step, data)
+        data.resume(session, already_read=f"{name}*")
+        sw.fit(step, data)
+        assert passes(session) == [1, 1, 1, 3 not in numbers, 1]
+
+
+@pytest.mark.parametrize("case", ["the parts stay", "a night later", "a ledger without samples"])
+def test_nor_one_whose_parts_go_at_another_time(session, folder, case):
+    sw.fit(*night(session, add(folder / "hourly", 0, 1, 2).parent, only_new=True))
+    if case == "a ledger without samples":
+        ledger = Ledger.decode(session.read("train/files0"))
+        body = [
+            word for row in (*ledger.meanings.items(), *(it[:6] for it in ledger.entries)) for word in row
+        ]
+        words = [1, 8 + len(body), *ledger[:4], len(ledger.meanings), 1, *body]
+        session.write("train/files0", np.pad(words, (0, 1024 - len(words))))
+    repack(folder, (1, 2), "_staged/all", keeps_parts=case != "a night later")
+    sw.fit(*night(session, add(folder / "hourly", 3).parent, only_new=True))
+    (folder / "_staged").rename(folder / "daily")
+    with pytest.raises(sw.InvalidRequest, match=r"daily/all0.parquet with rows of a file that has been read"):
+        sw.fit(*night(session, folder, only_new=True))
+    assert passes(session) == [1] * 4
+
+
+@pytest.mark.parametrize("values", [1, 2, 10, 400])
+@pytest.mark.parametrize("rows", [40, 400, 40_000])
+def test_rows_that_are_equal_by_chance_do_not_stop_a_folder_whose_files_expire(tmp_path, values, rows):
+    random = np.random.default_rng(0)
+    with sw.serial() as session:
+        for day in range(12):
+            pq.write_table(
+                pa.table({"id": random.integers(values, size=rows + day)}), tmp_path / f"{day}.parquet"
+            )
+            (tmp_path / f"{day - 3}.parquet").unlink(missing_ok=True)
+            sw.fit(*night(session, tmp_path, rows, only_new=True))
+        assert session.read("seen").sum() == 12 * rows + sum(range(12))
+
+
+def test_the_search_for_repacked_rows_reads_one_column_of_the_new_files(cluster, folder):
+    def bytes_read():
+        with open("/proc/self/io") as counts:
+            return int(counts.readline().split()[1])
+
+    random, names = np.random.default_rng(0), [f"x{at}" for at in range(40)]
+    with cluster.session(folder.name) as session:
+        for day in range(4):
+            table = pa.table({name: random.random(50_000, np.float32) for name in names})
+            pq.write_table(table, path := add(folder) / f"{day}.parquet", row_group_size=10_000)
+            (folder / f"{day - 2}.parquet").unlink(missing_ok=True)
+            before, g = bytes_read(), sw.Graph()
+            data = sw.data.parquet(g, "train", folder, dict.fromkeys(names, "float32"), 50_000, only_new=True)
+            sw.fit(session.compile(updates=g.variable("sum", ()).add(data.batch()["x0"].sum())), data)
+            assert not day or bytes_read() - before < path.stat().st_size / 10
 
 
 def test_nor_without_only_new(session, folder):

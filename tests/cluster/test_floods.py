@@ -170,7 +170,9 @@ def test_pinned_versions_do_not_fill_a_tasks_disk(session):
 
 
 def forged_dataset(g: sw.Graph, rows_of_files: list[int], batch_size: int) -> sw.data.Dataset:
-    survey = Survey("/nowhere", [File("a", rows, 0, 0, None) for rows in rows_of_files], {})
+    survey = Survey(
+        "/nowhere", [File("a", rows, 0, 0, None) for rows in rows_of_files], {}, frozenset(), None, []
+    )
     order = Order(batch_size, drop_remainder=False, window=1, seed=1, is_by_time=False)
     options = Options(epochs=None, only_new=False, compare_times=False, compare_data=True)
     return sw.data.Dataset(g, "forged", survey, {"x": sw.data.column("int64")}, order, options)

@@ -72,12 +72,23 @@ impl ParquetFile {
         {
             return Err(changed());
         }
-        let catalog = Catalog::new(&file.footer.schema, &file.place);
-        for (column, values) in columns.iter().zip(values) {
-            guarded(|| file.read_column(column, catalog.find(&column.name)?, rows.clone(), values))
-                .map_err(|error| file.blame(column, &error))?;
-        }
+        file.read_columns(rows, columns, values)?;
         if file.object.has_changed().unwrap_or(true) { Err(changed()) } else { Ok(()) }
+    }
+
+    /// Appends some rows to each column's values.
+    pub fn read_columns(&self, rows: Range<u64>, columns: &[Column], values: &mut [Values]) -> Result<()> {
+        let catalog = Catalog::new(&self.footer.schema, &self.place);
+        columns.iter().zip(values).try_for_each(|(column, values)| {
+            guarded(|| self.read_column(column, catalog.find(&column.name)?, rows.clone(), values))
+                .map_err(|error| self.blame(column, &error))
+        })
+    }
+
+    /// What the schema's column with this index takes in the file.
+    pub fn bytes_of(&self, leaf: usize) -> u64 {
+        let chunks = self.footer.groups.iter().map(|group| &group.chunks[leaf].bytes);
+        chunks.fold(0, |sum, bytes| sum.saturating_add(bytes.end - bytes.start))
     }
 
     pub fn blame(&self, column: &Column, error: &io::Error) -> DataError {

@@ -29,8 +29,8 @@ pub struct Surveyed {
     digest: Option<u64>,
     /// There is none if it is that of the Parquet file before.
     schema: Option<Schema>,
-    /// The kind of each wanted column's values or else `absent`, and the name that it has in the file.
-    columns: Vec<(&'static str, Option<String>)>,
+    /// The kind of each wanted column's values or else `absent`, and its name and its bytes in the file.
+    columns: Vec<(&'static str, Option<String>, u64)>,
 }
 
 #[derive(PartialEq, Serialize)]
@@ -66,24 +66,10 @@ pub fn survey(
     names: &[String],
     columns: &Arc<[Column]>,
 ) -> Result<Vec<Option<Surveyed>>> {
-    let next = AtomicUsize::new(0);
-    let work = || {
-        let mut found = Vec::new();
-        while let at = next.fetch_add(1, Relaxed)
-            && let Some(name) = names.get(at)
-        {
-            let (place, name, columns) = (format!("{folder}/{name}"), name.clone(), columns.clone());
-            let outcome = roots.watch(folder, move |roots| describe(roots, place, name, &columns));
-            found.push((at, outcome.inspect_err(|_| next.store(names.len(), Relaxed))));
-        }
-        found
-    };
-    let mut found: Vec<_> = std::thread::scope(|scope| {
-        let threads = Vec::from_iter((0..SURVEY_THREADS.min(names.len())).map(|_| scope.spawn(work)));
-        threads.into_iter().flat_map(|thread| thread.join().expect("decoding is guarded")).collect()
-    });
-    found.sort_by_key(|(at, _)| *at);
-    let mut found: Vec<_> = found.into_iter().map(|(_, outcome)| outcome).collect::<Result<_>>()?;
+    let columns = columns.clone();
+    let mut found = for_each_file(roots, folder, names, move |roots, place, name| {
+        describe(roots, place, name, &columns)
+    })?;
     let mut last = &None;
     for Surveyed { schema, .. } in found.iter_mut().flatten() {
         if schema == last {
@@ -93,6 +79,33 @@ pub fn survey(
         }
     }
     Ok(found)
+}
+
+/// Calls `read` with each file's address and name, on several threads, until one fails.
+pub(crate) fn for_each_file<T: Send + 'static>(
+    roots: &Arc<Roots>,
+    folder: &str,
+    names: &[String],
+    read: impl Fn(&Roots, String, String) -> Result<T> + Send + Sync + 'static,
+) -> Result<Vec<T>> {
+    let (next, read) = (AtomicUsize::new(0), Arc::new(read));
+    let work = || {
+        let mut found = Vec::new();
+        while let at = next.fetch_add(1, Relaxed)
+            && let Some(name) = names.get(at)
+        {
+            let (place, name, read) = (format!("{folder}/{name}"), name.clone(), read.clone());
+            let outcome = roots.watch(folder, move |roots| read(roots, place, name));
+            found.push((at, outcome.inspect_err(|_| next.store(names.len(), Relaxed))));
+        }
+        found
+    };
+    let mut found: Vec<_> = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..SURVEY_THREADS.min(names.len())).map(|_| scope.spawn(work)));
+        threads.into_iter().flat_map(|thread| thread.join().expect("decoding is guarded")).collect()
+    });
+    found.sort_by_key(|(at, _)| *at);
+    found.into_iter().map(|(_, outcome)| outcome).collect()
 }
 
 fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> Result<Option<Surveyed>> {
@@ -114,17 +127,17 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
             Source::Leaf(leaf) => {
                 let descriptor = file.footer.schema.column(leaf);
                 check_cell(column, descriptor.max_rep_level())?;
-                (kind_of(&descriptor), Some(catalog.names[leaf].clone()))
+                (kind_of(&descriptor), Some(catalog.names[leaf].clone()), file.bytes_of(leaf))
             }
             Source::Partition(Some(text)) => {
                 check_cell(column, 0)?;
                 let raw = Raw::of_folder(&text, column.reading);
                 value::push(&mut Vec::new(), column, raw)
                     .map_err(|why| io::Error::other(format!("its folder's name {why}")))?;
-                (if matches!(raw, Raw::Text(_)) { "text" } else { "number" }, None)
+                (if matches!(raw, Raw::Text(_)) { "text" } else { "number" }, None, 0)
             }
-            Source::Partition(None) | Source::Nulls => ("null", None),
-            Source::Absent => ("absent", None),
+            Source::Partition(None) | Source::Nulls => ("null", None, 0),
+            Source::Absent => ("absent", None, 0),
         })
     };
     // Writers give an empty file whatever schema they like.

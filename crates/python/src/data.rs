@@ -8,6 +8,7 @@ use pyo3::exceptions::{PyOSError, PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
 use stepwise_data::{DataError, Lanes, Roots, TensorRead, Waker};
 use stepwise_graph::Variable;
+use stepwise_graph::ops::Column;
 use stepwise_graph::serial::BatchReader;
 use stepwise_tensor::Tensor;
 
@@ -63,13 +64,49 @@ impl Files {
 
     /// See [`stepwise_data::survey`]. The columns and the answer are JSON.
     fn survey(&self, py: Python<'_>, folder: String, names: Vec<String>, columns: &str) -> PyResult<String> {
-        let columns: Vec<_> =
-            serde_json::from_str(columns).map_err(|error| PyValueError::new_err(error.to_string()))?;
-        let roots = self.0.clone();
-        let found =
-            interruptibly(py, move || stepwise_data::survey(&roots, &folder, &names, &columns.into()))?;
+        let (roots, columns) = (self.0.clone(), columns_in(columns)?);
+        let found = interruptibly(py, move || stepwise_data::survey(&roots, &folder, &names, &columns))?;
         Ok(serde_json::to_string(&found.map_err(os_error)?).expect("it is plain data"))
     }
+
+    /// See [`stepwise_data::sample`].
+    fn sample(
+        &self,
+        py: Python<'_>,
+        folder: String,
+        names: Vec<String>,
+        columns: &str,
+    ) -> PyResult<Vec<Vec<i64>>> {
+        let (roots, columns) = (self.0.clone(), columns_in(columns)?);
+        let found = interruptibly(py, move || stepwise_data::sample(&roots, &folder, &names, columns))?;
+        Ok(found
+            .map_err(os_error)?
+            .into_iter()
+            .map(|it| it.into_iter().map(u64::cast_signed).collect())
+            .collect())
+    }
+
+    /// See [`stepwise_data::find_sampled`].
+    fn find_sampled(
+        &self,
+        py: Python<'_>,
+        folder: String,
+        names: Vec<String>,
+        columns: &str,
+        samples: Vec<Vec<i64>>,
+    ) -> PyResult<Option<String>> {
+        let (roots, columns) = (self.0.clone(), columns_in(columns)?);
+        let samples =
+            samples.into_iter().map(|it| it.into_iter().map(i64::cast_unsigned).collect()).collect();
+        interruptibly(py, move || stepwise_data::find_sampled(&roots, &folder, &names, columns, samples))?
+            .map_err(os_error)
+    }
+}
+
+fn columns_in(json: &str) -> PyResult<Arc<[Column]>> {
+    serde_json::from_str::<Vec<_>>(json)
+        .map(Arc::from)
+        .map_err(|error| PyValueError::new_err(error.to_string()))
 }
 
 /// Waits for work on a thread of its own, which is left behind at Ctrl-C.

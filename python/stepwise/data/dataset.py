@@ -24,6 +24,7 @@ from stepwise.data import passes, predecessors
 from stepwise.data.columns import Bag, Column
 from stepwise.data.ledger import PAGE, Ledger, hash_of
 from stepwise.data.passes import Pass, Plan, Refusal
+from stepwise.data.samples import Sampler
 from stepwise.data.survey import Survey
 from stepwise.errors import InvalidRequest, KeyConflict, StepFailed
 
@@ -68,7 +69,7 @@ class Dataset:
     ) -> None:
         self.name, self.columns, self.epochs = name, columns, options.epochs
         self._graph, self._survey, self._order, self._options = graph, survey, order, options
-        self._folder = survey.folder
+        self._folder, self._sampler = survey.folder, Sampler(survey, columns)
         self._files = [
             {
                 "name": it.name,
@@ -428,6 +429,7 @@ class Dataset:
             lambda rows: (self.epochs or 0) * self._batches_in(rows),
             self._options.only_new,
             self._options.compare_data,
+            self._sampler,
         )
 
     def _batches_in(self, rows: int) -> int:

@@ -19,9 +19,15 @@ import numpy as np
 from stepwise.data.survey import File
 
 PAGE = 1024
-"""The int64 words in each of the variables. A file takes six."""
-_FORMAT = 1
+"""The int64 words in each of the variables. A file takes six, and its sample."""
+SAMPLE_WORDS = 8
+"""The most rows in a sample, and the most columns."""
+_SAMPLE_WORDS_BY_FORMAT = {1: 0, 2: SAMPLE_WORDS}
+"""A ledger without samples has format 1."""
 _HEADER = 8
+
+Sample = tuple[int, ...]
+"""A hash of each of a file's first rows."""
 
 
 def hash_of(value: Any) -> int:
@@ -50,6 +56,7 @@ class Entry(NamedTuple):
     folder: int
     """That which it is in, or 0 once it has been seen to be gone from there."""
     rows: int
+    sample: Sample = ()
 
     @staticmethod
     def of(folder: str, file: File, status: Status) -> Entry:
@@ -74,6 +81,8 @@ class Ledger(NamedTuple):
     """The files of each pass are in their order."""
     is_planned: bool = True
     """False while it is as the variables were made, when nothing had been read."""
+    sampled_columns: tuple[int, ...] = ()
+    """The columns of the entries' samples, as a `Sampler` names them."""
 
     @staticmethod
     def pages_in(first_page: np.ndarray) -> int:
@@ -81,26 +90,35 @@ class Ledger(NamedTuple):
 
     def encode(self) -> np.ndarray:
         """A row for each page. The files come last, and new ones after old, so that few pages change."""
-        body = [word for row in (*self.meanings.items(), *self.entries) for word in row]
-        words = [_FORMAT, _HEADER + len(body), *self[:4], len(self.meanings), self.is_planned, *body]
+        version = 2 if self.sampled_columns else 1
+        zeroes = (0,) * _SAMPLE_WORDS_BY_FORMAT[version]
+        columns = self.sampled_columns + zeroes[len(self.sampled_columns) :]
+        entries = (it[:-1] + it.sample + zeroes[len(it.sample) :] for it in self.entries)
+        body = [word for row in (*self.meanings.items(), columns, *entries) for word in row]
+        words = [version, _HEADER + len(body), *self[:4], len(self.meanings), self.is_planned, *body]
         return np.array(words + [0] * (-len(words) % PAGE), np.int64).reshape(-1, PAGE)
 
     @staticmethod
     def meanings_in(first_page: np.ndarray) -> dict[int, int]:
         """Those of the first 508 columns."""
-        count = int(first_page[_HEADER - 2]) if first_page[0] == _FORMAT else 0
+        count = int(first_page[_HEADER - 2]) if first_page[0] in _SAMPLE_WORDS_BY_FORMAT else 0
         return dict(first_page[_HEADER:].reshape(-1, 2)[:count].tolist())
 
     @staticmethod
     def decode(pages: np.ndarray) -> Ledger | None:
         words = pages.ravel()
         version, length, order, contents, layout, switch, count, is_planned = words[:_HEADER].tolist()
-        if version != _FORMAT:
+        if (sampled := _SAMPLE_WORDS_BY_FORMAT.get(version)) is None:
             return None
-        meanings, entries = np.split(words[_HEADER:length], [2 * count])
-        rows = [Entry(*row) for row in entries.reshape(-1, len(Entry._fields)).tolist()]
+        meanings, columns, entries = np.split(words[_HEADER:length], [2 * count, 2 * count + sampled])
+        fixed = len(Entry._fields) - 1
+        rows = [
+            Entry._make([*row[:fixed], tuple(filter(None, row[fixed:]))])
+            for row in entries.reshape(-1, fixed + sampled).tolist()
+        ]
         kinds = dict(meanings.reshape(-1, 2).tolist())
-        return Ledger(order, contents, layout, switch, kinds, rows, bool(is_planned))
+        sampled_columns = tuple(filter(None, columns.tolist()))
+        return Ledger(order, contents, layout, switch, kinds, rows, bool(is_planned), sampled_columns)
 
 
 def kind_in(meanings: dict[int, int], column: tuple[str, str]) -> str | None:
@@ -118,7 +136,7 @@ def match(known: list[Entry], wanted: list[Entry], are_small: list[bool]) -> lis
     taken: set[int | None] = set()
 
     def pair(first: int, end: int, candidates: Iterable[int]) -> None:
-        free: dict[tuple[int, ...], collections.deque[int]] = collections.defaultdict(collections.deque)
+        free: dict[object, collections.deque[int]] = collections.defaultdict(collections.deque)
         for index, entry in enumerate(known):
             if index not in taken:
                 free[entry[first:end]].append(index)

@@ -1,4 +1,4 @@
-"""Decides which files a dataset reads next, from what its workspace has read. Nothing here does any I/O.
+"""Decides which files a dataset reads next, from what its workspace has read. Only a `Sampler` does I/O.
 
 Rule: no file is read a second time, and no position is taken into other data, unless the program says so.
 """
@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stepwise.data.ledger import Entry, Ledger, Status, hash_of, kind_in, match
+from stepwise.data.samples import Sampler
 from stepwise.data.survey import File, Survey, is_mendable, mismatch
 
 MOST_CHOSEN_FILES = 65_536
@@ -56,6 +57,7 @@ class Wanted(NamedTuple):
     """The batches in all epochs of so many rows."""
     only_new: bool
     compare_data: bool
+    sampler: Sampler
 
 
 class State(NamedTuple):
@@ -120,16 +122,18 @@ class _Past:
         if state and self.ledger:
             self._settle(self.ledger, state.position, math.inf if state.last.steps < 0 else state.last.steps)
         self.found = match(self.known, self.entries, [file.digest is not None for file in self.files])
-        self._gone = self._find_gone()
+        self._missing = self._find_missing()
+        folders = set(map(hash_of, {path.rpartition("/")[0] for path in wanted.survey.present}))
+        self._gone = {index for index in self._missing if self.known[index].folder in folders}
+        """Those that are missing from a folder that has just been listed."""
 
-    def _find_gone(self) -> set[int]:
-        """The known files that are no longer in their folders, of those that have just been listed."""
+    def _find_missing(self) -> set[int]:
+        """The known files that have not just been listed."""
         present, matched = self._wanted.survey.present, set(self.found)
         unmatched = {index: it for index, it in enumerate(self.known) if it.rows and index not in matched}
-        folders = set(map(hash_of, {path.rpartition("/")[0] for path in present}))
         # What is at a wanted file's path has been written over.
         paths = set(map(hash_of, present if unmatched else ())) - {it.path for it in self.entries}
-        return {index for index, it in unmatched.items() if it.folder in folders and it.path not in paths}
+        return {index for index, it in unmatched.items() if it.path not in paths}
 
     def count_as_read(self, positions: Collection[int]) -> None:
         """Takes these wanted files for finished."""
@@ -161,6 +165,42 @@ class _Past:
                     f"has new files such as {new[folder][0].name} in place of {len(before)} that have been "
                     f"read, so they may be a compaction or a rewrite of those. {advice}"
                 )
+
+    def refuse_repacked(self) -> None:
+        """Refuses new files that hold the sampled rows of known ones.
+
+        They are searched only if a known file has gone, or if one of them begins with a sampled row.
+        """
+        sampler, new, samples = (
+            self._wanted.sampler,
+            self.new(),
+            [it.sample for it in self.known if it.sample],
+        )
+        columns = self.ledger.sampled_columns if self.ledger else ()
+        if not (self._wanted.only_new and new and samples and sampler.choose_columns(columns) == columns):
+            return
+        first_rows = {row for sample in sampler.sample(columns, new) for row in sample}
+        is_suspect = self._missing or not all(map(first_rows.isdisjoint, samples))
+        if is_suspect and (name := sampler.find(columns, new, samples)):
+            raise Refusal(
+                f"has new files such as {name} with rows of a file that has been read, as after a "
+                f"compaction. {_SAY_WHAT_WAS_READ}"
+            )
+
+    def with_samples(self, ledger: Ledger) -> Ledger:
+        """The ledger with a sample of each wanted file in it."""
+        sampler = self._wanted.sampler
+        columns = sampler.choose_columns(ledger.sampled_columns)
+        entries = [
+            it if columns == ledger.sampled_columns else it._replace(sample=()) for it in ledger.entries
+        ]
+        wanted = {entry[:3]: at for at, entry in enumerate(self.entries) if entry.rows}
+        lacking = {
+            index: wanted[it[:3]] for index, it in enumerate(entries) if not it.sample and it[:3] in wanted
+        }
+        for index, sample in zip(lacking, sampler.sample(columns, list(lacking.values())), strict=True):
+            entries[index] = entries[index]._replace(sample=sample)
+        return ledger._replace(entries=entries, sampled_columns=columns)
 
     def _settle(self, ledger: Ledger, position: int, end: float) -> None:
         switch = end if ledger.switch < 0 else ledger.switch
@@ -206,8 +246,10 @@ class _Past:
             for index, entry in enumerate(self.known)
             if entry.rows and index not in replaced and entry.path not in paths
         ]
-        own = [self.entries[at]._replace(status=statuses[at]) for at in sorted(statuses)]
-        return Ledger(*self._wanted.this[:2], self._wanted.layout, switch, self.meanings(), others + own)
+        samples = [() if index is None else self.known[index].sample for index in self.found]
+        own = [self.entries[at]._replace(status=statuses[at], sample=samples[at]) for at in sorted(statuses)]
+        ledger = Ledger(*self._wanted.this[:2], self._wanted.layout, switch, self.meanings(), others + own)
+        return ledger._replace(sampled_columns=self.ledger.sampled_columns if self.ledger else ())
 
     def meanings(self) -> dict[int, int]:
         """Those of the ledger, with those of the wanted columns."""
@@ -271,11 +313,13 @@ def _reviewed(past: _Past, already_read: Collection[int] | None) -> _Past:
 
 def _next_new_files(wanted: Wanted, past: _Past, is_vouched: bool) -> Plan:
     plan = _new_files(wanted, past, is_vouched)
+    if not is_vouched:
+        past.refuse_repacked()
     if not plan.this.steps and not is_vouched:
         raise Refusal(
             "has no new files, or too few rows in them for a batch, so there is nothing to train on"
         )
-    return plan
+    return plan._replace(ledger=past.with_samples(plan.ledger))
 
 
 def next_pass(
@@ -296,9 +340,12 @@ def next_pass(
     past = _Past(wanted, state)
     is_under_way = last[:2] == this[:2] and (position < last.steps if wanted.only_new else last == this)
     if is_under_way and not already_read:
-        if past.ledger is None or (meanings := past.meanings()) == past.ledger.meanings:
+        if past.ledger is None:
             return None
-        return Plan(None, last, past.ledger._replace(meanings=meanings))
+        ledger = past.ledger._replace(meanings=past.meanings())
+        # The variables are made without samples, since a graph cannot know that they will be new.
+        ledger = past.with_samples(ledger) if wanted.only_new and not ledger.sampled_columns else ledger
+        return None if ledger == past.ledger else Plan(None, last, ledger)
     if past.ledger is None and position and not is_vouched:
         if wanted.only_new or not is_same_order:
             advice = (

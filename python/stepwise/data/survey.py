@@ -7,6 +7,7 @@ import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
+from stepwise import _core
 from stepwise.data import listing
 from stepwise.data.columns import Column
 from stepwise.data.listing import BadFiles
@@ -46,8 +47,11 @@ class Survey(NamedTuple):
     files: list[File]
     meanings: dict[tuple[str, str], Meaning]
     """By the column's name and its role, which is `hashed`, `key` or `number`."""
-    present: frozenset[str] = frozenset()
-    """As in a `Listing`."""
+    present: frozenset[str]
+    reader: _core.Files
+    """These two are as in a `Listing`."""
+    column_bytes: list[int]
+    """What each column takes in the file with the most rows."""
 
 
 def take(location: Any, columns: Mapping[str, Column], is_by_time: bool) -> Survey:
@@ -77,7 +81,8 @@ def take(location: Any, columns: Mapping[str, Column], is_by_time: bool) -> Surv
         kinds = {it["columns"][at][0]: place for place, it in reversed(filled.items())}
         if meaning := _settle(source, column, role, kinds):
             meanings.setdefault((source.lower(), role), meaning)
-    return Survey(folder, files, meanings, present)
+    largest = max(filter(None, found.values()), key=lambda it: it["file"]["rows"])
+    return Survey(folder, files, meanings, present, reader, [column[2] for column in largest["columns"]])
 
 
 def compare(new: Survey, other: Survey, name: str) -> None:
