@@ -14,6 +14,9 @@ use crate::context::Context;
 
 /// How often, at most, the log is told how long the missing tasks have been away.
 const RECORD_EVERY: Duration = Duration::from_secs(1);
+/// The grace for a machine that has missed the start of the term, when going on without it loses nothing, or it has
+/// had its grace from earlier leaders. If the shards of all workspaces do not fit, more machines are awaited for as long.
+pub(crate) const LEAST_GRACE: Duration = Duration::from_secs(6);
 
 #[derive(Debug, Default)]
 pub(crate) struct Absences {
@@ -34,6 +37,18 @@ impl Context {
             Outage::Unseen | Outage::Gone => Duration::ZERO,
         };
         Some(self.now - since + self.members.absences.inherited.get(&task).copied().unwrap_or_default())
+    }
+
+    /// Whether a task has had its grace. `is_painless` says that going on without it loses no step.
+    pub fn is_given_up(&self, task: TaskId, is_painless: bool) -> bool {
+        let grace = self.settings.shard_grace;
+        let is_overdue = self.absence(task) >= Some(grace);
+        match self.outage(task) {
+            None => false,
+            Some(Outage::Gone) => true,
+            Some(Outage::Unseen) => self.now >= LEAST_GRACE.min(grace) && (is_painless || is_overdue),
+            Some(Outage::Since(_)) => is_overdue,
+        }
     }
 
     /// Keeps the log up with the absences. It has none beyond the grace, so a long one costs no more records.

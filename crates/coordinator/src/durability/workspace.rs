@@ -267,8 +267,9 @@ impl WorkspaceDurability {
             |id: &MachineId| members.machines.get(id.index()).is_some_and(|it| it.has_reported);
         let mut joined = members.by_connection.values();
         let all_heard = members.assembled && joined.len() > 0 && joined.all(has_reported);
-        let holders_heard = self.misses_shard || state.metadata.machines().iter().all(has_reported);
-        (all_heard && holders_heard).then_some(Verdict::Unknowable)
+        let has_no_hope = self.misses_shard
+            || state.metadata.machines().iter().all(has_reported) && !self.witnesses.may_any_return(cx);
+        (all_heard && has_no_hope).then_some(Verdict::Unknowable)
     }
 
     /// Informs the witnesses and writes to the store, as far as either is due.

@@ -7,8 +7,8 @@ use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_program::TaskId;
 use stepwise_protocol::ShardId;
 
-use super::rehoming::LEAST_GRACE;
 use super::states::Holding;
+use crate::cluster::absences::LEAST_GRACE;
 use crate::cluster::members::Outage;
 use crate::context::Context;
 

@@ -8,7 +8,7 @@ use stepwise_ledger::change::Edit;
 use stepwise_ledger::saving::{Repair, Saving};
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_planner::Cluster;
-use stepwise_program::{Homes, TaskId};
+use stepwise_program::Homes;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
 
@@ -18,6 +18,7 @@ use super::former_layout::{FormerLayout, Shift};
 use super::loads::is_in_store;
 use super::packing::{Homeless, pack, pack_beside};
 use super::returning::Placement;
+use crate::cluster::absences::LEAST_GRACE;
 use crate::cluster::hosts::{await_parameter_tasks, is_pinned};
 use crate::cluster::members::Outage;
 use crate::context::Context;
@@ -28,9 +29,6 @@ const WATCH_EVERY: Duration = Duration::from_millis(250);
 const WORK_A_WATCH: usize = 100_000;
 /// Machines come in waves. No task is given up, and no shard is placed, until the last wave of parameter machines is over.
 const QUIET: Duration = Duration::from_secs(2);
-/// The grace for a machine that has missed the start of the term, when going on without it loses nothing, or it has
-/// had its grace from earlier leaders. If the shards of all workspaces do not fit, more machines are awaited for as long.
-pub(super) const LEAST_GRACE: Duration = Duration::from_secs(6);
 
 /// Shards that are to be loaded afresh on other tasks.
 #[derive(Debug, Default)]
@@ -219,17 +217,6 @@ fn is_irreplaceable(WorkspaceState { metadata, saving, .. }: &WorkspaceState, sh
         || saving.has_damaged_rows(metadata, shard.variable, entry.sharding().range(shard.index))
 }
 
-fn is_given_up(cx: &Context, task: TaskId, is_painless: bool) -> bool {
-    let grace = cx.settings.shard_grace;
-    let is_overdue = cx.absence(task) >= Some(grace);
-    match cx.outage(task) {
-        None => false,
-        Some(Outage::Gone) => true,
-        Some(Outage::Unseen) => cx.now >= LEAST_GRACE.min(grace) && (is_painless || is_overdue),
-        Some(Outage::Since(_)) => is_overdue,
-    }
-}
-
 /// The variables that need homes and may be given them now, in the order of their workspaces.
 fn find_homeless(cx: &Context, is_proven: impl Fn(WorkspaceId) -> bool) -> Vec<Homeless<'_>> {
     let mut homeless = Vec::new();
@@ -245,7 +232,7 @@ fn find_homeless(cx: &Context, is_proven: impl Fn(WorkspaceId) -> bool) -> Vec<H
                 |index| !needs_no_store && is_irreplaceable(state, ShardId { variable: id, index });
             let may_return = |task| !matches!(cx.outage(task), Some(Outage::Gone));
             let stays = |shard| {
-                entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless))
+                entry.holders(shard).any(|task| !cx.is_given_up(task, is_painless))
                     || entry.holders(shard).any(may_return) && is_needed(shard)
             };
             let kept: Vec<_> = entry.shards().map(|(shard, home)| stays(shard).then_some(home)).collect();

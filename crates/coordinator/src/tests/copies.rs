@@ -1,5 +1,6 @@
 //! Which copies a new leader starts with.
 
+use stepwise_graph::{Op, Step, VariableRef};
 use stepwise_ledger::Ledger;
 use stepwise_ledger::workspace::Activity;
 use stepwise_program::Placer;
@@ -317,6 +318,45 @@ fn a_copy_that_is_made_while_the_log_is_in_doubt_has_a_witness_beside_it() {
     lose_the_first_witness(&mut world);
     world.reconnect(&mut client);
     assert_eq!(world.run(&mut client, "d"), Ok(4));
+}
+
+/// A step that has only read a variable with two copies is unsaved. The masters resume, one witness has restarted, and the other is so
+/// late that its copies have been given up.
+fn resume_with_a_late_witness() -> (World, Client) {
+    let mut world = World::new();
+    let mut client = world.stranger("run", None);
+    world.open(&mut client).unwrap();
+    let Step { mut graph, fetches, .. } = adding_with_copies("v", Tensor::scalar(0i64), 4, 2);
+    let read = graph.add(Op::Read(VariableRef(0)), &[], Default::default()).unwrap().into();
+    let reading = Box::new(Step::prune(&graph, &[], &[fetches[0], read], &[]).unwrap());
+    world.call(&mut client, Request::Compile(CompiledId(0), reading, Placer::Cost)).unwrap();
+    assert_eq!(world.run(&mut client, "a"), Ok(1));
+    world.pass(seconds(2));
+    world.agents[PARAMETER].connection = None;
+    world.reboot(OTHER_PARAMETER);
+    world.resume(world.ledger.clone());
+    world.pass(seconds(20));
+    let mut holders = world.ledger.copies().flat_map(|copies| copies.holders);
+    assert!(holders.all(|(machine, _)| machine != "machine-0"));
+    drop(holders);
+    (world, client)
+}
+
+#[test]
+fn a_log_in_doubt_waits_for_a_witness_whose_copies_it_has_given_up() {
+    let (mut world, mut client) = resume_with_a_late_witness();
+    world.join(PARAMETER);
+    world.reconnect(&mut client);
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
+    assert_eq!(world.history(&mut client), ["a", "b"]);
+}
+
+#[test]
+fn a_log_in_doubt_waits_for_a_witness_no_longer_than_for_a_shard() {
+    let (mut world, _) = resume_with_a_late_witness();
+    world.pass(world.settings.shard_grace - seconds(19));
+    assert!(!world.ledger.workspaces[&WorkspaceId(0)].is_doubted);
+    expect_loss(&mut world, 1);
 }
 
 #[test]

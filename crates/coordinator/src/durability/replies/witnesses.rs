@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use stepwise_ledger::Presence;
 use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
-use stepwise_program::MachineId;
+use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::Command;
 use stepwise_protocol::{ChangeCount, WorkspaceId};
 
@@ -89,6 +89,18 @@ impl Witnesses {
         let is_possible = |witness: &Witness| possible(cx.state(self.id)).any(|other| other == *witness);
         self.answered.retain(|witness, _| is_possible(witness));
         self.told.retain(|witness, _| is_possible(witness));
+    }
+
+    /// Whether a witness is away, has not been replaced, and has yet to have its grace. A log in doubt waits for it as for a shard's
+    /// last copy, even if its own copies have since been given up, because the same steps depend on it.
+    pub fn may_any_return(&self, cx: &Context) -> bool {
+        let state = cx.state(self.id);
+        let is_all_saved = state.metadata.head == state.metadata.saved_step();
+        state.witnesses.iter().any(|&Witness { machine, incarnation }| {
+            cx.members.connection(machine).is_none()
+                && cx.ledger.machines.get(machine.index()).is_some_and(|it| it.agents.is_holder(incarnation))
+                && !cx.is_given_up(TaskId { machine, index: 0 }, is_all_saved)
+        })
     }
 
     /// Who should be the witnesses, if that is not who they are.
