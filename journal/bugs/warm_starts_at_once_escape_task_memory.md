@@ -12,3 +12,7 @@ draft keeps no ids. Reserving room at the leader would have left out copies from
 **Test.** `test_warm_starts_take_turns_on_a_task` and `test_a_source_that_is_loaded_in_windows_is_copied_exactly`, in `tests/cluster/test_memory_accounts.py`.
 
 **Cost.** A small task copies fewer ranges at once. A part of changed rows that spans a large shard is read up to eight times.
+
+**Later.** One copy alone could still take 112 MiB by its own count, whatever the task's size, and more in truth, since a draft grew by doubling and was then copied.
+The forty starts took the task to 391 MiB, of which three shards were 180. Our first guess was that the allocator kept freed memory, but purging at once gave 389.
+Parts and windows now shrink with the allowance, and a draft is written where its part is sent from.

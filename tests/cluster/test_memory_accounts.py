@@ -170,7 +170,7 @@ def test_warm_starts_take_turns_on_a_task(tasks):
 
     with ThreadPoolExecutor(len(sessions)) as pool:
         assert sum(pool.map(starts, sessions)) >= 2
-    assert tasks.growth() < 3 * LIMIT
+    assert tasks.growth() < 1.5 * LIMIT
 
 
 def test_a_source_that_is_loaded_in_windows_is_copied_exactly():

@@ -243,7 +243,7 @@ impl Chores {
                         import.resume();
                         return chores.push(id);
                     }
-                    _ => Ok(Work::Import(Box::new(Import::new(*order)))),
+                    _ => Ok(Work::Import(Box::new(Import::new(*order, self.most_buffer_bytes)))),
                 }
             }
             Chore::Load(_) if shards.get(&key).is_some_and(|held| held.head() >= version) => {

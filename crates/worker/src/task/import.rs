@@ -10,27 +10,30 @@ use std::task::Poll;
 use stepwise_data::{TensorRead, TensorRows};
 use stepwise_protocol::control::{ChoreError, ChoreOutput, ImportFrom, ImportOrder, Recipe, Source};
 use stepwise_protocol::{Part, Piece, Rows, Version};
-use stepwise_tensor::{DType, Tensor};
+use stepwise_tensor::Tensor;
 
 use super::TaskOutput;
 use super::chores::{PartId, SLICE_BYTES, invalid};
 use super::load::Load;
 
-/// The size of a part, and of one read from a file.
-const PART_BYTES: usize = 16 << 20;
+/// The size of a part, and of one read from a file, on a task with memory to spare.
+const MOST_PART_BYTES: usize = 16 << 20;
+/// Parts are small enough that this many fit in a task's allowance for imports: a window, a draft, and those being written.
+const PARTS_IN_ALLOWANCE: usize = 8;
 /// How many parts an import writes to the store at once.
 const WRITES_IN_FLIGHT: usize = 4;
 /// How many it writes at once if it has begun beside another user's, although the task had no room for its buffers.
 const WRITES_WITHOUT_ROOM: usize = 1;
 /// A source in a checkpoint is loaded in this many windows at most, since each reads again the parts that span several.
 const MOST_WINDOWS: usize = 8;
-/// A window of a source in a checkpoint has at least this size.
-const LEAST_WINDOW_BYTES: usize = 32 << 20;
+/// A window of a source in a checkpoint is at least as large as this many parts.
+const LEAST_WINDOW_PARTS: usize = 2;
 /// The size of a row's id in a part, which decides whether listing the changed rows is cheaper than writing all.
 const ID_BYTES: usize = size_of::<i64>();
 
 pub(super) struct Import {
     order: ImportOrder,
+    part_bytes: usize,
     input: Input,
     /// The first row that has not been looked at.
     next_row: usize,
@@ -81,17 +84,20 @@ struct Draft {
     count: usize,
     /// There are none if it is dense.
     ids: Vec<i64>,
-    values: Vec<u8>,
+    /// Room for as many rows as it can come to hold, from its first row on.
+    values: Option<Tensor>,
     /// Whether it takes every row, because ids would cost more than the rows that they let it leave out.
     is_dense: bool,
 }
 
 impl Import {
-    pub(super) fn new(order: ImportOrder) -> Self {
+    /// `allowance` is what the buffers of all imports may take on this task, if that is limited.
+    pub(super) fn new(order: ImportOrder, allowance: Option<usize>) -> Self {
         let (stamp, draft, unwritten, unsent, written, failure, has_news, has_begun) = Default::default();
         let (input, next_row) = (Input::Unread, order.rows.start);
         Self {
             order,
+            part_bytes: MOST_PART_BYTES.min(allowance.unwrap_or(usize::MAX) / PARTS_IN_ALLOWANCE),
             input,
             next_row,
             stamp,
@@ -152,10 +158,10 @@ impl Import {
     pub(super) fn buffer_bytes(&self) -> usize {
         let rows = self.order.rows.len();
         let read_rows = match &self.order.from {
-            ImportFrom::Checkpoint(recipe) => window_rows(recipe),
-            ImportFrom::File { .. } => self.rows_in(PART_BYTES),
+            ImportFrom::Checkpoint(recipe) => window_rows(recipe, self.part_bytes),
+            ImportFrom::File { .. } => self.rows_in(self.part_bytes),
         };
-        let written_rows = self.rows_in((1 + self.most_unwritten) * PART_BYTES);
+        let written_rows = self.rows_in((1 + self.most_unwritten) * self.part_bytes);
         (rows.min(read_rows) + rows.min(written_rows)) * self.row_bytes()
     }
 
@@ -210,7 +216,7 @@ impl Import {
         self.input = match outcome.and_then(unchanged) {
             Ok(rows) => {
                 self.has_news = true;
-                let is_last = rows.rows() < self.rows_in(PART_BYTES);
+                let is_last = rows.rows() < self.rows_in(self.part_bytes);
                 Input::Held { rows, is_last }
             }
             Err(error) => {
@@ -277,11 +283,11 @@ impl Import {
                 self.input = Input::Held { rows: rows.map_err(invalid)?, is_last: false };
             }
             Input::Unread if let ImportFrom::Checkpoint(recipe) = &self.order.from => {
-                let rows = self.next_source_rows(window_rows(recipe));
+                let rows = self.next_source_rows(window_rows(recipe, self.part_bytes));
                 self.input = Input::Loading(Box::new(Load::new(narrowed(recipe, rows))?));
             }
             Input::Unread => {
-                outputs.push(self.read_of(job, self.rows_in(PART_BYTES)));
+                outputs.push(self.read_of(job, self.rows_in(self.part_bytes)));
                 self.input = Input::Reading;
             }
             Input::Held { .. } if self.unwritten.len() < self.most_unwritten => self.copy_slice()?,
@@ -349,18 +355,19 @@ impl Import {
         let (source, mut wanted) = (held.slice_rows(0..count), base.clone());
         wanted.make_exclusive().map_err(invalid)?;
         fit.overlay_rows(&source, wanted.bytes_mut(), self.row_shape());
-        self.draft.add(self.next_row, &base, &wanted);
+        let most_rows = self.rows_in(self.part_bytes) + self.rows_in(SLICE_BYTES);
+        self.draft.add(self.next_row..self.order.rows.end.min(self.next_row + most_rows), &base, &wanted)?;
         // Rows that need no writing are progress too.
-        self.has_news |= self.next_row % self.rows_in(PART_BYTES) < count;
+        self.has_news |= self.next_row % self.rows_in(self.part_bytes) < count;
         self.next_row += count;
         if count < held.rows() {
             self.input = Input::Held { rows: held.slice_rows(count..held.rows()), is_last };
         } else if !is_last && self.next_row < self.order.rows.end {
             self.input = Input::Unread;
         }
-        if self.draft.bytes() >= PART_BYTES || matches!(self.input, Input::Exhausted) {
+        if self.draft.bytes() >= self.part_bytes || matches!(self.input, Input::Exhausted) {
             let draft = std::mem::take(&mut self.draft);
-            if let Some((first_row, piece)) = draft.finish(self.order.dtype, self.row_shape())? {
+            if let Some((first_row, piece)) = draft.finish()? {
                 self.unwritten.insert(first_row, piece);
                 self.unsent.push(first_row);
             }
@@ -370,9 +377,9 @@ impl Import {
 }
 
 /// How many rows of a source in a checkpoint are held at a time.
-fn window_rows(recipe: &Recipe) -> usize {
+fn window_rows(recipe: &Recipe, part_bytes: usize) -> usize {
     let row_bytes = recipe.shape.iter().skip(1).product::<usize>() * recipe.dtype.size();
-    recipe.rows.len().div_ceil(MOST_WINDOWS).max(LEAST_WINDOW_BYTES.div_ceil(row_bytes.max(1)))
+    recipe.rows.len().div_ceil(MOST_WINDOWS).max((LEAST_WINDOW_PARTS * part_bytes).div_ceil(row_bytes.max(1)))
 }
 
 /// The recipe for some of another's rows.
@@ -392,37 +399,43 @@ fn narrowed(recipe: &Recipe, rows: Range<usize>) -> Recipe {
 
 impl Draft {
     fn bytes(&self) -> usize {
-        self.values.len() + self.ids.len() * ID_BYTES
+        self.count * self.values.as_ref().map_or(0, Tensor::row_bytes) + self.ids.len() * ID_BYTES
     }
 
-    fn add(&mut self, first_row: usize, base: &Tensor, wanted: &Tensor) {
+    /// Takes the first rows of `reach`, which has as many as a draft that begins now can come to hold.
+    fn add(&mut self, reach: Range<usize>, base: &Tensor, wanted: &Tensor) -> Result<(), ChoreError> {
         let width = wanted.row_bytes().max(1);
         let rows = || {
-            (first_row as i64..).zip(wanted.bytes().chunks_exact(width).zip(base.bytes().chunks_exact(width)))
+            (reach.start as i64..)
+                .zip(wanted.bytes().chunks_exact(width).zip(base.bytes().chunks_exact(width)))
         };
         if self.count == 0 {
             let changed = rows().filter(|(_, (wanted, base))| wanted != base).count();
             self.is_dense = changed * (width + ID_BYTES) >= wanted.bytes().len();
         }
         for (id, (row, _)) in rows().filter(|(_, (wanted, base))| self.is_dense || wanted != base) {
-            if self.count == 0 {
-                self.first_row = id as usize;
-            }
+            let values = match &mut self.values {
+                Some(values) => values,
+                none => {
+                    self.first_row = id as usize;
+                    let shape = [&[reach.len()], wanted.row_shape()].concat();
+                    none.insert(Tensor::private(wanted.dtype(), &shape).map_err(invalid)?)
+                }
+            };
+            values.bytes_mut()[self.count * width..][..width].copy_from_slice(row);
             self.count += 1;
             self.ids.extend((!self.is_dense).then_some(id));
-            self.values.extend_from_slice(row);
         }
+        Ok(())
     }
 
     /// Its first row and its piece, unless it is empty.
-    fn finish(self, dtype: DType, row_shape: &[usize]) -> Result<Option<(usize, Piece)>, ChoreError> {
-        let Self { first_row: first, count: count @ 1.., .. } = self else { return Ok(None) };
-        let mut values = Tensor::private(dtype, &[&[count], row_shape].concat()).map_err(invalid)?;
-        values.bytes_mut().copy_from_slice(&self.values);
+    fn finish(self) -> Result<Option<(usize, Piece)>, ChoreError> {
+        let Self { first_row: first, count, values: Some(values), .. } = self else { return Ok(None) };
         let rows = match self.is_dense {
             true => Rows::Range(first..first + count),
             false => Rows::Listed(Tensor::from_slice(&[count], &self.ids).map_err(invalid)?),
         };
-        Ok(Some((first, Piece { rows, values })))
+        Ok(Some((first, Piece { rows, values: values.slice_rows(0..count) })))
     }
 }
