@@ -74,6 +74,15 @@ def test_a_small_run_equals_the_serial_one(capsys, cluster, arguments):
     assert cluster.status()["workspaces"] == []
 
 
+@pytest.mark.parametrize("machines", [1, 3])
+@pytest.mark.parametrize("arguments", ["dlrm --examples=32", "tables --tables=24"])
+def test_a_small_ranker_equals_the_serial_one(capsys, arguments, machines):
+    sizes = f"--most-rows=2000 --parameter-tasks=3 --compute-tasks=6 --machines={machines} --masters=1"
+    assert main(f"{arguments} {sizes} --steps=5 --verify --json".split()) == 0
+    found = json.loads(capsys.readouterr().out.splitlines()[-1])
+    assert found["verified"] and found["examples_per_second"] > 0
+
+
 @pytest.mark.parametrize("seed_of_replay", [1, 2])
 def test_verify_finds_one_wrong_bit_or_a_wrong_fetch(capsys, cluster, monkeypatch, seed_of_replay):
     differences = harness.verify.differences

@@ -78,6 +78,9 @@ def parser() -> argparse.ArgumentParser:
     add("--keyed", type=COUNT, metavar="N", help="use a table by key, which admits a key after N sightings")
     add("--hot", choices=["key", "shard"], help="move most ids onto one row, or into one shard")
     add("--hot-share", type=SHARE, metavar="SHARE", help="of ids that --hot moves; default %(default)s")
+    add("--most-rows", type=COUNT, metavar="N", help="in a table of dlrm or tables; default %(default)s")
+    add("--tables", type=COUNT, metavar="N", help="how many the benchmark tables has; default %(default)s")
+    add("--examples", type=COUNT, metavar="N", help="in a tower of dlrm or tables; default %(default)s")
     add("--family", choices=FAMILIES, help="of irregular; default %(default)s")
     add("--seed", type=WHOLE, help="of the data and the first weights; default %(default)s")
     add(

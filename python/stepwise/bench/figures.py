@@ -77,6 +77,14 @@ def speed(record: Record, opened: float) -> dict[str, Any]:
     }
 
 
+def examples_per_second(record: Record, examples: int) -> int | None:
+    """The rate from the first result to the last, less the steps that were lost."""
+    seconds = np.ptp([seen.time for seen in record.seen])
+    return (
+        round((sum(report.steps for report in record.reports) - 1) * examples / seconds) if seconds else None
+    )
+
+
 def leader(before: Mapping[str, Any], after: Mapping[str, Any]) -> dict[str, Any]:
     """The leader's load from planning to the last step. If another took over, it is that one's since then."""
     same_term = before["term"] == after["term"]

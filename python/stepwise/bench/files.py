@@ -6,10 +6,10 @@ import contextlib
 import dataclasses
 import math
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import cast
+from typing import Any, cast
 
 import numpy as np
 
@@ -21,6 +21,9 @@ FILES = 16
 BATCHES_A_FILE = 32
 ROW_GROUP_ROWS = 65_536
 WINDOW_ROWS = 4096
+
+Values = np.ndarray | tuple[np.ndarray, np.ndarray]
+"""A row for each example, or the ids of ragged bags and their lengths."""
 
 
 @contextlib.contextmanager
@@ -47,7 +50,7 @@ class ClickFiles:
 
         def write(file: int) -> None:
             examples = clicks.feeds(BATCHES_A_FILE * batch_size, options.seed, client, file)
-            _write(folder / f"{file:03}.parquet", examples)
+            write_examples(folder / f"{file:03}.parquet", examples)
 
         with ThreadPoolExecutor(4) as threads:
             list(threads.map(write, range(FILES)))
@@ -75,14 +78,19 @@ class ClickFiles:
         return {name: x.reshape(len(x), *self._shapes[name]) for name, x in batch.items()}
 
 
-def _write(path: Path, examples: dict[str, np.ndarray]) -> None:
+def write_examples(path: Path, examples: Mapping[str, Values]) -> None:
     try:
         import pyarrow as pa
         import pyarrow.parquet as pq
     except ImportError:
         raise sw.InvalidRequest("writing the input needs pyarrow: install `stepwise[bench]`") from None
-    columns = {
-        name: pa.FixedSizeListArray.from_arrays(array.ravel(), array[0].size) if array.ndim > 1 else array
-        for name, array in examples.items()
-    }
-    pq.write_table(pa.table(columns), path, row_group_size=ROW_GROUP_ROWS)
+
+    def column(values: Values) -> Any:
+        if isinstance(values, tuple):
+            return pa.ListArray.from_arrays(np.append(0, values[1].cumsum()), values[0])
+        return (
+            pa.FixedSizeListArray.from_arrays(values.ravel(), values[0].size) if values.ndim > 1 else values
+        )
+
+    table = pa.table({name: column(values) for name, values in examples.items()})
+    pq.write_table(table, path, row_group_size=ROW_GROUP_ROWS)

@@ -11,6 +11,7 @@ from typing import Any
 from stepwise.bench import figures, files, recording, verify
 from stepwise.bench.checkpoints import checkpoints
 from stepwise.bench.crowd import crowd
+from stepwise.bench.dlrm import box_size, dlrm, tables
 from stepwise.bench.engine import executor, planning
 from stepwise.bench.irregular import irregular
 from stepwise.bench.job import Client, Tasks
@@ -29,6 +30,8 @@ BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
     "heavy": heavy,
     "gangs": gangs,
     "solo": solo,
+    "dlrm": dlrm,
+    "tables": tables,
     "irregular": irregular,
     "null": null,
 }
@@ -53,6 +56,8 @@ def run(options: Options) -> dict[str, Any]:
         return STUDIES[options.name](options)
     if options.name == "solo" and options.connect is None:
         options = options.with_size(*solo_size())
+    if options.name in ("dlrm", "tables") and options.connect is None:
+        options = options.with_size(*box_size())
     with files.with_folder(options) as options, open_site(options) as site:
         return measure(site, options)
 
@@ -79,6 +84,8 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
     with watching(site) if options.watch else contextlib.nullcontext() as watched:
         record = train(site, clients)
     found = meter.read(record)
+    if clients[0].examples:
+        found["examples_per_second"] = figures.examples_per_second(record, clients[0].examples)
     if options.name == "irregular":
         # Its graphs keep one copy of each variable, whatever the options say.
         found |= {"family": options.family, "copies": 1}

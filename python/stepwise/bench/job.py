@@ -29,3 +29,5 @@ class Client:
     updates: Sequence[sw.Update]
     feeds: Callable[[int], Feeds] | None = None
     """The feeds of the nth step, the same whenever it is asked. It is called from several threads."""
+    examples: int | None = None
+    """How many a step trains on, if the figures are to have `examples_per_second`."""

@@ -34,6 +34,9 @@ class Options:
     keyed: int | None = None
     hot: str | None = None
     hot_share: float = 0.9
+    most_rows: int = 1_000_000
+    tables: int = 200
+    examples: int = 256
     family: str = "layered"
     seed: int = 1
     placer: str = "cost"
@@ -58,6 +61,8 @@ class Options:
     progress: bool | None = None
 
     def __post_init__(self) -> None:
+        if self.name in ("dlrm", "tables"):
+            object.__setattr__(self, "input", "parquet")
         if (self.hostile or self.churn) and self.copies is None:
             object.__setattr__(self, "copies", 2)
         for name, calm, at_night in (("copies", 1, 2), ("spares", 0, 2)):
