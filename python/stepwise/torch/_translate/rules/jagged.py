@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import itertools
+
 import stepwise as sw
 from stepwise.torch._translate.rules.layout import pad
-from stepwise.torch._translate.rules.table import Length, Tensor, Unsupported, as_tensor, fixed, rule
+from stepwise.torch._translate.rules.table import Length, Tensor, Unsupported, as_tensor, checked, fixed, rule
 
 
 @rule("stepwise::offsets")
@@ -37,12 +39,51 @@ def padded(values: Tensor, offsets: list[Tensor], lengths: list[Length], fill: f
     return sw.concatenate([values, filler])[sw.where(places < offsets[0][1:, None], places, -1)]
 
 
+@rule("fbgemm::dense_to_jagged_forward")
+def unpadded(dense: Tensor, offsets: list[Tensor], total: Length | None) -> Tensor:
+    """The start of each row, end to end. Zeroes stand for whatever the rows are too short or too few for."""
+    if len(offsets) != 1:
+        raise Unsupported("has no translation for lists of lists")
+    starts, (count, width, *rest) = offsets[0].astype("int64"), sw.shape(dense)
+    total = starts[-1] if total is None else total
+    lists = sw.repeat(sw.arange(count + 1), sw.concatenate([starts[1:], sw.asarray([total])]) - starts)
+    places = sw.arange(total) - starts[lists]
+    values = sw.concatenate([dense.reshape([count * width, *rest]), sw.zeros([1, *rest], dense.dtype)])
+    return values[sw.where((lists < count) & (places < width), lists * width + places, -1)]
+
+
+def _runs(starts: Tensor, lengths: Tensor) -> Tensor:
+    """The places in some runs, end to end."""
+    return sw.arange(lengths.sum()) + sw.repeat(starts - starts_of(lengths), lengths)
+
+
+@rule("fbgemm::permute_pooled_embs")
+def reordered(pooled: Tensor, bounds: Tensor, order: Tensor) -> Tensor:
+    """Reorders features, each of which has a run of columns."""
+    return pooled[:, _runs(bounds[order], bounds[order + 1] - bounds[order])]
+
+
+@rule("fbgemm::permute_multi_embedding_function")
+def regrouped(
+    pooled: list[Tensor], moves: Tensor, widths: Tensor, _: Tensor, new_widths: list[Length], reverse: bool
+) -> list[Tensor]:
+    """A move is a run's input, output, first column in each, and length. They are in the outputs' order."""
+    if reverse:
+        raise Unsupported("has no translation in reverse")
+    source, target, start, new_start, length = (moves.astype("int64")[:, at] for at in range(5))
+    bounds = [0, *itertools.accumulate(fixed(new_widths, "the outputs' widths"))]
+    is_in_order = sw.asarray(bounds)[target] + new_start == starts_of(length)
+    columns = _runs(starts_of(widths.astype("int64"))[source] + start, length)
+    columns = checked(is_in_order, "the regrouped features are not in the outputs' order", columns)
+    joined = sw.concatenate(pooled, 1)
+    return [joined[:, columns[begin:end]] for begin, end in itertools.pairwise(bounds)]
+
+
 @rule("fbgemm::permute_2D_sparse_data")
 def permuted(order: Tensor, lengths: Tensor, values: Tensor, weights: Tensor | None) -> list[Tensor | None]:
     """Reorders features, each of which has a row of `lengths` and a run of `values`."""
     counts = lengths.sum(1)
-    shifts = starts_of(counts)[order] - starts_of(counts[order])
-    places = sw.arange(counts[order].sum()) + sw.repeat(shifts, counts[order])
+    places = _runs(starts_of(counts)[order], counts[order])
     return [lengths[order], values[places], None if weights is None else weights[places]]
 
 
