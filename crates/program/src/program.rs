@@ -178,7 +178,7 @@ pub enum Action {
     /// update takes a scalar or the shard's own rows.
     Write(ShardRef, Vec<UpdateKind>),
     /// `(ids of k sources) -> (map, distinct int64 ids of each target)`: one level of an exchange. Fails on an
-    /// id out of range. Each list is in no particular order, and the map stays in this process.
+    /// id out of range. Each list is in no particular order, and the map stays on this machine.
     Route(Routing),
     /// `(map, rows of each target) -> (rows of k sources)`: back through a route. Each result is shaped as
     /// that source's ids and then a row.
@@ -265,6 +265,17 @@ pub enum Action {
     /// `(ids, lists of distinct ids) -> (map)`: a map with which [`Action::Stitch`] takes the row of each id from the
     /// first list that has it. Some list must.
     Find,
+    /// `(map, rows of each target) -> (rows)`: one source's output of a [`Action::Stitch`].
+    StitchOne(u32),
+    /// `(map, values of k sources) -> (sums)`: one target's output of a [`Action::Combine`].
+    CombineOne {
+        /// As for [`Action::Combine`].
+        leaves: Vec<u32>,
+        /// As for [`Action::Combine`].
+        row: Box<[usize]>,
+        /// The target.
+        target: u32,
+    },
 }
 
 impl Action {
@@ -294,8 +305,8 @@ impl Action {
             Self::ReadUpload(_) => "read upload",
             Self::Write(..) => "write",
             Self::Route(_) => "route ids",
-            Self::Stitch => "stitch rows",
-            Self::Combine { .. } => "combine rows",
+            Self::Stitch | Self::StitchOne(_) => "stitch rows",
+            Self::Combine { .. } | Self::CombineOne { .. } => "combine rows",
             Self::Deal(_) => "deal rows",
             Self::Collect => "collect rows",
             Self::TreeSum { .. } => "sum replicas",

@@ -25,5 +25,5 @@ pub use dtype::{DType, Element};
 pub use error::{Result, TensorError};
 pub use form::Form;
 pub use kernels::vectorized;
-pub use rows::{copy_row, prefetch, prefetch_end};
+pub use rows::{NO_ROW, copy_row, prefetch, prefetch_end, rows_ahead, with_row_bytes};
 pub use tensor::{MAX_RANK, Shape, Tensor};

@@ -3,9 +3,12 @@
 use crate::cancel::{self, stretches};
 use crate::{DType, Result, Tensor, TensorError};
 
+/// The id of no row. A lookup of it gives zeroes, and a sum or a scatter leaves it out. It is no number that anyone would choose.
+pub const NO_ROW: i64 = -0x6b1d_53c7_90ae_24f9;
+
 impl Tensor {
     /// Calls `each` with every element of an integer tensor, in order, until it fails.
-    #[inline]
+    #[inline(always)]
     pub fn for_each_id(&self, mut each: impl FnMut(i64) -> Result<()>) -> Result<()> {
         match self.dtype() {
             DType::I32 => stretches(self.len())
@@ -21,7 +24,34 @@ impl Tensor {
 /// first. The hardware follows on from there.
 #[inline(always)]
 pub fn prefetch(row: &[u8]) {
-    row.chunks(64).take(4).for_each(|line| prefetch_far(line.as_ptr()));
+    let start = &row[..row.len().min(512)];
+    (0..start.len().div_ceil(64)).for_each(|line| prefetch_far(start.as_ptr().wrapping_add(64 * line)));
+    // A row that does not begin a line ends in one more.
+    if start.len() > 8 && !start.as_ptr().addr().is_multiple_of(64) {
+        prefetch_far(start.as_ptr_range().end.wrapping_sub(1));
+    }
+}
+
+/// How many rows of this many bytes to [`prefetch`] ahead, so that enough misses are in flight to hide the memory's latency.
+#[inline(always)]
+pub fn rows_ahead(row_bytes: usize) -> usize {
+    4096 / row_bytes.clamp(128, 512)
+}
+
+/// Runs a [`vectorized`](crate::vectorized) loop over rows of this many bytes, which for the usual widths is a constant.
+#[inline(always)]
+pub fn with_row_bytes<R>(width: usize, work: impl FnOnce(usize) -> R) -> R {
+    crate::vectorized(
+        #[inline(always)]
+        || match width {
+            4 => work(4),
+            8 => work(8),
+            64 => work(64),
+            128 => work(128),
+            512 => work(512),
+            _ => work(width),
+        },
+    )
 }
 
 /// As [`prefetch`], for so many lines of whatever follows `values`, as where a vector is about to grow.
@@ -39,6 +69,7 @@ pub fn copy_row<T: bytemuck::Pod>(to: &mut [T], from: &[T]) {
         64 => halves::<32>(to, from),
         128 => halves::<64>(to, from),
         256 => halves::<128>(to, from),
+        512 => halves::<256>(to, from),
         _ => cancel::copy(to, from),
     }
 }

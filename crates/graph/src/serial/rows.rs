@@ -1,6 +1,6 @@
 //! Moving rows about, as plain bytes.
 
-use stepwise_tensor::{DType, Result, Tensor, TensorError};
+use stepwise_tensor::{DType, NO_ROW, Result, Tensor, TensorError};
 
 /// A variable's type and shape, without its value.
 #[derive(Clone, Copy)]
@@ -19,11 +19,15 @@ impl<'a> TableType<'a> {
     }
 }
 
+/// The position of the id [`NO_ROW`].
+pub(super) const NOWHERE: usize = usize::MAX;
+
 /// The ids as positions among the rows of `table`.
 pub(super) fn positions(table: TableType, ids: &Tensor) -> Result<Vec<usize>> {
     let size = table.shape.first().copied().unwrap_or(1);
     let position = |index: i64| {
-        usize::try_from(index).ok().filter(|&row| row < size).ok_or(TensorError::OutOfRange { index, size })
+        let row = usize::try_from(index).ok().filter(|&row| row < size);
+        row.or((index == NO_ROW).then_some(NOWHERE)).ok_or(TensorError::OutOfRange { index, size })
     };
     match ids.dtype() {
         DType::I32 => ids.values::<i32>().iter().map(|&id| position(id.into())).collect(),

@@ -37,7 +37,8 @@ pub(super) fn sum_rows(table: TableType, ids: &[Tensor], values: &[Tensor]) -> R
     let mut terms = Vec::new();
     for (replica, (ids, values)) in ids.iter().zip(values).enumerate() {
         rows::check_values(table, ids, values)?;
-        let positions = rows::positions(table, ids)?.into_iter().enumerate();
+        let positions =
+            rows::positions(table, ids)?.into_iter().enumerate().filter(|&(_, row)| row != rows::NOWHERE);
         terms.extend(positions.map(|(position, row)| Term { row, replica, position }));
     }
     terms.par_sort_unstable();

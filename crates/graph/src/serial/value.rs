@@ -65,6 +65,7 @@ impl VariableValue {
         let mut rows = Tensor::scratch(table_type.dtype, &[ids.shape(), table_type.row_shape()].concat())?;
         for (row, position) in rows.bytes_mut().chunks_exact_mut(width.max(1)).zip(positions) {
             match self {
+                _ if position == rows::NOWHERE => row.fill(0),
                 Self::Dense(tensor) => row.copy_from_slice(&tensor.bytes()[position * width..][..width]),
                 Self::Sparse(table) => table.read_row(position, row),
             }
@@ -81,6 +82,7 @@ impl VariableValue {
     ) {
         let width = self.table_type().row_bytes();
         let changes = positions.iter().copied().zip(values.bytes().chunks_exact(width.max(1)));
+        let changes = changes.filter(|&(position, _)| position != rows::NOWHERE);
         match self {
             Self::Dense(tensor) => {
                 let table = tensor.bytes_mut();

@@ -1,32 +1,20 @@
 //! Decides which rows of a table go through their owners, from the ids of the steps before and after.
 
-use rustc_hash::FxHashMap;
 use stepwise_program::REACH;
 use stepwise_protocol::coverage::Probe;
-use stepwise_tensor::account::Reservation;
-use stepwise_tensor::cancel::Cancellable;
+use stepwise_tensor::cancel::stretches;
 use stepwise_tensor::{DType, Result, Tensor};
 
-use super::{HASHED_ID_BYTES, hash_secret, mismatch};
+use super::id_table::IdTable;
+use super::mismatch;
 
-/// What is known of a row that this step uses.
-#[derive(Clone, Copy, Default)]
-struct Row {
-    last_write: LastWrite,
-    /// Whether a later step is known to read it.
-    is_wanted: bool,
-}
-
-#[derive(Clone, Copy, Default)]
-enum LastWrite {
-    /// No predecessor within reach wrote it.
-    #[default]
-    Old,
-    /// Its owner has the result.
-    Owned,
-    /// Only the shard will have the result. This many predecessors have come since.
-    Direct { steps_since: u8 },
-}
+/// What is known of a row that this step uses is one word. These bits of it say how recently a predecessor wrote the row at its shard
+/// alone: [`REACH`] for the latest, and 0 if the last write was older or went through the row's owner.
+const RECENCY: u32 = 0xff;
+/// Set if the last write went through the row's owner, which therefore has the result.
+const OWNED: u32 = 1 << 8;
+/// Set if a later step is known to read the row.
+const WANTED: u32 = 1 << 9;
 
 /// Runs [`Action::Classify`](stepwise_program::Action::Classify).
 ///
@@ -36,65 +24,63 @@ pub(crate) fn classify(lookups: usize, inputs: &[Tensor]) -> Result<Vec<Tensor>>
     let lacking = || mismatch("a directory lacks some of its ids");
     let (own, others) = inputs.split_at_checked(1 + lookups).ok_or_else(lacking)?;
     let (past, later) = others.split_at_checked(2 * REACH).ok_or_else(lacking)?;
-    let id_bytes = HASHED_ID_BYTES + size_of::<Row>() + size_of::<usize>() + size_of::<i64>();
-    let _scratch = Reservation::for_scratch(own.iter().map(Tensor::len).sum::<usize>() * id_bytes)?;
-    let (mut rows, capacity) = (Vec::new(), own.iter().map(Tensor::len).max().unwrap_or(0));
-    let mut positions: FxHashMap<i64, u32> =
-        FxHashMap::with_capacity_and_hasher(capacity, Default::default());
-    let secret = hash_secret();
-    let mut position_of = |&id: &i64| {
-        let next = rows.len() as u32;
-        let position = *positions.entry(id ^ secret).or_insert(next);
-        rows.extend((position == next).then(Row::default));
-        position as usize
-    };
-    let lists: Vec<Vec<usize>> =
-        own.iter().map(|ids| ids.values().iter().cancellable().map(&mut position_of).collect()).collect();
+    // A step usually writes the very ids that it reads.
+    let is_written = |ids: &Tensor| ids.bytes() == own[0].bytes();
+    let lists =
+        || own[..1].iter().chain(own[1..].iter().filter(|ids| !is_written(ids))).map(Tensor::values::<i64>);
+    let total = lists().map(<[_]>::len).sum();
+    let (mut memory, mut numbers) = (IdTable::memory(total)?, Tensor::scratch(DType::I32, &[total])?);
+    let ((mut table, rows), numbers) = (IdTable::new(&mut memory, total), numbers.values_mut::<i32>());
+    let mut unfilled = &mut *numbers;
+    for ids in lists() {
+        let numbers = unfilled.split_off_mut(..ids.len()).expect("they were counted");
+        stretches(ids.len()).flatten().for_each(|at| numbers[at] = table.add(ids[at]) as i32);
+    }
 
     // The oldest first, so that the latest write is the one that stands.
     for (steps_since, [ids, marks]) in past.as_chunks().0.iter().enumerate().rev() {
-        let direct = LastWrite::Direct { steps_since: steps_since as u8 };
-        for (id, &mark) in ids.values::<i64>().iter().zip(marks.bytes()).cancellable() {
-            if let Some(&position) = positions.get(&(id ^ secret)) {
-                rows[position as usize].last_write = if mark != 0 { LastWrite::Owned } else { direct };
-            }
-        }
+        let (ids, marks, direct) = (ids.values::<i64>(), marks.bytes(), (REACH - steps_since) as u32);
+        let note = |at: usize| rows[table.get(ids[at])] = if marks[at] != 0 { OWNED } else { direct };
+        stretches(ids.len().min(marks.len())).flatten().for_each(note);
     }
-    for &position in later
-        .iter()
-        .flat_map(Tensor::values::<i64>)
-        .cancellable()
-        .filter_map(|id| positions.get(&(id ^ secret)))
-    {
-        rows[position as usize].is_wanted = true;
+    for ids in later.iter().map(Tensor::values::<i64>) {
+        stretches(ids.len()).flatten().for_each(|at| rows[table.get(ids[at])] |= WANTED);
     }
 
-    let (written, read) = lists.split_first().expect("the written ids come first");
-    let is_served = |position: usize| matches!(rows[position].last_write, LastWrite::Owned);
-    let lent = || {
-        written.iter().zip(own[0].values::<i64>()).filter(|&(&it, _)| rows[it].is_wanted && !is_served(it))
-    };
-    let from_shards = read.iter().flatten().chain(lent().map(|(position, _)| position));
-    let slack = from_shards.fold(REACH as u8, |slack, &position| match rows[position].last_write {
-        LastWrite::Direct { steps_since } => slack.min(steps_since),
-        LastWrite::Old | LastWrite::Owned => slack,
-    });
-    Probe::RowAwaitedAtItsShard.hit_if(usize::from(slack) < REACH);
-    Probe::RowServedByItsOwner.hit_if(read.iter().flatten().any(|&position| is_served(position)));
-
-    let lent: Vec<i64> = lent().map(|(_, &id)| id).collect();
-    let decided = [Ok(Tensor::scalar(i64::from(slack))), Tensor::from_slice(&[lent.len()], &lent)];
-    let owned = marks(written, |position| rows[position].is_wanted);
-    decided.into_iter().chain([owned]).chain(read.iter().map(|list| marks(list, is_served))).collect()
+    let (written, mut others) = numbers.split_at(own[0].len());
+    let (mut lent, mut count, mut recency) = (Tensor::scratch(DType::I64, &[written.len()])?, 0, 0);
+    let room = lent.values_mut::<i64>();
+    for (&number, &id) in written.iter().zip(own[0].values::<i64>()) {
+        let row = rows[number as usize];
+        let is_lent = row & (WANTED | OWNED) == WANTED;
+        room[count] = id;
+        count += usize::from(is_lent);
+        recency = recency.max((row & RECENCY) * u32::from(is_lent));
+    }
+    let mut outputs = vec![lent.slice_rows(0..count), marks(written, |number| rows[number] & WANTED != 0)?];
+    let mut is_any_served = false;
+    for ids in &own[1..] {
+        let read =
+            if is_written(ids) { written } else { others.split_off(..ids.len()).expect("they were counted") };
+        outputs.push(marks(read, |number| {
+            let is_served = rows[number] & OWNED != 0;
+            (recency, is_any_served) = (recency.max(rows[number] & RECENCY), is_any_served | is_served);
+            is_served
+        })?);
+    }
+    Probe::RowAwaitedAtItsShard.hit_if(recency > 0);
+    Probe::RowServedByItsOwner.hit_if(is_any_served);
+    outputs.insert(0, Tensor::scalar(REACH as i64 - i64::from(recency)));
+    Ok(outputs)
 }
 
-fn marks(positions: &[usize], is_marked: impl Fn(usize) -> bool) -> Result<Tensor> {
-    let mut marks = Tensor::scratch(DType::Bool, &[positions.len()])?;
+fn marks(numbers: &[i32], mut is_marked: impl FnMut(usize) -> bool) -> Result<Tensor> {
+    let mut marks = Tensor::scratch(DType::Bool, &[numbers.len()])?;
     marks
         .bytes_mut()
         .iter_mut()
-        .zip(positions)
-        .for_each(|(mark, &position)| *mark = is_marked(position).into());
+        .zip(numbers)
+        .for_each(|(mark, &number)| *mark = is_marked(number as usize).into());
     Ok(marks)
 }
 
@@ -111,7 +97,8 @@ mod tests {
         let mut inputs = vec![ids(&[1, 2, 3, 4]); 2];
         for writes in past {
             inputs.push(ids(&Vec::from_iter(writes.iter().map(|write| write.0))));
-            inputs.push(marks(&Vec::from_iter(0..writes.len()), |position| writes[position].1).unwrap());
+            inputs
+                .push(marks(&Vec::from_iter(0..writes.len() as i32), |position| writes[position].1).unwrap());
         }
         inputs.push(ids(&[4, 3, 9]));
         let [slack, lent, owned, served] = &classify(1, &inputs).unwrap()[..] else {

@@ -14,7 +14,7 @@ pub(crate) fn deal(routing: &Routing, ids: &Tensor, values: &Tensor) -> Result<V
         || mismatch(format!("values of shape {:?} do not fit ids {:?}", values.shape(), ids.shape()));
     let row = values.shape().strip_prefix(ids.shape()).ok_or_else(misfit)?;
     let flat = values.reshaped(&[&[ids.len()], row].concat())?;
-    let mut counts = vec![0; routing.targets as usize];
+    let mut counts = vec![0; routing.targets as usize + 1];
     ids.for_each_id(|id| target_of(routing, id).map(|target| counts[target] += 1))?;
     let tensors = |&count: &usize| {
         [Tensor::scratch(DType::I64, &[count]), Tensor::scratch(values.dtype(), &[&[count], row].concat())]
@@ -32,6 +32,8 @@ pub(crate) fn deal(routing: &Routing, ids: &Tensor, values: &Tensor) -> Result<V
         cancel::copy(values.split_off_mut(..row.len()).expect("they were counted"), row);
         Ok(())
     })?;
+    // The last share is that of `NO_ROW`.
+    shares.truncate(2 * routing.targets as usize);
     Ok(shares)
 }
 

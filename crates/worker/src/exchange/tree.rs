@@ -10,15 +10,15 @@ use super::mismatch;
 const COLUMNS: usize = 32;
 
 /// Room for the partial sums along the left of the path to a leaf.
-pub(super) struct Tree<T> {
-    partials: [[T; COLUMNS]; u32::BITS as usize],
+pub(super) struct Tree<T, const WIDEST: usize = COLUMNS> {
+    partials: [[T; WIDEST]; u32::BITS as usize],
     /// The height at which each joins what is to its right.
     heights: [u32; u32::BITS as usize],
 }
 
-impl<T: Addend> Tree<T> {
+impl<T: Addend, const WIDEST: usize> Tree<T, WIDEST> {
     pub(super) fn new() -> Self {
-        Self { partials: bytemuck::Zeroable::zeroed(), heights: Default::default() }
+        Self { partials: [[T::ZERO; WIDEST]; _], heights: Default::default() }
     }
 
     /// Sums `(leaf, term)` pairs, given in order of leaf, into `out`. Terms of one leaf add in sequence.
@@ -29,9 +29,12 @@ impl<T: Addend> Tree<T> {
         terms: impl ExactSizeIterator<Item = (u32, &'a [T])> + Clone,
     ) {
         if terms.len() < 2 {
-            return terms.for_each(|(_, only)| copy_row(out, only));
+            for (_, only) in terms {
+                copy_row(out, only);
+            }
+            return;
         }
-        let done = self.sum_columns::<COLUMNS>(out, 0, &terms);
+        let done = self.sum_columns::<WIDEST>(out, 0, &terms);
         if done < out.len() {
             let done = self.sum_columns::<8>(out, done, &terms);
             self.sum_columns::<1>(out, done, &terms);
@@ -146,7 +149,7 @@ mod tests {
             let scaled = |x: f32| Vec::from_iter((0..width).map(|column| x * 2f32.powi(column as i32)));
             let rows: Vec<_> = terms.iter().map(|&(leaf, [term])| (leaf, scaled(term))).collect();
             let mut out = vec![f32::NAN; width];
-            Tree::new().sum(&mut out, rows.iter().map(|(leaf, row)| (*leaf, &row[..])));
+            Tree::<f32>::new().sum(&mut out, rows.iter().map(|(leaf, row)| (*leaf, &row[..])));
             let expected = scaled(by_definition(&terms, 0, 32).unwrap());
             prop_assert!(out.iter().map(|x| x.to_bits()).eq(expected.iter().map(|x| x.to_bits())));
         }

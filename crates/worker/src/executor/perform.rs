@@ -187,6 +187,10 @@ pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs>
         (Action::Combine { leaves, row }, [map, values @ ..]) => {
             exchange::combine(leaves, row, map, values).map(Outputs::from_vec)
         }
+        (&Action::StitchOne(source), [map, rows @ ..]) => exchange::stitch_one(source, map, rows).map(one),
+        (Action::CombineOne { leaves, row, target }, [map, values @ ..]) => {
+            exchange::combine_one(leaves, row, *target, map, values).map(one)
+        }
         (Action::Deal(routing), [ids, values]) => exchange::deal(routing, ids, values).map(Outputs::from_vec),
         (Action::Collect, pairs) => exchange::collect(pairs).map(one),
         (Action::TreeSum { leaves }, terms) => exchange::tree_sum(leaves, terms).map(one),
@@ -222,7 +226,7 @@ pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
             inputs.chunks(2).map(|factors| Pure::from(term.clone()).effort(factors)).sum()
         }
         // The map has a few words for each row that is written, and those take time even if the rows are empty.
-        (Action::Stitch, [map, rows, ..]) => {
+        (Action::Stitch | Action::StitchOne(_), [map, rows, ..]) => {
             (map.bytes().len() / 16) as f64 * (16 + rows.row_bytes()) as f64 * BYTE_NS
         }
         (Action::Part(sharded, _), _) => sharded.op.effort(inputs),
@@ -237,6 +241,7 @@ pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
         ) => bytes() * ID_BYTE_NS,
         (
             Action::Combine { .. }
+            | Action::CombineOne { .. }
             | Action::Deal(_)
             | Action::Collect
             | Action::TreeSum { .. }

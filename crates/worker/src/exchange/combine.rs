@@ -1,0 +1,119 @@
+//! Adds rows forward through a route.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+use stepwise_tensor::cancel::Counter;
+use stepwise_tensor::sum::Addend;
+use stepwise_tensor::{DType, Result, Shape, Tensor, prefetch, rows_ahead, vectorized, with_addend};
+
+use super::map::Map;
+use super::tree::Tree;
+use super::{cut, mismatch};
+
+/// From each source's values to each target's sums.
+pub(crate) fn combine(
+    leaves: &[u32],
+    row: &[usize],
+    map: &Tensor,
+    sources: &[Tensor],
+) -> Result<Vec<Tensor>> {
+    let map = Map::from_tensor(map);
+    let sums = sums_for(0..map.targets(), leaves, row, &map, sources)?;
+    Ok(cut(&sums, map.counts()).collect())
+}
+
+/// From each source's values to one target's sums.
+pub(crate) fn combine_one(
+    leaves: &[u32],
+    row: &[usize],
+    target: u32,
+    map: &Tensor,
+    sources: &[Tensor],
+) -> Result<Tensor> {
+    sums_for(target as usize..target as usize + 1, leaves, row, &Map::from_tensor(map), sources)
+}
+
+fn sums_for(
+    targets: Range<usize>,
+    leaves: &[u32],
+    row: &[usize],
+    map: &Map,
+    sources: &[Tensor],
+) -> Result<Tensor> {
+    if sources.is_empty() || map.sources.len() != sources.len() + 1 || leaves.len() != sources.len() {
+        return Err(mismatch("the values do not match the ids that were routed"));
+    }
+    let dtype = sources[0].dtype();
+    for (values, ids) in sources.iter().zip(map.shapes()) {
+        if values.dtype() != dtype || !values.shape().iter().eq(ids.iter().chain(row)) {
+            let (expected, got) = ([&ids, row].concat(), values.shape());
+            return Err(mismatch(format!(
+                "ids of shape {ids:?} need values of shape {expected:?}, not {got:?}"
+            )));
+        }
+    }
+    let (ids, width) = (map.ids_of(targets), row.iter().product::<usize>());
+    let shape: Shape = std::iter::once(ids.len()).chain(row.iter().copied()).collect();
+    let mut sums = Tensor::scratch(dtype, &shape)?;
+    with_addend!(dtype, T => {
+        let sources: SmallVec<[&[T]; 64]> = sources.iter().map(Tensor::values).collect();
+        let sources = &sources[..];
+        let term = |[source, position]: [u32; 2]| &sources[source as usize][position as usize * width..];
+        sum_mentions(map, ids, leaves, width, term, sums.values_mut::<T>())
+    });
+    Ok(sums)
+}
+
+/// Fills `sums` with a row of `width` elements for each of these distinct `ids`. The row of a mention is the start of its `term`.
+pub(super) fn sum_mentions<'a, T: Addend>(
+    map: &Map,
+    ids: Range<usize>,
+    leaves: &[u32],
+    width: usize,
+    term: impl Fn([u32; 2]) -> &'a [T] + Copy,
+    sums: &mut [T],
+) {
+    let (starts, mentions) = (&map.starts[ids.start..=ids.end], map.mentions);
+    vectorized(
+        #[inline(always)]
+        || match (T::DTYPE, width) {
+            (DType::F32, 32) => sum_rows::<T, 32>(starts, mentions, leaves, 32, term, sums),
+            (DType::F32, 128) => sum_rows::<T, 128>(starts, mentions, leaves, 128, term, sums),
+            _ => sum_rows::<T, 32>(starts, mentions, leaves, width, term, sums),
+        },
+    );
+}
+
+#[inline(always)]
+fn sum_rows<'a, T: Addend, const COLUMNS: usize>(
+    starts: &[u32],
+    mentions: &[[u32; 2]],
+    leaves: &[u32],
+    width: usize,
+    term: impl Fn([u32; 2]) -> &'a [T] + Copy,
+    sums: &mut [T],
+) {
+    let mentions = &mentions[..starts[starts.len() - 1] as usize];
+    // The rows were written by other cores, so each is a miss.
+    let ahead = rows_ahead(width * size_of::<T>());
+    let fetch = |at: usize| {
+        if let Some(&mention) = mentions.get(at) {
+            prefetch(bytemuck::cast_slice(&term(mention)[..width]));
+        }
+    };
+    (starts[0] as usize..).take(ahead).for_each(fetch);
+    let (mut tree, mut covered) = (Tree::<T, COLUMNS>::new(), Counter::default());
+    for (sum, own) in sums.chunks_exact_mut(width.max(1)).zip(starts.windows(2)) {
+        let own = own[0] as usize..own[1] as usize;
+        covered.add(own.len() * width);
+        let terms = own.map(
+            #[inline(always)]
+            |at| {
+                fetch(at + ahead);
+                (leaves[mentions[at][0] as usize], &term(mentions[at])[..width])
+            },
+        );
+        tree.sum(sum, terms);
+    }
+}

@@ -1,0 +1,61 @@
+//! Routes, and what goes back and forward through them, against their definitions.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use stepwise_graph::Sharding;
+use stepwise_program::OwnerRouting;
+use stepwise_tensor::NO_ROW;
+
+use super::*;
+
+fn rows_of(ids: &[i64], width: usize) -> Tensor {
+    let row = |&id: &i64| {
+        (0..width).map(move |column| if id == NO_ROW { 0.0 } else { (id * 7 + column as i64) as f32 })
+    };
+    Tensor::from_slice(&[ids.len(), width], &Vec::from_iter(ids.iter().flat_map(row))).unwrap()
+}
+
+fn check(routed: &[Tensor], sources: &[Vec<i64>], width: usize) {
+    let (map, targets) = routed.split_first().unwrap();
+    let rows = Vec::from_iter(targets.iter().map(|ids| rows_of(ids.values(), width)));
+    let stitched = stitch(map, &rows).unwrap();
+    for (source, ids) in sources.iter().enumerate() {
+        assert_eq!(stitched[source], rows_of(ids, width));
+        assert_eq!(stitched[source], stitch_one(source as u32, map, &rows).unwrap());
+    }
+    let mut times = BTreeMap::new();
+    sources
+        .iter()
+        .flatten()
+        .filter(|&&id| id != NO_ROW)
+        .for_each(|&id| *times.entry(id).or_insert(0.0) += 1.0);
+    let leaves = Vec::from_iter(0..sources.len() as u32);
+    for (target, sums) in combine(&leaves, &[width], map, &stitched).unwrap().iter().enumerate() {
+        assert_eq!(*sums, combine_one(&leaves, &[width], target as u32, map, &stitched).unwrap());
+        let sum = |id: &i64| {
+            let times = times.remove(id).expect("an id is listed once");
+            Vec::from_iter(rows_of(&[*id], width).values::<f32>().iter().map(|x| x * times))
+        };
+        assert_eq!(sums.values::<f32>(), Vec::from_iter(targets[target].values().iter().flat_map(sum)));
+    }
+    assert!(times.is_empty());
+}
+
+proptest! {
+    #[test]
+    fn rows_and_sums_reach_those_that_named_them(
+        sources in prop::collection::vec(prop::collection::vec(prop_oneof![9 => 0..90i64, 1 => Just(NO_ROW)], 0..60), 1..6),
+        width in prop::sample::select(vec![0, 1, 2, 5, 16, 32, 41, 64, 128, 300]),
+    ) {
+        let routing = Routing { sharding: Sharding::even(90, 4), target_of_shard: vec![2, 0, 0, 1], targets: 3 };
+        let ids = Vec::from_iter(sources.iter().map(|ids| Tensor::from_slice(&[ids.len()], ids).unwrap()));
+        let routed = route(&routing, &ids).unwrap();
+        check(&routed, &sources, width);
+
+        let marks = |ids: &Tensor| Vec::from_iter(ids.values::<i64>().iter().map(|id| u8::from(id % 3 == 0)));
+        let marks = routed[1..].iter().map(|ids| Tensor::from_slice(ids.shape(), &marks(ids)).unwrap());
+        let (near, targets) = (OwnerRouting { owners: 4, stride: 2, targets: 2 }, routed[1..].iter().cloned().chain(marks));
+        check(&reroute(&routing, near, &routed[0], &Vec::from_iter(targets)).unwrap(), &sources, width);
+    }
+}
