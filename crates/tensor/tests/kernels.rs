@@ -32,9 +32,11 @@ fn check_product<T: Number>(m: usize, k: usize, n: usize) {
 #[test]
 fn each_element_of_a_product_is_one_chain_of_fused_multiply_adds() {
     let fixed = [[16, 845, 64], [16, 64, 845], [845, 16, 64], [16, 32, 1], [1, 700, 1], [70, 300, 131]];
+    let packed =
+        [[101, 1024, 147], [53, 200, 700], [1301, 33, 49], [97, 777, 290], [33, 900, 81], [407, 1, 230]];
     let drawn =
         (0..150).map(|case| [40, 220, 150].map(|bound| 1 + (hash(case * 1000 + bound) % bound) as usize));
-    for (case, [m, k, n]) in fixed.into_iter().chain(drawn).enumerate() {
+    for (case, [m, k, n]) in fixed.into_iter().chain(packed).chain(drawn).enumerate() {
         check_product::<f32>(m, k, n);
         [check_product::<f64>, check_product::<i32>, check_product::<i64>][case % 3](m, k, n);
     }
@@ -49,6 +51,48 @@ fn a_long_dot_product_has_the_bits_of_one_element_of_a_wider_product() {
             isa.limit_this_thread();
             let [one, two] = [&a, &twice].map(|a| kernels::matmul(a, false, &b, false).unwrap());
             assert_eq!(one.bytes(), two.slice_rows(0..1).bytes(), "{depth} {isa:?}");
+        }
+    }
+}
+
+#[test]
+fn each_row_of_a_deep_packed_product_has_the_bits_that_it_has_alone() {
+    let [a, b] = [[50, 3001], [3001, 70]].map(|shape| uniform(1, DType::F32, &shape, -9.0, 9.0));
+    for isa in Isa::ALL {
+        isa.limit_this_thread();
+        let whole = kernels::matmul(&a, false, &b, false).unwrap();
+        for rows in [0..1, 47..50] {
+            assert_eq!(
+                kernels::matmul(&a.slice_rows(rows.clone()), false, &b, false).unwrap(),
+                whole.slice_rows(rows)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_sum_over_a_stack_has_the_bits_of_its_products_summed() {
+    for [count, depth, rows, columns] in
+        [[150, 7, 50, 70], [5, 300, 9, 33], [3, 1024, 2, 300], [2, 1025, 3, 3], [99, 2, 1, 1]]
+    {
+        let [a, b] = [rows, columns].map(|width| uniform(1, DType::F32, &[count, depth, width], -9.0, 9.0));
+        let expected = kernels::sum_to(&kernels::matmul(&a, true, &b, false).unwrap(), &[rows, columns]);
+        for isa in Isa::ALL {
+            isa.limit_this_thread();
+            assert_eq!(kernels::sum_over_stack(&a, &b), expected, "{count}×{depth} {isa:?}");
+        }
+    }
+}
+
+#[test]
+fn the_sum_of_a_line_has_the_same_bits_among_others() {
+    for (length, dtype) in (2..70).chain([1000, 1024]).flat_map(|it| [(it, DType::F32), (it, DType::F64)]) {
+        let x = uniform(3, dtype, &[19, length], -9.0, 9.0);
+        let sum = |x: &Tensor| kernels::reduce(ReduceOp::Sum, x, &[1], false).unwrap();
+        let alone = Vec::from_iter((0..19).map(|row| sum(&x.slice_rows(row..row + 1))));
+        for isa in Isa::ALL {
+            isa.limit_this_thread();
+            assert_eq!(sum(&x), kernels::concat(&alone, 0).unwrap(), "{length} {isa:?}");
         }
     }
 }

@@ -50,7 +50,7 @@ pub use index::{
 pub use isa::{Isa, vectorized};
 pub use keys::{Admission, Buckets, admit_keys, find_keys};
 pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};
-pub use matmul::{check_factors, matmul, sum_of_products};
+pub use matmul::{check_factors, matmul, sum_of_products, sum_over_stack};
 pub use nn::{log_softmax, sigmoid_cross_entropy, softmax};
 pub use number::Number;
 pub use order::{argmax, argmin, top_k, unique};

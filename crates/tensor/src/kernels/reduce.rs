@@ -6,6 +6,7 @@
 
 use super::isa::vectorized;
 use super::loops::each;
+use super::matmul::Tiled;
 use super::number::Float;
 use super::walk::{Around, check_stretches};
 use super::{AxisSet, Number, Pairwise, accumulate, check_condition, check_float};
@@ -13,7 +14,7 @@ use crate::cancel::{self, Cancellable, Counter, STRETCH, in_stretches, stretches
 use crate::{DType, Result, Shape, Tensor, TensorError, ensure};
 
 /// How many partial results a reduction along the last axis keeps. Changing it changes the bits of sums.
-const LANES: usize = 16;
+pub(super) const LANES: usize = 16;
 
 named_enum! {
     /// A way to combine many elements into one of the same type.
@@ -92,6 +93,18 @@ pub(super) fn reduce_group(
     x: &[u8],
     around: Around,
 ) -> Result<()> {
+    let is_sum_of_lines =
+        matches!(op, ReduceOp::Sum | ReduceOp::Mean) && around.inner == 1 && around.outer > 1;
+    if is_sum_of_lines
+        && dtype.is_float()
+        && !x.is_empty()
+        && Pairwise::ELEMENTS.split(around.length).is_none()
+    {
+        return for_type!(floats, dtype, |T| {
+            T::tiles().sum_lines(bytemuck::cast_slice_mut(output), bytemuck::cast_slice(x));
+            Ok(())
+        });
+    }
     for_type!(any, dtype, |T| {
         let (results, x) = (bytemuck::cast_slice_mut::<_, T>(output), bytemuck::cast_slice(x));
         match op {

@@ -3,8 +3,11 @@
 
 #[cfg(target_arch = "x86_64")]
 use std::arch::x86_64::{__m256, __m256d, __m512, __m512d};
+use std::cell::RefCell;
 
 use super::lanes::{Lanes, Portable};
+use super::lines;
+use super::packed::{self, Chains};
 use super::sums::{self, Term};
 use super::tiles::{self, Matrix};
 use crate::cancel::{self, Counter, STRETCH};
@@ -15,19 +18,33 @@ use crate::{Result, Tensor, prefetch};
 const TRANSPOSE_COST: usize = 12;
 /// A flipped product is made about this much at a time, and transposed while it is in the first-level cache.
 const FLIPPED_ELEMENTS: usize = 1024;
-/// A tile sweeps all the rows that it is given without looking for a cancel, so a taller product goes in parts.
-const MOST_ROWS_AT_ONCE: usize = 1 << 16;
+/// A product with fewer rows than this uses each element of its right factor too seldom to pay for packing it.
+const LEAST_PACKED_ROWS: usize = 32;
+/// A product with fewer elements than this in its three matrices stays in the second-level cache, and gains nothing from packing.
+const LEAST_PACKED_ELEMENTS: usize = 80 << 10;
+/// Packed factors start on a cache line of this size.
+const LINE_BYTES: usize = 64;
+
+thread_local! {
+    /// Every product packs into the same memory, which is therefore in the cache.
+    static ROOM: RefCell<Vec<u8>> = RefCell::new(vec![0; packed::ROOM_BYTES + LINE_BYTES]);
+}
+
+type Packed<T> = unsafe fn(&mut [T], [Matrix<'_, T>; 2], Chains, &mut [T]);
 
 /// The tiles for one type, compiled for an instruction set that this processor has.
-pub(super) struct Tiles<T> {
+pub(in crate::kernels) struct Tiles<T> {
     width: usize,
     product: unsafe fn(&mut [T], Matrix<'_, T>, Matrix<'_, T>),
     transpose: unsafe fn(&mut [T], usize, Matrix<'_, T>),
     sum: unsafe fn(&mut [T], &[Term<'_, T>]),
+    packed: Packed<T>,
+    sum_lines: unsafe fn(&mut [T], &[T]),
+    greatest_of_lines: unsafe fn(&mut [T], &[T]),
 }
 
 /// An element type that matrices can be made of.
-pub(super) trait Tiled: Number {
+pub(in crate::kernels) trait Tiled: Number {
     fn tiles() -> Tiles<Self>;
 }
 
@@ -53,13 +70,27 @@ macro_rules! tiled {
                             // SAFETY: as above.
                             unsafe { sums::sum::<$lanes>(output, terms) }
                         }
-                        Tiles { width: <$lanes>::WIDTH, product, transpose, sum }
+                        #[target_feature(enable = $features)]
+                        fn packed(output: &mut [$type], factors: [Matrix<'_, $type>; 2], chains: Chains, room: &mut [$type]) {
+                            // SAFETY: as above.
+                            unsafe { packed::product::<$lanes>(output, factors, chains, room) }
+                        }
+                        #[target_feature(enable = $features)]
+                        fn fold<const GREATEST: bool>(results: &mut [$type], x: &[$type]) {
+                            // SAFETY: as above.
+                            unsafe { lines::fold::<$lanes, GREATEST>(results, x) }
+                        }
+                        let (sum_lines, greatest_of_lines) = (fold::<false>, fold::<true>);
+                        Tiles { width: <$lanes>::WIDTH, product, transpose, sum, packed, sum_lines, greatest_of_lines }
                     })*
                     _ => Tiles {
                         width: Portable::<Self>::WIDTH,
                         product: tiles::product::<Portable<Self>>,
                         transpose: tiles::transpose::<Portable<Self>>,
                         sum: sums::sum::<Portable<Self>>,
+                        packed: packed::product::<Portable<Self>>,
+                        sum_lines: lines::fold::<Portable<Self>, false>,
+                        greatest_of_lines: lines::fold::<Portable<Self>, true>,
                     },
                 }
             }
@@ -87,19 +118,89 @@ impl<T: Number> Tiles<T> {
             cancel::check();
         }
         let product = |output: &mut [T], terms: std::ops::Range<usize>| {
-            self.multiply(output, a.transposed().some_rows(terms.clone()).transposed(), b.some_rows(terms))
+            self.multiply(output, a.some_columns(terms.clone()), b.some_rows(terms))
         };
         product(output, 0..first_depth)?;
+        let (length, rest) =
+            (depth - first_depth, [a.some_columns(first_depth..depth), b.some_rows(first_depth..depth)]);
+        if Pairwise::ELEMENTS.split(length).is_none() && self.is_worth_packing(rest) {
+            self.pack_and_multiply(output, rest, Chains { length, adds_first: true });
+            return Ok(());
+        }
         let mut second = Tensor::scratch(T::DTYPE, &[output.len()])?;
         product(second.values_mut(), first_depth..depth)?;
         accumulate(output, second.values());
         Ok(())
     }
 
+    /// Cuts the summed axis into pieces of `length`, and writes the sum of their products, in the order of a sum of rows.
+    pub fn multiply_in_pieces(
+        &self,
+        output: &mut [T],
+        [a, b]: [Matrix<'_, T>; 2],
+        length: usize,
+    ) -> Result<()> {
+        let count = b.shape()[0] / length;
+        let pieces = |from: usize, to: usize| {
+            [a.some_columns(from * length..to * length), b.some_rows(from * length..to * length)]
+        };
+        let Some(first) = Pairwise::ROWS.split(count) else {
+            let together = (packed::MOST_DEPTH / 2 / length).max(1);
+            for from in (0..count).step_by(together) {
+                let chains = Chains { length, adds_first: from > 0 };
+                self.pack_and_multiply(output, pieces(from, count.min(from + together)), chains);
+            }
+            return Ok(());
+        };
+        self.multiply_in_pieces(output, pieces(0, first), length)?;
+        let mut second = Tensor::scratch(T::DTYPE, &[output.len()])?;
+        self.multiply_in_pieces(second.values_mut(), pieces(first, count), length)?;
+        accumulate(output, second.values());
+        Ok(())
+    }
+
+    fn is_worth_packing(&self, [a, b]: [Matrix<'_, T>; 2]) -> bool {
+        let ([rows, depth], [_, columns]) = (a.shape(), b.shape());
+        rows >= LEAST_PACKED_ROWS
+            && columns > self.width
+            && (rows + columns) * depth + rows * columns >= LEAST_PACKED_ELEMENTS
+    }
+
+    fn pack_and_multiply(&self, output: &mut [T], factors: [Matrix<'_, T>; 2], chains: Chains) {
+        ROOM.with_borrow_mut(|room| {
+            let start = room.as_ptr().align_offset(LINE_BYTES);
+            let room = bytemuck::cast_slice_mut(&mut room[start..][..packed::ROOM_BYTES]);
+            // SAFETY: `Isa::current` names only sets that the processor has.
+            unsafe { (self.packed)(output, factors, chains, room) }
+        })
+    }
+
+    /// The sum of each of `x`'s lines, which must be no longer than a leaf.
+    pub fn sum_lines(&self, results: &mut [T], x: &[T]) {
+        // SAFETY: `Isa::current` names only sets that the processor has.
+        unsafe { (self.sum_lines)(results, x) };
+    }
+
+    /// The greatest of each of `x`'s lines. It may overlook a NaN.
+    pub fn greatest_of_lines(&self, results: &mut [T], x: &[T]) {
+        let length = x.len() / results.len();
+        if length >= self.width {
+            // SAFETY: `Isa::current` names only sets that the processor has.
+            return unsafe { (self.greatest_of_lines)(results, x) };
+        }
+        for (result, line) in results.iter_mut().zip(x.chunks_exact(length)) {
+            *result = line.iter().copied().fold(T::LEAST, T::greater);
+        }
+    }
+
     /// Vectors run along the rows of the right factor, so if those are few or not
     /// dense, it may be cheaper to compute `bᵀ × aᵀ` and transpose that.
     fn multiply_leaf(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
         let ([rows, _], [_, columns]) = (a.shape(), b.shape());
+        if self.is_worth_packing([a, b]) {
+            self.pack_and_multiply(output, [a, b], Chains { length: b.shape()[0], adds_first: false });
+            return Ok(());
+        }
         let flipped_cost = self.cost(b.transposed(), a.transposed()) + self.transpose_cost([rows, columns]);
         if self.cost(a, b) <= flipped_cost {
             return self.directly(output, a, b);
@@ -144,26 +245,16 @@ impl<T: Number> Tiles<T> {
         Ok(Some(dense))
     }
 
-    /// Writes the transpose of a matrix whose rows are dense.
+    /// Writes the transpose of a matrix whose rows are dense. The output's rows may be longer than they need be.
     pub fn write_transposed(&self, output: &mut [T], x: Matrix<'_, T>) {
         // SAFETY: `Isa::current` names only sets that the processor has.
-        unsafe { (self.transpose)(output, x.shape()[0], x) };
+        unsafe { (self.transpose)(output, output.len() / x.shape()[1], x) };
     }
 
     fn directly(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
         let dense = self.densified(b)?;
-        let (b, [rows, _]) = (dense.as_ref().map_or(b, Matrix::of), a.shape());
-        if rows <= MOST_ROWS_AT_ONCE {
-            // SAFETY: `Isa::current` names only sets that the processor has.
-            unsafe { (self.product)(output, a, b) };
-            return Ok(());
-        }
-        for (output, top) in
-            output.chunks_mut(MOST_ROWS_AT_ONCE * b.shape()[1]).zip((0..).step_by(MOST_ROWS_AT_ONCE))
-        {
-            cancel::check();
-            self.directly(output, a.some_rows(top..rows.min(top + MOST_ROWS_AT_ONCE)), b)?;
-        }
+        // SAFETY: `Isa::current` names only sets that the processor has.
+        unsafe { (self.product)(output, a, dense.as_ref().map_or(b, Matrix::of)) };
         Ok(())
     }
 

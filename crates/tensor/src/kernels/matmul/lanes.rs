@@ -28,6 +28,8 @@ pub(super) trait Lanes: Copy {
     unsafe fn store_bits(self, to: *mut Self::Element, count: usize);
     fn canonical(self) -> Self;
     unsafe fn plus(self, other: Self) -> Self;
+    /// Either of them, if one is a NaN.
+    unsafe fn greater(self, other: Self) -> Self;
     unsafe fn times_plus(self, factor: Self, addend: Self) -> Self;
     /// The lanes of both, taken in turn.
     unsafe fn interleave(self, other: Self) -> [Self; 2];
@@ -74,6 +76,11 @@ impl<T: Number> Lanes for Portable<T> {
     }
 
     #[inline(always)]
+    unsafe fn greater(self, other: Self) -> Self {
+        Self(std::array::from_fn(|lane| self.0[lane].greater(other.0[lane])))
+    }
+
+    #[inline(always)]
     unsafe fn times_plus(self, factor: Self, addend: Self) -> Self {
         Self(std::array::from_fn(|lane| self.0[lane].times_plus(factor.0[lane], addend.0[lane])))
     }
@@ -93,7 +100,7 @@ mod x86 {
 
     macro_rules! lanes {
         (
-            $vector:ty = [$element:ty; $width:literal], $splat:ident, $add:ident, $fma:ident, $load:ident, $store:ident,
+            $vector:ty = [$element:ty; $width:literal], $splat:ident, $add:ident, $max:ident, $fma:ident, $load:ident, $store:ident,
             |$pointer:ident, $count:ident, $value:ident| $load_part:expr, $store_part:expr,
             |$a:ident, $b:ident| $interleave:expr
         ) => {
@@ -137,6 +144,12 @@ mod x86 {
                 }
 
                 #[inline(always)]
+                unsafe fn greater(self, other: Self) -> Self {
+                    // SAFETY: the caller vouches for the instruction set.
+                    unsafe { $max(self, other) }
+                }
+
+                #[inline(always)]
                 unsafe fn times_plus(self, factor: Self, addend: Self) -> Self {
                     // SAFETY: the caller vouches for the instruction set.
                     unsafe { $fma(self, factor, addend) }
@@ -162,6 +175,7 @@ mod x86 {
         __m256 = [f32; 8],
         _mm256_set1_ps,
         _mm256_add_ps,
+        _mm256_max_ps,
         _mm256_fmadd_ps,
         _mm256_loadu_ps,
         _mm256_storeu_ps,
@@ -176,6 +190,7 @@ mod x86 {
         __m256d = [f64; 4],
         _mm256_set1_pd,
         _mm256_add_pd,
+        _mm256_max_pd,
         _mm256_fmadd_pd,
         _mm256_loadu_pd,
         _mm256_storeu_pd,
@@ -190,6 +205,7 @@ mod x86 {
         __m512 = [f32; 16],
         _mm512_set1_ps,
         _mm512_add_ps,
+        _mm512_max_ps,
         _mm512_fmadd_ps,
         _mm512_loadu_ps,
         _mm512_storeu_ps,
@@ -205,6 +221,7 @@ mod x86 {
         __m512d = [f64; 8],
         _mm512_set1_pd,
         _mm512_add_pd,
+        _mm512_max_pd,
         _mm512_fmadd_pd,
         _mm512_loadu_pd,
         _mm512_storeu_pd,

@@ -8,15 +8,17 @@
 mod arrange;
 mod dot;
 mod lanes;
+mod lines;
+mod packed;
 mod sums;
 mod tiles;
 
-use self::arrange::Tiled;
+pub(super) use self::arrange::Tiled;
 use self::sums::Term;
-use self::tiles::Matrix;
-use super::Pairwise;
+pub(super) use self::tiles::Matrix;
 use super::checks::check_same_type;
 use super::walk::{Walk, broadcast};
+use super::{Pairwise, sum_to};
 use crate::cancel::Counter;
 use crate::{DType, Result, Tensor, ensure};
 
@@ -114,6 +116,29 @@ pub fn sum_of_products(
         });
         tiles.sum(output.values_mut(), &terms.collect::<Vec<_>>());
         Ok(Some(output))
+    })
+}
+
+/// The sum of `aᵀ × b` over two stacks of one shape. It has the bits of [`matmul`] and then a sum, but stores no product.
+pub fn sum_over_stack(a: &Tensor, b: &Tensor) -> Result<Tensor> {
+    check_factors((a.dtype(), a.shape().len()), (b.dtype(), b.shape().len()))?;
+    let (left, right) = (Factor::new(a, true, false), Factor::new(b, false, true));
+    let ([depth, rows], [right_depth, columns]) = (left.stored, right.stored);
+    let fits = !left.stack.is_empty() && left.stack == right.stack && depth == right_depth;
+    ensure!(fits, "cannot multiply the stacks {:?} and {:?}", a.shape(), b.shape());
+    if a.is_empty() || b.is_empty() {
+        return Tensor::zeros(a.dtype(), &[rows, columns]);
+    }
+    // Such sums have other trees.
+    if Pairwise::ELEMENTS.split(depth).is_some() || [rows, columns] == [1, 1] {
+        return sum_to(&matmul(a, true, b, false)?, &[rows, columns]);
+    }
+    let (mut output, lines) = (Tensor::scratch(a.dtype(), &[rows, columns])?, a.len() / rows);
+    for_type!(numbers, a.dtype(), |T| {
+        let factors =
+            [Matrix::dense(a.values(), lines, rows).transposed(), Matrix::dense(b.values(), lines, columns)];
+        T::tiles().multiply_in_pieces(output.values_mut(), factors, depth)?;
+        Ok(output)
     })
 }
 

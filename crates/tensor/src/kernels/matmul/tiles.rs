@@ -18,7 +18,7 @@ const MAX_WIDTH: usize = 16;
 
 /// A strided view. Every element that its shape names is inside `values`, which the tiles rely on.
 #[derive(Clone, Copy)]
-pub(super) struct Matrix<'a, T> {
+pub(in crate::kernels) struct Matrix<'a, T> {
     values: &'a [T],
     rows: usize,
     columns: usize,
@@ -46,6 +46,10 @@ impl<'a, T: Number> Matrix<'a, T> {
     pub fn some_rows(self, rows: std::ops::Range<usize>) -> Self {
         assert!(rows.start < rows.end && rows.end <= self.rows);
         Self { values: &self.values[rows.start * self.row_stride..], rows: rows.len(), ..self }
+    }
+
+    pub fn some_columns(self, columns: std::ops::Range<usize>) -> Self {
+        self.transposed().some_rows(columns).transposed()
     }
 
     pub fn shape(self) -> [usize; 2] {
