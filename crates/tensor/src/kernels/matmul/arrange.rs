@@ -230,7 +230,7 @@ impl<T: Number> Tiles<T> {
     }
 
     /// Writes the sum of some products, whose right factors must have dense rows.
-    pub fn sum(&self, output: &mut [T], terms: &[Term<'_, T>]) {
+    pub(super) fn sum(&self, output: &mut [T], terms: &[Term<'_, T>]) {
         // SAFETY: `Isa::current` names only sets that the processor has.
         unsafe { (self.sum)(output, terms) };
     }
