@@ -17,12 +17,6 @@ pub(crate) const NODE_NAME: &str = "node.stepwise.invalid";
 /// A user's certificate holds this and then the user's name, as a URI.
 pub(crate) const USER_PREFIX: &str = "stepwise:user:";
 
-/// The longest TLS record that is sent. It is half of what TLS allows, because rustls makes several buffers of a record's size
-/// for each, and a process that has just woken finds small ones sooner.
-const RECORD_BYTES: usize = 8 << 10;
-/// What sealing adds to a record: its type and its tag.
-const SEAL_BYTES: usize = 17;
-
 /// Who is at the other end of a connection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Peer {
@@ -169,8 +163,6 @@ impl Tls {
             .with_client_cert_verifier(keyring.clone())
             .with_cert_resolver(keyring.clone());
         server.send_tls13_tickets = 0;
-        client.max_fragment_size = Some(RECORD_BYTES - SEAL_BYTES);
-        server.max_fragment_size = client.max_fragment_size;
         let holder = keyring.keys().holder.clone();
         Ok(Self { client: Arc::new(client), server: Arc::new(server), holder, keyring, clock })
     }

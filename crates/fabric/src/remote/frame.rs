@@ -90,15 +90,30 @@ impl Outbox {
         self.chunks.iter().map(|chunk| chunk.bytes().len()).sum::<usize>() - self.sent
     }
 
-    /// The next bytes to send.
-    pub(super) fn slices(&self) -> Vec<IoSlice<'_>> {
+    fn pieces(&self) -> impl Iterator<Item = &[u8]> {
         let skips = std::iter::once(self.sent).chain(std::iter::repeat(0));
-        self.chunks
-            .iter()
-            .zip(skips)
-            .take(64)
-            .map(|(chunk, skip)| IoSlice::new(&chunk.bytes()[skip..]))
-            .collect()
+        self.chunks.iter().zip(skips).map(|(chunk, skip)| &chunk.bytes()[skip..])
+    }
+
+    /// The next bytes to send.
+    pub(super) fn slices(&self) -> SmallVec<[IoSlice<'_>; 16]> {
+        self.pieces().take(64).map(IoSlice::new).collect()
+    }
+
+    /// As many of the next bytes as `scratch` has room for. They are copied there only if they lie apart.
+    pub(super) fn front<'a>(&'a self, scratch: &'a mut [u8]) -> &'a [u8] {
+        if let Some(whole) = self.pieces().next().and_then(|first| first.get(..scratch.len())) {
+            return whole;
+        }
+        let (mut pieces, mut end) = (self.pieces(), 0);
+        while end < scratch.len()
+            && let Some(mut piece) = pieces.next()
+        {
+            let piece = take(&mut piece, scratch.len() - end);
+            scratch[end..][..piece.len()].copy_from_slice(piece);
+            end += piece.len();
+        }
+        &scratch[..end]
     }
 
     pub(super) fn consume(&mut self, bytes: usize) {

@@ -17,7 +17,7 @@ pub(super) struct Traffic {
 }
 
 thread_local! {
-    /// All of a thread's links read into this one place, so that it stays in the second-level cache.
+    /// All of a thread's links read into, and seal into, this one place, so that it stays in the cache.
     static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; 256 << 10]);
 }
 
@@ -43,12 +43,25 @@ impl Stream {
             }
             return Ok(());
         };
-        while tls.encrypt(outbox)?
-            && let Some(bytes) = unless_blocked(|| tls.write_to(&mut self.socket))?
-        {
-            traffic.sent += bytes as u64;
-        }
-        Ok(())
+        let mut send = |bytes: &[u8]| {
+            let mut sent = 0;
+            while sent < bytes.len()
+                && let Some(more) = unless_blocked(|| self.socket.write(&bytes[sent..]))?
+            {
+                sent += more;
+            }
+            traffic.sent += sent as u64;
+            io::Result::Ok(sent)
+        };
+        tls.unsent.drain(..send(&tls.unsent)?);
+        BUFFER.with_borrow_mut(|buffer| {
+            while tls.unsent.is_empty()
+                && let sealed @ [_, ..] = tls.seal(outbox, buffer)?
+            {
+                tls.unsent = sealed[send(sealed)?..].to_vec();
+            }
+            Ok(())
+        })
     }
 
     /// Reads once, and gives what that yields to `sink`. True if there may be more.
@@ -58,17 +71,20 @@ impl Stream {
         mut sink: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<bool> {
         BUFFER.with_borrow_mut(|buffer| {
-            let read = match unless_blocked(|| self.socket.read(buffer))? {
+            let unread = self.tls.as_ref().map_or(&[][..], |tls| &tls.unread);
+            let start = unread.len();
+            buffer[..start].copy_from_slice(unread);
+            let read = match unless_blocked(|| self.socket.read(&mut buffer[start..]))? {
                 None => return Ok(false),
                 Some(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Some(read) => read,
             };
             traffic.received += read as u64;
             match &mut self.tls {
-                Some(tls) => tls.decrypt(&buffer[..read], sink)?,
+                Some(tls) => tls.open(&mut buffer[..start + read], &mut sink)?,
                 None => sink(&buffer[..read])?,
             }
-            Ok(read == buffer.len())
+            Ok(start + read == buffer.len())
         })
     }
 }
