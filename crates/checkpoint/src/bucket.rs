@@ -86,8 +86,7 @@ impl Bucket {
             return Ok(clients);
         }
         // Fails only if the process has chosen a provider already.
-        #[allow(deprecated)]
-        let _ = rustls::crypto::ring::default_provider().install_default();
+        let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
         let whole_bucket = skew::build(self.settings.clone())?;
         let under_prefix = PrefixStore::new(whole_bucket.clone(), self.prefix.clone());
         Ok(self.clients.get_or_init(|| Clients { under_prefix, whole_bucket }))

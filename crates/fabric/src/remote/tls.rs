@@ -168,3 +168,68 @@ fn encode<Side>(mut message: EncodeTlsData<Side>, out: &mut Vec<u8>) -> io::Resu
     }
     message.encode(&mut out[start..]).map(drop).map_err(malformed)
 }
+
+#[cfg(test)]
+mod tests {
+    use stepwise_transport::{Encoding, Security, credentials};
+
+    use super::*;
+    use crate::Parcel;
+    use crate::remote::frame::Decoder;
+
+    /// Sends parcels from the first moment on, in reads of `piece` bytes. Gives those that have arrived intact.
+    fn carry(
+        sent: &[Parcel],
+        piece: usize,
+        mut meddle: impl FnMut(&mut Session, &mut [u8]),
+    ) -> io::Result<Vec<Parcel>> {
+        let folder = tempfile::tempdir().unwrap();
+        let security = Security::load(&credentials::create(folder.path()).unwrap()).unwrap();
+        let mut sessions = [true, false].map(|dials| Session::new(security.tls().unwrap(), dials).unwrap());
+        let (mut outboxes, mut decoder) = (<[Outbox; 2]>::default(), Decoder::new(false));
+        decoder.trusting = true;
+        sent.iter().for_each(|parcel| outboxes[0].push(parcel.clone(), Encoding::Compact, false));
+        let (mut buffer, mut received) = (vec![0; 4 * RECORD_BYTES], Vec::new());
+        for from in [0, 1].repeat(20) {
+            let mut wire = std::mem::take(&mut sessions[from].unsent);
+            let mut records = sessions[from].seal(&mut outboxes[from], &mut buffer)?.to_vec();
+            if !records.is_empty() {
+                meddle(&mut sessions[from], &mut records);
+            }
+            wire.extend(records);
+            for bytes in wire.chunks(piece) {
+                let to = &mut sessions[1 - from];
+                to.open(&mut [&to.unread, bytes].concat(), &mut |mut plain| {
+                    while let Some(parcel) = decoder.next(&mut plain)? {
+                        received.push(parcel);
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(received)
+    }
+
+    fn parcels() -> [Parcel; 3] {
+        [&[3, 300, 5000][..], &[], &[40_000, 1]].map(|lengths| Parcel::of_lengths(7, lengths))
+    }
+
+    #[test]
+    fn data_survives_any_division_and_changes_of_key() {
+        for piece in [1, 1000, RECORD_BYTES, 1 << 20] {
+            let received = carry(&parcels(), piece, |session, _| {
+                let End::Dialler(end) = &mut session.end else { panic!("only the dialler sends") };
+                let Ok(ConnectionState::WriteTraffic(writer)) = end.process_tls_records(&mut []).state else {
+                    panic!("it has just written")
+                };
+                writer.refresh_traffic_keys().unwrap();
+            });
+            assert_eq!(received.unwrap(), parcels());
+        }
+    }
+
+    #[test]
+    fn a_changed_record_ends_the_connection() {
+        assert!(carry(&parcels(), 1000, |_, records| records[records.len() / 2] ^= 1).is_err());
+    }
+}
