@@ -29,6 +29,8 @@ use super::{AgentConfig, TICK, WorkerError, host, new_incarnation};
 
 /// An agent sends a heartbeat, or restarts tasks that have ended, once in this many ticks times the cluster's slack.
 const HEARTBEAT_TICKS: u64 = 5;
+/// An agent that has work asks the system about its sockets only this often.
+const LONGEST_WITHOUT_POLL: Duration = Duration::from_micros(100);
 
 /// Runs a machine until the leader says to stop, or its notice is over. Tasks die with the calling thread.
 pub fn run_agent(config: AgentConfig) -> Result<(), WorkerError> {
@@ -59,6 +61,7 @@ struct AgentProcess {
     /// What the next leader will be told.
     join: watch::Sender<Join>,
     started: Instant,
+    polled_at: Instant,
     next_tick: Instant,
     next_echo: Instant,
     deferred_until: Option<Instant>,
@@ -127,6 +130,7 @@ impl AgentProcess {
             relayed_answers,
             join,
             started: next_tick,
+            polled_at: next_tick,
             next_tick,
             next_echo: next_tick,
             deferred_until: None,
@@ -145,25 +149,29 @@ impl AgentProcess {
         let is_ready = self.agent.is_ready()
             || self.mesh.is_undrained()
             || self.send_queues.is_ready(|peer| self.mesh.backlog(peer.0));
-        let idle = if is_ready { Duration::ZERO } else { wake.saturating_duration_since(now) };
-        match self.poll.poll(events, Some(idle)) {
-            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
-            _ => {}
-        }
-        self.delays.begin_turn(now + idle, Instant::now());
-        self.mesh.read_on();
-        for event in events.iter() {
-            if event.token() > self.leader_token {
-                self.mesh.ready(event);
-            } else if event.token() < self.leader_token
-                && let Some(task) = self.children.ready(event, |task, message| {
-                    self.delays.note_heard(task, &message);
-                    self.agent.task_said(task, message)
-                })
-            {
-                self.restart(&[task]);
+        let wake = if is_ready { now } else { self.children.prepare_to_sleep(now, wake).max(now) };
+        events.clear();
+        let mut woken_at = now;
+        if wake > now || now >= self.polled_at + LONGEST_WITHOUT_POLL {
+            match self.poll.poll(events, Some(wake - now)) {
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
+                _ => woken_at = Instant::now(),
             }
+            self.polled_at = woken_at;
         }
+        self.delays.begin_turn(wake, woken_at);
+        let dead = self.children.hear(events, |task, message| {
+            self.delays.note_heard(task, &message);
+            self.agent.task_said(task, message)
+        });
+        if !dead.is_empty() {
+            self.restart(&dead);
+        }
+        self.mesh.read_on();
+        events
+            .iter()
+            .filter(|event| event.token() > self.leader_token)
+            .for_each(|event| self.mesh.ready(event));
         while let Ok(event) = self.leader_events.try_recv() {
             if self.hear_leader(event)?.is_break() {
                 return Ok(ControlFlow::Break(()));
@@ -319,7 +327,7 @@ impl AgentProcess {
         let due = self.send_queues.take_due(|peer| self.mesh.backlog(peer.0), |key| self.agent.is_live(key));
         due.into_iter().for_each(|(peer, message)| self.mesh.queue(peer.0, message));
         self.mesh.flush();
-        self.children.flush();
+        self.children.flush(self.agent.is_shared());
         if !doomed.is_empty() {
             self.restart(&doomed);
         }
@@ -397,8 +405,7 @@ fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
     let ((sent_bytes, received_bytes), unreachable) =
         (mesh.traffic(), mesh.unreachable().map(MachineId).collect());
     let (tasks, pid) = (children.health(), std::process::id());
-    let (agent_nanos, task_nanos) =
-        (host::processor_nanos(pid), tasks.iter().map(|task| host::processor_nanos(task.pid)).sum());
+    let (agent_nanos, task_nanos) = (host::processor_time().as_nanos() as u64, children.processor_nanos());
     Health {
         tasks,
         unreachable,

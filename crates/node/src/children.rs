@@ -3,40 +3,48 @@
 use std::io::{
     Write, {self},
 };
+use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use mio::unix::pipe;
+use mio::unix::{SourceFd, pipe};
 use mio::{Interest, Registry, Token};
-use stepwise_fabric::local::{Channel, RegionPool, Segment};
+use stepwise_fabric::local::{AgentSignals, Channel, RegionPool, Segment};
 use stepwise_program::TaskSpec;
 use stepwise_protocol::control::{Liveness, TaskHealth};
 use stepwise_protocol::{Incarnation, Slack};
 use stepwise_transport::frame;
 use stepwise_worker::{Activity, FromTask, ToTask, Watchdog};
 
+use super::host::ThreadTimes;
 use super::task::Setup;
 use super::{host, new_incarnation};
 
 /// Regions beyond one a task. A dead task's stays in use until the steps that borrow from it are dropped.
 const SPARE_REGIONS: usize = 16;
+/// Tasks wake their agent only once between them if at least this many were woken together for a step.
+const LEAST_COHORT: u32 = 3;
+/// The longest that an agent sleeps on the results of such tasks, since one of them may be slow, frozen or dead.
+const LONGEST_WAIT_FOR_COHORT: Duration = Duration::from_millis(5);
 
 struct Child {
     process: std::process::Child,
+    times: ThreadTimes,
     incarnation: Incarnation,
     region: usize,
     channel: Channel,
-    to: pipe::Sender,
-    from: pipe::Receiver,
+    /// Its standard input, which closes when it dies.
+    lifeline: pipe::Sender,
     /// Whether it is listed in [`Children::unflushed`].
     unflushed: bool,
+    flushes_since_tick: u32,
     beats: u64,
     is_halting: bool,
 }
 
-/// Task `i` has the tokens `2i` and `2i + 1`.
+/// Task `i`'s lifeline has the token `i`, and the event by which tasks wake the agent has the next after those.
 pub(super) struct Children {
     specs: Vec<TaskSpec>,
     read_roots: Vec<String>,
@@ -49,6 +57,11 @@ pub(super) struct Children {
     dead: Vec<Child>,
     free_regions: Vec<usize>,
     unflushed: Vec<u16>,
+    signals: AgentSignals,
+    /// When the agent gives up on the tasks that it last woke together.
+    cohort_deadline: Option<Instant>,
+    /// Room for the tasks that have news.
+    speakers: Vec<u16>,
 }
 
 impl Children {
@@ -62,7 +75,16 @@ impl Children {
         let pool = RegionPool::new(Segment::create(regions)?);
         stepwise_tensor::use_pool(Box::new(pool.clone()));
         let (living, free_regions) = (specs.iter().map(|_| None).collect(), (1..regions).rev().collect());
+        let signals = AgentSignals::new(pool.segment().clone())?;
+        registry.register(
+            &mut SourceFd(&signals.event().as_raw_fd()),
+            Token(specs.len()),
+            Interest::READABLE,
+        )?;
         Ok(Self {
+            signals,
+            cohort_deadline: None,
+            speakers: vec![],
             watchdogs: specs.iter().map(|_| Watchdog::default()).collect(),
             specs,
             read_roots,
@@ -77,7 +99,7 @@ impl Children {
 
     /// The first token that is not a task's.
     pub(super) fn end_token(&self) -> Token {
-        Token(2 * self.specs.len())
+        Token(self.specs.len() + 1)
     }
 
     /// The tasks that need starting.
@@ -91,33 +113,42 @@ impl Children {
         let TaskSpec { ref name, speed, memory_bytes, .. } = self.specs[usize::from(index)];
         let mut setup = Vec::new();
         let (layout, position) = (self.pool.segment().layout(), (usize::from(index), self.specs.len()));
+        let channel = Channel::to_task(self.pool.clone(), region)?;
+        let (agent_pid, read_roots) = (std::process::id(), self.read_roots.clone());
         frame::encode(
-            &Setup { layout, region, position, speed, memory_bytes, read_roots: self.read_roots.clone() },
+            &Setup {
+                layout,
+                region,
+                channel: channel.address(),
+                agent_pid,
+                position,
+                speed,
+                memory_bytes,
+                read_roots,
+            },
             &mut setup,
         )
         .map_err(io::Error::other)?;
         let incarnation = new_incarnation()?;
         // By this path, a task is the agent's own version even after the file has been replaced.
         let mut command = Command::new("/proc/self/exe");
-        command.arg0(format!("stepwise-{name}")).arg("task").stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut process = command.spawn()?;
-        let to = pipe::Sender::from(process.stdin.take().expect("piped"));
-        let from = pipe::Receiver::from(process.stdout.take().expect("piped"));
-        let channel = Channel::new(self.pool.clone());
+        command.arg0(format!("stepwise-{name}")).arg("task").stdin(Stdio::piped());
+        let mut process = command.stdout(self.signals.event().try_clone()?).spawn()?;
         let child = Child {
+            lifeline: pipe::Sender::from(process.stdin.take().expect("piped")),
+            times: ThreadTimes::of_process(process.id()),
             process,
             incarnation,
             region,
             channel,
-            to,
-            from,
             unflushed: false,
+            flushes_since_tick: 0,
             beats: 0,
             is_halting: false,
         };
         self.free_regions.pop();
         let child = self.living[usize::from(index)].insert(child);
-        match child.connect(&setup, &self.registry, 2 * usize::from(index)) {
+        match child.connect(&setup, &self.registry, Token(index.into())) {
             Ok(()) => Ok(incarnation),
             Err(error) => {
                 self.kill(index);
@@ -132,8 +163,8 @@ impl Children {
             *watchdog = watchdog.successor();
             // These fail only if it has gone already.
             let _ = child.process.kill();
-            let _ = self.registry.deregister(&mut child.from);
-            let _ = self.registry.deregister(&mut child.to);
+            let _ = self.registry.deregister(&mut child.lifeline);
+            self.signals.disband_cohort();
             self.dead.push(child);
         }
     }
@@ -141,43 +172,72 @@ impl Children {
     /// Adds a message for a task. Unless `wake`, it waits for the next that does, or the next tick.
     pub(super) fn queue(&mut self, index: u16, message: ToTask, wake: bool) {
         let Some(Some(child)) = self.living.get_mut(usize::from(index)) else { return };
-        child.channel.queue(message);
-        if wake && !std::mem::replace(&mut child.unflushed, true) {
-            self.unflushed.push(index);
-        }
-    }
-
-    /// Wakes the tasks that have messages.
-    pub(super) fn flush(&mut self) {
-        for index in self.unflushed.drain(..) {
-            if let Some(child) = &mut self.living[usize::from(index)] {
-                child.flush();
+        if wake {
+            self.signals.mark(index, matches!(message, ToTask::Launch(_) | ToTask::Transfer(_)));
+            if !std::mem::replace(&mut child.unflushed, true) {
+                self.unflushed.push(index);
             }
         }
+        child.channel.queue(message);
     }
 
-    /// Handles readiness on a task's token, and passes on what it said. Gives the task if it has died.
-    pub(super) fn ready(
-        &mut self,
-        event: &mio::event::Event,
-        mut heard: impl FnMut(u16, FromTask),
-    ) -> Option<u16> {
-        let index = (event.token().0 / 2) as u16;
-        let child = self.living[usize::from(index)].as_mut()?;
-        if event.token().0 % 2 == 1 {
-            child.flush();
-            return None;
+    /// Wakes the tasks that have messages. If `is_shared` among workspaces, no task's results wait for another's.
+    pub(super) fn flush(&mut self, is_shared: bool) {
+        if is_shared && self.cohort_deadline.take().is_some() {
+            self.signals.disband_cohort();
         }
-        let error = child.read(event.is_read_closed(), |message| heard(index, message)).err()?;
-        tracing::warn!(task = self.specs[usize::from(index)].name, %error, "a task has died");
-        Some(index)
+        for index in self.unflushed.drain(..) {
+            if let Some(child) = &mut self.living[usize::from(index)] {
+                (child.unflushed, child.flushes_since_tick) = (false, child.flushes_since_tick + 1);
+                // It was marked when its message was queued.
+                let _ = child.channel.flush();
+            }
+        }
+        if self.signals.wake(if is_shared { u32::MAX } else { LEAST_COHORT }) {
+            self.cohort_deadline = Some(Instant::now() + LONGEST_WAIT_FOR_COHORT);
+        }
+    }
+
+    /// Has the tasks wake the agent from now on, and gives the time until which it may sleep, if it would like to `until` then.
+    pub(super) fn prepare_to_sleep(&mut self, now: Instant, until: Instant) -> Instant {
+        if self.cohort_deadline.take_if(|deadline| now >= *deadline || !self.signals.has_cohort()).is_some() {
+            self.signals.disband_cohort();
+        }
+        if self.signals.prepare_to_sleep() {
+            self.cohort_deadline.map_or(until, |it| it.min(until))
+        } else {
+            now
+        }
+    }
+
+    /// Passes on what the tasks have said, and gives those that have died or make no sense.
+    pub(super) fn hear(&mut self, events: &mio::Events, mut heard: impl FnMut(u16, FromTask)) -> Vec<u16> {
+        let closed =
+            events.iter().filter(|event| event.token().0 < self.specs.len() && event.is_write_closed());
+        let mut dead: Vec<_> = closed.map(|event| event.token().0 as u16).collect();
+        self.signals.take_news(&mut self.speakers);
+        self.speakers.extend(&dead);
+        for index in self.speakers.drain(..) {
+            let Some(child) = &mut self.living[usize::from(index)] else { continue };
+            // It may have written nothing, and only have made room for the rest of a long message.
+            if child.channel.fill() | (child.channel.is_blocked() && child.channel.flush()) {
+                self.signals.mark(index, false);
+            }
+            if let Err(error) = child.receive(|message| heard(index, message)) {
+                tracing::warn!(task = self.specs[usize::from(index)].name, %error, "a task makes no sense");
+                dead.push(index);
+            }
+        }
+        dead.iter()
+            .for_each(|&index| tracing::warn!(task = self.specs[usize::from(index)].name, "a task has died"));
+        dead
     }
 
     /// Reads each task's heartbeat and buries the dead. True if the leader should hear of a change at once.
     pub(super) fn tick(&mut self, slack: Slack) -> bool {
         let segment = self.pool.segment();
         let mut changed = false;
-        for (child, watchdog) in self.living.iter_mut().zip(&mut self.watchdogs) {
+        for ((index, child), watchdog) in (0..).zip(&mut self.living).zip(&mut self.watchdogs) {
             let Some(child) = child else { continue };
             let heartbeat = segment.heartbeat(child.region);
             let (beats, is_stuck) = (heartbeat.beats.load(Relaxed), heartbeat.is_stuck.load(Relaxed) != 0);
@@ -189,7 +249,14 @@ impl Children {
             changed |= watchdog.is_overdue() != was_overdue;
             let is_halting = heartbeat.is_halting.load(Relaxed) != 0;
             changed |= std::mem::replace(&mut child.is_halting, is_halting) != is_halting;
-            child.flush();
+            // While steps flow, whatever has no wake-up of its own goes with theirs, both ways.
+            if std::mem::take(&mut child.flushes_since_tick) < 2 {
+                let _ = child.channel.flush();
+                if child.channel.has_untaken() {
+                    self.signals.wake_again(index);
+                }
+                self.speakers.push(index);
+            }
         }
         self.dead.retain_mut(|child| {
             if matches!(child.process.try_wait(), Ok(None)) {
@@ -209,6 +276,11 @@ impl Children {
     pub(super) fn lag(&self) -> Duration {
         let lag = |child: &Child| self.pool.segment().heartbeat(child.region).lag_nanoseconds.load(Relaxed);
         Duration::from_nanos(self.living.iter().flatten().map(lag).max().unwrap_or(0))
+    }
+
+    /// The time that the tasks' main threads have run for.
+    pub(super) fn processor_nanos(&self) -> u64 {
+        self.living.iter().flatten().map(|child| child.times.processor_nanos()).sum()
     }
 
     pub(super) fn health(&self) -> Vec<TaskHealth> {
@@ -236,31 +308,15 @@ impl Drop for Children {
 }
 
 impl Child {
-    fn connect(&mut self, setup: &[u8], registry: &Registry, token: usize) -> io::Result<()> {
-        self.to.write_all(setup)?;
-        self.to.set_nonblocking(true)?;
-        self.from.set_nonblocking(true)?;
-        registry.register(&mut self.from, Token(token), Interest::READABLE)?;
-        registry.register(&mut self.to, Token(token + 1), Interest::WRITABLE)
+    fn connect(&mut self, setup: &[u8], registry: &Registry, token: Token) -> io::Result<()> {
+        self.lifeline.write_all(setup)?;
+        registry.register(&mut self.lifeline, token, Interest::WRITABLE)
     }
 
-    fn flush(&mut self) {
-        self.unflushed = false;
-        // A task that cannot be written to has died, and the other pipe is about to say so.
-        let _ = self.channel.flush(&mut self.to);
-    }
-
-    fn read(&mut self, closed: bool, mut heard: impl FnMut(FromTask)) -> io::Result<()> {
-        // A short read means that the pipe is drained, but its end may be waiting behind the data.
-        let mut extra = closed;
-        loop {
-            let more = self.channel.fill(&mut self.from)?;
-            while let Some(message) = self.channel.receive()? {
-                heard(message);
-            }
-            if !more && !std::mem::take(&mut extra) {
-                return Ok(());
-            }
+    fn receive(&mut self, mut heard: impl FnMut(FromTask)) -> io::Result<()> {
+        while let Some(message) = self.channel.receive()? {
+            heard(message);
         }
+        Ok(())
     }
 }

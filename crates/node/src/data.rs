@@ -7,8 +7,6 @@ use std::time::{Duration, Instant};
 use stepwise_data::{Lanes, Roots, Waker};
 use stepwise_worker::{BatchRequest, Task};
 
-use super::fd_waker::FdWaker;
-
 /// Once one user's batches have taken this much of a task's thread, the rest of them wait for its next turn.
 const BATCH_TURN: Duration = Duration::from_millis(5);
 
@@ -23,9 +21,9 @@ pub(super) struct DataReader {
 }
 
 impl DataReader {
-    /// It wakes `fd_waker` whenever a window has been loaded.
-    pub(super) fn new(roots: Roots, fd_waker: FdWaker) -> Self {
-        let waker = Arc::new(move || fd_waker.wake());
+    /// It wakes `waker` whenever a window has been loaded.
+    pub(super) fn new(roots: Roots, waker: std::task::Waker) -> Self {
+        let waker = Arc::new(move || waker.wake_by_ref());
         Self { roots: Arc::new(roots), lanes: Lanes::default(), waiting: Vec::new(), has_news: false, waker }
     }
 
@@ -43,11 +41,6 @@ impl DataReader {
         if self.has_news {
             self.serve(task);
         }
-    }
-
-    /// Whether any step waits for a window.
-    pub(super) fn is_awaited(&self) -> bool {
-        !self.waiting.is_empty()
     }
 
     /// Answers whatever can be answered by now, and frees what is no longer wanted.

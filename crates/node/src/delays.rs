@@ -3,10 +3,11 @@
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
 use stepwise_protocol::StepKey;
 use stepwise_protocol::control::{Delay, DelaySource};
 use stepwise_worker::{FromTask, ToTask};
+
+use super::host::processor_time;
 
 /// A heartbeat carries only the longest delays since the one before.
 const MOST_DELAYS: usize = 24;
@@ -118,10 +119,6 @@ impl DelayLog {
         let delay = |Interval { source, end, length }| Delay { source, length, ended_ago: now - end };
         self.intervals.drain(..).map(delay).collect()
     }
-}
-
-fn processor_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -4,12 +4,13 @@ use std::time::{Duration, Instant};
 
 use stepwise_trace::downtime::Downtime;
 
-use super::host;
+use super::host::ThreadTimes;
 
 /// Watches the wakes of one thread, from that thread.
 #[derive(Default)]
 pub(super) struct HaltWatch {
     pub downtime: Downtime,
+    times: Option<ThreadTimes>,
     /// The time for which the thread had been runnable at its last wake.
     runnable: Option<Duration>,
 }
@@ -17,7 +18,8 @@ pub(super) struct HaltWatch {
 impl HaltWatch {
     /// The thread had meant to sleep for `slept`, until `due`. If the system does not tell what it did meanwhile, it was not halted.
     pub fn note_wake(&mut self, slept: Duration, due: Instant) {
-        let (late, runnable) = (due.elapsed(), host::runnable_time_of_this_thread());
+        let times = self.times.get_or_insert_with(ThreadTimes::of_this_thread);
+        let (late, runnable) = (due.elapsed(), times.runnable_time());
         let before = std::mem::replace(&mut self.runnable, runnable);
         let excused = runnable.zip(before).map_or(late, |(now, before)| now.saturating_sub(before));
         self.downtime.note_wake(slept, late.saturating_sub(excused));

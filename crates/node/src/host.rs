@@ -1,7 +1,8 @@
 //! What the system says of this host and its processes.
 
-use std::fs::{read_dir, read_to_string};
+use std::fs::{File, read_dir, read_to_string};
 use std::hash::BuildHasher;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -16,17 +17,39 @@ pub(super) fn identify() -> Host {
     Host { id: rustc_hash::FxBuildHasher.hash_one(marks), cores }
 }
 
-/// The time that a process's first thread has run for, or zero if the system does not tell.
-pub(super) fn processor_nanos(pid: u32) -> u64 {
-    let figures = read_to_string(format!("/proc/{pid}/schedstat")).unwrap_or_default();
-    figures.split(' ').next().and_then(|nanos| nanos.parse().ok()).unwrap_or(0)
+/// One thread's `schedstat`. It is kept open, since to find it costs several times as much as to read it.
+pub(super) struct ThreadTimes(Option<File>);
+
+impl ThreadTimes {
+    /// Those of a process's first thread.
+    pub fn of_process(pid: u32) -> Self {
+        Self(File::open(format!("/proc/{pid}/schedstat")).ok())
+    }
+
+    pub fn of_this_thread() -> Self {
+        Self(File::open("/proc/thread-self/schedstat").ok())
+    }
+
+    fn read<T>(&self, parse: impl FnOnce(&str) -> Option<T>) -> Option<T> {
+        let mut figures = [0; 64];
+        let length = self.0.as_ref()?.read_at(&mut figures, 0).ok()?;
+        parse(str::from_utf8(&figures[..length]).ok()?)
+    }
+
+    /// The time that the thread has run for, or zero if the system does not tell.
+    pub fn processor_nanos(&self) -> u64 {
+        self.read(|figures| figures.split(' ').next()?.parse().ok()).unwrap_or(0)
+    }
+
+    /// The time that it has run or waited for a core, unless the system does not tell. It must be the calling thread.
+    pub fn runnable_time(&self) -> Option<Duration> {
+        Some(Duration::from_nanos(self.read(waited_nanos)?) + processor_time())
+    }
 }
 
-/// The time that the calling thread has run or waited for a core, unless the system does not tell.
-pub(super) fn runnable_time_of_this_thread() -> Option<Duration> {
-    let waited = waited_nanos(&read_to_string("/proc/thread-self/schedstat").ok()?)?;
-    let ran: Duration = clock_gettime(ClockId::ThreadCPUTime).try_into().ok()?;
-    Some(ran + Duration::from_nanos(waited))
+/// The time that the calling thread has run for.
+pub(super) fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// The wait for a core in a thread's `schedstat`. A kernel that keeps no such figures gives only zeroes.

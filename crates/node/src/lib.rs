@@ -1,4 +1,4 @@
-//! The I/O around [`stepwise_worker::Agent`] and [`stepwise_worker::Task`]: real processes, pipes, sockets and stores.
+//! The I/O around [`stepwise_worker::Agent`] and [`stepwise_worker::Task`]: real processes, shared memory, sockets and stores.
 
 mod affinity;
 mod agent;
@@ -7,7 +7,6 @@ mod children;
 mod code_pages;
 mod data;
 mod delays;
-mod fd_waker;
 mod halts;
 mod host;
 mod intake;

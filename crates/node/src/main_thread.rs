@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use stepwise_fabric::local::TaskSignals;
+
 use super::host;
 
 /// A task's main thread is stuck once it has had work for this long, and has neither run nor waited for a core.
@@ -25,14 +27,15 @@ impl Waits {
 /// Watches the main thread from another.
 pub(super) struct MainThreadWatch {
     waits: Waits,
+    signals: Arc<TaskSignals>,
     seen_waits: u64,
     seen_switches: Option<u64>,
     still_for: Duration,
 }
 
 impl MainThreadWatch {
-    pub fn new(waits: Waits) -> Self {
-        Self { waits, seen_waits: 0, seen_switches: None, still_for: Duration::ZERO }
+    pub fn new(waits: Waits, signals: Arc<TaskSignals>) -> Self {
+        Self { waits, signals, seen_waits: 0, seen_switches: None, still_for: Duration::ZERO }
     }
 
     /// The caller has meant to sleep for `slept` since it last asked. No clock counts, so a paused process blames no one.
@@ -43,8 +46,8 @@ impl MainThreadWatch {
 
     fn is_still(&mut self) -> bool {
         let waits = self.waits.0.load(Relaxed);
-        let has_input = || rustix::io::ioctl_fionread(std::io::stdin()).is_ok_and(|bytes| bytes > 0);
-        if std::mem::replace(&mut self.seen_waits, waits) != waits || waits % 2 == 1 && !has_input() {
+        let is_idle = || waits % 2 == 1 && !self.signals.is_awake();
+        if std::mem::replace(&mut self.seen_waits, waits) != waits || is_idle() {
             return false;
         }
         let switches = host::switches_of_sleeping_main_thread();

@@ -4,6 +4,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Weak, mpsc};
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use stepwise_checkpoint::Store;
@@ -13,7 +14,6 @@ use stepwise_protocol::{Part, Piece, Rows, StoreIdentity, without_file_names};
 use stepwise_worker::PartId;
 use tokio::runtime::Runtime;
 
-use super::fd_waker::FdWaker;
 use super::intake::{Intake, Request};
 use super::store_shares::{SHARE_POLL, StoreShares, folder_of};
 
@@ -108,12 +108,12 @@ pub(super) struct StoreThreads {
     header_rooms: HashMap<Option<u32>, Weak<HeaderRoom>>,
     /// Outcomes that came with another's.
     settled: VecDeque<Outcome>,
-    fd_waker: FdWaker,
+    waker: Waker,
 }
 
 impl StoreThreads {
-    /// They wake `fd_waker` after each outcome.
-    pub(super) fn new(fd_waker: FdWaker, memory_bytes: u64) -> Self {
+    /// They wake `waker` after each outcome.
+    pub(super) fn new(waker: Waker, memory_bytes: u64) -> Self {
         let (location, runtimes, reading, upload_readers, headers, settled) = Default::default();
         let reading_bytes = LEAST_READING_BYTES.max(memory_bytes / READING_SHARE);
         Self {
@@ -136,7 +136,7 @@ impl StoreThreads {
             headers,
             header_rooms: HashMap::new(),
             settled,
-            fd_waker,
+            waker,
         }
     }
 
@@ -291,12 +291,12 @@ impl StoreThreads {
         }
         while let Some(read) = self.intake.next_try(now, |folder| self.shares.admits(folder, now)) {
             let (folder, part) = (read.folder().into(), read.1.clone());
-            let (store, tries, fd_waker) = (self.store(), self.tries.0.clone(), self.fd_waker.clone());
+            let (store, tries, waker) = (self.store(), self.tries.0.clone(), self.waker.clone());
             let attempt = async move { Ok(store?.try_part(&part).await?) };
             self.runtime(READING)?.spawn(async move {
                 // It fails only when the process is on its way out.
                 let _ = tries.send((folder, now, attempt.await));
-                fd_waker.wake();
+                waker.wake();
             });
             self.outstanding += 1;
         }
@@ -389,12 +389,12 @@ impl StoreThreads {
         admitted: Option<String>,
         request: impl Future<Output = Outcome> + Send + 'static,
     ) -> io::Result<()> {
-        let (outcomes, fd_waker) = (self.outcomes.0.clone(), self.fd_waker.clone());
+        let (outcomes, waker) = (self.outcomes.0.clone(), self.waker.clone());
         admitted.iter().for_each(|folder| self.shares.note_begun(folder.clone()));
         self.runtime(niceness)?.spawn(async move {
             // It fails only when the process is on its way out.
             let _ = outcomes.send((admitted.map(|folder| (folder, Instant::now())), request.await));
-            fd_waker.wake();
+            waker.wake();
         });
         self.outstanding += 1;
         Ok(())
@@ -441,7 +441,7 @@ mod tests {
     #[test]
     fn the_writes_of_chores_that_were_given_up_take_only_so_much_memory() {
         let folder = tempfile::tempdir().unwrap();
-        let mut threads = StoreThreads::new(FdWaker::new().unwrap(), 128 << 20);
+        let mut threads = StoreThreads::new(Waker::noop().clone(), 128 << 20);
         threads.locate(folder.path().to_str().unwrap().into());
         let values = Tensor::zeros(stepwise_tensor::DType::Bool, &[1, 16 << 20]).unwrap();
         // The store refuses this name, but no outcome is taken. So it is like one that has yet to answer.
@@ -468,7 +468,7 @@ mod tests {
     #[test]
     fn a_users_small_writes_and_their_ids_take_only_so_much_memory() {
         let folder = tempfile::tempdir().unwrap();
-        let mut threads = StoreThreads::new(FdWaker::new().unwrap(), 128 << 20);
+        let mut threads = StoreThreads::new(Waker::noop().clone(), 128 << 20);
         threads.locate(folder.path().to_str().unwrap().into());
         let zeros = |dtype| Tensor::zeros(dtype, &[1 << 19]).unwrap();
         let (ids, values) = (zeros(stepwise_tensor::DType::I64), zeros(stepwise_tensor::DType::Bool));
@@ -493,7 +493,7 @@ mod tests {
     #[test]
     fn a_read_that_fails_with_a_silent_one_names_no_file_of_another_workspace() {
         let (mut threads, began) =
-            (StoreThreads::new(FdWaker::new().unwrap(), 0), Instant::now() - Duration::from_secs(12));
+            (StoreThreads::new(Waker::noop().clone(), 0), Instant::now() - Duration::from_secs(12));
         let read = |job, path: &str| {
             (PartId::Job { job, position: 0 }, Part { path: path.into(), span: 0..1, bytes: 1, checksum: 0 })
         };
@@ -517,7 +517,7 @@ mod tests {
     #[test]
     fn a_part_is_read_beside_those_of_four_workspaces_that_are_silent() {
         let folder = tempfile::tempdir().unwrap();
-        let mut threads = StoreThreads::new(FdWaker::new().unwrap(), 0);
+        let mut threads = StoreThreads::new(Waker::noop().clone(), 0);
         threads.locate(folder.path().to_str().unwrap().into());
         let id = |job| PartId::Job { job, position: 0 };
         let piece = Piece { rows: Rows::Range(0..1), values: Tensor::scalar(1i64).reshaped(&[1]).unwrap() };
@@ -545,7 +545,7 @@ mod tests {
     #[test]
     fn a_part_that_the_store_refuses_fails_no_read_of_another_workspace() {
         let folder = tempfile::tempdir().unwrap();
-        let mut threads = StoreThreads::new(FdWaker::new().unwrap(), 1 << 30);
+        let mut threads = StoreThreads::new(Waker::noop().clone(), 1 << 30);
         threads.locate(folder.path().to_str().unwrap().into());
         let id = |job| PartId::Job { job, position: 0 };
         let piece = Piece { rows: Rows::Range(0..1), values: Tensor::scalar(1i64).reshaped(&[1]).unwrap() };

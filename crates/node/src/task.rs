@@ -1,4 +1,5 @@
-//! A task's process. Its standard input and output are its pipes to the agent.
+//! A task's process. Its standard input is a pipe that brings its setup, and whose closing tells the agent of its death. Its standard
+//! output is the event that wakes the agent.
 
 use std::fs::File;
 use std::io::{
@@ -7,18 +8,17 @@ use std::io::{
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
-use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment};
+use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment, TaskSignals};
 use stepwise_trace::lag::RecentDelays;
 use stepwise_transport::frame;
 use stepwise_worker::{FromTask, PartId, Task, TaskOutput, ToTask};
 
 use super::affinity::WakeCore;
 use super::data::DataReader;
-use super::fd_waker::FdWaker;
 use super::halts::HaltWatch;
 use super::main_thread::{MainThreadWatch, Waits};
 use super::pace::Pace;
@@ -32,11 +32,16 @@ const PARTS_FOR_SLOW_READS: u32 = 4;
 /// To wait this long for a core shows only that the machine is busy.
 const ORDINARY_WAIT: Duration = Duration::from_millis(20);
 
-/// The first frame that an agent writes to a new task.
+/// A task that has worked for this long since it woke no longer keeps its cohort's results from the agent.
+const LONGEST_WORK_IN_COHORT: Duration = Duration::from_micros(500);
+
+/// The only frame that an agent writes to a new task.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Setup {
     pub(super) layout: Layout,
     pub(super) region: usize,
+    pub(super) channel: usize,
+    pub(super) agent_pid: u32,
     /// The task's index, and how many tasks its machine has.
     pub(super) position: (usize, usize),
     pub(super) speed: f64,
@@ -46,7 +51,6 @@ pub(super) struct Setup {
 
 /// Runs a task until its agent goes away.
 pub fn run_task() -> Result<(), WorkerError> {
-    // The end of the input would be noticed only between kernels.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
         .map_err(io::Error::from)?;
     // systemd and Slurm signal every process, and the agent needs its tasks until it is drained.
@@ -54,27 +58,32 @@ pub fn run_task() -> Result<(), WorkerError> {
     // Otherwise every task is listed as `exe`.
     let _ = rustix::thread::set_name(c"stepwise-task");
     let mut input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let setup = read_setup(&mut input)?;
+    if std::os::unix::process::parent_id() != setup.agent_pid {
+        // The agent died before its death could be signalled.
+        return Ok(());
+    }
     let segment = Segment::open(setup.layout, setup.region)?;
+    let agent_event = io::stdout().as_fd().try_clone_to_owned()?;
+    let signals = Arc::new(TaskSignals::new(segment.clone(), setup.position.0 as u16, agent_event));
     let pool = RegionPool::new(segment.clone());
     stepwise_tensor::use_pool(Box::new(pool.clone()));
     stepwise_tensor::limit_tensor_bytes(usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX));
     let waits = Waits::default();
-    keep_beating(segment, setup.region, MainThreadWatch::new(waits.clone()))?;
-    let error = TaskProcess::new(setup, pool, input, output, waits)?.run();
-    match error.kind() {
-        io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe => Ok(()),
-        _ => Err(error.into()),
+    keep_beating(segment, setup.region, MainThreadWatch::new(waits.clone(), signals.clone()))?;
+    let mut process = TaskProcess::new(setup, pool, signals, waits)?;
+    loop {
+        process.turn()?;
     }
 }
 
-/// A byte at a time, so as to take nothing that belongs to the channel.
 fn read_setup(input: &mut File) -> Result<Setup, WorkerError> {
-    let (mut bytes, mut byte) = (Vec::new(), [0]);
+    let (mut bytes, mut piece) = (Vec::new(), [0; 1024]);
     loop {
-        input.read_exact(&mut byte)?;
-        bytes.extend(byte);
+        match input.read(&mut piece)? {
+            0 => return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
+            length => bytes.extend(&piece[..length]),
+        }
         if let Some((setup, _)) = frame::decode(&bytes)? {
             return Ok(setup);
         }
@@ -104,15 +113,36 @@ fn keep_beating(segment: Arc<Segment>, region: usize, mut main_thread: MainThrea
     std::thread::Builder::new().name("heartbeat".into()).stack_size(64 << 10).spawn(beat).map(drop)
 }
 
+/// When the agent must be woken for a message.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    /// Once the task has nothing to do, or has worked for long.
+    WhenIdle,
+    /// Once the tasks that were woken with this one have answered too.
+    WithCohort,
+    AtOnce,
+}
+
+impl Urgency {
+    fn of(output: &TaskOutput) -> Self {
+        match output {
+            TaskOutput::Agent(FromTask::Staged(_)) => Self::WhenIdle,
+            TaskOutput::Agent(FromTask::Transfer(_)) => Self::WithCohort,
+            TaskOutput::Agent(_) => Self::AtOnce,
+            _ => Self::WhenIdle,
+        }
+    }
+}
+
 struct TaskProcess {
     task: Task,
     store: StoreThreads,
     data: DataReader,
-    /// Woken by the threads of those two, and by those that run long instructions.
-    fd_waker: FdWaker,
+    /// The threads of those two wake the task through this, as do those that run long instructions.
+    signals: Arc<TaskSignals>,
     channel: Channel,
-    input: File,
-    output: File,
+    /// How long it has run steps since it last slept.
+    worked: Duration,
     segment: Arc<Segment>,
     setup: Setup,
     /// What a slow task has yet to wait, to be as slow as it was told to be.
@@ -128,32 +158,27 @@ impl TaskProcess {
     fn new(
         setup: Setup,
         pool: RegionPool,
-        input: File,
-        output: File,
+        signals: Arc<TaskSignals>,
         waits: Waits,
     ) -> Result<Self, WorkerError> {
-        let fd_waker = FdWaker::new()?;
+        let waker = Waker::from(signals.clone());
         let (segment, ringer, region, speed) =
-            (pool.segment().clone(), fd_waker.clone(), setup.region, setup.speed);
+            (pool.segment().clone(), waker.clone(), setup.region, setup.speed);
         let worked = move |time: Duration| {
             let slowed = time.div_f64(speed.min(1.0));
             std::thread::sleep(slowed.saturating_sub(time));
             segment.heartbeat(region).busy_nanoseconds.fetch_add(slowed.as_nanos() as u64, Relaxed);
         };
-        let spawner = super::threads::spawner(worked, move || ringer.wake());
+        let spawner = super::threads::spawner(worked, move || ringer.wake_by_ref());
         let memory_bytes = usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX);
         Ok(Self {
             task: Task::default().with_clock(super::clock).isolating_users(memory_bytes, spawner),
-            store: StoreThreads::new(fd_waker.clone(), setup.memory_bytes),
-            data: DataReader::new(
-                stepwise_data::Roots::default().allow(&setup.read_roots)?,
-                fd_waker.clone(),
-            ),
-            fd_waker,
+            store: StoreThreads::new(waker.clone(), setup.memory_bytes),
+            data: DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?, waker.clone()),
+            signals,
             segment: pool.segment().clone(),
-            channel: Channel::new(pool),
-            input,
-            output,
+            channel: Channel::to_agent(pool, setup.channel),
+            worked: Duration::ZERO,
             wake_core: WakeCore::of(setup.position.0, setup.position.1),
             setup,
             owed: Duration::ZERO,
@@ -162,14 +187,6 @@ impl TaskProcess {
             next_slow_read: Instant::now(),
             waits,
         })
-    }
-
-    fn run(&mut self) -> io::Error {
-        loop {
-            if let Err(error) = self.turn() {
-                return error;
-            }
-        }
     }
 
     fn turn(&mut self) -> io::Result<()> {
@@ -181,10 +198,12 @@ impl TaskProcess {
         }
         self.speak()?;
         if self.task.has_chores() && self.rest().is_zero() {
+            self.signals.finish();
             self.task.advance_chores();
             self.speak()?;
         }
         if self.slow_read_delay().is_some_and(|delay| delay.is_zero()) {
+            self.signals.finish();
             let started = Instant::now();
             self.task.answer_slow_read();
             self.next_slow_read = started + started.elapsed() * PARTS_FOR_SLOW_READS;
@@ -204,7 +223,8 @@ impl TaskProcess {
         let now = Instant::now();
         let Some(transfer) = self.bulk.admit(now, self.pace.are_steps_running(now)) else { return Ok(()) };
         self.carry_out(transfer)?;
-        self.channel.flush(&mut self.output)
+        self.flush(Urgency::AtOnce);
+        Ok(())
     }
 
     fn bulk_delay(&self) -> Option<Duration> {
@@ -219,10 +239,13 @@ impl TaskProcess {
 
     /// Takes whatever has come, and waits for it only if there is nothing else to do.
     fn listen(&mut self) -> io::Result<()> {
-        let will_sleep = !self.task.is_ready() && !self.task.has_chores();
-        self.wake_core.iter_mut().filter(|_| will_sleep).for_each(WakeCore::confine);
-        let readable = self.waits.clone().count(|| self.wait_and_read())?;
-        self.wake_core.iter_mut().filter(|_| will_sleep).for_each(WakeCore::release);
+        if !self.task.is_ready() {
+            self.wait();
+        }
+        if self.channel.fill() {
+            self.signals.post();
+            self.signals.wake_agent();
+        }
         while let Some(outcome) = self.store.take_outcome()? {
             match outcome {
                 Outcome::Written(id, part) => self.task.part_written(id, part),
@@ -230,64 +253,58 @@ impl TaskProcess {
                 Outcome::FileRead(job, rows) => self.task.file_read(job, rows),
             }
         }
-        if readable {
-            let mut has_entered = false;
-            while let Some(message) = self.channel.receive()? {
-                has_entered |= matches!(message, ToTask::Enter(..));
-                self.task.handle(message);
-            }
-            if has_entered {
-                self.store.keep_reading_only(|id| self.task.awaits_part(id));
-            }
+        let mut has_entered = false;
+        while let Some(message) = self.channel.receive()? {
+            has_entered |= matches!(message, ToTask::Enter(..));
+            self.task.handle(message);
+        }
+        if has_entered {
+            self.store.keep_reading_only(|id| self.task.awaits_part(id));
         }
         self.data.advance(&mut self.task);
         self.store.resume()
     }
 
-    /// Says whether the agent has sent anything.
-    fn wait_and_read(&mut self) -> io::Result<bool> {
-        let readable = self.wait()?;
-        if readable {
-            self.channel.fill(&mut self.input)?;
-        }
-        Ok(readable)
-    }
-
-    /// Waits for the agent, the waker, or the time for a chore or a bulk transfer. True if the agent is to be read from.
-    fn wait(&mut self) -> io::Result<bool> {
-        let busy = self.task.is_ready() || self.task.has_chores();
-        let rest = if self.task.is_ready() { Duration::ZERO } else { self.rest() };
-        let delays = [busy.then_some(rest), self.bulk_delay(), self.slow_read_delay(), self.store.delay()];
+    /// Waits for the agent, another thread, or the time for a chore or a bulk transfer.
+    fn wait(&mut self) {
+        let rest = self.task.has_chores().then(|| self.rest());
+        let delays = [rest, self.bulk_delay(), self.slow_read_delay(), self.store.delay()];
         let timeout = delays.into_iter().flatten().min();
-        let expects_fd_waker =
-            self.store.is_awaited() || self.data.is_awaited() || self.task.awaits_background();
-        if timeout.is_none() && !expects_fd_waker {
-            // It saves a system call, and blocks in the read.
-            return Ok(true);
+        if timeout == Some(Duration::ZERO) {
+            return self.signals.finish();
         }
-        let mut sources =
-            [PollFd::new(&self.input, PollFlags::IN), PollFd::new(&self.fd_waker, PollFlags::IN)];
-        let timeout = timeout.map(|timeout| Timespec::try_from(timeout).unwrap_or_default());
-        match poll(&mut sources[..1 + usize::from(expects_fd_waker)], timeout.as_ref()) {
-            Ok(_) | Err(rustix::io::Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let [readable, has_woken] = sources.map(|source| !source.revents().is_empty());
-        if has_woken {
-            self.fd_waker.silence();
-        }
-        Ok(readable)
+        self.wake_core.iter_mut().filter(|_| rest.is_none()).for_each(WakeCore::confine);
+        self.waits.count(|| self.signals.sleep(timeout, || self.channel.can_progress()));
+        self.wake_core.iter_mut().filter(|_| rest.is_none()).for_each(WakeCore::release);
+        self.worked = Duration::ZERO;
     }
 
     fn speak(&mut self) -> io::Result<()> {
+        let mut urgency = Urgency::WhenIdle;
         // Answering a request for a batch may give more to say.
         while let outputs = self.task.outputs()
             && !outputs.is_empty()
         {
-            outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
+            for output in outputs {
+                urgency = urgency.max(Urgency::of(&output));
+                self.carry_out(output)?;
+            }
             self.data.serve_news(&mut self.task);
         }
-        self.channel.flush(&mut self.output)
+        self.flush(urgency);
+        Ok(())
+    }
+
+    fn flush(&mut self, urgency: Urgency) {
+        if self.channel.flush() {
+            self.signals.post();
+        }
+        if urgency == Urgency::AtOnce || self.channel.is_blocked() {
+            self.signals.wake_agent();
+        }
+        if urgency >= Urgency::WithCohort || self.worked >= LONGEST_WORK_IN_COHORT {
+            self.signals.finish();
+        }
     }
 
     fn carry_out(&mut self, output: TaskOutput) -> io::Result<()> {
@@ -323,6 +340,7 @@ impl TaskProcess {
         if self.setup.speed < 1.0 {
             self.owed += worked.mul_f64(1.0 / self.setup.speed - 1.0);
             if self.owed >= LEAST_SLEEP {
+                self.signals.finish();
                 let started = Instant::now();
                 // In naps, since one long sleep would look like being stuck.
                 while let Some(left) = self.owed.checked_sub(started.elapsed()) {
@@ -332,6 +350,7 @@ impl TaskProcess {
                 self.owed = Duration::ZERO;
             }
         }
+        self.worked += worked;
         self.segment
             .heartbeat(self.setup.region)
             .busy_nanoseconds

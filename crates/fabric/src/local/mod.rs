@@ -1,15 +1,18 @@
 //! Inside a machine.
 //!
 //! One [`Segment`] of shared memory has a region for each process. A process writes only its own region, and
-//! a tensor only before anyone else has heard of it. A [`Channel`] then lends it by address. No lock or
-//! counter is shared, so a process killed at any instruction leaves nothing for its neighbours to wait on.
+//! a tensor only before anyone else has heard of it. A [`Channel`] then lends it by address. No lock
+//! is shared, so a process killed at any instruction leaves nothing for its neighbours to wait on.
 
 mod channel;
 mod huge_pages;
 mod mapping;
 mod pool;
+mod ring;
 mod segment;
+mod signals;
 
 pub use channel::Channel;
 pub use pool::RegionPool;
 pub use segment::{Heartbeat, Layout, Segment};
+pub use signals::{AgentSignals, TaskSignals};

@@ -13,13 +13,15 @@ use rustix::mm::{MprotectFlags, mprotect};
 use serde::{Deserialize, Serialize};
 
 use super::mapping::{HUGE_PAGE_BYTES, Mapping};
+use super::ring::Ring;
+use super::signals::{GROUP_TASKS, Group};
 
 /// Address space only: a page exists once it is written.
 const MOST_SEGMENT_BYTES: usize = 16 << 40;
 /// The most address space that one process has in its machine's shared memory.
 const MOST_REGION_BYTES: usize = 64 << 30;
-/// The start of each region holds its owner's [`Heartbeat`]. Its tensors follow.
-const HEARTBEAT_BYTES: usize = 4 << 10;
+/// The start of each region holds its owner's [`Heartbeat`], and then a task's ring. Its tensors follow.
+const HEADER_BYTES: usize = (size_of::<Heartbeat>() + size_of::<Ring>()).next_multiple_of(4 << 10);
 /// Tasks that run one program put each tensor at the same place in their regions. An agent reads them side by side, and
 /// there they would compete for the same sets of its caches. So each region's tensors start this much later than the last's.
 const STAGGER_BYTES: usize = 69 * 128;
@@ -32,6 +34,14 @@ pub struct Layout {
     descriptor: i32,
     regions: usize,
     region_bytes: usize,
+}
+
+impl Layout {
+    /// Where the signals are, after the last region. There are fewer tasks than regions.
+    fn signals(&self) -> Range<usize> {
+        let start = self.regions * self.region_bytes;
+        start..start + self.regions.div_ceil(GROUP_TASKS) * size_of::<Group>()
+    }
 }
 
 /// Signs of life, which a process writes and its neighbours read.
@@ -49,7 +59,7 @@ pub struct Heartbeat {
     pub is_halting: AtomicU64,
 }
 
-/// A mapping of all the regions, of which one is writable.
+/// A mapping of all the regions, of which one is writable, and of the signals by which their owners wake each other.
 ///
 /// It has no name in any file system, so it goes when the last of its processes does, however they end.
 pub struct Segment {
@@ -64,8 +74,8 @@ impl Segment {
     pub fn create(regions: usize) -> io::Result<Arc<Self>> {
         let file = File::from(memfd_create("stepwise", MemfdFlags::empty())?);
         let region_bytes = MOST_REGION_BYTES.min(MOST_SEGMENT_BYTES / regions.next_power_of_two());
-        file.set_len((regions * region_bytes) as u64)?;
         let layout = Layout { descriptor: file.as_raw_fd(), regions, region_bytes };
+        file.set_len(layout.signals().end as u64)?;
         Self::map(file, layout, 0)
     }
 
@@ -76,12 +86,13 @@ impl Segment {
     }
 
     fn map(file: File, layout: Layout, own: usize) -> io::Result<Arc<Self>> {
-        let bytes = layout.regions * layout.region_bytes;
-        let map = Mapping::new(&file, bytes)?;
+        let map = Mapping::new(&file, layout.signals().end)?;
         let segment = Self { file, map, layout, own };
-        let (start, writable) = (segment.region(own).start, MprotectFlags::READ | MprotectFlags::WRITE);
-        // SAFETY: `region` checks that the range is inside the mapping, and no reference into it exists yet.
-        unsafe { mprotect(segment.map.as_mut_ptr().add(start).cast(), layout.region_bytes, writable)? };
+        let writable = MprotectFlags::READ | MprotectFlags::WRITE;
+        for span in [segment.region(own), layout.signals()] {
+            // SAFETY: both ranges are inside the mapping, and no reference into it exists yet.
+            unsafe { mprotect(segment.map.as_mut_ptr().add(span.start).cast(), span.len(), writable)? };
+        }
         Ok(Arc::new(segment))
     }
 
@@ -97,6 +108,27 @@ impl Segment {
         unsafe { &*self.map.as_ptr().add(self.region(region).start).cast() }
     }
 
+    pub(super) fn groups(&self) -> &[Group] {
+        let span = self.layout.signals();
+        // SAFETY: the range is page-aligned, mapped and writable, is only ever used as these atomics, and any bits are valid for them.
+        unsafe {
+            std::slice::from_raw_parts(self.address(span.start).cast(), span.len() / size_of::<Group>())
+        }
+    }
+
+    pub(super) fn own_region(&self) -> usize {
+        self.own
+    }
+
+    /// Where the task that owns a region has its ring.
+    pub(super) fn ring_offset(&self, region: usize) -> usize {
+        self.region(region).start + size_of::<Heartbeat>()
+    }
+
+    pub(super) fn address(&self, offset: usize) -> *const u8 {
+        self.map.as_ptr().wrapping_add(offset)
+    }
+
     /// Gives a dead process's region back to the system. Nothing in it may still be on loan.
     pub fn clear(&self, region: usize) {
         self.discard(self.region(region));
@@ -110,7 +142,7 @@ impl Segment {
     /// The part of the caller's region that tensors may use.
     pub(super) fn arena(&self) -> Range<usize> {
         let own = self.region(self.own);
-        own.start + HEARTBEAT_BYTES + self.own % STAGGERED_REGIONS * STAGGER_BYTES..own.end
+        own.start + HEADER_BYTES + self.own % STAGGERED_REGIONS * STAGGER_BYTES..own.end
     }
 
     /// Asks for the huge page that starts at `offset`. If the system has none, the small ones stay.

@@ -81,7 +81,7 @@ struct Entering {
     held: Vec<ToTask>,
 }
 
-/// One task, without its pipes and its store.
+/// One task, without its channel and its store.
 #[derive(Default)]
 pub struct Task {
     executor: Executor,
@@ -240,11 +240,6 @@ impl Task {
     /// Whether [`Self::advance`] has anything to do.
     pub fn is_ready(&self) -> bool {
         self.executor.is_ready()
-    }
-
-    /// See [`Executor::awaits_background`].
-    pub fn awaits_background(&self) -> bool {
-        self.executor.awaits_background()
     }
 
     /// Runs some of the step whose turn it is.
