@@ -8,6 +8,7 @@ mod process;
 mod table;
 mod tasks;
 
+use std::ffi::OsString;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -100,13 +101,18 @@ enum Command {
 fn main() -> ExitCode {
     // The allocator turns huge pages off for the whole process to keep itself small, but shards ask for them.
     let _ = rustix::thread::disable_transparent_huge_pages(false);
+    start(std::env::args_os().collect())
+}
+
+/// A worker that was forked begins here.
+fn start(arguments: Vec<OsString>) -> ExitCode {
     // Agents start tasks by the hundred, so a task does not even parse arguments, and logs nothing but probes.
-    let outcome = match std::env::args_os().nth(1) {
+    let outcome = match arguments.get(1) {
         Some(command) if command == "task" => {
             logs::start_for_probes();
             stepwise_node::run_task().map_err(Into::into)
         }
-        _ => parse().and_then(run),
+        _ => parse(arguments).and_then(run),
     };
     outcome.map_or_else(
         |error: anyhow::Error| {
@@ -117,8 +123,7 @@ fn main() -> ExitCode {
     )
 }
 
-fn parse() -> anyhow::Result<Command> {
-    let arguments: Vec<_> = std::env::args_os().collect();
+fn parse(arguments: Vec<OsString>) -> anyhow::Result<Command> {
     let matches = config::configure(Arguments::command(), &arguments)?.get_matches_from(arguments);
     Ok(Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()).command)
 }

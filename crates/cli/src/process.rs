@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use rustix::fs::Mode;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions, WaitStatus};
+use stepwise_node::Forks;
 
 /// Allows as many open files as may be had. The usual 1,024 is too few for a master of a large cluster.
 pub fn raise_open_files_limit() {
@@ -16,6 +17,13 @@ pub fn raise_open_files_limit() {
 /// Makes whatever this process and its children write, such as checkpoints and logs, readable by its own user alone.
 pub fn keep_files_private() {
     process::umask(Mode::RWXG | Mode::RWXO);
+}
+
+/// Makes the children that are to be workers. This must come before any thread, handler of signals or secret.
+pub fn fork(count: usize) -> std::io::Result<Forks> {
+    raise_open_files_limit();
+    keep_files_private();
+    Forks::new(count, crate::start)
 }
 
 /// Has the kernel kill this process, even while it is frozen, when `parent` ends.

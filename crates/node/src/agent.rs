@@ -25,17 +25,16 @@ use super::leader::{
 use super::names::Resolver;
 use super::notice::Notice;
 use super::upload_server::UploadServer;
-use super::{AgentConfig, TICK, WorkerError, host, new_incarnation};
+use super::{AgentConfig, Forks, TICK, WorkerError, host, new_incarnation};
 
 /// An agent sends a heartbeat, or restarts tasks that have ended, once in this many ticks times the cluster's slack.
 const HEARTBEAT_TICKS: u64 = 5;
 /// An agent that has work asks the system about its sockets only this often.
 const LONGEST_WITHOUT_POLL: Duration = Duration::from_micros(100);
 
-/// Runs a machine until the leader says to stop, or its notice is over. Tasks die with the calling thread.
-pub fn run_agent(config: AgentConfig) -> Result<(), WorkerError> {
-    super::enlarge_code_pages();
-    let mut process = AgentProcess::start(config)?;
+/// Runs a machine until the leader says to stop, or its notice is over. Its first tasks are the `forks`. Tasks die with the calling thread.
+pub fn run_agent(config: AgentConfig, forks: Forks) -> Result<(), WorkerError> {
+    let mut process = AgentProcess::start(config, forks)?;
     let mut events = Events::with_capacity(256);
     loop {
         if process.turn(&mut events)?.is_break() {
@@ -73,7 +72,7 @@ struct AgentProcess {
 }
 
 impl AgentProcess {
-    fn start(config: AgentConfig) -> Result<Self, WorkerError> {
+    fn start(config: AgentConfig, forks: Forks) -> Result<Self, WorkerError> {
         let listen = config.check()?;
         let notice = Notice::new(config.notice, config.ready_file.clone())?;
         let upload_listen = SocketAddr::new(listen.ip(), config.upload_port);
@@ -82,7 +81,7 @@ impl AgentProcess {
         let poll = Poll::new()?;
         let task_count = tasks.len();
         let memory_bytes = own_memory(&tasks);
-        let mut children = Children::new(tasks.clone(), read_roots, poll.registry())?;
+        let mut children = Children::new(tasks.clone(), read_roots, forks, poll.registry())?;
         let leader_token = children.end_token();
         let mesh = Mesh::bind(listen, security.clone(), poll.registry(), Token(leader_token.0 + 1))?;
         let address = advertised(advertise, mesh.address()?)?;

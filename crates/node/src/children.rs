@@ -1,26 +1,23 @@
 //! An agent's task processes: starting them, talking to them, watching them and burying them.
 
-use std::io::{
-    Write, {self},
-};
-use std::os::fd::AsRawFd;
-use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use mio::unix::{SourceFd, pipe};
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use stepwise_fabric::local::{AgentSignals, Channel, RegionPool, Segment};
 use stepwise_program::TaskSpec;
 use stepwise_protocol::control::{Liveness, TaskHealth};
 use stepwise_protocol::{Incarnation, Slack};
-use stepwise_transport::frame;
 use stepwise_worker::{Activity, FromTask, ToTask, Watchdog};
 
 use super::host::ThreadTimes;
 use super::task::Setup;
-use super::{host, new_incarnation};
+use super::{Forks, Invocation, host, new_incarnation};
 
 /// Regions beyond one a task. A dead task's stays in use until the steps that borrow from it are dropped.
 const SPARE_REGIONS: usize = 16;
@@ -30,13 +27,14 @@ const LEAST_COHORT: u32 = 3;
 const LONGEST_WAIT_FOR_COHORT: Duration = Duration::from_millis(5);
 
 struct Child {
-    process: std::process::Child,
+    pid: u32,
+    is_reaped: bool,
     times: ThreadTimes,
     incarnation: Incarnation,
     region: usize,
     channel: Channel,
     /// Its standard input, which closes when it dies.
-    lifeline: pipe::Sender,
+    lifeline: UnixStream,
     /// Whether it is listed in [`Children::unflushed`].
     unflushed: bool,
     flushes_since_tick: u32,
@@ -48,6 +46,7 @@ struct Child {
 pub(super) struct Children {
     specs: Vec<TaskSpec>,
     read_roots: Vec<String>,
+    forks: Forks,
     registry: Registry,
     pool: RegionPool,
     /// `None` for a task that is dead and could not be started again yet.
@@ -69,6 +68,7 @@ impl Children {
     pub(super) fn new(
         specs: Vec<TaskSpec>,
         read_roots: Vec<String>,
+        forks: Forks,
         registry: &Registry,
     ) -> io::Result<Self> {
         let regions = 1 + 2 * specs.len() + SPARE_REGIONS;
@@ -88,6 +88,7 @@ impl Children {
             watchdogs: specs.iter().map(|_| Watchdog::default()).collect(),
             specs,
             read_roots,
+            forks,
             registry: registry.try_clone()?,
             pool,
             living,
@@ -111,33 +112,41 @@ impl Children {
         let region =
             *self.free_regions.last().ok_or_else(|| io::Error::other("shared memory is all on loan"))?;
         let TaskSpec { ref name, speed, memory_bytes, .. } = self.specs[usize::from(index)];
-        let mut setup = Vec::new();
-        let (layout, position) = (self.pool.segment().layout(), (usize::from(index), self.specs.len()));
-        let channel = Channel::to_task(self.pool.clone(), region)?;
-        let (agent_pid, read_roots) = (std::process::id(), self.read_roots.clone());
-        frame::encode(
-            &Setup {
-                layout,
-                region,
-                channel: channel.address(),
-                agent_pid,
-                position,
-                speed,
-                memory_bytes,
-                read_roots,
-            },
-            &mut setup,
-        )
-        .map_err(io::Error::other)?;
-        let incarnation = new_incarnation()?;
+        let (segment, channel) = (self.pool.segment(), Channel::to_task(self.pool.clone(), region)?);
+        let setup = Setup {
+            layout: segment.layout(),
+            region,
+            channel: channel.address(),
+            agent_pid: std::process::id(),
+            position: (usize::from(index), self.specs.len()),
+            speed,
+            memory_bytes,
+            read_roots: self.read_roots.clone(),
+        };
+        let (incarnation, (lifeline, input)) = (new_incarnation()?, UnixStream::pair()?);
         // By this path, a task is the agent's own version even after the file has been replaced.
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0(format!("stepwise-{name}")).arg("task").stdin(Stdio::piped());
-        let mut process = command.stdout(self.signals.event().try_clone()?).spawn()?;
+        let (path, arguments) =
+            ("/proc/self/exe".into(), vec![format!("stepwise-{name}").into(), "task".into()]);
+        let invocation = Invocation { path, arguments, ..Invocation::default() };
+        let pid = self
+            .forks
+            .start(&invocation, [input.as_fd(), io::stdout().as_fd(), io::stderr().as_fd()])?
+            .as_raw_pid() as u32;
+        let connected =
+            super::forks::send(&lifeline, &setup, &[segment.file(), self.signals.event().as_fd()]).and_then(
+                |()| {
+                    self.registry.register(
+                        &mut SourceFd(&lifeline.as_raw_fd()),
+                        Token(index.into()),
+                        Interest::READABLE,
+                    )
+                },
+            );
         let child = Child {
-            lifeline: pipe::Sender::from(process.stdin.take().expect("piped")),
-            times: ThreadTimes::of_process(process.id()),
-            process,
+            pid,
+            is_reaped: false,
+            lifeline,
+            times: ThreadTimes::of_process(pid),
             incarnation,
             region,
             channel,
@@ -147,23 +156,17 @@ impl Children {
             is_halting: false,
         };
         self.free_regions.pop();
-        let child = self.living[usize::from(index)].insert(child);
-        match child.connect(&setup, &self.registry, Token(index.into())) {
-            Ok(()) => Ok(incarnation),
-            Err(error) => {
-                self.kill(index);
-                Err(error)
-            }
-        }
+        self.living[usize::from(index)] = Some(child);
+        connected.map(|()| incarnation).inspect_err(|_| self.kill(index))
     }
 
     pub(super) fn kill(&mut self, index: u16) {
-        if let Some(mut child) = self.living[usize::from(index)].take() {
+        if let Some(child) = self.living[usize::from(index)].take() {
             let watchdog = &mut self.watchdogs[usize::from(index)];
             *watchdog = watchdog.successor();
             // These fail only if it has gone already.
-            let _ = child.process.kill();
-            let _ = self.registry.deregister(&mut child.lifeline);
+            let _ = kill_process(child.id(), Signal::KILL);
+            let _ = self.registry.deregister(&mut SourceFd(&child.lifeline.as_raw_fd()));
             self.signals.disband_cohort();
             self.dead.push(child);
         }
@@ -213,7 +216,7 @@ impl Children {
     /// Passes on what the tasks have said, and gives those that have died or make no sense.
     pub(super) fn hear(&mut self, events: &mio::Events, mut heard: impl FnMut(u16, FromTask)) -> Vec<u16> {
         let closed =
-            events.iter().filter(|event| event.token().0 < self.specs.len() && event.is_write_closed());
+            events.iter().filter(|event| event.token().0 < self.specs.len() && event.is_read_closed());
         let mut dead: Vec<_> = closed.map(|event| event.token().0 as u16).collect();
         self.signals.take_news(&mut self.speakers);
         self.speakers.extend(&dead);
@@ -243,7 +246,7 @@ impl Children {
             let (beats, is_stuck) = (heartbeat.beats.load(Relaxed), heartbeat.is_stuck.load(Relaxed) != 0);
             let has_beaten = std::mem::replace(&mut child.beats, beats) != beats && !is_stuck;
             // What its other threads do then counts for nothing.
-            let activity = || if is_stuck { Activity::Halted } else { host::activity(child.process.id()) };
+            let activity = || if is_stuck { Activity::Halted } else { host::activity(child.pid) };
             let was_overdue = watchdog.is_overdue();
             changed |= watchdog.tick(has_beaten, activity, slack);
             changed |= watchdog.is_overdue() != was_overdue;
@@ -259,7 +262,7 @@ impl Children {
             }
         }
         self.dead.retain_mut(|child| {
-            if matches!(child.process.try_wait(), Ok(None)) {
+            if !child.reap(WaitOptions::NOHANG) {
                 return true;
             }
             child.channel.take_back();
@@ -286,7 +289,7 @@ impl Children {
     pub(super) fn health(&self) -> Vec<TaskHealth> {
         let health = |child: &Child, watchdog: &Watchdog| TaskHealth {
             incarnation: child.incarnation,
-            pid: child.process.id(),
+            pid: child.pid,
             liveness: watchdog.liveness(),
             is_overdue: watchdog.is_overdue() || child.is_halting,
             busy_seconds: self.pool.segment().heartbeat(child.region).busy_nanoseconds.load(Relaxed) as f64
@@ -303,14 +306,20 @@ impl Children {
 impl Drop for Children {
     fn drop(&mut self) {
         (0..self.specs.len() as u16).for_each(|index| self.kill(index));
-        self.dead.iter_mut().for_each(|child| drop(child.process.wait()));
+        self.dead.iter_mut().for_each(|child| _ = child.reap(WaitOptions::empty()));
     }
 }
 
 impl Child {
-    fn connect(&mut self, setup: &[u8], registry: &Registry, token: Token) -> io::Result<()> {
-        self.lifeline.write_all(setup)?;
-        registry.register(&mut self.lifeline, token, Interest::WRITABLE)
+    fn id(&self) -> Pid {
+        Pid::from_raw(self.pid as i32).expect("it is positive")
+    }
+
+    /// Says whether the process has ended.
+    fn reap(&mut self, options: WaitOptions) -> bool {
+        self.is_reaped = self.is_reaped
+            || !matches!(rustix::io::retry_on_intr(|| waitpid(Some(self.id()), options)), Ok(None));
+        self.is_reaped
     }
 
     fn receive(&mut self, mut heard: impl FnMut(FromTask)) -> io::Result<()> {

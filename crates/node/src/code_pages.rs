@@ -21,7 +21,7 @@ const PAUSE: Duration = Duration::from_millis(10);
 
 /// Asks for the executable's code to be kept in huge pages, unless a process that is still running has. That takes a kernel and a
 /// file system that can cache files in huge pages, and the alignment that the executable's build script asks for.
-pub fn enlarge_code_pages() {
+pub(super) fn enlarge_code_pages() {
     let Ok(executable) = File::open("/proc/self/exe") else { return };
     if matches!(executable.try_lock(), Err(TryLockError::WouldBlock)) {
         return;

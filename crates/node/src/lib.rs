@@ -7,6 +7,7 @@ mod children;
 mod code_pages;
 mod data;
 mod delays;
+mod forks;
 mod halts;
 mod host;
 mod intake;
@@ -27,7 +28,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use agent::run_agent;
-pub use code_pages::enlarge_code_pages;
+pub use forks::{Forks, Invocation};
 use stepwise_program::TaskSpec;
 use stepwise_protocol::Incarnation;
 use stepwise_transport::Security;

@@ -1,10 +1,6 @@
-//! A task's process. Its standard input is a pipe that brings its setup, and whose closing tells the agent of its death. Its standard
-//! output is the event that wakes the agent.
+//! A task's process. Its standard input is a socket that brings its setup, and whose closing tells the agent of its death.
 
-use std::fs::File;
-use std::io::{
-    Read, {self},
-};
+use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +10,6 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment, TaskSignals};
 use stepwise_trace::lag::RecentDelays;
-use stepwise_transport::frame;
 use stepwise_worker::{FromTask, PartId, Task, TaskOutput, ToTask};
 
 use super::affinity::WakeCore;
@@ -35,7 +30,7 @@ const ORDINARY_WAIT: Duration = Duration::from_millis(20);
 /// A task that has worked for this long since it woke no longer keeps its cohort's results from the agent.
 const LONGEST_WORK_IN_COHORT: Duration = Duration::from_micros(500);
 
-/// The only frame that an agent writes to a new task.
+/// What an agent sends to a new task, with the machine's shared memory and the event that wakes the agent.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Setup {
     pub(super) layout: Layout,
@@ -57,14 +52,13 @@ pub fn run_task() -> Result<(), WorkerError> {
     super::notice::catch_sigterm()?;
     // Otherwise every task is listed as `exe`.
     let _ = rustix::thread::set_name(c"stepwise-task");
-    let mut input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let setup = read_setup(&mut input)?;
+    let (setup, [memory, agent_event]): (Setup, _) =
+        super::forks::receive(&io::stdin().as_fd().try_clone_to_owned()?.into())?;
     if std::os::unix::process::parent_id() != setup.agent_pid {
         // The agent died before its death could be signalled.
         return Ok(());
     }
-    let segment = Segment::open(setup.layout, setup.region)?;
-    let agent_event = io::stdout().as_fd().try_clone_to_owned()?;
+    let segment = Segment::open(memory, setup.layout, setup.region)?;
     let signals = Arc::new(TaskSignals::new(segment.clone(), setup.position.0 as u16, agent_event));
     let pool = RegionPool::new(segment.clone());
     stepwise_tensor::use_pool(Box::new(pool.clone()));
@@ -74,19 +68,6 @@ pub fn run_task() -> Result<(), WorkerError> {
     let mut process = TaskProcess::new(setup, pool, signals, waits)?;
     loop {
         process.turn()?;
-    }
-}
-
-fn read_setup(input: &mut File) -> Result<Setup, WorkerError> {
-    let (mut bytes, mut piece) = (Vec::new(), [0; 1024]);
-    loop {
-        match input.read(&mut piece)? {
-            0 => return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
-            length => bytes.extend(&piece[..length]),
-        }
-        if let Some((setup, _)) = frame::decode(&bytes)? {
-            return Ok(setup);
-        }
     }
 }
 

@@ -205,6 +205,7 @@ impl Agent {
     pub fn run(self) -> anyhow::Result<()> {
         let (parameter_tasks, compute_tasks) = (self.parameter_tasks.into(), self.compute_tasks.into());
         anyhow::ensure!(parameter_tasks + compute_tasks > 0, "give it --parameter-tasks or --compute-tasks");
+        let forks = process::fork(parameter_tasks + compute_tasks)?;
         let security = self.node.prepare()?;
         let name = self.name.unwrap_or_else(process::host_name);
         let offers = self.offers.sharing_memory(parameter_tasks, compute_tasks);
@@ -220,7 +221,7 @@ impl Agent {
         let Self { join, listen, spare, zone, read_roots, node: Node { advertise, insecure, .. }, .. } = self;
         // As a master does, so that one file can serve every machine.
         let advertise = advertise.or_else(|| listen.starts_with("0.0.0.0:").then(process::host_name));
-        Ok(stepwise_node::run_agent(AgentConfig {
+        let config = AgentConfig {
             name,
             join,
             listen,
@@ -234,6 +235,7 @@ impl Agent {
             upload_port: self.upload_port,
             notice: self.notice,
             ready_file: self.ready_file,
-        })?)
+        };
+        Ok(stepwise_node::run_agent(config, forks)?)
     }
 }

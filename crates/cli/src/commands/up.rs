@@ -48,8 +48,9 @@ impl Up {
         }
         let supervision = Supervision { outlive_parent: self.detached, controlled: self.controlled };
         let options = self.options.clone();
+        let forks = options.fork_agents();
         let outcome = local::supervise(
-            || Cluster::start(options),
+            || Cluster::start(options, forks?),
             supervision,
             |description| self.announce(description),
         );

@@ -1,15 +1,15 @@
 //! Starting, restarting and stopping a local cluster's processes.
 
 use std::fs::File;
-use std::os::unix::process::CommandExt;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde::{Deserialize, Serialize};
+use stepwise_node::{Forks, Invocation};
 use stepwise_protocol::client::Status;
 use stepwise_transport::Security;
 
@@ -50,6 +50,13 @@ pub struct Options {
     shard_grace: Option<Duration>,
     #[command(flatten)]
     offers: Offers,
+}
+
+impl Options {
+    /// The processes that [`Cluster::start`] will make its agents of.
+    pub fn fork_agents(&self) -> anyhow::Result<Forks> {
+        Ok(process::fork(self.size.layout()?.len())?)
+    }
 }
 
 /// A running cluster, as its users need to know it.
@@ -98,12 +105,13 @@ pub struct Cluster {
     node_credentials: Option<PathBuf>,
     nodes: Vec<Node>,
     ports: Ports,
+    forks: Forks,
     _lock: File,
 }
 
 impl Cluster {
     /// Starts every node, without waiting for any.
-    pub fn start(options: Options) -> anyhow::Result<Self> {
+    pub fn start(options: Options, forks: Forks) -> anyhow::Result<Self> {
         let machines = options.size.layout()?;
         let (folder, mut ports) = (Folder::new(&options.data)?, Ports::default());
         let _lock = folder.lock()?;
@@ -119,6 +127,7 @@ impl Cluster {
             folder,
             record,
             ports,
+            forks,
             _lock,
         };
         (0..cluster.record.masters.len()).try_for_each(|index| cluster.add_master(index))?;
@@ -168,19 +177,28 @@ impl Cluster {
     fn spawn(&mut self, index: usize) -> anyhow::Result<()> {
         let node = &mut self.nodes[index];
         let log = self.folder.open_log(&node.name)?;
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(&node.flags).arg(format!("--listen={}", node.address));
-        command.arg(format!("--die-with={}", std::process::id())).env_remove("STEPWISE_NODE_CREDENTIALS");
-        command.env_remove(crate::config::VARIABLE);
-        command
-            .args(self.node_credentials.iter().map(|folder| format!("--credentials={}", folder.display())));
-        // A group of its own holds an agent's tasks too, and keeps the terminal's Ctrl-C from reaching them.
-        command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = command.spawn().with_context(|| format!("cannot start {}", node.name))?;
-        node.pid = Some(Pid::from_child(&child).as_raw_pid());
+        let path = std::env::current_exe()?.into_os_string();
+        let flags = node
+            .flags
+            .iter()
+            .cloned()
+            .chain([format!("--listen={}", node.address), format!("--die-with={}", std::process::id())])
+            .chain(self.node_credentials.iter().map(|folder| format!("--credentials={}", folder.display())));
+        let invocation = Invocation {
+            arguments: [path.clone()].into_iter().chain(flags.map(Into::into)).collect(),
+            path,
+            hidden_variables: vec!["STEPWISE_NODE_CREDENTIALS".into(), crate::config::VARIABLE.into()],
+            // A group of its own holds an agent's tasks too, and keeps the terminal's Ctrl-C from reaching them.
+            leads_group: true,
+        };
+        // A master gains nothing from the workers' layout of memory, and has one of its own.
+        let forks = if node.role == Role::Agent { &mut self.forks } else { &mut Forks::default() };
+        let child = forks.start(&invocation, [File::open("/dev/null")?.as_fd(), log.as_fd(), log.as_fd()]);
+        let child = child.with_context(|| format!("cannot start {}", node.name))?;
+        node.pid = Some(child.as_raw_pid());
         if node.role == Role::Agent && self.record.machines.len() > MACHINES_BESIDE_MASTERS {
             // This fails only if the agent has ended, or is nicer already.
-            let _ = rustix::process::setpriority_pgrp(Some(Pid::from_child(&child)), 15);
+            let _ = rustix::process::setpriority_pgrp(Some(child), 15);
         }
         Ok(())
     }
@@ -267,6 +285,7 @@ impl Drop for Cluster {
         for pid in self.nodes.iter().filter_map(|node| Pid::from_raw(node.pid?)) {
             let _ = kill_process_group(pid, Signal::KILL);
         }
+        drop(std::mem::take(&mut self.forks));
         process::reap_all(Duration::from_secs(30));
         // A new store may have had none yet when the cluster came up. The next start tries again.
         let _ = self.note_store_identity();

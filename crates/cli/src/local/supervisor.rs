@@ -43,10 +43,7 @@ pub fn supervise(
     supervision: Supervision,
     announce: impl FnOnce(&Description),
 ) -> anyhow::Result<()> {
-    process::raise_open_files_limit();
     process::adopt_orphans()?;
-    // An agent would otherwise do it, with little of a core and while all the others are starting.
-    stepwise_node::enlarge_code_pages();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let unwanted = unwanted(supervision)?;

@@ -341,7 +341,7 @@ mod tests {
 
     fn agent_and_task() -> (Channel, Channel) {
         let segment = Segment::create(2).unwrap();
-        let of_task = RegionPool::new(Segment::open(segment.layout(), 1).unwrap());
+        let of_task = RegionPool::new(segment.for_region(1));
         let agent = Channel::to_task(RegionPool::new(segment), 1).unwrap();
         let task = Channel::to_agent(of_task, agent.address());
         (agent, task)

@@ -4,7 +4,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -28,10 +28,9 @@ const STAGGER_BYTES: usize = 69 * 128;
 /// How many regions in a row start their tensors at different offsets, before the offsets repeat.
 const STAGGERED_REGIONS: usize = 32;
 
-/// What a child process needs in order to open its parent's segment.
+/// What a child process needs in order to open its parent's segment, beside its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    descriptor: i32,
     regions: usize,
     region_bytes: usize,
 }
@@ -70,19 +69,24 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// A new segment that child processes inherit. The caller owns region 0.
+    /// A new segment. The caller owns region 0.
     pub fn create(regions: usize) -> io::Result<Arc<Self>> {
-        let file = File::from(memfd_create("stepwise", MemfdFlags::empty())?);
+        let file = File::from(memfd_create("stepwise", MemfdFlags::CLOEXEC)?);
         let region_bytes = MOST_REGION_BYTES.min(MOST_SEGMENT_BYTES / regions.next_power_of_two());
-        let layout = Layout { descriptor: file.as_raw_fd(), regions, region_bytes };
+        let layout = Layout { regions, region_bytes };
         file.set_len(layout.signals().end as u64)?;
         Self::map(file, layout, 0)
     }
 
-    /// The inherited segment, with `region` as the caller's own.
-    pub fn open(layout: Layout, region: usize) -> io::Result<Arc<Self>> {
-        let path = format!("/proc/self/fd/{}", layout.descriptor);
-        Self::map(File::options().read(true).write(true).open(path)?, layout, region)
+    /// Another process's segment, with `region` as the caller's own.
+    pub fn open(file: OwnedFd, layout: Layout, region: usize) -> io::Result<Arc<Self>> {
+        Self::map(file.into(), layout, region)
+    }
+
+    /// The segment as the owner of another region has it.
+    #[cfg(test)]
+    pub(super) fn for_region(&self, region: usize) -> Arc<Self> {
+        Self::map(self.file.try_clone().unwrap(), self.layout, region).unwrap()
     }
 
     fn map(file: File, layout: Layout, own: usize) -> io::Result<Arc<Self>> {
@@ -99,6 +103,11 @@ impl Segment {
     /// What a child passes to [`Self::open`].
     pub fn layout(&self) -> Layout {
         self.layout
+    }
+
+    /// The file that a child must be sent too.
+    pub fn file(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
     }
 
     /// A region's heartbeat. Only its owner may store to it.

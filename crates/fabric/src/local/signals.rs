@@ -147,7 +147,7 @@ pub struct TaskSignals {
 }
 
 impl TaskSignals {
-    /// For the task with this index, which has inherited its agent's [event](AgentSignals::event).
+    /// For the task with this index, which has been sent its agent's [event](AgentSignals::event).
     pub fn new(segment: Arc<Segment>, task: u16, agent_event: OwnedFd) -> Self {
         let (group, bit) = group_and_bit(task);
         Self { segment, agent_event, group, bit, is_woken_by_thread: false.into() }
@@ -230,7 +230,7 @@ mod tests {
     }
 
     fn task_of(agent: &AgentSignals, index: u16) -> TaskSignals {
-        let segment = Segment::open(agent.segment.layout(), usize::from(index) + 1).unwrap();
+        let segment = agent.segment.for_region(usize::from(index) + 1);
         TaskSignals::new(segment, index, agent.event().try_clone().unwrap())
     }
 
