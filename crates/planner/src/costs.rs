@@ -143,6 +143,16 @@ impl Costs {
         4.0 * self.row_seconds * rows as f64
     }
 
+    /// The time to route some ids, copy their rows back, and add their gradients.
+    pub(crate) fn exchange(&self, ids: u64, row_bytes: u64) -> f64 {
+        ids as f64 * (3.0 * self.row_seconds + 2.0 * self.touch(row_bytes))
+    }
+
+    /// The time to add some ids' rows to their bags, or their bags' gradients to their rows. Most of those are in a cache.
+    pub(crate) fn pool(&self, ids: u64, row_bytes: u64) -> f64 {
+        ids as f64 * (self.row_seconds + self.touch(row_bytes)) / 4.0
+    }
+
     /// What a task loses by reading bytes that it did not make.
     pub(crate) fn handover(&self, bytes: u64) -> f64 {
         bytes as f64 / self.handover_bytes_per_second

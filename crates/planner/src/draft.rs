@@ -142,7 +142,8 @@ impl<'a> Drafter<'a> {
 
     fn draft(&self, placed: &Placed, form: ExchangeForm) -> Result<Draft, GraphError> {
         let (&Self { flow, cluster, links, .. }, costs) = (self, self.request.costs);
-        let net = lower::lower(flow, &placed.placement, &placed.ownable, form, self.request.memory_limit);
+        let net =
+            lower::lower(flow, cluster, &placed.placement, &placed.ownable, form, self.request.memory_limit);
         let net = partition::insert_transfers(net, links, costs);
         let net = partition::mirror_writes(net, &placed.standbys, links, costs);
         let fit = || {

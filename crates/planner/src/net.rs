@@ -112,6 +112,8 @@ impl Work {
                     | TreeSum { .. }
                     | SumOf { .. }
                     | Combine { .. }
+                    | Action::Pool(_)
+                    | Action::CombineBags(_)
             )
         )
     }

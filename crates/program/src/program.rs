@@ -146,6 +146,39 @@ impl OwnerRouting {
     }
 }
 
+/// Which tensors describe each source's bags. They come in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bags {
+    /// Whether it has [`Action::Runs`]. If not, its bags lie along its ids' last axis.
+    pub is_ragged: bool,
+    /// Whether it has a weight for each id, by which that id's row is multiplied.
+    pub is_weighted: bool,
+}
+
+/// See [`Action::Pool`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pooling {
+    /// The sources whose sums are wanted.
+    pub sources: Range<u32>,
+    /// What describes their bags.
+    pub bags: Bags,
+    /// The graph's operation on a source's rows: a sum or a mean over the ids' last axis, or a sum of segments.
+    pub sum: Pure,
+}
+
+/// See [`Action::CombineBags`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BagSums {
+    /// As for [`Action::Combine`].
+    pub leaves: Vec<u32>,
+    /// As for [`Action::Combine`].
+    pub row: Box<[usize]>,
+    /// The targets whose sums are wanted.
+    pub targets: Range<u32>,
+    /// What describes the sources' bags.
+    pub bags: Bags,
+}
+
 /// What an instruction does. Row ids are always those of the whole variable.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
@@ -276,6 +309,14 @@ pub enum Action {
         /// The target.
         target: u32,
     },
+    /// `(segment ids) -> (runs)`: `[segment, end]` for each run of equal ids in a vector, as int64.
+    Runs,
+    /// `(map, for each source its bags and the sum's last inputs, rows of each target) -> (sums of some sources)`: a
+    /// [`Action::Stitch`], and then the sum of each bag's rows.
+    Pool(Box<Pooling>),
+    /// `(map, for each of k sources its bags and a value for each) -> (sums of some targets)`: a [`Action::Combine`] in which each
+    /// id has its bag's value.
+    CombineBags(Box<BagSums>),
 }
 
 impl Action {
@@ -324,6 +365,9 @@ impl Action {
             Self::Reroute(..) => "reroute ids",
             Self::RouteToOwners(_) => "route ids to owners",
             Self::Find => "find rows",
+            Self::Runs => "find bags",
+            Self::Pool(_) => "pool rows",
+            Self::CombineBags(_) => "combine bags",
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The step as the later passes see it: simplified, sized, and with a layout for each node. Replicas and
 //! shards are still symbolic.
 
+mod bags;
 mod chain;
 mod in_transit;
 mod layout;
@@ -11,6 +12,7 @@ mod simplify;
 mod sink;
 mod sizes;
 
+pub(crate) use bags::{Bagging, Baggings};
 pub(crate) use layout::Layout;
 use rustc_hash::FxHashMap;
 pub(crate) use sharded::Distribution;
@@ -41,6 +43,7 @@ pub(crate) struct Flow<'a> {
     in_transit: Vec<bool>,
     /// For each variable, whether its next version takes long enough to hold the next step up.
     pub late_variables: Vec<bool>,
+    pub bags: Baggings,
 }
 
 impl<'a> Flow<'a> {
@@ -60,12 +63,14 @@ impl<'a> Flow<'a> {
             distributions: FxHashMap::default(),
             in_transit: vec![false; step.graph.nodes().len()],
             late_variables: Vec::new(),
+            bags: Baggings::default(),
         };
         flow.simplify();
         flow.narrow_products();
         flow.seconds = flow.nodes.iter().zip(0..).map(|(_, id)| flow.estimate_seconds(NodeId(id))).collect();
         flow.sink_into_replicas();
         flow.choose_layouts();
+        flow.bags = flow.find_bags();
         flow.in_transit = flow.find_operations_in_transit();
         flow.late_variables = flow.find_late_variables();
         flow

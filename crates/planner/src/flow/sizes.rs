@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use stepwise_graph::ops::Cell;
 use stepwise_graph::{Dim, Graph, Node, Op, Pure, Step, Value};
 use stepwise_tensor::{DType, Shape};
 
 /// The guess for a fed length, in each replica.
 const FED_LENGTH: usize = 64;
+/// The guess for the ids in a bag that a dataset has.
+const BAG_LENGTH: usize = 8;
 /// No guess is longer, so that kernels' cost formulas do not overflow on one.
 const LONGEST_GUESS: usize = 1 << 24;
 
@@ -26,15 +29,21 @@ impl Sizes {
         }
         let mut sizes = Self(Vec::with_capacity(graph.nodes().len()));
         for (id, node) in graph.ids().zip(graph.nodes()) {
-            let length = |(axis, dim): (usize, &Dim)| match *dim {
+            let length = |output: usize, (axis, dim): (usize, &Dim)| match *dim {
                 Dim::Known(length) => length,
                 _ if let Some(shape) = fed.get(&id) => shape[axis].clamp(1, LONGEST_GUESS),
                 Dim::Of(value, axis) if value.node.index() < sizes.0.len() => {
                     sizes.shape(value)[usize::from(axis)]
                 }
-                _ => sizes.guess(graph, node, axis, replicas as usize, &masks).clamp(1, LONGEST_GUESS),
+                _ => sizes
+                    .guess(graph, node, (output, axis), replicas as usize, &masks)
+                    .clamp(1, LONGEST_GUESS),
             };
-            let shapes = node.outputs.iter().map(|ty| ty.dims.iter().enumerate().map(length).collect());
+            let shapes = node
+                .outputs
+                .iter()
+                .enumerate()
+                .map(|(output, ty)| ty.dims.iter().enumerate().map(|dim| length(output, dim)).collect());
             sizes.0.push(shapes.collect());
         }
         sizes
@@ -54,7 +63,7 @@ impl Sizes {
         &self,
         graph: &Graph,
         node: &Node,
-        axis: usize,
+        (output, axis): (usize, usize),
         most_replicas: usize,
         masks: &MaskCounts,
     ) -> usize {
@@ -63,6 +72,14 @@ impl Sizes {
         let gathered = || graph.node(node.inputs[0].node).replicas.unwrap_or(1) as usize;
         match node.op {
             Op::Input { .. } if axis == 0 => FED_LENGTH * most_replicas,
+            Op::Pure(Pure::ReadBatch(ref read)) => {
+                let mut outputs = read
+                    .dataset
+                    .columns
+                    .iter()
+                    .flat_map(|it| (it.cell == Cell::Bag).then_some(BAG_LENGTH).into_iter().chain([1]));
+                read.dataset.batch_rows as usize * outputs.nth(output).unwrap_or(1)
+            }
             Op::Split { .. } | Op::SplitBy => inherited / node.replicas.unwrap_or(1) as usize,
             Op::Join if axis == 0 => inherited.saturating_mul(gathered()),
             Op::SumRows { variable } => {

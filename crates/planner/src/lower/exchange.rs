@@ -39,6 +39,8 @@ pub(super) enum Sources {
 pub(super) struct Lane {
     /// Its position among the exchange's lanes. The replicas' own come first.
     pub index: usize,
+    /// Whether the exchange starts from it.
+    pub is_source: bool,
     pub first_replica: u32,
     pub ids: WireId,
     /// The expected number of ids.
@@ -48,6 +50,7 @@ pub(super) struct Lane {
 }
 
 /// One route.
+#[derive(Clone)]
 pub(super) struct Junction {
     pub place: Place,
     pub map: WireId,
@@ -108,10 +111,16 @@ impl Lowering<'_> {
         (0..).zip(shares.into_iter().zip(homes)).map(sum).collect()
     }
 
-    /// Given the rows of the lanes on which these junctions end, fills in those of all the lanes before.
+    /// Given the rows of the lanes on which these junctions end, fills in those of all the lanes before. Rows that are
+    /// only summed in bags stop one junction short.
     pub(super) fn stitch_back(&mut self, junctions: &[Junction], rows: &mut [WireId], row_bytes: u64) {
-        for Junction { place, map, sources, targets } in junctions.iter().rev() {
-            let inputs = std::iter::once(*map).chain(targets.iter().map(|lane| rows[lane.index])).collect();
+        for junction @ Junction { place, map, sources, targets } in junctions.iter().rev() {
+            let arrived = targets.iter().map(|lane| rows[lane.index]);
+            if sources[0].is_source && self.flow.bags.of.contains_key(&self.node) {
+                self.pools.waiting.entry(self.node).or_default().push((junction.clone(), arrived.collect()));
+                continue;
+            }
+            let inputs = std::iter::once(*map).chain(arrived).collect();
             let stitched =
                 self.emit_pass(Action::Stitch, *place, inputs, &sizes(sources, row_bytes), count(sources));
             self.fill_lanes(sources, stitched, rows);
@@ -120,9 +129,19 @@ impl Lowering<'_> {
 
     /// The sums of the current node's values on every lane.
     pub(super) fn combine_forward(&mut self, exchange: &Exchange, variable: VariableRef) -> Vec<WireId> {
-        let (mut sums, row_bytes) = (self.exchanged(self.input(1)), self.row_bytes(variable));
+        let pooled = self.flow.bags.of.get(&self.node).map(|&bagging| self.pooled_values(bagging));
+        let mut sums = if pooled.is_some() { Vec::new() } else { self.exchanged(self.input(1)) };
+        let row_bytes = self.row_bytes(variable);
         sums.resize(exchange.lanes, WireId(0));
-        for Junction { place, map, sources, targets } in &exchange.junctions {
+        for junction @ Junction { place, map, sources, targets } in &exchange.junctions {
+            if let Some(pooled) = pooled.as_ref().filter(|_| sources[0].is_source) {
+                let combined = self.combine_bags(exchange, junction, variable, pooled);
+                self.fill_lanes(targets, combined, &mut sums);
+                continue;
+            }
+            for lane in sources.iter().filter(|lane| lane.dispatch == Dispatch::Apart) {
+                self.net.set_dispatch(sums[lane.index], lane.dispatch);
+            }
             let action = self.combine(variable, sources.iter().map(|lane| lane.first_replica).collect());
             let inputs = std::iter::once(*map).chain(sources.iter().map(|lane| sums[lane.index])).collect();
             let combined = self.emit_pass(action, *place, inputs, &sizes(targets, row_bytes), count(sources));
@@ -177,8 +196,8 @@ impl Lowering<'_> {
         let mut builder = Builder::new(self, variable);
         let sources = builder.sources();
         let exchange = Rc::new(match tasks {
-            Some(tasks) if builder.suits_tasks(&sources, &tasks) => builder.route_on_tasks(&sources, &tasks),
-            _ => {
+            Some(tasks) => builder.route_for_tasks(sources, &tasks),
+            None => {
                 builder.start_from(sources, None);
                 builder.end_at_shards()
             }
@@ -201,7 +220,7 @@ pub(super) fn count(lanes: &[Lane]) -> u64 {
     lanes.iter().map(|lane| lane.count).fold(0, u64::saturating_add)
 }
 
-fn sizes(lanes: &[Lane], row_bytes: u64) -> Vec<Size> {
+pub(super) fn sizes(lanes: &[Lane], row_bytes: u64) -> Vec<Size> {
     lanes.iter().map(|lane| Size::of(lane.count.saturating_mul(row_bytes))).collect()
 }
 
@@ -239,7 +258,7 @@ impl<'l, 'a> Builder<'l, 'a> {
         assert_eq!(index, self.exchange.sources);
         self.exchange.lanes += 1;
         self.exchange.sources += 1;
-        Lane { index, first_replica: index as u32, ids, count, dispatch: Dispatch::Early }
+        Lane { index, is_source: true, first_replica: index as u32, ids, count, dispatch: Dispatch::Early }
     }
 
     /// Adds a source for the current node's ids in each replica, or on each shard that has a piece of them.
@@ -379,7 +398,14 @@ impl<'l, 'a> Builder<'l, 'a> {
         let sizes: Vec<Size> = counts.map(|count| Size::of(count * ID_BYTES)).collect();
         let first_replica = sources[0].first_replica;
         let outputs = self.lowering.emit_pass(action, place, inputs, &sizes, count(sources));
-        let lane = |(index, (&ids, (count, dispatch)))| Lane { index, first_replica, ids, count, dispatch };
+        let lane = |(index, (&ids, (count, dispatch)))| Lane {
+            index,
+            is_source: false,
+            first_replica,
+            ids,
+            count,
+            dispatch,
+        };
         let targets: Vec<Lane> =
             (self.exchange.lanes..).zip(outputs[1..].iter().zip(targets)).map(lane).collect();
         self.exchange.lanes += targets.len();

@@ -1,9 +1,11 @@
 //! Expands replicas and shards: from placed nodes to placed instructions.
 
 mod along_shards;
+mod bags;
 mod exchange;
 mod gather;
 mod owners;
+mod routers;
 mod sharded;
 mod split;
 mod tasks;
@@ -11,25 +13,28 @@ mod variables;
 
 use std::sync::Arc;
 
+use bags::Pools;
 use exchange::Exchanges;
 pub(crate) use owners::Ownable;
 use owners::Owners;
+use routers::Load;
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, Pure, Value};
 use stepwise_program::{Action, ExchangeForm, MachineId, Place, TaskId};
 use stepwise_tensor::Tensor;
 use variables::Writes;
 
-use crate::MemoryLimit;
 use crate::flow::{Flow, Layout};
 use crate::net::{Net, Size, WireId, Wires, Work};
 use crate::place::Placement;
+use crate::{Cluster, MemoryLimit};
 
 /// A tensor up to this size may wait for others to share a message, whatever made it.
 const SMALL_BYTES: u64 = 16 << 10;
 
 pub(crate) fn lower(
     flow: &Flow,
+    cluster: &Cluster,
     placement: &Placement,
     ownable: &Ownable,
     form: ExchangeForm,
@@ -37,6 +42,7 @@ pub(crate) fn lower(
 ) -> Net {
     let mut lowering = Lowering {
         flow,
+        cluster,
         placement,
         net: Net::new(limit.clone()),
         node: NodeId(0),
@@ -48,6 +54,8 @@ pub(crate) fn lower(
         sites: choose_sites(flow, placement),
         summed_bytes: gather::summed_bytes(flow),
         exchanges: Exchanges::default(),
+        pools: Pools::default(),
+        load: Load::of(flow, placement),
         writes: Writes::new(flow),
         owners: Owners::default(),
     };
@@ -72,6 +80,7 @@ pub(crate) fn lower(
 
 struct Lowering<'a> {
     flow: &'a Flow<'a>,
+    cluster: &'a Cluster,
     placement: &'a Placement,
     net: Net,
     /// The node being lowered.
@@ -86,6 +95,8 @@ struct Lowering<'a> {
     sites: Vec<Option<MachineId>>,
     summed_bytes: FxHashMap<u32, u64>,
     exchanges: Exchanges,
+    pools: Pools,
+    load: Load,
     writes: Writes,
     owners: Owners,
 }
@@ -99,6 +110,8 @@ impl Lowering<'_> {
         let single = |wire| vec![Wires::from_slice(&[wire])];
         self.pieces[id.index()] = match &node.op {
             Op::Pure(_) if self.flow.runs_in_its_sum(id) => Vec::new(),
+            Op::Pure(_) if self.flow.bags.skipped.contains(&id) => Vec::new(),
+            Op::Pure(sum) if let Some(&lookup) = self.flow.bags.lookups.get(&id) => self.pool(sum, lookup),
             Op::Pure(pure) if let Some(distribution) = self.flow.distribution(id) => {
                 if distribution.is_along_axis {
                     self.along_shards(pure, distribution.variable)
@@ -274,6 +287,11 @@ impl Lowering<'_> {
     fn size(&self, value: Value) -> Size {
         let rows = self.flow.type_of(value).dims.first().and_then(|dim| dim.known());
         Size { bytes: self.flow.bytes(value), rows: rows.unwrap_or(0) }
+    }
+
+    /// The memory that a task's shards leave.
+    fn free_bytes(&self, task: TaskId) -> u64 {
+        self.cluster.position(task).map_or(0, |position| self.placement.free_bytes[position])
     }
 
     fn input(&self, position: usize) -> Value {

@@ -31,8 +31,7 @@ impl Builder<'_, '_> {
         let mut machines = Vec::from_iter(tasks.iter().chain(&holders).map(|task| task.machine));
         machines.sort_unstable();
         machines.dedup();
-        // An id is routed, its row is copied back, and its gradient is added.
-        let seconds = count(sources) as f64 * (3.0 * costs.row_seconds + costs.touch(2 * self.row_bytes));
+        let seconds = costs.exchange(count(sources), self.row_bytes);
         let ends = [(tasks, seconds, holders.len()), (&holders, seconds * DISTINCT_SHARE, tasks.len())];
         let (mut in_agents, mut in_tasks) = (0.0, 0.0);
         for (end, seconds, other_end) in ends {

@@ -1,5 +1,6 @@
 //! Plans, checked for their structure and run in one process against the serial interpreter.
 
+mod bags;
 mod equivalence;
 mod models;
 mod patch;

@@ -34,7 +34,7 @@ pub(crate) fn combine_one(
     sums_for(target as usize..target as usize + 1, leaves, row, &Map::from_tensor(map), sources)
 }
 
-fn sums_for(
+pub(super) fn sums_for(
     targets: Range<usize>,
     leaves: &[u32],
     row: &[usize],

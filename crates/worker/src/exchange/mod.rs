@@ -1,5 +1,6 @@
 //! The kernels that carry rows and sums between replicas and shards.
 
+mod bags;
 mod combine;
 mod directory;
 mod id_table;
@@ -12,6 +13,7 @@ mod stitch;
 mod tests;
 mod tree;
 
+pub(crate) use bags::{bytes_to_combine, bytes_to_pool, combine_bags, pool, runs};
 pub(crate) use combine::{combine, combine_one};
 pub(crate) use directory::classify;
 pub(crate) use products::sum_of_products;

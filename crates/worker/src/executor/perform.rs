@@ -191,6 +191,13 @@ pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs>
         (Action::CombineOne { leaves, row, target }, [map, values @ ..]) => {
             exchange::combine_one(leaves, row, *target, map, values).map(one)
         }
+        (Action::Runs, [segments]) => exchange::runs(segments).map(one),
+        (Action::Pool(pooling), [map, inputs @ ..]) => {
+            exchange::pool(pooling, map, inputs).map(Outputs::from_vec)
+        }
+        (Action::CombineBags(sums), [map, inputs @ ..]) => {
+            exchange::combine_bags(sums, map, inputs).map(Outputs::from_vec)
+        }
         (Action::Deal(routing), [ids, values]) => exchange::deal(routing, ids, values).map(Outputs::from_vec),
         (Action::Collect, pairs) => exchange::collect(pairs).map(one),
         (Action::TreeSum { leaves }, terms) => exchange::tree_sum(leaves, terms).map(one),
@@ -229,6 +236,11 @@ pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
         (Action::Stitch | Action::StitchOne(_), [map, rows, ..]) => {
             (map.bytes().len() / 16) as f64 * (16 + rows.row_bytes()) as f64 * BYTE_NS
         }
+        (Action::Pool(pooling), [map, inputs @ ..]) => {
+            exchange::bytes_to_pool(pooling, map, inputs) * BYTE_NS
+        }
+        (Action::CombineBags(sums), [map, ..]) => exchange::bytes_to_combine(sums, map) * BYTE_NS,
+        (Action::Runs, _) => bytes() * BYTE_NS,
         (Action::Part(sharded, _), _) => sharded.op.effort(inputs),
         (Action::Merge(_), _) => bytes() * BYTE_NS,
         (

@@ -1,0 +1,154 @@
+//! Finds the lookups whose rows are only summed in bags, and the gradients that are one row for each bag.
+//!
+//! The operations between such a sum and its exchange need never run, since the exchange can do their work a row at a time.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use stepwise_graph::ops::{Binary, BinaryOp, Gather, Reduce, ReduceOp, SegmentSum};
+use stepwise_graph::{Dim, NodeId, Op, Pure, Value};
+use stepwise_program::Bags;
+
+use super::{Flow, Layout};
+
+/// How the ids of a lookup, or of a sum of rows, fall into bags.
+#[derive(Clone, Copy)]
+pub(crate) struct Bagging {
+    /// A row for each bag: the lookup's sums, or their gradient.
+    pub pooled: Value,
+    /// The bag of each id. With none, the bags lie along the ids' last axis.
+    pub segments: Option<Value>,
+    pub weights: Option<Value>,
+}
+
+impl Bagging {
+    pub fn kind(&self) -> Bags {
+        Bags { is_ragged: self.segments.is_some(), is_weighted: self.weights.is_some() }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Baggings {
+    /// By the `Lookup` or the `SumRows`.
+    pub of: FxHashMap<NodeId, Bagging>,
+    /// For each operation that sums bags, their lookup.
+    pub lookups: FxHashMap<NodeId, NodeId>,
+    /// The operations that would make a row for each id.
+    pub skipped: FxHashSet<NodeId>,
+}
+
+impl Flow<'_> {
+    pub(super) fn find_bags(&self) -> Baggings {
+        let (mut found, fetched) =
+            (Baggings::default(), self.fetches.iter().map(|fetch| fetch.node).collect());
+        let finder = Finder { flow: self, fetched };
+        for (id, node) in self.nodes() {
+            let mut skipped = Vec::new();
+            let bagging = match node.op {
+                Op::Lookup(_) => finder
+                    .pooling(id, &mut skipped)
+                    .inspect(|it| _ = found.lookups.insert(it.pooled.node, id)),
+                Op::SumRows { .. } if let [ids, values] = node.inputs[..] => {
+                    finder.spreading(ids, values, &mut skipped)
+                }
+                _ => None,
+            };
+            if let Some(bagging) = bagging {
+                found.of.insert(id, bagging);
+                found.skipped.extend(skipped);
+            }
+        }
+        found
+    }
+}
+
+struct Finder<'a> {
+    flow: &'a Flow<'a>,
+    fetched: FxHashSet<NodeId>,
+}
+
+impl Finder<'_> {
+    fn pooling(&self, lookup: NodeId, skipped: &mut Vec<NodeId>) -> Option<Bagging> {
+        let (flow, ids) = (self.flow, self.flow.node(lookup).inputs[0]);
+        let (mut rows, mut reader) = (Value::from(lookup), self.only_reader(lookup)?);
+        let weights =
+            self.factors(reader, ids).filter(|&(scaled, _)| scaled == rows).map(|(_, weights)| weights);
+        if weights.is_some() {
+            skipped.push(reader);
+            (rows, reader) = (reader.into(), self.only_reader(reader)?);
+        }
+        let (node, last_axis) = (flow.node(reader), self.dims(ids).len().checked_sub(1)?);
+        let segments = match (&node.op, &node.inputs[..]) {
+            (Op::Pure(Pure::Reduce(Reduce { op: ReduceOp::Sum | ReduceOp::Mean, axes, .. })), _)
+                if axes[..] == [last_axis] =>
+            {
+                None
+            }
+            (Op::Pure(Pure::SegmentSum(SegmentSum { .. })), &[summed, segments, ..]) if summed == rows => {
+                Some(self.vector_beside(segments, ids)?)
+            }
+            _ => return None,
+        };
+        (node.constraint == Default::default()).then_some(Bagging {
+            pooled: reader.into(),
+            segments,
+            weights,
+        })
+    }
+
+    fn spreading(&self, ids: Value, mut values: Value, skipped: &mut Vec<NodeId>) -> Option<Bagging> {
+        let mut weights = None;
+        if let Some(factors) = self.factors(values.node, ids) {
+            skipped.push(values.node);
+            (values, weights) = (factors.0, Some(factors.1));
+        }
+        skipped.push(values.node);
+        let (node, id_dims) = (self.flow.node(values.node), self.dims(ids));
+        let (pooled, segments) = match (&node.op, &node.inputs[..]) {
+            (Op::Pure(Pure::Gather(Gather { axis: 0 })), &[pooled, segments]) => {
+                (pooled, Some(self.vector_beside(segments, ids)?))
+            }
+            (Op::Pure(Pure::BroadcastTo(_)), &[pooled, ..])
+                if !id_dims.is_empty() && !id_dims.contains(&Dim::Unknown) =>
+            {
+                let row = self.dims(values).strip_prefix(id_dims)?;
+                let along_bag = self.dims(pooled).iter().rev().nth(row.len());
+                let is_known = row.iter().all(|dim| dim.known().is_some());
+                (is_known && along_bag.is_none_or(|&dim| dim == Dim::Known(1))).then_some((pooled, None))?
+            }
+            _ => return None,
+        };
+        skipped.iter().all(|&id| self.only_reader(id).is_some()).then_some(Bagging {
+            pooled,
+            segments,
+            weights,
+        })
+    }
+
+    /// The rows and the weights, if a node multiplies each id's row by a number.
+    fn factors(&self, id: NodeId, ids: Value) -> Option<(Value, Value)> {
+        let (node, id_rank) = (self.flow.node(id), self.dims(ids).len());
+        let (Op::Pure(Pure::Binary(Binary { op: BinaryOp::Mul })), &[a, b]) = (&node.op, &node.inputs[..])
+        else {
+            return None;
+        };
+        [(a, b), (b, a)].into_iter().find(|&(rows, weights)| {
+            let within_row = self.dims(weights).get(id_rank..).unwrap_or_default();
+            self.dims(weights).len() == self.dims(rows).len()
+                && within_row.iter().all(|&dim| dim == Dim::Known(1))
+        })
+    }
+
+    fn vector_beside(&self, segments: Value, ids: Value) -> Option<Value> {
+        (self.dims(segments).len() == 1 && self.dims(ids).len() == 1).then_some(segments)
+    }
+
+    /// The only node that can tell whether a replicated one has run.
+    fn only_reader(&self, id: NodeId) -> Option<NodeId> {
+        let (flow, &[reader]) = (self.flow, self.flow.readers(id)) else { return None };
+        (flow.layout(id) == Layout::Replicated && flow.is_free(id) && !self.fetched.contains(&id))
+            .then_some(reader)
+    }
+
+    fn dims(&self, value: Value) -> &[Dim] {
+        &self.flow.type_of(value).dims
+    }
+}

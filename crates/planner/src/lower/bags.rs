@@ -1,0 +1,149 @@
+//! The replicas' end of an exchange whose rows are summed in bags.
+//!
+//! The junctions there give each replica its bags' sums, and take one gradient for each bag. Those are all that crosses between
+//! machines if the junction is beside the shards.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use stepwise_graph::{NodeId, Pure, VariableRef};
+use stepwise_program::{Action, BagSums, Place, Pooling};
+
+use super::Lowering;
+use super::exchange::{Exchange, ID_BYTES, Junction, count, sizes};
+use crate::flow::Bagging;
+use crate::net::{Dispatch, Size, WireId, Wires, Work};
+
+/// A task that shares a junction's sums holds all of its rows, which may take only one part in this many of the task's free memory.
+const MEMORY_PARTS: u64 = 8;
+
+#[derive(Default)]
+pub(super) struct Pools {
+    /// The junctions of each lookup whose sums have yet to be lowered, and the rows of their targets.
+    pub waiting: FxHashMap<NodeId, Vec<(Junction, Wires)>>,
+    /// The runs of each vector of segment ids.
+    runs: FxHashMap<WireId, WireId>,
+}
+
+impl Lowering<'_> {
+    /// Lowers the current node, which sums the rows of this lookup.
+    pub(super) fn pool(&mut self, sum: &Pure, lookup: NodeId) -> Vec<Wires> {
+        let (flow, size) = (self.flow, self.size(self.output()));
+        let (bagging, variable) =
+            (flow.bags.of[&lookup], flow.node(lookup).op.variable().expect("it is a lookup"));
+        let mut own = self.describe_bags(bagging);
+        if let Some(&count) = flow.node(self.node).inputs.get(2) {
+            own.iter_mut().zip(self.in_replicas(count)).for_each(|(own, count)| own.push(count));
+        }
+        let mut pieces = vec![Wires::new(); own.len()];
+        for (junction, rows) in self.pools.waiting.remove(&lookup).expect("a lookup comes before its sums") {
+            let placed = Vec::from_iter(self.pooling_places(&junction, &rows, variable).into_iter().zip(0..));
+            for together in placed.chunk_by(|a, b| a.0 == b.0) {
+                let (place, first) = together[0];
+                let (lanes, sources) = (
+                    &junction.sources[first as usize..][..together.len()],
+                    first..first + together.len() as u32,
+                );
+                let described = lanes.iter().flat_map(|lane| &own[lane.index]);
+                let inputs = [&junction.map].into_iter().chain(described).chain(&rows).copied();
+                let action =
+                    Action::Pool(Box::new(Pooling { sources, bags: bagging.kind(), sum: sum.clone() }));
+                let seconds = flow.costs.pool(count(lanes), self.row_bytes(variable));
+                let sums = self.push(
+                    Work { seconds, ..self.work(action, place, inputs) },
+                    vec![size; lanes.len()],
+                    true,
+                );
+                lanes.iter().zip(sums).for_each(|(lane, sums)| pieces[lane.index].push(sums));
+            }
+        }
+        pieces
+    }
+
+    /// Where each of a junction's sources has its bags summed. That is always on the junction's machine.
+    fn pooling_places(&self, junction: &Junction, rows: &[WireId], variable: VariableRef) -> Vec<Place> {
+        let (spread, machine) = (self.spread(), junction.place.machine());
+        let homes = Vec::from_iter(
+            self.placement.homes[variable.index()].iter().filter(|home| home.machine == machine),
+        );
+        let (ids, row_bytes) = (count(&junction.sources), self.row_bytes(variable));
+        let is_quick = matches!(junction.place, Place::Task(_))
+            && self.load.suits_one_task(self.flow.costs.pool(ids, row_bytes));
+        let bytes = self.net.bytes(rows.iter().copied());
+        let place = |replica: usize| {
+            let near = Some(&spread[replica]).filter(|task| task.machine == machine);
+            let task = near.or_else(|| homes.get(replica % homes.len().max(1)).copied());
+            let has_room = |task| {
+                bytes
+                    <= (ids / spread.len() as u64)
+                        .saturating_mul(row_bytes)
+                        .max(self.free_bytes(task) / MEMORY_PARTS)
+            };
+            task.copied().filter(|&task| !is_quick && has_room(task)).map_or(junction.place, Place::Task)
+        };
+        junction.sources.iter().map(|lane| place(lane.index)).collect()
+    }
+
+    /// What each replica gives the current node's junctions in place of a row for each id.
+    pub(super) fn pooled_values(&mut self, bagging: Bagging) -> Vec<Wires> {
+        let mut own = self.describe_bags(bagging);
+        own.iter_mut().zip(self.in_replicas(bagging.pooled)).for_each(|(own, values)| own.push(values));
+        own
+    }
+
+    /// The sums of a junction's targets, given the [`Self::pooled_values`]. A shard that is a target makes its own.
+    pub(super) fn combine_bags(
+        &mut self,
+        exchange: &Exchange,
+        junction: &Junction,
+        variable: VariableRef,
+        own: &[Wires],
+    ) -> Wires {
+        let Junction { place, map, sources, targets } = junction;
+        let inputs: Wires =
+            [map].into_iter().chain(sources.iter().flat_map(|lane| &own[lane.index])).copied().collect();
+        let arrivals = exchange.arrivals.values().map(|lane| lane.index);
+        let parts: Vec<(Range<usize>, Place)> =
+            if matches!(place, Place::Task(_)) && targets.iter().map(|lane| lane.index).eq(arrivals) {
+                self.homes(variable).enumerate().map(|(shard, home)| (shard..shard + 1, home)).collect()
+            } else {
+                vec![(0..targets.len(), *place)]
+            };
+        for lane in sources.iter().filter(|lane| lane.dispatch == Dispatch::Apart) {
+            self.net.set_dispatch(own[lane.index][own[lane.index].len() - 1], lane.dispatch);
+        }
+        let (flow, row_bytes, ids) =
+            (self.flow, self.row_bytes(variable), count(sources) / parts.len() as u64);
+        let combine = |(part, place): (Range<usize>, Place)| {
+            let action = Action::CombineBags(Box::new(BagSums {
+                leaves: sources.iter().map(|lane| lane.first_replica).collect(),
+                row: flow.graph.variable(variable).row_shape().into(),
+                targets: part.start as u32..part.end as u32,
+                bags: flow.bags.of[&self.node].kind(),
+            }));
+            let work =
+                Work { seconds: flow.costs.pool(ids, row_bytes), ..self.work(action, place, inputs.clone()) };
+            self.push(work, sizes(&targets[part], row_bytes), true)
+        };
+        parts.into_iter().flat_map(combine).collect()
+    }
+
+    /// Each replica's runs and weights, as far as its bags have any.
+    fn describe_bags(&mut self, bagging: Bagging) -> Vec<Wires> {
+        let mut own = vec![Wires::new(); self.spread().len()];
+        if let Some(segments) = bagging.segments {
+            let size = Size::of(2 * ID_BYTES * self.flow.shape(bagging.pooled)[0] as u64);
+            for (own, wire) in own.iter_mut().zip(self.in_replicas(segments)) {
+                let work = Work::new(Action::Runs, self.net.wire(wire).place, [wire], segments.node);
+                let runs =
+                    self.pools.runs.get(&wire).copied().unwrap_or_else(|| self.push(work, [size], true)[0]);
+                self.pools.runs.insert(wire, runs);
+                own.push(runs);
+            }
+        }
+        if let Some(weights) = bagging.weights {
+            own.iter_mut().zip(self.in_replicas(weights)).for_each(|(own, weights)| own.push(weights));
+        }
+        own
+    }
+}

@@ -1,0 +1,108 @@
+//! Chooses who routes an exchange's ids: agents, every task, or one task that holds the table.
+
+use stepwise_graph::Op;
+use stepwise_program::{Place, TaskId};
+
+use super::exchange::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Lane, count};
+use crate::flow::{Flow, Layout};
+use crate::net::Dispatch;
+use crate::place::Placement;
+
+/// A task may have this share of a core's step in one piece, while other cores wait for it.
+const SERIAL_SHARE: f64 = 1.0 / 32.0;
+/// Routing runs steps ahead, so one task may spend this share of a step on it.
+const ROUTING_SHARE: f64 = 0.5;
+
+/// What a whole step asks of its cores.
+pub(super) struct Load {
+    /// The replicas' work, for each task that has any.
+    core_seconds: f64,
+    /// The work on rows in all exchanges with replicas.
+    row_seconds: f64,
+}
+
+impl Load {
+    pub fn of(flow: &Flow, placement: &Placement) -> Self {
+        let mut load = Self { core_seconds: 0.0, row_seconds: 0.0 };
+        for (id, node) in flow.nodes().filter(|&(id, _)| flow.layout(id) == Layout::Replicated) {
+            let mut seconds = flow.seconds(id);
+            if let Op::Lookup(_) = node.op {
+                let ids = flow.bytes(node.inputs[0]) / flow.type_of(node.inputs[0]).dtype.size() as u64;
+                seconds = flow.costs.exchange(ids, flow.bytes(id.into()) / ids.max(1));
+                load.row_seconds +=
+                    seconds * placement.spreads[id.index()].as_ref().map_or(0, |it| it.len()) as f64;
+            }
+            load.core_seconds += seconds;
+        }
+        load
+    }
+
+    pub fn suits_one_task(&self, seconds: f64) -> bool {
+        seconds <= SERIAL_SHARE * self.core_seconds
+    }
+}
+
+impl Builder<'_, '_> {
+    /// Builds the exchange of ids whose rows are wanted on these tasks.
+    pub fn route_for_tasks(mut self, sources: Vec<Lane>, tasks: &[TaskId]) -> Exchange {
+        let suits_tasks = self.suits_tasks(&sources, tasks);
+        let suits_holder = match self.holdings[..] {
+            [(machine, _)] if tasks.iter().all(|task| task.machine == machine) => {
+                self.is_one_of_many(&sources, suits_tasks)
+            }
+            [_] => self.pooling_saves_bytes(&sources, tasks),
+            _ => false,
+        };
+        if suits_holder {
+            self.route_on_holder(sources, tasks)
+        } else if suits_tasks {
+            self.route_on_tasks(&sources, tasks)
+        } else {
+            self.start_from(sources, None);
+            self.end_at_shards()
+        }
+    }
+
+    /// Whether a machine's cores are kept busy without dividing this exchange's routing, and it should not be the agent's. One
+    /// level of routes copies each row once, where tasks that route their own ids need two.
+    fn is_one_of_many(&self, sources: &[Lane], suits_tasks: bool) -> bool {
+        let (flow, load, ids) = (self.lowering.flow, &self.lowering.load, count(sources));
+        let seconds = flow.costs.exchange(ids, self.row_bytes);
+        if flow.bags.of.contains_key(&self.lowering.node) {
+            // Bags are summed on other tasks if they are many, so only the routing must be quick.
+            return !suits_tasks || ids as f64 * flow.costs.row_seconds <= ROUTING_SHARE * load.core_seconds;
+        }
+        let others = load.row_seconds - seconds;
+        others > seconds.max(flow.costs.local_hop())
+            && (!suits_tasks || seconds <= ROUTING_SHARE * load.core_seconds)
+    }
+
+    /// Whether all the ids and the bags' sums are fewer bytes than each machine's distinct ids and their rows.
+    fn pooling_saves_bytes(&self, sources: &[Lane], tasks: &[TaskId]) -> bool {
+        let flow = self.lowering.flow;
+        let Some(bagging) = flow.bags.of.get(&self.lowering.node) else { return false };
+        let machines = tasks.chunk_by(|a, b| a.machine == b.machine).count();
+        let most = flow.graph.variable(self.variable).sharding().rows as f64 * machines as f64;
+        let distinct = most.min(count(sources) as f64 * DISTINCT_SHARE);
+        let one_way = [self.lowering.input(0)]
+            .into_iter()
+            .chain(bagging.weights)
+            .map(|value| flow.bytes(value))
+            .sum::<u64>();
+        let pooled = (one_way + 2 * flow.bytes(bagging.pooled)) as f64 * sources.len() as f64;
+        pooled < distinct * (ID_BYTES as f64 + 2.0 * self.row_bytes as f64)
+    }
+
+    /// One junction for all the sources, on a task that holds a shard. Each table's is on another.
+    fn route_on_holder(mut self, mut sources: Vec<Lane>, tasks: &[TaskId]) -> Exchange {
+        let (homes, holdings) =
+            (&self.lowering.placement.homes[self.variable.index()], self.holdings.clone());
+        let router = homes[self.lowering.exchanges.len() % homes.len()];
+        // Between machines, that would cost more frames.
+        if tasks.iter().all(|task| task.machine == router.machine) {
+            sources.iter_mut().for_each(|lane| lane.dispatch = Dispatch::Apart);
+        }
+        self.hand_to_shards(&sources, Place::Task(router), &holdings[0].1);
+        self.finish()
+    }
+}

@@ -1,0 +1,194 @@
+//! Lookups whose rows are summed in bags.
+
+use stepwise_graph::ops::{BinaryOp, ReduceOp, SegmentSum, UnaryOp};
+use stepwise_graph::serial::Interpreter;
+use stepwise_graph::{Context, Gradient, Initializer, Op, Step, UpdateKind};
+use stepwise_planner::{Cluster, Plan};
+use stepwise_program::{Action, MachineId, Place, Placer};
+use stepwise_tensor::{DType, Tensor, kernels};
+
+use crate::equivalence::{odd_costs, random_cluster, seeds};
+use crate::random_graph::Rng;
+use crate::runner::Runner;
+use crate::sketch::Sketch;
+use crate::validate::programs;
+use crate::{cluster, plan, plan_with};
+
+/// A training step over some tables of one shape.
+#[derive(Clone, Copy, Debug)]
+struct Model {
+    replicas: usize,
+    tables: usize,
+    shape: [usize; 2],
+    shards: u32,
+    dtype: DType,
+    /// How many each replica has, and the ids in each.
+    bags: [usize; 2],
+    /// With none, each id is given a segment.
+    reduce: Option<ReduceOp>,
+    is_weighted: bool,
+}
+
+impl Model {
+    const LONG_BAGS: Self = Self {
+        replicas: 8,
+        tables: 1,
+        shape: [100_000, 64],
+        shards: 1,
+        dtype: DType::F32,
+        bags: [32, 100],
+        reduce: Some(ReduceOp::Sum),
+        is_weighted: false,
+    };
+
+    fn random(rng: &mut Rng) -> Self {
+        Self {
+            replicas: 1 + rng.below(12),
+            tables: rng.pick(&[1, 1, 3]),
+            shape: [rng.pick(&[7, 500]), rng.pick(&[1, 3, 32, 247])],
+            shards: rng.pick(&[1, 1, 2, 5]),
+            dtype: rng.pick(&[DType::F32, DType::F32, DType::F32, DType::F64]),
+            bags: [1 + rng.below(5), rng.pick(&[0, 1, 2, 9, 65, 150])],
+            reduce: rng.pick(&[None, None, Some(ReduceOp::Sum), Some(ReduceOp::Mean)]),
+            is_weighted: rng.below(3) == 0,
+        }
+    }
+
+    /// The shapes of all the replicas' ids, and of their weights.
+    fn fed_shapes(self) -> [Vec<usize>; 2] {
+        let (bags, length) = (self.replicas * self.bags[0], self.bags[1]);
+        let ids = if self.reduce.is_some() { vec![bags, length] } else { vec![bags * length] };
+        [ids.clone(), [ids, vec![1]].concat()]
+    }
+
+    fn step(self) -> Step {
+        let (mut s, [ids, weights], mut fetches) = (Sketch::default(), self.fed_shapes(), Vec::new());
+        for seed in 0..self.tables as u64 {
+            let fed = [
+                ("ids", DType::I64, &ids),
+                ("segments", DType::I64, &ids),
+                ("weights", self.dtype, &weights),
+            ];
+            let [ids, segments, weights] = fed.map(|(name, dtype, shape)| {
+                let whole = s.input(
+                    &format!("{name} {seed}"),
+                    dtype,
+                    &Vec::from_iter(shape.iter().copied().map(Some)),
+                );
+                s.add(Op::Split { replicas: self.replicas as u32 }, &[whole])
+            });
+            let init = Initializer::Uniform { low: -1.0, high: 1.0, seed, zero_row: Some(1) };
+            let table = s.declare(&format!("table {seed}"), self.dtype, &self.shape, self.shards, init);
+            let rows = s.add(Op::Lookup(table), &[ids]);
+            let rows = if self.is_weighted { s.op(BinaryOp::Mul, &[rows, weights]) } else { rows };
+            let sums = match self.reduce {
+                Some(op) => s.reduce(op, rows, &[1], false),
+                None => s.op(SegmentSum { segments: Some(self.bags[0]) }, &[rows, segments]),
+            };
+            let sines = s.op(UnaryOp::Sin, &[sums]);
+            let all = s.add(Op::Join, &[sines]);
+            let (loss, read) = (s.reduce(ReduceOp::Sum, all, &[0, 1], false), s.read(table));
+            if let Gradient::Rows { ids, values } =
+                s.graph.gradients(loss, &[read], Context::default()).unwrap()[0]
+            {
+                s.update(table, UpdateKind::ScatterAdd, &[ids, values]);
+            }
+            fetches.push(all);
+        }
+        s.step(&fetches)
+    }
+
+    /// Segments come in runs, in no order, and some weights are negative.
+    fn feeds(self, step: &Step, rng: &mut Rng) -> Vec<Tensor> {
+        let [ids, weights] = self.fed_shapes();
+        let feed = |&input| {
+            let Op::Input { name, .. } = &step.graph.node(input).op else { unreachable!() };
+            let mut segment = 0;
+            let draw = |_| match &name[..3] {
+                "ids" => rng.below(self.shape[0]) as f64,
+                "seg" => {
+                    segment =
+                        if rng.below(1 + self.bags[1]) == 0 { rng.below(self.bags[0]) } else { segment };
+                    segment as f64
+                }
+                _ => (rng.below(9) as f64 - 4.0) / 3.0,
+            };
+            let values = Vec::from_iter((0..ids.iter().product()).map(draw));
+            let values =
+                Tensor::from_slice(if name.starts_with("weights") { &weights } else { &ids }, &values);
+            kernels::cast(&values.unwrap(), step.graph.type_of(input.into()).dtype).unwrap()
+        };
+        step.feeds.iter().map(feed).collect()
+    }
+}
+
+fn one_machine(parameter_tasks: usize, compute_tasks: usize) -> Cluster {
+    let mut cluster = cluster(parameter_tasks, compute_tasks, 1);
+    for (task, index) in cluster.tasks.iter_mut().zip(0..) {
+        (task.id.machine, task.id.index) = (MachineId(0), index);
+    }
+    cluster
+}
+
+fn places_of(plan: &Plan, name: &str) -> Vec<Place> {
+    let has =
+        |actions: &[stepwise_program::Instruction]| actions.iter().any(|it| Action::name(&it.action) == name);
+    programs(plan)
+        .into_iter()
+        .filter(|(_, program)| has(&program.instructions))
+        .map(|(place, _)| place)
+        .collect()
+}
+
+#[test]
+fn no_replica_makes_a_row_for_each_id_and_no_bit_changes() {
+    let serial = Interpreter::new();
+    for seed in seeds(300) {
+        let mut rng = Rng(seed);
+        let (model, placer) = (Model::random(&mut rng), rng.pick(&[Placer::Cost, Placer::Random(seed)]));
+        println!("seed {seed}, {model:?}");
+        let cluster =
+            if seed % 2 == 0 { random_cluster(&mut rng) } else { one_machine(3, 1 + rng.below(12)) };
+        let step = model.step();
+        let (plan, homes) = plan_with(&step, &cluster, placer, &odd_costs(&mut rng)).unwrap();
+        assert!(!places_of(&plan, "pool rows").is_empty());
+        assert!(model.bags[1] == 1 || !places_of(&plan, "combine bags").is_empty());
+        Runner::new(&step, &plan, &homes, serial.clone())
+            .run(&[(); 3].map(|()| model.feeds(&step, &mut rng)));
+    }
+}
+
+#[test]
+fn a_bad_id_or_segment_fails_the_step() {
+    let model = Model { reduce: None, shape: [50, 4], ..Model::LONG_BAGS };
+    let step = model.step();
+    let (plan, homes) = plan(&step, &cluster(1, 8, 4));
+    for (feed, bad) in [(0, 50), (1, 32), (1, -1)] {
+        let mut feeds = model.feeds(&step, &mut Rng(0));
+        feeds[feed].values_mut::<i64>()[9] = bad;
+        let message = Runner::new(&step, &plan, &homes, Interpreter::new()).fail(&feeds);
+        assert!(message.contains(&format!("{bad} is out of")), "{message}");
+    }
+}
+
+#[test]
+fn sums_or_distinct_rows_cross_between_machines_whichever_are_fewer_bytes() {
+    for (rows, shards, reduce) in [(100_000, 1, Some(ReduceOp::Sum)), (100_000, 4, None), (10, 1, None)] {
+        let model = Model { shape: [rows, 64], shards, reduce, ..Model::LONG_BAGS };
+        let step = model.step();
+        let (plan, homes) = plan(&step, &cluster(4, 8, 4));
+        let mut runner = Runner::new(&step, &plan, &homes, Interpreter::new());
+        runner.run(&[model.feeds(&step, &mut Rng(0))]);
+        let holder = homes[0][0].machine;
+        let (pooled, distinct) = (8 * 32 * (100 * 8 + 2 * 256), 2 * rows * (8 + 2 * 256));
+        let bytes = runner.sent_bytes[&holder] + runner.received_bytes[&holder];
+        assert!(bytes as f64 <= 1.05 * pooled.min(distinct) as f64, "{bytes} bytes for {model:?}");
+    }
+}
+
+#[test]
+fn on_one_machine_the_holders_of_many_tables_route_their_ids() {
+    let step = Model { tables: 40, shape: [1000, 32], bags: [256, 1], ..Model::LONG_BAGS }.step();
+    let routers = places_of(&plan(&step, &one_machine(4, 8)).0, "route ids");
+    assert!(routers.len() == 4 && routers.iter().all(|it| matches!(it, Place::Task(_))), "{routers:?}");
+}
