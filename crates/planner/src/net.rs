@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use stepwise_graph::{NodeId, Part};
 use stepwise_program::{Action, MachineId, Place};
@@ -141,6 +142,8 @@ impl Work {
 pub(crate) struct Net {
     pub work: Vec<Work>,
     pub wires: Vec<Wire>,
+    /// The nodes whose tensors share messages only with each other.
+    pub large_nodes: FxHashSet<NodeId>,
     /// About the memory that it and the plan which is made of it will take.
     planned_bytes: u64,
     limit: MemoryLimit,
@@ -148,7 +151,13 @@ pub(crate) struct Net {
 
 impl Net {
     pub fn new(limit: MemoryLimit) -> Self {
-        Self { work: Vec::new(), wires: Vec::new(), planned_bytes: 0, limit }
+        Self {
+            work: Vec::new(),
+            wires: Vec::new(),
+            large_nodes: FxHashSet::default(),
+            planned_bytes: 0,
+            limit,
+        }
     }
 
     pub fn wire(&self, id: WireId) -> &Wire {

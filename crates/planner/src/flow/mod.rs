@@ -139,6 +139,13 @@ impl<'a> Flow<'a> {
         self.seconds[id.index()]
     }
 
+    /// The work that one replica's lookup makes for an exchange, with that on its gradient.
+    pub fn exchange_seconds(&self, lookup: NodeId) -> f64 {
+        let ids = self.node(lookup).inputs[0];
+        let count = self.bytes(ids) / self.type_of(ids).dtype.size() as u64;
+        self.costs.exchange(count, self.bytes(lookup.into()) / count.max(1))
+    }
+
     /// The replicas that a node runs in, or that it gathers from. Its inputs no longer tell, since those that
     /// are the same in every replica may have been folded.
     pub fn width(&self, id: NodeId) -> Option<u32> {

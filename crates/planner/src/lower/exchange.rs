@@ -39,8 +39,8 @@ pub(super) enum Sources {
 pub(super) struct Lane {
     /// Its position among the exchange's lanes. The replicas' own come first.
     pub index: usize,
-    /// Whether the exchange starts from it.
-    pub is_source: bool,
+    /// Whether it has a node's own ids, as opposed to distinct ones that a route has made.
+    pub is_replica: bool,
     pub first_replica: u32,
     pub ids: WireId,
     /// The expected number of ids.
@@ -116,7 +116,7 @@ impl Lowering<'_> {
     pub(super) fn stitch_back(&mut self, junctions: &[Junction], rows: &mut [WireId], row_bytes: u64) {
         for junction @ Junction { place, map, sources, targets } in junctions.iter().rev() {
             let arrived = targets.iter().map(|lane| rows[lane.index]);
-            if sources[0].is_source && self.flow.bags.of.contains_key(&self.node) {
+            if sources[0].is_replica && self.flow.bags.of.contains_key(&self.node) {
                 self.pools.waiting.entry(self.node).or_default().push((junction.clone(), arrived.collect()));
                 continue;
             }
@@ -134,7 +134,7 @@ impl Lowering<'_> {
         let row_bytes = self.row_bytes(variable);
         sums.resize(exchange.lanes, WireId(0));
         for junction @ Junction { place, map, sources, targets } in &exchange.junctions {
-            if let Some(pooled) = pooled.as_ref().filter(|_| sources[0].is_source) {
+            if let Some(pooled) = pooled.as_ref().filter(|_| sources[0].is_replica) {
                 let combined = self.combine_bags(exchange, junction, variable, pooled);
                 self.fill_lanes(targets, combined, &mut sums);
                 continue;
@@ -258,7 +258,7 @@ impl<'l, 'a> Builder<'l, 'a> {
         assert_eq!(index, self.exchange.sources);
         self.exchange.lanes += 1;
         self.exchange.sources += 1;
-        Lane { index, is_source: true, first_replica: index as u32, ids, count, dispatch: Dispatch::Early }
+        Lane { index, is_replica: false, first_replica: index as u32, ids, count, dispatch: Dispatch::Early }
     }
 
     /// Adds a source for the current node's ids in each replica, or on each shard that has a piece of them.
@@ -268,7 +268,7 @@ impl<'l, 'a> Builder<'l, 'a> {
         let wires = self.lowering.exchanged(ids);
         let is_divided = matches!(self.lowering.sources(), Sources::Shards(_));
         let count = if is_divided { count.div_ceil(wires.len() as u64) } else { count };
-        wires.into_iter().map(|ids| self.source(ids, count)).collect()
+        wires.into_iter().map(|ids| Lane { is_replica: true, ..self.source(ids, count) }).collect()
     }
 
     /// Routes the replicas' ids. The first level is on their own machines, so that no duplicate leaves one.
@@ -400,7 +400,7 @@ impl<'l, 'a> Builder<'l, 'a> {
         let outputs = self.lowering.emit_pass(action, place, inputs, &sizes, count(sources));
         let lane = |(index, (&ids, (count, dispatch)))| Lane {
             index,
-            is_source: false,
+            is_replica: false,
             first_replica,
             ids,
             count,

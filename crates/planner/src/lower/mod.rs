@@ -31,6 +31,8 @@ use crate::{Cluster, MemoryLimit};
 
 /// A tensor up to this size may wait for others to share a message, whatever made it.
 const SMALL_BYTES: u64 = 16 << 10;
+/// A weight of this size, and its gradient, travel as soon as they are made, while other layers are being worked on.
+const LAYER_BYTES: u64 = 1 << 20;
 
 pub(crate) fn lower(
     flow: &Flow,
@@ -74,6 +76,11 @@ pub(crate) fn lower(
         let root = Place::Agent(placement.root);
         let value = lowering.whole(fetch, root);
         lowering.net.push(Work::new(Action::Fetch(position), root, [value], fetch.node), [], false);
+    }
+    for (id, node) in flow.nodes().filter(|(_, node)| matches!(node.op, Op::Read(_) | Op::ReplicaSum)) {
+        if flow.bytes(id.into()) >= LAYER_BYTES {
+            lowering.net.large_nodes.extend(node.inputs.iter().map(|term| term.node).chain([id]));
+        }
     }
     lowering.net
 }

@@ -27,8 +27,7 @@ impl Load {
         for (id, node) in flow.nodes().filter(|&(id, _)| flow.layout(id) == Layout::Replicated) {
             let mut seconds = flow.seconds(id);
             if let Op::Lookup(_) = node.op {
-                let ids = flow.bytes(node.inputs[0]) / flow.type_of(node.inputs[0]).dtype.size() as u64;
-                seconds = flow.costs.exchange(ids, flow.bytes(id.into()) / ids.max(1));
+                seconds = flow.exchange_seconds(id);
                 load.row_seconds +=
                     seconds * placement.spreads[id.index()].as_ref().map_or(0, |it| it.len()) as f64;
             }

@@ -114,14 +114,13 @@ impl Lowering<'_> {
             self.emit_pass(Action::TreeSum { leaves }, Place::Task(task), inputs, &[size], 0)[0]
         };
         let sums = tasks.iter().enumerate().map(sum).collect();
+        let machine = spread[first_replica as usize].machine;
+        let user =
+            self.flow.readers(self.node).iter().find_map(|reader| self.placement.tasks[reader.index()]);
+        let user = user.filter(|task| task.machine == machine && terms.len() == spread.len());
         Some(
-            self.emit_pass(
-                Action::Concat,
-                Place::Agent(spread[first_replica as usize].machine),
-                sums,
-                &[size],
-                0,
-            )[0],
+            self.emit_pass(Action::Concat, user.map_or(Place::Agent(machine), Place::Task), sums, &[size], 0)
+                [0],
         )
     }
 }

@@ -41,7 +41,8 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
             // Only the commit waits for a standby, so all that one machine has for it goes together.
             let round = work.mirror_hop.map_or((false, round), |hop| (true, hop));
             let is_apart = wire.dispatch == Dispatch::Apart && !is_mirrored;
-            index = *open.entry((from, to, chained, round, is_apart)).or_insert(index);
+            let large = net.large_nodes.get(&wire.node).filter(|_| !is_mirrored);
+            index = *open.entry((from, to, chained, round, is_apart, large)).or_insert(index);
         }
         if index == messages.len() {
             let (sent, received) = (Wires::new(), Wires::new());

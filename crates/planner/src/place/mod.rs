@@ -9,6 +9,7 @@ mod rng;
 mod room;
 mod shards;
 mod singles;
+mod tables;
 mod variables;
 
 use std::sync::Arc;

@@ -9,6 +9,7 @@ use super::Room;
 use super::affinity::Affinity;
 use super::constraints::{Allowed, Anchor, Constraints, NOT_NEAR};
 use super::shards::{fill, shard_bytes};
+use super::tables::Tables;
 use crate::flow::{Flow, Layout};
 
 /// Whole variables that are used together share a task up to this size, and so share their messages. Updating
@@ -29,7 +30,8 @@ pub(super) fn place(
         }
     }
     let allowed = allowed_tasks(flow, room, constraints, homes)?;
-    let mut home_chooser = HomeChooser { flow, room, allowed, homes: homes.to_vec(), pack: None };
+    let mut home_chooser =
+        HomeChooser { flow, room, allowed, homes: homes.to_vec(), pack: None, tables: Tables::new(flow) };
     let mut families: Vec<&Vec<VariableRef>> = affinity.families.iter().collect();
     // Those that already have a home start the pack. Then the largest go first, while there is room.
     families.sort_by_key(|family| {
@@ -134,6 +136,7 @@ struct HomeChooser<'a, 'r> {
     homes: Vec<Option<Homes>>,
     /// The task that is being packed, and the bytes put there.
     pack: Option<(TaskId, u64)>,
+    tables: Tables,
 }
 
 impl<'a> HomeChooser<'a, '_> {
@@ -148,10 +151,18 @@ impl<'a> HomeChooser<'a, '_> {
     /// Places a family as one if it can, and otherwise each member as near to the one before as it can.
     fn place_family(&mut self, family: &[VariableRef], is_packed: bool) -> Result<(), GraphError> {
         let (bytes, shards) = (self.shard_bytes(family), self.flow.graph.variable(family[0]).shards);
-        let is_packed = is_packed && shards == 1 && bytes <= PACK_BYTES;
+        let tasks = || {
+            self.room
+                .holders(&self.allowed[family[0].index()])
+                .into_iter()
+                .next()
+                .filter(|_| self.room.rng.is_none())
+        };
+        let suggested = self.tables.suggest(self.room, tasks, family, (shards as usize, bytes));
+        let is_packed = is_packed && suggested.is_none() && shards == 1 && bytes <= PACK_BYTES;
         let pack = self.pack.filter(|(_, packed)| is_packed && packed + bytes <= PACK_BYTES);
         let relative = family.iter().find_map(|member| self.homes[member.index()].clone());
-        let mut beside = relative.or(pack.map(|(task, _)| vec![task])).unwrap_or_default();
+        let mut beside = relative.or(suggested).or(pack.map(|(task, _)| vec![task])).unwrap_or_default();
         let is_new =
             |member: &VariableRef| self.homes[member.index()].is_none() && near(self.flow, *member).is_none();
         let members: Vec<VariableRef> = family.iter().copied().filter(is_new).collect();
@@ -166,6 +177,7 @@ impl<'a> HomeChooser<'a, '_> {
                 }
             }
         }
+        self.tables.note(family, &beside);
         if let (true, &[task]) = (is_packed, &beside[..]) {
             self.pack = Some((task, bytes + pack.filter(|pack| pack.0 == task).map_or(0, |pack| pack.1)));
         }
