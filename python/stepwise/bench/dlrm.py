@@ -36,6 +36,9 @@ class Table(NamedTuple):
     """The ids in an example; or if it `is_ragged`, their mean."""
     is_ragged: bool = False
 
+    def shards(self, tasks: Tasks) -> int:
+        return min(len(tasks.parameter), math.ceil(4 * self.rows * self.width / SHARD_BYTES))
+
 
 class Shape(NamedTuple):
     tables: list[Table]
@@ -97,19 +100,51 @@ def examples(shape: Shape, count: int, random: np.random.Generator) -> dict[str,
     return columns | {"labels": (random.logistic(size=count) < odds).astype(np.float32)}
 
 
+def dataset(graph: sw.Graph, shape: Shape, batch_size: int, options: Options) -> sw.data.Dataset:
+    """Writes the files, and opens them."""
+    assert options.input_folder is not None, "Parquet input needs a folder"
+    folder = Path(options.input_folder)
+    batches = STORED_IDS // (batch_size * sum(it.bag for it in shape.tables))
+    rows = min(max(batches, FEWEST_BATCHES), MOST_BATCHES) // FILES * batch_size
+
+    def write(file: int) -> None:
+        random = np.random.default_rng([options.seed, file])
+        files.write_examples(folder / f"{file:03}.parquet", examples(shape, rows, random))
+
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(write, range(FILES)))
+    columns = {"numbers": sw.data.vector(NUMBERS, "float32"), "labels": "float32"} | {
+        f"ids{at}": sw.data.bag("int32") if it.is_ragged else sw.data.vector(it.bag, "int32")
+        for at, it in enumerate(shape.tables)
+    }
+    order: dict[str, Any] = {"seed": options.seed, "epochs": None, "window": files.WINDOW_ROWS}
+    return sw.data.parquet(graph, "clicks0", folder, columns, batch_size, **order)
+
+
+def updates(graph: sw.Graph, loss: sw.Tensor, sparse: list[sw.Variable]) -> list[sw.Update]:
+    """Adagrad, which is row-wise for the `sparse` variables."""
+    names = {it.name for it in sparse}
+    dense = [it for it in graph.variables.values() if it.trainable and it.name not in names]
+    return [
+        sw.optim.Adagrad(RATE, INITIAL_ACCUMULATOR).minimize(loss, dense),
+        sw.optim.RowAdagrad(RATE, INITIAL_ACCUMULATOR).minimize(loss, sparse),
+    ]
+
+
 class Ranker:
     """A model of some shape with its dataset, in a graph of its own. It has a tower for each compute task."""
 
     def __init__(self, shape: Shape, options: Options, tasks: Tasks) -> None:
         self.graph, self.towers = sw.Graph(copies=options.copy_count), len(tasks.compute)
         self.batch_size = self.towers * options.examples
-        self.data = self._dataset(shape, options)
+        self.data = dataset(self.graph, shape, self.batch_size, options)
         seeds = itertools.count(options.seed << 16)
 
         def table(name: str, it: Table) -> sw.layers.EmbeddingBag:
-            shards = min(len(tasks.parameter), math.ceil(4 * it.rows * it.width / SHARD_BYTES))
             init = sw.init.uniform(-0.01, 0.01, seed=next(seeds))
-            return sw.layers.EmbeddingBag(self.graph, name, it.rows, it.width, shards=shards, init=init)
+            return sw.layers.EmbeddingBag(
+                self.graph, name, it.rows, it.width, shards=it.shards(tasks), init=init
+            )
 
         def linear(name: str, inputs: int, outputs: int, bias: bool = True) -> sw.layers.Linear:
             init = sw.init.glorot_uniform(seed=next(seeds))
@@ -129,35 +164,10 @@ class Ranker:
             for at, rank in enumerate(shape.cross)
         ]
 
-    def _dataset(self, shape: Shape, options: Options) -> sw.data.Dataset:
-        assert options.input_folder is not None, "Parquet input needs a folder"
-        folder = Path(options.input_folder)
-        batches = STORED_IDS // (self.batch_size * sum(it.bag for it in shape.tables))
-        rows = min(max(batches, FEWEST_BATCHES), MOST_BATCHES) // FILES * self.batch_size
-
-        def write(file: int) -> None:
-            random = np.random.default_rng([options.seed, file])
-            files.write_examples(folder / f"{file:03}.parquet", examples(shape, rows, random))
-
-        with ThreadPoolExecutor(8) as threads:
-            list(threads.map(write, range(FILES)))
-        columns = {"numbers": sw.data.vector(NUMBERS, "float32"), "labels": "float32"} | {
-            f"ids{at}": sw.data.bag("int32") if it.is_ragged else sw.data.vector(it.bag, "int32")
-            for at, it in enumerate(shape.tables)
-        }
-        order: dict[str, Any] = {"seed": options.seed, "epochs": None, "window": files.WINDOW_ROWS}
-        return sw.data.parquet(self.graph, "clicks0", folder, columns, self.batch_size, **order)
-
     def client(self) -> Client:
         loss = sw.replicate(self.tower, self.towers)().mean()
-        layers = [*self.bottom, *itertools.chain(*self.cross), *self.top]
-        dense = [variable for layer in layers for variable in layer.variables]
         sparse = [table.weight for table in self.tables]
-        updates = [
-            sw.optim.Adagrad(RATE, INITIAL_ACCUMULATOR).minimize(loss, dense),
-            sw.optim.RowAdagrad(RATE, INITIAL_ACCUMULATOR).minimize(loss, sparse),
-        ]
-        return Client({"loss": loss}, updates, examples=self.batch_size)
+        return Client({"loss": loss}, updates(self.graph, loss, sparse), examples=self.batch_size)
 
     def tower(self) -> sw.Tensor:
         """The loss of each of one tower's examples."""
