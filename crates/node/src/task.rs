@@ -248,7 +248,8 @@ impl TaskProcess {
 
     /// Waits for the agent, another thread, or the time for a chore or a bulk transfer.
     fn wait(&mut self) {
-        let rest = self.task.has_chores().then(|| self.rest());
+        // Asking also tells the pace that steps are running, or that a save is over.
+        let rest = Some(self.rest()).filter(|_| self.task.has_chores());
         let delays = [rest, self.bulk_delay(), self.slow_read_delay(), self.store.delay()];
         let timeout = delays.into_iter().flatten().min();
         if timeout == Some(Duration::ZERO) {
