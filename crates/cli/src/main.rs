@@ -17,10 +17,11 @@ use commands::{
     watch, workspaces,
 };
 use mimalloc::MiMalloc;
+use stepwise_node::WorkerHeap;
 
 /// A step makes some 100,000 small allocations across a cluster, most of them with cold caches.
 #[global_allocator]
-static ALLOCATOR: MiMalloc = MiMalloc;
+static ALLOCATOR: WorkerHeap<MiMalloc> = WorkerHeap(MiMalloc);
 
 const EXAMPLES: &str = "\
 Examples:

@@ -34,6 +34,7 @@ const LONGEST_WITHOUT_POLL: Duration = Duration::from_micros(100);
 
 /// Runs a machine until the leader says to stop, or its notice is over. Its first tasks are the `forks`. Tasks die with the calling thread.
 pub fn run_agent(config: AgentConfig, forks: Forks) -> Result<(), WorkerError> {
+    super::heap::settle_on_huge_pages()?;
     let mut process = AgentProcess::start(config, forks)?;
     let mut events = Events::with_capacity(256);
     loop {

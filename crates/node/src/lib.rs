@@ -9,6 +9,7 @@ mod data;
 mod delays;
 mod forks;
 mod halts;
+mod heap;
 mod host;
 mod intake;
 mod leader;
@@ -29,6 +30,7 @@ use std::time::Duration;
 
 pub use agent::run_agent;
 pub use forks::{Forks, Invocation};
+pub use heap::WorkerHeap;
 use stepwise_program::TaskSpec;
 use stepwise_protocol::Incarnation;
 use stepwise_transport::Security;

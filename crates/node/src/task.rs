@@ -61,6 +61,7 @@ pub fn run_task() -> Result<(), WorkerError> {
     let segment = Segment::open(memory, setup.layout, setup.region)?;
     let signals = Arc::new(TaskSignals::new(segment.clone(), setup.position.0 as u16, agent_event));
     let pool = RegionPool::new(segment.clone());
+    super::heap::settle_in_region(&pool);
     stepwise_tensor::use_pool(Box::new(pool.clone()));
     stepwise_tensor::limit_tensor_bytes(usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX));
     let waits = Waits::default();
