@@ -11,6 +11,7 @@ mod pool;
 mod ring;
 mod segment;
 mod signals;
+mod space;
 
 pub use channel::Channel;
 pub use pool::RegionPool;
