@@ -1,11 +1,13 @@
 //! Where a tensor's bytes live.
+#![allow(unsafe_code)]
 
+use std::cell::UnsafeCell;
+use std::ptr::NonNull;
 use std::sync::atomic::{AtomicUsize, Ordering, fence};
 use std::sync::{Arc, OnceLock};
 
 use crate::account::Charge;
-use crate::managed::Managed;
-use crate::{Element, Result, TensorError};
+use crate::{Result, TensorError};
 
 /// Bytes that something else manages, aligned to at least 8.
 pub trait Memory: Send + Sync {
@@ -23,10 +25,14 @@ pub trait Pool: Send + Sync {
     fn holds(&self, _bytes: &[u8]) -> bool {
         true
     }
+    /// Has it give back memory that no tensor is using, whenever it would take more than `bytes` in all.
+    fn keep_within(&self, _bytes: usize) {}
 }
 
 static POOL: OnceLock<Box<dyn Pool>> = OnceLock::new();
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(64 << 30);
+/// What the pool was last told to keep within.
+static POOL_ROOM_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 /// Takes this process's later tensors from `pool`. Only the first call has any effect.
 pub fn use_pool(pool: Box<dyn Pool>) {
@@ -36,6 +42,13 @@ pub fn use_pool(pool: Box<dyn Pool>) {
 /// Whether [`Pool::holds`] these bytes, or this process has no pool.
 pub fn is_in_pool(bytes: &[u8]) -> bool {
     POOL.get().is_none_or(|pool| pool.holds(bytes))
+}
+
+/// Says how much of the process's memory is left for the pool. Each large private tensor takes from that, until it is said again.
+pub fn leave_pool_room(bytes: usize) {
+    if POOL_ROOM_BYTES.swap(bytes, Ordering::Relaxed) != bytes {
+        POOL.get().inspect(|pool| pool.keep_within(bytes));
+    }
 }
 
 /// Refuses any larger tensor in this process, so that a bad shape is an error and not a crash.
@@ -48,37 +61,80 @@ const INLINE_WORDS: usize = 3;
 /// From here up, huge pages pay: rows of a table are read at random.
 pub(crate) const MAPPED_BYTES: usize = 4 << 20;
 
-pub(crate) enum Buffer {
-    Inline([u64; INLINE_WORDS]),
-    Heap(Box<[u64]>, Charge),
-    Managed(Managed, Charge),
+/// Keeps some bytes alive, in one place, for the tensors that point into them.
+pub(crate) struct Buffer {
+    owner: Owner,
+    charge: Charge,
+    is_writable: bool,
+    pub(crate) is_spilled: bool,
+}
+
+/// The boxes are leaked until the buffer is dropped, so what they have lent stays lent.
+enum Owner {
+    Inline(UnsafeCell<[u64; INLINE_WORDS]>),
+    Heap(NonNull<[u64]>),
+    Managed(NonNull<dyn Memory>, NonNull<[u8]>),
+}
+
+// SAFETY: it stands for boxes that are `Send` and `Sync`.
+unsafe impl Send for Buffer {}
+// SAFETY: and its bytes are written only through a tensor that is its one holder, and is borrowed mutably.
+unsafe impl Sync for Buffer {}
+impl std::panic::RefUnwindSafe for Buffer {}
+
+impl Drop for Owner {
+    #[inline]
+    fn drop(&mut self) {
+        // SAFETY: each was leaked from a box, and no tensor points into it any more.
+        unsafe {
+            match *self {
+                Self::Inline(_) => {}
+                Self::Heap(words) => drop(Box::from_raw(words.as_ptr())),
+                Self::Managed(memory, _) => drop(Box::from_raw(memory.as_ptr())),
+            }
+        }
+    }
 }
 
 impl Buffer {
     #[inline]
-    pub(crate) fn scalar<T: Element>(value: T) -> Self {
-        let mut words = [0; INLINE_WORDS];
-        bytemuck::cast_slice_mut(&mut words)[0] = value;
-        Self::Inline(words)
+    fn writable(owner: Owner, charge: Charge) -> Self {
+        Self { owner, charge, is_writable: true, is_spilled: false }
+    }
+
+    /// A few words of zeroes.
+    #[inline]
+    pub(crate) fn inline() -> Self {
+        Self::writable(Owner::Inline(UnsafeCell::default()), Charge::default())
+    }
+
+    #[inline]
+    pub(crate) fn managed(memory: Box<dyn Memory>, charge: Charge) -> Self {
+        let mut owner = NonNull::from(Box::leak(memory));
+        // SAFETY: it was just leaked, and is not touched again until it is dropped.
+        let memory = unsafe { owner.as_mut() };
+        let writable = memory.bytes_mut().map(NonNull::from);
+        let owner = Owner::Managed(owner, writable.unwrap_or_else(|| memory.bytes().into()));
+        Self { owner, charge, is_writable: writable.is_some(), is_spilled: false }
     }
 
     /// Arbitrary contents, from the pool if it wants to serve this size.
     #[inline]
     pub(crate) fn scratch(bytes: usize) -> Result<Self> {
         if bytes <= INLINE_WORDS * 8 {
-            return Ok(Self::Inline([0; INLINE_WORDS]));
+            return Ok(Self::inline());
         }
         let charge = Self::admit(bytes)?;
         match POOL.get().and_then(|pool| pool.allocate(bytes)) {
-            Some(memory) => Ok(Self::Managed(Managed::new(memory), charge)),
+            Some(memory) => Ok(Self::managed(memory, charge)),
             None => Self::zeroed(bytes, charge),
         }
     }
 
-    /// Zeroes that no other process can see.
+    /// Zeroes that are not from the pool.
     pub(crate) fn private(bytes: usize) -> Result<Self> {
         if bytes <= INLINE_WORDS * 8 {
-            return Ok(Self::Inline([0; INLINE_WORDS]));
+            return Ok(Self::inline());
         }
         Self::zeroed(bytes, Self::admit(bytes)?)
     }
@@ -86,14 +142,7 @@ impl Buffer {
     /// Zeroes on disk, which stay charged to the account that they begin with.
     pub(crate) fn spilled(bytes: usize) -> Result<Self> {
         let charge = Charge::for_spilled(bytes)?;
-        let mut memory = Managed::new(Box::new(crate::spill::map_new_file(bytes)?));
-        memory.is_spilled = true;
-        Ok(Self::Managed(memory, charge))
-    }
-
-    #[inline]
-    pub(crate) fn is_spilled(&self) -> bool {
-        matches!(self, Self::Managed(memory, _) if memory.is_spilled)
+        Ok(Self { is_spilled: true, ..Self::managed(Box::new(crate::spill::map_new_file(bytes)?), charge) })
     }
 
     #[inline]
@@ -109,54 +158,44 @@ impl Buffer {
 
     fn zeroed(bytes: usize, charge: Charge) -> Result<Self> {
         if bytes < MAPPED_BYTES {
-            return Ok(Self::Heap(vec![0; bytes.div_ceil(8)].into(), charge));
+            return Ok(Self::writable(
+                Owner::Heap(Box::leak(vec![0; bytes.div_ceil(8)].into_boxed_slice()).into()),
+                charge,
+            ));
         }
+        leave_pool_room(POOL_ROOM_BYTES.load(Ordering::Relaxed).saturating_sub(bytes));
         let pages = memmap2::MmapMut::map_anon(bytes).map_err(|_| TensorError::TooLarge(bytes))?;
         // Only a hint: a kernel without huge pages gives small ones.
         #[cfg(target_os = "linux")]
         let _ = pages.advise(memmap2::Advice::HugePage);
-        Ok(Self::Managed(Managed::new(Box::new(pages)), charge))
+        Ok(Self::managed(Box::new(pages), charge))
     }
 
+    #[inline]
     pub(crate) fn charge(&self) -> Option<&Charge> {
-        match self {
-            Self::Inline(_) => None,
-            _ if self.is_spilled() => None,
-            Self::Heap(_, charge) | Self::Managed(_, charge) => Some(charge),
+        (!self.is_spilled && !matches!(self.owner, Owner::Inline(_))).then_some(&self.charge)
+    }
+
+    /// They stay where they are for as long as the `Arc` lives.
+    #[inline]
+    pub(crate) fn bytes(self: &Arc<Self>) -> NonNull<[u8]> {
+        match &self.owner {
+            Owner::Inline(words) => {
+                NonNull::slice_from_raw_parts(NonNull::from(words).cast(), INLINE_WORDS * 8)
+            }
+            Owner::Heap(words) => NonNull::slice_from_raw_parts(words.cast(), words.len() * 8),
+            Owner::Managed(_, bytes) => *bytes,
         }
     }
 
+    /// Whether its one holder may write the bytes. This crate makes no weak references to a buffer and lends out no `Arc` of
+    /// one, so that stays true for as long as the holder is borrowed mutably.
     #[inline]
-    pub(crate) fn bytes(&self) -> &[u8] {
-        match self {
-            Self::Inline(words) => bytemuck::cast_slice(words),
-            Self::Heap(words, _) => bytemuck::cast_slice(words),
-            Self::Managed(memory, _) => memory.bytes(),
-        }
-    }
-
-    /// The bytes, if nothing else holds them. `Arc::get_mut` takes a lock for the sake of weak references, and
-    /// a kernel asks several times.
-    #[inline]
-    #[allow(unsafe_code)]
-    pub(crate) fn exclusive_bytes(this: &mut Arc<Self>) -> Option<&mut [u8]> {
-        if Arc::strong_count(this) != 1 {
-            return None;
-        }
+    pub(crate) fn is_exclusive(self: &mut Arc<Self>) -> bool {
+        let is_alone = Arc::strong_count(self) == 1;
         // Pairs with the release by which the last other holder let go.
         fence(Ordering::Acquire);
-        // SAFETY: this crate makes no weak references to a buffer and lends out no `Arc` of one, so with a
-        // count of one, nothing can reach the buffer except through `this`, which is borrowed mutably.
-        unsafe { &mut *Arc::as_ptr(this).cast_mut() }.bytes_mut()
-    }
-
-    #[inline]
-    fn bytes_mut(&mut self) -> Option<&mut [u8]> {
-        match self {
-            Self::Inline(words) => Some(bytemuck::cast_slice_mut(words)),
-            Self::Heap(words, _) => Some(bytemuck::cast_slice_mut(words)),
-            Self::Managed(memory, _) => memory.bytes_mut(),
-        }
+        is_alone && self.is_writable
     }
 }
 

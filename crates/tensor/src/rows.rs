@@ -61,6 +61,17 @@ pub fn prefetch_end<T>(values: &[T], lines: usize) {
     (0..lines).for_each(|line| prefetch_far(end.wrapping_add(64 * line)));
 }
 
+/// As [`prefetch`], for the whole of a small array.
+#[inline]
+pub fn prefetch_all<T>(values: &[T]) {
+    /// More lines than this cannot be awaited at once.
+    const MOST_LINES: usize = 24;
+    let (start, bytes) = (values.as_ptr().cast::<u8>(), size_of_val(values));
+    if bytes <= 64 * MOST_LINES {
+        (0..bytes.div_ceil(64)).for_each(|line| prefetch_far(start.wrapping_add(64 * line)));
+    }
+}
+
 /// Copies a row. The usual widths of embeddings take a few vector moves and no call.
 #[inline(always)]
 pub fn copy_row<T: bytemuck::Pod>(to: &mut [T], from: &[T]) {

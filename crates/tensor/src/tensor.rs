@@ -1,11 +1,13 @@
+#![allow(unsafe_code)]
+
 use std::ops::Range;
+use std::ptr::NonNull;
 use std::sync::Arc;
 
 use crate::account::{Account, Charge, LEAST_COUNTED_BYTES};
 use crate::buffer::Buffer;
 use crate::cancel::{self, in_stretches};
-use crate::managed::Managed;
-use crate::{DType, Element, Memory, Result, TensorError};
+use crate::{DType, Element, Form, Memory, Result, TensorError};
 
 /// The length of each axis.
 pub type Shape = smallvec::SmallVec<[usize; INLINE_AXES]>;
@@ -20,9 +22,15 @@ pub const MAX_RANK: usize = 16;
 pub struct Tensor {
     dtype: DType,
     shape: Shape,
-    span: Range<usize>,
+    /// Some of the buffer's. Finding them through it would be one more miss in the cache.
+    bytes: NonNull<[u8]>,
     buffer: Arc<Buffer>,
 }
+
+// SAFETY: its pointer leads only into its buffer, which is `Send` and `Sync`.
+unsafe impl Send for Tensor {}
+// SAFETY: as above.
+unsafe impl Sync for Tensor {}
 
 /// `Shape::from_slice`, without a call to `memcpy` for the usual few axes.
 #[inline]
@@ -46,12 +54,21 @@ impl Clone for Tensor {
 impl Tensor {
     #[inline]
     pub(crate) fn view(&self, shape: &[usize]) -> Self {
-        Self {
-            dtype: self.dtype,
-            shape: to_shape(shape),
-            span: self.span.clone(),
-            buffer: self.buffer.clone(),
-        }
+        Self { dtype: self.dtype, shape: to_shape(shape), bytes: self.bytes, buffer: self.buffer.clone() }
+    }
+
+    /// A tensor over the first `bytes` of a new buffer.
+    #[inline]
+    fn holding(buffer: Buffer, dtype: DType, shape: &[usize], bytes: usize) -> Self {
+        let buffer = Arc::new(buffer);
+        Self { dtype, shape: to_shape(shape), bytes: narrowed(buffer.bytes(), 0..bytes), buffer }
+    }
+
+    /// A tensor of any form over its bytes from `start`, which must be aligned for that.
+    #[inline]
+    pub(crate) fn part(&self, start: usize, form: &Form) -> Self {
+        let bytes = narrowed(self.bytes, start..start + form.bytes());
+        Self { dtype: form.dtype, shape: to_shape(&form.shape), bytes, buffer: self.buffer.clone() }
     }
 
     /// The bytes that a tensor of this type and shape takes, if it can exist at all.
@@ -69,13 +86,12 @@ impl Tensor {
     }
 
     #[inline]
-    fn allocate(dtype: DType, shape: &[usize], source: fn(usize) -> Result<Buffer>) -> Result<Self> {
+    fn allocate(dtype: DType, shape: &[usize], source: impl FnOnce(usize) -> Result<Buffer>) -> Result<Self> {
         let bytes = Self::bytes_for(dtype, shape)?;
-        Ok(Self { dtype, shape: to_shape(shape), span: 0..bytes, buffer: Arc::new(source(bytes)?) })
+        Ok(Self::holding(source(bytes)?, dtype, shape, bytes))
     }
 
     /// A tensor with arbitrary contents, for a kernel that writes every element.
-    #[inline]
     pub fn scratch(dtype: DType, shape: &[usize]) -> Result<Self> {
         Self::allocate(dtype, shape, Buffer::scratch)
     }
@@ -100,7 +116,7 @@ impl Tensor {
     /// Whether its bytes are those of a [`Self::spilled`] tensor.
     #[inline]
     pub fn is_spilled(&self) -> bool {
-        self.buffer.is_spilled()
+        self.buffer.is_spilled
     }
 
     /// A copy of `bytes`, which must be exactly as many as the shape needs.
@@ -121,8 +137,9 @@ impl Tensor {
     /// A tensor with no axes.
     #[inline]
     pub fn scalar<T: Element>(value: T) -> Self {
-        let buffer = Arc::new(Buffer::scalar(value));
-        Self { dtype: T::DTYPE, shape: Shape::new(), span: 0..size_of::<T>(), buffer }
+        let mut scalar = Self::holding(Buffer::inline(), T::DTYPE, &[], size_of::<T>());
+        scalar.values_mut()[0] = value;
+        scalar
     }
 
     /// A tensor over the start of `memory`, without a copy.
@@ -132,8 +149,7 @@ impl Tensor {
         if held.len() < bytes || held.as_ptr().align_offset(dtype.size()) != 0 {
             return Err(misfit(held.len(), dtype, shape));
         }
-        let buffer = Arc::new(Buffer::Managed(Managed::new(memory), Charge::default()));
-        Ok(Self { dtype, shape: to_shape(shape), span: 0..bytes, buffer })
+        Ok(Self::holding(Buffer::managed(memory, Charge::default()), dtype, shape, bytes))
     }
 
     /// The type of the elements.
@@ -156,7 +172,7 @@ impl Tensor {
 
     /// Whether there are no elements.
     pub fn is_empty(&self) -> bool {
-        self.span.is_empty()
+        self.bytes.is_empty()
     }
 
     /// The length of the first axis. A scalar counts as one row.
@@ -177,7 +193,8 @@ impl Tensor {
     /// The elements as raw little-endian bytes.
     #[inline]
     pub fn bytes(&self) -> &[u8] {
-        &self.buffer.bytes()[self.span.clone()]
+        // SAFETY: the buffer keeps them alive, and nothing writes them while this tensor is borrowed.
+        unsafe { self.bytes.as_ref() }
     }
 
     /// The elements. Panics unless `T` is the tensor's type.
@@ -191,7 +208,7 @@ impl Tensor {
     #[inline]
     pub fn charge_to(&self, account: &Arc<dyn Account>) {
         // A few rows of a large buffer do not take over the whole of it.
-        if (self.span.len() >= LEAST_COUNTED_BYTES || self.buffer.bytes().len() < LEAST_COUNTED_BYTES)
+        if (self.bytes.len() >= LEAST_COUNTED_BYTES || self.buffer.bytes().len() < LEAST_COUNTED_BYTES)
             && let Some(charge) = self.buffer.charge()
         {
             charge.transfer(account, self.buffer.bytes().len());
@@ -201,7 +218,7 @@ impl Tensor {
     /// Whether writing needs no copy: nothing else holds these bytes.
     #[inline]
     pub fn is_exclusive(&mut self) -> bool {
-        Buffer::exclusive_bytes(&mut self.buffer).is_some()
+        self.buffer.is_exclusive()
     }
 
     /// Copies the bytes if anything else holds them.
@@ -217,8 +234,8 @@ impl Tensor {
     #[inline]
     pub fn bytes_mut(&mut self) -> &mut [u8] {
         self.make_exclusive().expect("no memory for a copy");
-        let bytes = Buffer::exclusive_bytes(&mut self.buffer).expect("just made exclusive");
-        &mut bytes[self.span.clone()]
+        // SAFETY: they are writable, and this tensor, which is borrowed mutably, is their one holder.
+        unsafe { self.bytes.as_mut() }
     }
 
     /// The elements, for writing. Panics unless `T` is the tensor's type.
@@ -230,7 +247,7 @@ impl Tensor {
 
     /// The same elements under another shape.
     pub fn reshaped(&self, shape: &[usize]) -> Result<Self> {
-        if Self::bytes_for(self.dtype, shape)? != self.span.len() {
+        if Self::bytes_for(self.dtype, shape)? != self.bytes.len() {
             return Err(TensorError::Mismatch(format!("cannot reshape {:?} to {shape:?}", self.shape())));
         }
         Ok(self.view(shape))
@@ -239,12 +256,18 @@ impl Tensor {
     /// A range of the first axis. Panics if there is no such axis or range.
     pub fn slice_rows(&self, rows: Range<usize>) -> Self {
         assert!(rows.start <= rows.end && rows.end <= self.shape[0]);
-        let (start, row_bytes) = (self.span.start, self.row_bytes());
-        let mut slice = self.clone();
+        let (mut slice, row_bytes) = (self.clone(), self.row_bytes());
         slice.shape[0] = rows.len();
-        slice.span = start + rows.start * row_bytes..start + rows.end * row_bytes;
+        slice.bytes = narrowed(self.bytes, rows.start * row_bytes..rows.end * row_bytes);
         slice
     }
+}
+
+#[inline]
+fn narrowed(bytes: NonNull<[u8]>, span: Range<usize>) -> NonNull<[u8]> {
+    assert!(span.start <= span.end && span.end <= bytes.len());
+    // SAFETY: it stays within `bytes`.
+    NonNull::slice_from_raw_parts(unsafe { bytes.cast().add(span.start) }, span.len())
 }
 
 fn misfit(bytes: usize, dtype: DType, shape: &[usize]) -> TensorError {

@@ -11,6 +11,16 @@ const LINE: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Register(usize);
 
+/// One result of a fused kernel.
+pub struct Output {
+    /// Its value.
+    pub register: Register,
+    /// A form with the register's own type and size.
+    pub form: Form,
+    /// Results that name the same bundle share one buffer.
+    pub bundle: Option<usize>,
+}
+
 enum Source {
     Input(usize),
     /// Where it starts among the constants.
@@ -52,10 +62,10 @@ impl Builder {
         Register(self.registers.len() - 1)
     }
 
-    /// The fused kernel that gives these registers, each under a form with its own type and size.
-    pub fn finish(mut self, mut outputs: Vec<(Register, Form)>) -> FusedKernel {
+    /// The fused kernel that gives these results.
+    pub fn finish(mut self, mut outputs: Vec<Output>) -> FusedKernel {
         // An output is a tensor, and the constants are not.
-        for (register, form) in &mut outputs {
+        for Output { register, form, .. } in &mut outputs {
             let (source, own) = &self.registers[register.0];
             assert_eq!((own.dtype, own.bytes()), (form.dtype, form.bytes()));
             if matches!(source, Source::Constant(_)) {
@@ -63,20 +73,30 @@ impl Builder {
             }
         }
         let (mut made, mut areas) = (Vec::new(), vec![None; self.registers.len()]);
-        for (Register(register), _) in &outputs {
-            if let ((Source::Call(..), form), None) = (&self.registers[*register], areas[*register]) {
-                areas[*register] = Some(FIRST_MADE + narrow(made.len()));
-                made.push(form.clone());
+        let mut bundles = Vec::new();
+        for &Output { register: Register(register), bundle, .. } in &outputs {
+            if let ((Source::Call(..), form), None) = (&self.registers[register], areas[register]) {
+                let buffer = bundles
+                    .iter()
+                    .position(|&other| bundle.is_some() && other == bundle)
+                    .unwrap_or_else(|| {
+                        bundles.push(bundle);
+                        made.push(0usize);
+                        made.len() - 1
+                    });
+                let start = made[buffer].next_multiple_of(LINE);
+                made[buffer] = start + form.bytes();
+                areas[register] = Some((FIRST_MADE + narrow(buffer), start));
             }
         }
         let first_input = FIRST_MADE + narrow(made.len());
-        let (last_readers, mut scratch) = (self.last_readers(), Scratch::default());
+        let (last_readers, mut scratch) = (self.last_readers(), ScratchPlan::default());
         let (mut places, mut calls): (Vec<Place>, _) = Default::default();
         for (register, (source, form)) in self.registers.into_iter().enumerate() {
             let (area, start) = match (&source, areas[register]) {
                 (Source::Input(position), _) => (first_input + narrow(*position), 0),
                 (Source::Constant(start), _) => (CONSTANTS, *start),
-                (Source::Call(..), Some(area)) => (area, 0),
+                (Source::Call(..), Some(place)) => place,
                 (Source::Call(..), None) => {
                     (SCRATCH, scratch.take(form.bytes(), register, last_readers[register]))
                 }
@@ -87,8 +107,7 @@ impl Builder {
                 Vec::push(&mut calls, Call { kernel, output: places[register], inputs });
             }
         }
-        let output =
-            |(register, form): (Register, _)| ((places[register.0].area - FIRST_MADE) as usize, form);
+        let output = |Output { register, form, .. }| (places[register.0], form);
         let (inputs, constants, outputs) =
             (self.inputs, self.constants, outputs.into_iter().map(output).collect());
         FusedKernel { inputs, constants, scratch_bytes: scratch.bytes, made, calls, outputs }
@@ -116,13 +135,13 @@ fn narrow(number: usize) -> u32 {
 
 /// Gives out the lowest gap that fits, so that a fused kernel goes over the same few lines again and again.
 #[derive(Default)]
-struct Scratch {
+struct ScratchPlan {
     /// The start, end and last reader of what is in use, in order of start.
     taken: Vec<(usize, usize, usize)>,
     bytes: usize,
 }
 
-impl Scratch {
+impl ScratchPlan {
     fn take(&mut self, bytes: usize, writer: usize, last_reader: usize) -> usize {
         self.taken.retain(|&(_, _, reader)| reader >= writer);
         let (mut start, mut position) = (0, 0);

@@ -7,12 +7,12 @@ mod builder;
 
 use smallvec::SmallVec;
 
-pub use self::builder::{Builder, Register};
+pub use self::builder::{Builder, Output, Register};
 use crate::kernels::prepared::Kernel;
-use crate::rows::prefetch_far;
+use crate::rows::{prefetch_all, prefetch_far};
 use crate::{DType, Form, Result, Tensor};
 
-/// Some bytes of one area. The areas are the constants, the scratch, the tensors made, and then the inputs.
+/// Some bytes of one area. The areas are the constants, the scratch, the buffers made, and then the inputs.
 #[derive(Clone, Copy)]
 struct Place {
     area: u32,
@@ -24,10 +24,10 @@ struct Place {
 const CONSTANTS: u32 = 0;
 /// The number of the area that holds a fused kernel's intermediate values.
 const SCRATCH: u32 = 1;
-/// The number of the area of the first tensor that a fused kernel makes.
+/// The number of the area of the first buffer that a fused kernel makes.
 const FIRST_MADE: u32 = 2;
 
-/// Its places lie inside their areas. Its output is in the scratch or a tensor made, and overlaps no input.
+/// Its places lie inside their areas. Its output is in the scratch or a buffer made, and overlaps no input.
 struct Call {
     kernel: Kernel,
     output: Place,
@@ -39,10 +39,25 @@ pub struct FusedKernel {
     inputs: Vec<Form>,
     constants: Vec<u64>,
     scratch_bytes: usize,
-    made: Vec<Form>,
+    /// The size of each buffer that it makes.
+    made: Vec<usize>,
     calls: Vec<Call>,
-    /// Each is a whole tensor made or input, by its position among both, under a form of its own.
-    outputs: Vec<(usize, Form)>,
+    /// Each lies in a buffer made or an input.
+    outputs: Vec<(Place, Form)>,
+}
+
+/// The memory for what passes between kernels. All of a thread's fused kernels use the same, so that it stays in the cache.
+#[derive(Default)]
+pub struct Scratch(Option<Tensor>);
+
+impl Scratch {
+    fn at_least(&mut self, bytes: usize) -> Result<&mut [u8]> {
+        self.0.take_if(|held| held.bytes().len() < bytes);
+        Ok(match &mut self.0 {
+            Some(held) => held.bytes_mut(),
+            none => none.insert(Tensor::scratch(DType::Bool, &[bytes])?).bytes_mut(),
+        })
+    }
 }
 
 impl FusedKernel {
@@ -52,19 +67,25 @@ impl FusedKernel {
     }
 
     /// Its outputs, or `None` if it does not take these inputs, or a kernel refuses them. They are left as they were.
-    pub fn run(&self, inputs: &[Tensor]) -> Option<Vec<Tensor>> {
+    pub fn run(&self, inputs: &[Tensor], scratch: &mut Scratch) -> Option<Vec<Tensor>> {
+        prefetch_all(&self.inputs);
+        prefetch_all(&self.calls);
+        prefetch_all(&self.constants);
+        inputs.iter().for_each(|input| prefetch_all(input.bytes()));
         self.calls.iter().for_each(|call| prefetch_far(&raw const *call.kernel as *const u8));
-        self.takes(inputs).then(|| self.call_all(inputs).ok()).flatten()
+        prefetch_all(&self.outputs);
+        self.takes(inputs).then(|| self.call_all(inputs, scratch).ok()).flatten()
     }
 
-    fn call_all(&self, inputs: &[Tensor]) -> Result<Vec<Tensor>> {
-        let mut scratch = Tensor::scratch(DType::Bool, &[self.scratch_bytes])?;
-        let mut made = Vec::with_capacity(self.made.len());
-        for form in &self.made {
-            made.push(Tensor::scratch(form.dtype, &form.shape)?);
+    fn call_all(&self, inputs: &[Tensor], scratch: &mut Scratch) -> Result<Vec<Tensor>> {
+        let (scratch, mut made) = (scratch.at_least(self.scratch_bytes)?, SmallVec::<[Tensor; 4]>::new());
+        for &bytes in &self.made {
+            made.push(Tensor::scratch(DType::Bool, &[bytes])?);
         }
-        let mut areas = Vec::with_capacity(FIRST_MADE as usize + made.len() + inputs.len());
-        areas.extend([self.constants.as_ptr().cast_mut().cast(), scratch.bytes_mut().as_mut_ptr()]);
+        let mut areas = SmallVec::<[*mut u8; 32]>::from_slice(&[
+            self.constants.as_ptr().cast_mut().cast(),
+            scratch.as_mut_ptr(),
+        ]);
         areas.extend(made.iter_mut().map(|tensor| tensor.bytes_mut().as_mut_ptr()));
         areas.extend(inputs.iter().map(|tensor| tensor.bytes().as_ptr().cast_mut()));
         let bytes = |place: &Place| {
@@ -82,6 +103,9 @@ impl FusedKernel {
             }
         }
         let tensor = |position: usize| made.get(position).unwrap_or_else(|| &inputs[position - made.len()]);
-        Ok(self.outputs.iter().map(|(position, form)| tensor(*position).view(&form.shape)).collect())
+        let output = |(place, form): &(Place, Form)| {
+            tensor((place.area - FIRST_MADE) as usize).part(place.start as usize, form)
+        };
+        Ok(self.outputs.iter().map(output).collect())
     }
 }

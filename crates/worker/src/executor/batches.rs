@@ -38,32 +38,32 @@ pub struct BatchRequest {
 impl Executor {
     /// Whether the step that asked for a batch is still running.
     pub fn awaits(&self, id: BatchId) -> bool {
-        self.runs.contains_key(&id.run_id)
+        self.runs.get(id.run_id).is_some()
     }
 
     /// The user of the step that asked for a batch, if it is still running. The thread's new tensors are charged to that user's steps.
     pub fn charging_steps_of(&self, id: BatchId) -> Option<(u32, Option<Charging>)> {
-        let (_, run) = self.runs.get(&id.run_id)?;
+        let run = self.runs.get(id.run_id)?;
         Some((run.tenant.id, run.holder.as_ref().map(Holder::charging_steps)))
     }
 
     /// Charges the thread's new tensors to the writes of the step that asked for a batch.
     pub fn charging_writes_of(&self, id: BatchId) -> Option<Charging> {
-        Some(self.runs.get(&id.run_id)?.1.holder.as_ref()?.charging_writes(&[]))
+        Some(self.runs.get(id.run_id)?.holder.as_ref()?.charging_writes(&[]))
     }
 
     /// Answers an [`Event::ReadBatch`] or an [`Event::ReadUpload`], once.
     pub fn batch_read(&mut self, id: BatchId, outcome: Result<Outputs>) -> Option<Event> {
-        let (table, run) = self.runs.get_mut(&id.run_id)?;
-        let instruction = &table.instructions[id.instruction as usize];
+        let run = self.runs.get_mut(id.run_id)?;
+        let instruction = &run.table.instructions[id.instruction as usize];
         match outcome {
             Ok(outputs) => {
                 // The write may have to wait for an earlier step, and so may any number of others.
                 if let (Action::ReadUpload(_), Some(holder)) = (&instruction.action, &run.holder) {
                     holder.receive(&outputs);
                 }
-                run.finish(table, &instruction.outputs, outputs);
-                self.ready.insert(id.run_id);
+                run.finish(id.instruction, outputs);
+                self.runs.wake(id.run_id);
                 None
             }
             Err(error) => {

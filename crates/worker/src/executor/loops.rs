@@ -14,7 +14,7 @@ use stepwise_tensor::Tensor;
 use super::large_rows::{SlicedRead, SlicedWrite, new_value, ready_to_send};
 use super::memory::Holder;
 use super::perform::{compute, contain_harmless_panic, contain_panic};
-use super::recorder::Ran;
+use super::run::Run;
 use super::table::Table;
 use super::{Event, Executor, RunId, Shards};
 
@@ -81,11 +81,12 @@ impl Executor {
     /// Runs a slice of the instruction that has waited longest.
     pub(super) fn advance_loop(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
         let Some(mut turn) = self.loops.pop_front() else { return };
-        let (table, run) = self.runs.get(&turn.run_id).expect("a loop ends with its run");
+        let run = self.runs.get(turn.run_id).expect("a loop ends with its run");
+        let table = &run.table;
         let instruction = &table.instructions[turn.instruction as usize];
         let charging = run.holder.as_ref().map(Holder::charging_steps);
         let outcome = match (&mut turn.work, run.needed(table, &instruction.action)) {
-            _ if run.awaited(table, instruction, shards).is_some() => Err(shard_gone(instruction)),
+            _ if run.awaited(table, turn.instruction, shards).is_some() => Err(shard_gone(instruction)),
             (Work::Rows(read), Some((workspace, id, version))) => contain_panic(instruction, || {
                 read.resume(&shards[&(workspace, id)], version, &self.thresholds)
             }),
@@ -106,11 +107,13 @@ impl Executor {
     /// Takes in what the background has done.
     pub(super) fn collect_background(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
         while let Some((turn, outcome)) = self.background.take_finished() {
-            let Some((table, run)) = self.runs.get(&turn.run_id) else { continue };
+            let Some(run @ Run { table, .. }) = self.runs.get(turn.run_id) else { continue };
             let instruction = &table.instructions[turn.instruction as usize];
             let outcome = match outcome {
                 None => Err(transient(instruction, "the system refused a thread for it")),
-                Some(_) if run.awaited(table, instruction, shards).is_some() => Err(shard_gone(instruction)),
+                Some(_) if run.awaited(table, turn.instruction, shards).is_some() => {
+                    Err(shard_gone(instruction))
+                }
                 Some(outcome) => outcome,
             };
             self.follow(turn, outcome, shards, events);
@@ -124,7 +127,8 @@ impl Executor {
         shards: &mut Shards,
         events: &mut Vec<Event>,
     ) {
-        let (table, run) = self.runs.get_mut(&turn.run_id).expect("its run is still going");
+        let run = self.runs.get_mut(turn.run_id).expect("its run is still going");
+        let table = &run.table.clone();
         let instruction = &table.instructions[turn.instruction as usize];
         // What the background has prepared is assigned or sent on this thread.
         let last_action = match (&turn.work, &instruction.action) {
@@ -141,21 +145,16 @@ impl Executor {
             })
             .map(Progress::Done);
         }
-        let (needed, written) =
-            (run.needed(table, &instruction.action), run.written(table, &instruction.action));
+        let written = run.written(table, &instruction.action);
         match outcome {
             Ok(Progress::Paused) => self.loops.push_back(turn),
             Ok(Progress::LongKernel) => self.background.submit(turn, table.clone(), run, self.recorder.now()),
             Ok(Progress::Done(outputs)) => {
-                run.finish(table, &instruction.outputs, outputs);
-                self.ready.insert(turn.run_id);
-                if let Some((trace, bytes, start)) = turn.traced {
-                    let (key, index) = (run.key, turn.instruction);
-                    self.recorder.record(
-                        trace,
-                        Ran { key, index, instruction, start, bytes, needed, written, recalled: None },
-                    );
+                run.finish(turn.instruction, outputs);
+                if let Some(traced) = turn.traced {
+                    run.record(turn.instruction, traced, &mut self.recorder);
                 }
+                self.runs.wake(turn.run_id);
                 if let Some((workspace, shard, version)) = written {
                     self.version_arrived(workspace, shard, version);
                 }

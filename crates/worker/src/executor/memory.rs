@@ -15,12 +15,14 @@ use stepwise_protocol::step::{Failure, Launch};
 use stepwise_protocol::{PlanId, WorkspaceId};
 use stepwise_shard::Shard;
 use stepwise_tensor::account::{Account, Charging, DiskSpace, charging};
-use stepwise_tensor::{Result, Tensor, TensorError, ensure};
+use stepwise_tensor::{Result, Tensor, TensorError, ensure, is_in_pool, leave_pool_room};
 
 use super::Shards;
 
 /// The nanoseconds between two measurements of the shards.
 const MEASURE_EVERY: i64 = 20_000_000;
+/// The nanoseconds between two measurements of a process that has no shards.
+const MEASURE_WITHOUT_SHARDS_EVERY: i64 = 1_000_000_000;
 /// The nanoseconds between two measurements for each shard, while old versions count. They may go at any moment, and must not
 /// then be held against anyone.
 const MEASURE_EVERY_A_SHARD: i64 = 1000;
@@ -55,6 +57,7 @@ pub(super) struct Memory {
     buffers: BTreeMap<u32, usize>,
     /// The last measurement stands between these times.
     measured: Range<i64>,
+    measured_shards: usize,
 }
 
 struct Budget {
@@ -104,7 +107,7 @@ impl Memory {
         let (taken, used, is_stale, holders) = Default::default();
         let budget = Budget { limit, taken, used, is_stale, holders };
         let (owners, programs, buffers) = Default::default();
-        Self { budget: Arc::new(budget), owners, programs, buffers, measured: 0..0 }
+        Self { budget: Arc::new(budget), owners, programs, buffers, measured: 0..0, measured_shards: 0 }
     }
 
     pub fn holder_for(&mut self, launch: &Launch) -> Arc<Holder> {
@@ -125,6 +128,7 @@ impl Memory {
 
     pub fn note_program(&mut self, plan: PlanId, bytes: usize) {
         self.programs.insert(plan, bytes);
+        self.measured = 0..0;
     }
 
     pub fn note_buffers(&mut self, bytes_by_tenant: BTreeMap<u32, usize>) {
@@ -138,10 +142,18 @@ impl Memory {
 
     /// Works out how much room the shards and programs leave, if that is due. If there is none, the shards give up what they keep
     /// only to be quick. If there is little, they spill the old rows that are pinned.
+    #[inline]
     pub fn measure(&mut self, shards: &mut Shards, now: i64) {
-        if self.measured.contains(&now) && !self.budget.is_stale.load(Relaxed) {
-            return;
+        if !self.measured.contains(&now)
+            || shards.len() != self.measured_shards
+            || self.budget.is_stale.load(Relaxed)
+        {
+            self.measure_now(shards, now);
         }
+    }
+
+    #[inline(never)]
+    fn measure_now(&mut self, shards: &mut Shards, now: i64) {
         self.budget.is_stale.store(false, Relaxed);
         let mut old = self.count(shards);
         // One slice each time keeps ahead of most jobs. Steps wait for more only if they would otherwise fail.
@@ -152,8 +164,12 @@ impl Memory {
             }
         }
         let counts = old > self.budget.limit / SLACK || !self.budget.has_room_for(0);
-        self.measured =
-            now..now + if counts { MEASURE_EVERY_A_SHARD * shards.len() as i64 } else { MEASURE_EVERY };
+        let period = match shards.len() {
+            count if counts => MEASURE_EVERY_A_SHARD * count as i64,
+            0 => MEASURE_WITHOUT_SHARDS_EVERY,
+            _ => MEASURE_EVERY,
+        };
+        (self.measured, self.measured_shards) = (now..now + period, shards.len());
     }
 
     /// Spills some pinned rows. False if every shard has too few, or the disk has no room.
@@ -170,10 +186,12 @@ impl Memory {
     fn count(&self, shards: &mut Shards) -> usize {
         // For each user, the shards' values and what is kept beside them.
         let (mut held, mut optional) = (BTreeMap::<Option<u32>, (usize, usize)>::new(), 0);
+        let mut pooled = 0;
         for ((workspace, _), shard) in shards.iter() {
             let (values, past) = held.entry(self.owners.get(workspace).map(|holder| holder.id)).or_default();
             let (needed, spare) = shard.past_bytes();
             *values += shard.value().bytes().len();
+            pooled += if is_in_pool(shard.value().bytes()) { shard.value().bytes().len() } else { 0 };
             *past += needed;
             optional += spare;
         }
@@ -192,7 +210,9 @@ impl Memory {
             holder.writes.disk.reserved.store(at_or_above - values, Relaxed);
             old += retained;
         }
-        self.budget.taken.store(values + old + self.programs.values().sum::<usize>(), Relaxed);
+        let taken = values + old + self.programs.values().sum::<usize>();
+        self.budget.taken.store(taken, Relaxed);
+        leave_pool_room(self.budget.limit.saturating_sub(taken + optional - pooled));
         if optional > 0 && !self.budget.has_room_for(optional) {
             shards.values_mut().for_each(Shard::forget_restore_point);
         }

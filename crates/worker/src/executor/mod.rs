@@ -3,6 +3,7 @@
 
 mod background;
 mod batches;
+mod frame;
 mod fusion;
 mod large_rows;
 mod loops;
@@ -11,11 +12,12 @@ mod perform;
 mod recorder;
 mod registers;
 mod run;
+mod runs;
 mod schedule;
 mod table;
 mod turn;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use stepwise_graph::NodeId;
@@ -25,6 +27,7 @@ use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, Ticket, TraceId, Variab
 use stepwise_shard::Shard;
 use stepwise_tensor::Tensor;
 use stepwise_tensor::account::Charging;
+use stepwise_tensor::fused_kernel::Scratch;
 use stepwise_trace::Timeline;
 
 use self::background::Background;
@@ -38,6 +41,7 @@ pub use self::recorder::Clock;
 use self::recorder::Recorder;
 use self::registers::{Registers, Waiter};
 use self::run::Run;
+use self::runs::Runs;
 use self::schedule::Schedule;
 use self::table::Table;
 pub(crate) use self::table::starts_by_itself;
@@ -80,10 +84,7 @@ struct Standing {
 pub struct Executor {
     tables: BTreeMap<PlanId, Tables>,
     standings: BTreeMap<WorkspaceId, Standing>,
-    run_ids: BTreeMap<StepKey, RunId>,
-    runs: BTreeMap<RunId, (Arc<Table>, Run)>,
-    /// The runs that may have something to do.
-    ready: BTreeSet<RunId>,
+    runs: Runs,
     /// Transfers that overtook their launch.
     early: BTreeMap<StepKey, Vec<Transfer>>,
     /// The instructions that wait for each version.
@@ -97,7 +98,9 @@ pub struct Executor {
     memory: Option<Memory>,
     /// Whether the last turn was a loop's.
     looped_last: bool,
-    last_run_id: RunId,
+    /// What every turn uses again: a list for an instruction's inputs, and the memory for what passes between a block's kernels.
+    inputs: Vec<Tensor>,
+    scratch: Scratch,
     schedule: Schedule,
     recorder: Recorder,
 }
@@ -119,6 +122,7 @@ impl Executor {
     /// Forgets a plan.
     pub fn uninstall(&mut self, plan: PlanId) {
         self.tables.remove(&plan);
+        self.scratch = Scratch::default();
         self.memory.iter_mut().for_each(|memory| memory.keep_programs(|other| *other != plan));
         self.schedule.keep_only(|plan| self.tables.contains_key(plan));
         self.drop_stale_registers();
@@ -216,7 +220,9 @@ impl Executor {
         };
         standing.committed = standing.committed.max(watermark.committed);
         standing.floor = standing.floor.max(watermark.floor());
-        self.early.retain(|&key, _| is_live(&self.standings, key));
+        if !self.early.is_empty() {
+            self.early.retain(|&key, _| is_live(&self.standings, key));
+        }
         true
     }
 
@@ -224,26 +230,25 @@ impl Executor {
     pub fn launch(&mut self, launch: &Launch, feeds: Vec<Tensor>) -> bool {
         let key = launch.key;
         let current = self.commit(key.workspace, key.epoch, &launch.watermark);
-        let new = current && is_live(&self.standings, key) && !self.run_ids.contains_key(&key);
+        let new = current && is_live(&self.standings, key) && self.runs.id_of(key).is_none();
         let Some(tables) = self.tables.get(&launch.plan).filter(|_| new) else { return false };
         let (table, observation) = tables.choose(launch.trace.is_some());
         let now = self.recorder.now();
         let claim = self.schedule.claim(launch.plan, launch.priority, now);
-        let mut run = Run::new(table, launch, claim, observation, feeds);
+        let mut run = Run::new(table.clone(), launch, claim, observation, feeds);
         run.holder = self.memory.as_mut().map(|memory| memory.holder_for(launch));
         self.background.note_launch(launch.priority, now);
-        self.early
-            .remove(&key)
-            .into_iter()
-            .flatten()
-            .for_each(|transfer| run.receive(table, transfer, &mut self.recorder));
+        if !self.early.is_empty() {
+            self.early
+                .remove(&key)
+                .into_iter()
+                .flatten()
+                .for_each(|early| run.receive(early, &mut self.recorder));
+        }
         if table.uses_registers {
             self.registers.note_launch(launch.plan, key);
         }
-        self.last_run_id += 1;
-        self.run_ids.insert(key, self.last_run_id);
-        self.runs.insert(self.last_run_id, (table.clone(), run));
-        self.ready.insert(self.last_run_id);
+        self.runs.add(run);
         true
     }
 
@@ -251,10 +256,11 @@ impl Executor {
     ///
     /// Rule: a transfer is matched by epoch as well as ticket. One from the past leaves nothing behind.
     pub fn deliver(&mut self, transfer: Transfer) {
-        if let Some(&run_id) = self.run_ids.get(&transfer.key) {
-            let (table, run) = self.runs.get_mut(&run_id).expect("every id has a run");
-            run.receive(table, transfer, &mut self.recorder);
-            self.ready.insert(run_id);
+        if let Some(run_id) = self.runs.id_of(transfer.key) {
+            self.runs.get_mut(run_id).expect("every id has a run").receive(transfer, &mut self.recorder);
+            // The memory limit is enforced only in a turn.
+            let is_full = || self.memory.as_ref().is_some_and(|memory| memory.culprit().is_some());
+            self.runs.queue_if(run_id, |run| run.frame.can_advance() || is_full());
         } else if is_live(&self.standings, transfer.key) {
             self.early.entry(transfer.key).or_default().push(transfer);
         }
@@ -278,38 +284,39 @@ impl Executor {
 
     fn wake(&mut self, waiters: Vec<Waiter>) {
         for (run_id, instruction) in waiters {
-            if let Some((_, run)) = self.runs.get_mut(&run_id) {
-                run.make_ready(instruction);
-                self.ready.insert(run_id);
+            if let Some(run) = self.runs.get_mut(run_id) {
+                run.frame.make_ready(instruction);
+                self.runs.wake(run_id);
             }
         }
     }
 
     /// How many earlier steps of the same plan are running here, if this step is running and its plan has owners.
     pub fn running_before(&self, key: StepKey) -> usize {
-        let run = self.run_ids.get(&key).map(|run_id| &self.runs[run_id].1);
+        let run = self.runs.id_of(key).and_then(|run_id| self.runs.get(run_id));
         run.map_or(0, |run| self.registers.running_before(run.claim.plan, key))
     }
 
     /// Whether [`Self::advance`] has anything to do.
+    #[inline]
     pub fn is_ready(&self) -> bool {
-        !self.ready.is_empty() || !self.loops.is_empty() || self.background.has_finished()
+        self.runs.has_ready() || !self.loops.is_empty() || self.background.has_finished()
     }
 
     /// Whether nothing of any step is held, apart from what an installed plan keeps for its next one.
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+        self.runs.oldest().is_none()
             && self.early.is_empty()
             && !self.registers.has_leftovers(|plan| self.tables.contains_key(plan))
     }
 
     /// Fails the steps of whoever holds the most, if others have had to take the process beyond its limit.
-    fn enforce_memory_limit(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
+    fn enforce_memory_limit(&mut self, now: i64, shards: &mut Shards, events: &mut Vec<Event>) {
         let Some(memory) = &mut self.memory else { return };
-        memory.measure(shards, self.recorder.now());
+        memory.measure(shards, now);
         let Some(culprit) = memory.culprit() else { return };
         let is_culprits = |run: &Run| run.holder.as_ref().is_some_and(|holder| Arc::ptr_eq(holder, &culprit));
-        let doomed = self.runs.iter().filter(|(_, (_, run))| is_culprits(run)).map(|(&run_id, _)| run_id);
+        let doomed = self.runs.iter().filter(|(_, run)| is_culprits(run)).map(|(run_id, _)| run_id);
         let doomed: Vec<_> = doomed.collect();
         // The last of them would otherwise seem to have been alone.
         let shortage = (doomed.len() > 1).then_some(Shortage { task: None, is_crowded: true });
@@ -326,7 +333,7 @@ impl Executor {
             // One tensor is larger than the whole process, so nothing beside it is to blame.
             return memory::is_too_large(failure).then_some(Shortage { task: None, is_crowded: false });
         }
-        let has_other_runs = self.runs.values().any(|(_, other)| other.tenant.id == run.tenant.id);
+        let has_other_runs = self.runs.iter().any(|(_, other)| other.tenant.id == run.tenant.id);
         let is_crowded = has_other_runs
             || self.background.runs_another(run.tenant.id, run_id)
             || holder.is_beside_others();
@@ -334,14 +341,12 @@ impl Executor {
     }
 
     fn end(&mut self, run_id: RunId, failure: Option<Failure>) -> Event {
-        let (table, mut run) = self.runs.remove(&run_id).expect("it was running");
+        let mut run = self.runs.remove(run_id);
         let shortage = failure.as_ref().and_then(|failure| self.shortage_of(run_id, &run, failure));
         if let Some(tables) = self.tables.get_mut(&run.claim.plan).filter(|_| failure.is_none()) {
-            tables.learn(&table, run.observation);
+            tables.learn(&run.table, run.observation);
         }
-        self.run_ids.remove(&run.key);
-        self.ready.remove(&run_id);
-        if table.uses_registers {
+        if run.table.uses_registers {
             self.registers.note_end(run.claim.plan, run.key);
             self.wake_register_waiters();
             if !self.tables.contains_key(&run.claim.plan) {
@@ -361,15 +366,14 @@ impl Executor {
 
     fn drop_stale(&mut self) {
         self.early.retain(|&key, _| is_live(&self.standings, key));
-        self.run_ids.retain(|&key, _| is_live(&self.standings, key));
-        self.runs.retain(|_, (_, run)| self.run_ids.contains_key(&run.key));
-        self.ready.retain(|run_id| self.runs.contains_key(run_id));
-        self.loops.retain(|turn| self.runs.contains_key(&turn.run_id));
-        self.background.keep_only(|run_id| self.runs.contains_key(&run_id));
+        self.runs.keep_only(|key| is_live(&self.standings, key));
+        let is_running = |run_id| self.runs.get(run_id).is_some();
+        self.loops.retain(|turn| is_running(turn.run_id));
+        self.background.keep_only(is_running);
         if let Some(memory) = &mut self.memory {
             memory.keep_only(|workspace| self.standings.contains_key(workspace));
         }
-        self.blocked.retain(|_, waiting| waiting.iter().any(|(run_id, _)| self.runs.contains_key(run_id)));
+        self.blocked.retain(|_, waiting| waiting.iter().any(|(run_id, _)| is_running(*run_id)));
         self.drop_stale_registers();
     }
 

@@ -70,16 +70,13 @@ impl Run {
 
     /// That version, if it is not there yet. A write needs it to be the newest.
     #[inline]
-    pub(super) fn awaited(
-        &self,
-        table: &Table,
-        instruction: &Instruction,
-        shards: &Shards,
-    ) -> Option<ShardVersion> {
-        let action = &instruction.action;
+    pub(super) fn awaited(&self, table: &Table, instruction: u32, shards: &Shards) -> Option<ShardVersion> {
+        let action = &table.instructions[instruction as usize].action;
         let needed @ (workspace, id, version) = self.needed(table, action)?;
-        if let (Action::ReadRowsEarly(_), &[_, slack]) = (action, &instruction.inputs[..]) {
-            let early = self.early_version(version, self.peek(slack), shards.get(&(workspace, id)));
+        if let Action::ReadRowsEarly(_) = action
+            && let Some(slack) = self.frame.inputs(table, instruction).nth(1)
+        {
+            let early = self.early_version(version, slack, shards.get(&(workspace, id)));
             return early.err().map(|version| (workspace, id, version));
         }
         let is_there = |shard: &Shard| match action {

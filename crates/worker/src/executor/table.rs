@@ -1,77 +1,199 @@
-//! A program, prepared so that running it is only counting down.
+//! A program, compiled so that running it is only counting down.
+//!
+//! A process wakes with cold caches, so all that a step reads of its program lies end to end in two small arrays.
 
-use stepwise_program::{Action, Instruction, Program, Slot};
+use std::ops::Range;
+
+use stepwise_graph::Pure;
+use stepwise_program::{Action, EdgeId, Instruction, Place, Program, Slot};
 use stepwise_protocol::VariableId;
+use stepwise_tensor::Tensor;
 
 use super::fusion::Block;
 use super::registers::Registers;
 
 /// Everything about a program that is the same in every step.
 pub(crate) struct Table {
+    /// One for each instruction.
+    pub(super) entries: Box<[Entry]>,
+    /// For each entry in turn, its inputs, its outputs, and the entries that wait for it.
+    words: Box<[u32]>,
+    /// What a step's counters begin as. See [`Frame`](super::frame::Frame).
+    pub(super) counters: Box<[u32]>,
+    pub(super) slots: usize,
+    /// How many entries a step runs. Constants are not among them, since their readers take them from here.
+    pub(super) length: usize,
+    pub(super) constants: Vec<Tensor>,
+    /// Whether its steps keep tensors for one another.
+    pub(super) uses_registers: bool,
+    pub(super) uses_shards: bool,
     pub(super) instructions: Vec<Instruction>,
     /// The id of each of the step's variables.
     pub(super) variables: Vec<VariableId>,
-    /// For each instruction, how many slots it waits for. A receive waits for one thing: its transfer.
-    pub(super) waits: Vec<u32>,
-    /// For each slot, how many times it is read.
-    pub(super) reads: Vec<u32>,
-    /// The instructions that wait for nothing.
-    pub(super) sources: Vec<u32>,
-    /// Whether its steps keep tensors for one another.
-    pub(super) uses_registers: bool,
-    /// The instructions that wait for each slot, end to end.
-    waiters: Vec<u32>,
-    waiter_starts: Vec<u32>,
-    /// For each instruction of a fused table, the operations that it runs in place of its action, if any.
-    blocks: Vec<Option<Box<Block>>>,
+}
+
+/// One compiled instruction.
+pub(super) struct Entry {
+    pub kind: Kind,
+    /// Where its inputs, outputs and successors start among the words, and where they end.
+    bounds: [u32; 4],
+}
+
+/// How an instruction is run.
+pub(super) enum Kind {
+    Receive,
+    Send(Place, EdgeId),
+    /// A straight run of prepared kernels, in place of its action.
+    Block(Box<Block>),
+    /// It may have to wait for a version of a shard, or for another step's register.
+    Stateful,
+    /// By its action, as soon as it has its inputs.
+    Other,
+}
+
+/// Where an input comes from, or where an output goes.
+#[derive(Clone, Copy)]
+pub(super) enum Operand {
+    /// A slot that is read once.
+    Moved(usize),
+    /// A slot that is read several times.
+    Shared(usize),
+    /// A slot that is never read.
+    Unread(usize),
+    /// One of [`Table::constants`].
+    Constant(usize),
+}
+
+impl Operand {
+    fn to_word(self) -> u32 {
+        let word = match self {
+            Self::Moved(index) => index << 2,
+            Self::Shared(index) => index << 2 | 1,
+            Self::Unread(index) => index << 2 | 2,
+            Self::Constant(index) => index << 2 | 3,
+        };
+        word.try_into().expect("a program fits in a message")
+    }
+
+    #[inline(always)]
+    fn from_word(&word: &u32) -> Self {
+        let index = word as usize >> 2;
+        match word & 3 {
+            0 => Self::Moved(index),
+            1 => Self::Shared(index),
+            2 => Self::Unread(index),
+            _ => Self::Constant(index),
+        }
+    }
 }
 
 impl Table {
-    pub(crate) fn new(program: Program, variables: Vec<VariableId>) -> Self {
-        let mut reads = vec![0; program.slots as usize];
-        let mut waiters = vec![Vec::new(); program.slots as usize];
-        let mut waits = Vec::with_capacity(program.instructions.len());
-        for (index, instruction) in (0u32..).zip(&program.instructions) {
-            instruction.inputs.iter().for_each(|slot| reads[slot.index()] += 1);
-            let slots = instruction.inputs.iter().chain(&instruction.after);
-            slots.clone().for_each(|slot| waiters[slot.index()].push(index));
-            waits.push(slots.count() as u32 + u32::from(matches!(instruction.action, Action::Receive)));
+    pub(crate) fn new(Program { instructions, slots }: Program, variables: Vec<VariableId>) -> Self {
+        let (slots, count) = (slots as usize, instructions.len());
+        let mut reads = vec![0; slots];
+        instructions.iter().flat_map(|it| &it.inputs).for_each(|slot| reads[slot.index()] += 1);
+        let operand = |(slot, &reads): (usize, &u32)| match reads {
+            0 => Operand::Unread(slot),
+            1 => Operand::Moved(slot),
+            _ => Operand::Shared(slot),
+        };
+        let (mut operands, mut constants) =
+            (Vec::from_iter(reads.iter().enumerate().map(operand)), Vec::new());
+        for (slot, tensor) in instructions.iter().filter_map(as_constant) {
+            operands[slot.index()] = Operand::Constant(constants.len());
+            constants.push(tensor.clone());
         }
-        let mut waiter_starts = vec![0];
-        waiters
-            .iter()
-            .for_each(|list| waiter_starts.push(waiter_starts[waiter_starts.len() - 1] + list.len() as u32));
-        let sources = (0..).zip(&waits).filter(|(_, waits)| **waits == 0).map(|(index, _)| index).collect();
-        let (instructions, waiters) = (program.instructions, waiters.concat());
-        let uses_registers =
-            instructions.iter().any(|instruction| Registers::are_used_by(&instruction.action));
+        let (waits, successors) = dependencies(&instructions, slots);
+        let (mut entries, mut words, mut ready) = (Vec::new(), Vec::new(), vec![0; count.div_ceil(32)]);
+        for (index, (instruction, successors)) in instructions.iter().zip(successors).enumerate() {
+            let mut bounds = [words.len() as u32; 4];
+            for (bound, slots) in bounds[1..].iter_mut().zip([&instruction.inputs, &instruction.outputs]) {
+                words.extend(slots.iter().map(|slot| operands[slot.index()].to_word()));
+                *bound = words.len() as u32;
+            }
+            words.extend(successors);
+            bounds[3] = words.len() as u32;
+            entries.push(Entry { kind: Kind::of(&instruction.action), bounds });
+            ready[index / 32] |=
+                u32::from(waits[index] == 0 && as_constant(instruction).is_none()) << (index % 32);
+        }
         Self {
+            entries: entries.into(),
+            words: words.into(),
+            counters: [reads, waits, ready].concat().into(),
+            slots,
+            length: count - constants.len(),
+            constants,
+            uses_registers: instructions.iter().any(|it| Registers::are_used_by(&it.action)),
+            uses_shards: instructions.iter().any(|it| it.action.shard().is_some()),
             instructions,
             variables,
-            waits,
-            reads,
-            sources,
-            uses_registers,
-            waiters,
-            waiter_starts,
-            blocks: Vec::new(),
         }
     }
 
-    pub(super) fn with_blocks(self, blocks: Vec<Option<Box<Block>>>) -> Self {
-        Self { blocks, ..self }
-    }
-
-    #[inline]
     pub(super) fn block(&self, instruction: u32) -> Option<&Block> {
-        self.blocks.get(instruction as usize)?.as_deref()
+        if let Kind::Block(block) = &self.entries[instruction as usize].kind { Some(block) } else { None }
     }
 
-    #[inline]
-    pub(super) fn waiters(&self, slot: Slot) -> &[u32] {
-        &self.waiters
-            [self.waiter_starts[slot.index()] as usize..self.waiter_starts[slot.index() + 1] as usize]
+    #[inline(always)]
+    pub(super) fn inputs(&self, instruction: u32) -> impl ExactSizeIterator<Item = Operand> {
+        self.words[self.span(instruction, 0)].iter().map(Operand::from_word)
     }
+
+    #[inline(always)]
+    pub(super) fn outputs(&self, instruction: u32) -> impl ExactSizeIterator<Item = Operand> {
+        self.words[self.span(instruction, 1)].iter().map(Operand::from_word)
+    }
+
+    #[inline(always)]
+    pub(super) fn successors(&self, instruction: u32) -> &[u32] {
+        &self.words[self.span(instruction, 2)]
+    }
+
+    #[inline(always)]
+    fn span(&self, instruction: u32, part: usize) -> Range<usize> {
+        let bounds = &self.entries[instruction as usize].bounds;
+        bounds[part] as usize..bounds[part + 1] as usize
+    }
+}
+
+impl Kind {
+    fn of(action: &Action) -> Self {
+        match *action {
+            Action::Receive => Self::Receive,
+            Action::Send { to, edge } => Self::Send(to, edge),
+            _ if action.shard().is_some() || Registers::are_used_by(action) => Self::Stateful,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// The slot and the value of a constant that waits for nothing.
+pub(super) fn as_constant(instruction: &Instruction) -> Option<(Slot, &Tensor)> {
+    match (&instruction.action, &instruction.after[..], &instruction.outputs[..]) {
+        (Action::Compute(Pure::Constant(tensor)), [], &[slot]) => Some((slot, tensor)),
+        _ => None,
+    }
+}
+
+/// For each instruction, how many things it waits for, and the instructions that wait for it. A receive waits for its transfer.
+fn dependencies(instructions: &[Instruction], slots: usize) -> (Vec<u32>, Vec<Vec<u32>>) {
+    let mut fillers = vec![None; slots];
+    for (index, instruction) in instructions.iter().enumerate().filter(|(_, it)| as_constant(it).is_none()) {
+        instruction.outputs.iter().for_each(|slot| fillers[slot.index()] = Some(index));
+    }
+    let (mut waits, mut successors) = (Vec::new(), vec![Vec::new(); instructions.len()]);
+    for (index, instruction) in (0u32..).zip(instructions) {
+        let mut count = u32::from(matches!(instruction.action, Action::Receive));
+        for filler in instruction.needs().filter_map(|slot| fillers[slot.index()]) {
+            if successors[filler].last() != Some(&index) {
+                successors[filler].push(index);
+                count += 1;
+            }
+        }
+        waits.push(count);
+    }
+    (waits, successors)
 }
 
 /// Whether a launch alone lets `program` do anything worth waking its process for: send, write, finish, or

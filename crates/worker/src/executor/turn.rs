@@ -3,20 +3,21 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use stepwise_graph::Pure;
-use stepwise_graph::ops::{Execution, Progress, needs_deadline, run_by_deadline};
+use stepwise_graph::ops::{Execution, Outputs, Progress, needs_deadline, run_by_deadline};
 use stepwise_program::Action;
-use stepwise_protocol::step::Failure;
+use stepwise_protocol::step::{Failure, Transfer};
 use stepwise_tensor::Tensor;
+use stepwise_tensor::fused_kernel::Scratch;
 
 use super::fusion::Observation;
 use super::loops::{Unfinished, Work};
 use super::memory::Holder;
 use super::perform::{ShardVersion, compute, contain_panic, effort, is_product};
-use super::recorder::{Ran, Recorder};
+use super::recorder::Recorder;
 use super::registers::Registers;
 use super::run::Run;
 use super::schedule::SLICE;
-use super::table::Table;
+use super::table::{Kind, Table};
 use super::{BatchId, BatchRequest, Event, Executor, RunId, Shards, large_rows};
 
 /// The most steps that an executor advances in one turn, before its process looks at its messages again.
@@ -44,7 +45,10 @@ struct Turn<'a> {
     recorder: &'a mut Recorder,
     events: &'a mut Vec<Event>,
     /// The inputs of the instruction in hand.
-    inputs: Vec<Tensor>,
+    inputs: &'a mut Vec<Tensor>,
+    scratch: &'a mut Scratch,
+    /// Whether enough has been done since the clock was read to read it again.
+    is_clock_due: bool,
     written: Vec<ShardVersion>,
 }
 
@@ -55,207 +59,230 @@ enum Stop {
     GaveWay,
 }
 
+/// What became of an instruction that was started.
+enum Started {
+    Done(Outputs),
+    /// It needs more turns, or another thread.
+    Deferred(Work),
+    /// It waits for data to be read.
+    Asked,
+}
+
 impl Executor {
     /// Runs the step whose turn it is, until it must wait, has had its slice, or has sent something urgent. Steps
     /// that are running ahead are taken together, so that what they send shares its writes and wake-ups.
     /// While there are loops, every other turn is a slice of one.
     pub fn advance(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
-        self.collect_background(shards, events);
-        self.enforce_memory_limit(shards, events);
-        self.looped_last = !self.loops.is_empty() && (self.ready.is_empty() || !self.looped_last);
+        if self.background.has_finished() {
+            self.collect_background(shards, events);
+        }
+        let mut now = self.recorder.now();
+        self.enforce_memory_limit(now, shards, events);
+        self.looped_last = !(self.loops.is_empty() || self.runs.has_ready() && self.looped_last);
         if self.looped_last {
             return self.advance_loop(shards, events);
         }
-        let oldest = self.runs.first_key_value().map(|(&run_id, _)| run_id);
-        let events_before = events.len();
+        let (oldest, events_before) = (self.runs.oldest(), events.len());
         for _ in 0..MOST_STEPS_TOGETHER {
-            let Some(run_id) = self.take_ready() else { return };
-            self.advance_run(run_id, shards, events, events_before);
-            if Some(run_id) == oldest || self.ready.contains(&run_id) {
+            let Some(run_id) = self.runs.take_ready(|run| self.schedule.rank(&run.claim)) else { return };
+            if self.advance_run(run_id, &mut now, shards, (events, events_before)) == Stop::GaveWay
+                || Some(run_id) == oldest
+            {
                 return;
             }
         }
     }
 
-    fn take_ready(&mut self) -> Option<RunId> {
-        if self.ready.len() < 2 {
-            return self.ready.pop_first();
-        }
-        let first =
-            *self.ready.iter().min_by_key(|&run_id| self.schedule.rank(&self.runs[run_id].1.claim))?;
-        self.ready.take(&first)
-    }
-
     fn advance_run(
         &mut self,
         run_id: RunId,
+        now: &mut i64,
         shards: &mut Shards,
-        events: &mut Vec<Event>,
-        events_before: usize,
-    ) {
-        let Self { runs, blocked, registers, loops, recorder, .. } = self;
-        let ((table, run), began) = (runs.get_mut(&run_id).expect("a ready id has a run"), recorder.now());
-        let (inputs, written) = Default::default();
-        let longest = self.background.longest_instruction(run.priority, began, &self.thresholds);
-        let _charging = run.holder.as_ref().map(Holder::charging_steps);
+        (events, events_before): (&mut Vec<Event>, usize),
+    ) -> Stop {
+        let Self { runs, blocked, registers, loops, recorder, inputs, scratch, .. } = self;
+        let (run, began) = (runs.get_mut(run_id).expect("a ready id has a run"), *now);
+        let (table, _charging) = (&run.table.clone(), run.holder.as_ref().map(Holder::charging_steps));
         let mut turn = Turn {
             run_id,
+            longest: self.background.longest_instruction(run.priority, began, &self.thresholds),
             table,
             run,
             shards,
             blocked,
             registers,
             loops,
-            longest,
             recorder,
             events,
             inputs,
-            written,
+            scratch,
+            is_clock_due: false,
+            written: Vec::new(),
         };
         let (outcome, written) = (turn.play(began, events_before), turn.written);
-        self.schedule.charge(&mut run.claim, began, recorder.now());
-        if outcome.is_err() || run.left == 0 {
-            events.push(self.end(run_id, outcome.err()));
-        } else if outcome == Ok(Stop::GaveWay) {
-            self.ready.insert(run_id);
+        inputs.clear();
+        *now = recorder.now();
+        self.schedule.charge(&mut run.claim, began, *now);
+        let stop = match outcome {
+            Ok(stop) if run.frame.left() > 0 => stop,
+            _ => {
+                events.push(self.end(run_id, outcome.err()));
+                Stop::NothingIsReady
+            }
+        };
+        if stop == Stop::GaveWay {
+            self.runs.wake(run_id);
         }
         for (workspace, shard, version) in written {
             self.version_arrived(workspace, shard, version);
         }
-        self.wake_register_waiters();
+        if table.uses_registers {
+            self.wake_register_waiters();
+        }
+        stop
     }
-}
-
-#[inline(always)]
-fn long_input_bytes(action: &Action) -> usize {
-    if matches!(action, Action::ReadRows(_)) { LONG_READ_ID_BYTES } else { LONG_INSTRUCTION_BYTES }
 }
 
 impl Turn<'_> {
     #[inline(always)]
     fn play(&mut self, began: i64, events_before: usize) -> Result<Stop, Failure> {
-        while let Some(index) = self.run.next_ready() {
-            let instruction = &self.table.instructions[index as usize];
-            if let Some(version) = self.run.awaited(self.table, instruction, self.shards) {
-                self.blocked.entry(version).or_default().push((self.run_id, index));
+        let table = self.table;
+        while let Some(index) = self.run.frame.next_ready() {
+            let kind = &table.entries[index as usize].kind;
+            if matches!(kind, Kind::Stateful) && self.must_wait(index) {
                 continue;
             }
-            if Registers::are_used_by(&instruction.action)
-                && self.registers.holds_up(self.run.position(), &instruction.action, (self.run_id, index))
+            if !matches!(kind, Kind::Send(..))
+                && (self.events.len() > events_before && self.is_long(index) || self.has_been_deaf(began))
             {
-                continue;
-            }
-            let has_news =
-                self.events.len() > events_before && !matches!(instruction.action, Action::Send { .. });
-            if has_news && self.run.input_bytes(instruction) >= long_input_bytes(&instruction.action) {
-                self.run.make_ready(index);
+                self.run.frame.make_ready(index);
                 return Ok(Stop::GaveWay);
             }
-            // Something more urgent may have come meanwhile, and only a new turn takes it in.
-            if self.start(index)?
-                && self.recorder.now() - began >= LONGEST_DEAFNESS.min(SLICE - self.run.claim.used)
-            {
-                return Ok(Stop::GaveWay);
+            let Self { run, recorder, .. } = self;
+            let traced = run.trace.map(|trace| (trace, run.frame.input_bytes(table, index), recorder.now()));
+            run.frame.take_inputs(table, index, self.inputs);
+            match self.start(index, kind)? {
+                Started::Done(outputs) => {
+                    self.inputs.clear();
+                    self.run.finish(index, outputs);
+                    if let Some(traced) = traced {
+                        self.run.record(index, traced, self.recorder);
+                    }
+                }
+                Started::Deferred(work) => {
+                    self.loops.push_back(Unfinished { run_id: self.run_id, instruction: index, work, traced })
+                }
+                Started::Asked => {}
             }
         }
         Ok(Stop::NothingIsReady)
     }
 
-    /// Runs an instruction, or hands it on if it is a loop, is long or reads data. True if it is time to look at the clock.
+    /// Whether an instruction lacks a version or a register. If so, it is woken when it is worth asking again.
+    #[inline(never)]
+    fn must_wait(&mut self, index: u32) -> bool {
+        let (action, waiter) = (&self.table.instructions[index as usize].action, (self.run_id, index));
+        if Registers::are_used_by(action) {
+            return self.registers.holds_up(self.run.position(), action, waiter);
+        }
+        let awaited = self.run.awaited(self.table, index, self.shards);
+        awaited.inspect(|&version| self.blocked.entry(version).or_default().push(waiter)).is_some()
+    }
+
+    fn is_long(&self, index: u32) -> bool {
+        let bytes = self.run.frame.input_bytes(self.table, index);
+        let reads_rows = || matches!(self.table.instructions[index as usize].action, Action::ReadRows(_));
+        bytes >= LONG_INSTRUCTION_BYTES || bytes >= LONG_READ_ID_BYTES && reads_rows()
+    }
+
+    /// Something more urgent may have come meanwhile, and only a new turn takes it in.
     #[inline(always)]
-    fn start(&mut self, index: u32) -> Result<bool, Failure> {
-        let Self { run_id, table, ref mut run, ref mut inputs, ref mut recorder, .. } = *self;
-        let instruction = &table.instructions[index as usize];
+    fn has_been_deaf(&mut self, began: i64) -> bool {
+        std::mem::take(&mut self.is_clock_due)
+            && self.recorder.now() - began >= LONGEST_DEAFNESS.min(SLICE - self.run.claim.used)
+    }
+
+    /// Runs an instruction that has taken its inputs, or hands it on if it is a loop, is long or reads data.
+    #[inline(always)]
+    fn start(&mut self, index: u32, kind: &Kind) -> Result<Started, Failure> {
+        let inputs = &mut *self.inputs;
+        Ok(match *kind {
+            Kind::Send(..) if inputs.iter().any(|input| large_rows::is_long_to_send(input, self.longest)) => {
+                Started::Deferred(Work::Copy(std::mem::take(inputs)))
+            }
+            Kind::Send(to, edge) => {
+                let mut tensors = Vec::with_capacity(inputs.len());
+                tensors.append(inputs);
+                self.events.push(Event::Send(to, Transfer { key: self.run.key, edge, tensors }));
+                Started::Done(Outputs::new())
+            }
+            Kind::Block(ref block) => {
+                self.is_clock_due = true;
+                block.run(inputs, self.scratch).map(Started::Done).unwrap_or_else(|| {
+                    self.run.observation = Observation::WrongGuess;
+                    Started::Deferred(Work::Unfused(std::mem::take(inputs)))
+                })
+            }
+            Kind::Stateful | Kind::Other => return self.start_action(index),
+            Kind::Receive => unreachable!("its transfer completes it"),
+        })
+    }
+
+    #[inline(never)]
+    fn start_action(&mut self, index: u32) -> Result<Started, Failure> {
+        let Self { run_id, table, ref mut run, ref mut inputs, .. } = *self;
+        let (instruction, id) = (&table.instructions[index as usize], BatchId { run_id, instruction: index });
         let action = &instruction.action;
-        let traced = run.trace.map(|trace| (trace, run.input_bytes(instruction), recorder.now()));
-        inputs.extend(instruction.inputs.iter().map(|&slot| run.take(slot)));
-        if let Some(trace) = run.trace
-            && let Some((_, shard, _)) = run.needed(table, action)
-        {
-            recorder.note_rows(trace, shard, action, inputs);
-        }
-        let block = table.block(index);
-        let mut defer = |work| {
-            self.loops.push_back(Unfinished { run_id, instruction: index, work, traced });
-            Ok(false)
-        };
-        if let Some((workspace, shard, version)) = run.needed(table, action)
-            && let Some(shard) = self.shards.get_mut(&(workspace, shard))
-        {
-            large_rows::reserve_for_write(action, inputs, (shard, run.key.version()))
-                .map_err(|error| Failure::new(instruction.node, error))?;
-            if let Some(work) = large_rows::instead_of(action, inputs, (shard, version), self.longest) {
-                return defer(work);
+        if let Some((workspace, shard, version)) = run.needed(table, action) {
+            if let Some(trace) = run.trace {
+                self.recorder.note_rows(trace, shard, action, inputs);
             }
-        }
-        match action {
-            Action::Compute(pure) if pure.loops() => {
-                return defer(Work::Sliced(Execution::new(pure.clone(), std::mem::take(inputs))));
-            }
-            Action::Compute(Pure::ReadBatch(read)) => {
-                let (id, inputs) = (BatchId { run_id, instruction: index }, std::mem::take(inputs));
-                self.events.push(Event::ReadBatch(BatchRequest { id, read: read.clone(), inputs }));
-                return Ok(false);
-            }
-            Action::Send { .. }
-                if inputs.iter().any(|input| large_rows::is_long_to_send(input, self.longest)) =>
-            {
-                return defer(Work::Copy(std::mem::take(inputs)));
-            }
-            Action::ReadUpload(read) => {
-                self.events.push(Event::ReadUpload(BatchId { run_id, instruction: index }, read.clone()));
-                return Ok(false);
-            }
-            _ => {}
-        }
-        let is_timed = run.left.is_multiple_of(UNTIMED_INSTRUCTIONS)
-            || block.is_some()
-            || inputs.iter().any(|input| input.bytes().len() >= LONG_INSTRUCTION_BYTES);
-        let effort = if block.is_some() { 0.0 } else { effort(action, inputs) };
-        let outputs = match (block.map(|block| block.run(inputs)), action) {
-            (Some(Some(outputs)), _) => outputs,
-            (Some(None), _) => {
-                run.observation = Observation::WrongGuess;
-                return defer(Work::Unfused(std::mem::take(inputs)));
-            }
-            (None, Action::Compute(branch @ Pure::Cond(_))) => {
-                let mut execution = Execution::new(branch.clone(), std::mem::take(inputs));
-                match contain_panic(instruction, || execution.resume_within(self.longest))? {
-                    Progress::Done(outputs) => outputs,
-                    Progress::Paused | Progress::LongKernel => return defer(Work::Sliced(execution)),
+            if let Some(shard) = self.shards.get_mut(&(workspace, shard)) {
+                large_rows::reserve_for_write(action, inputs, (shard, run.key.version()))
+                    .map_err(|error| Failure::new(instruction.node, error))?;
+                if let Some(work) = large_rows::instead_of(action, inputs, (shard, version), self.longest) {
+                    return Ok(Started::Deferred(work));
                 }
             }
-            _ if effort > self.longest => return defer(Work::Kernel(std::mem::take(inputs))),
+        }
+        let effort = effort(action, inputs);
+        self.is_clock_due |= run.frame.left().is_multiple_of(UNTIMED_INSTRUCTIONS)
+            || effort >= LONGEST_DEAFNESS as f64
+            || inputs.iter().any(|input| input.bytes().len() >= LONG_INSTRUCTION_BYTES);
+        Ok(match action {
+            Action::Compute(pure) if pure.loops() => {
+                Started::Deferred(Work::Sliced(Execution::new(pure.clone(), std::mem::take(inputs))))
+            }
+            Action::Compute(Pure::ReadBatch(read)) => {
+                let inputs = std::mem::take(*inputs);
+                self.events.push(Event::ReadBatch(BatchRequest { id, read: read.clone(), inputs }));
+                Started::Asked
+            }
+            Action::ReadUpload(read) => {
+                self.events.push(Event::ReadUpload(id, read.clone()));
+                Started::Asked
+            }
+            Action::Compute(branch @ Pure::Cond(_)) => {
+                let mut execution = Execution::new(branch.clone(), std::mem::take(inputs));
+                match contain_panic(instruction, || execution.resume_within(self.longest))? {
+                    Progress::Done(outputs) => Started::Done(outputs),
+                    Progress::Paused | Progress::LongKernel => Started::Deferred(Work::Sliced(execution)),
+                }
+            }
+            _ if effort > self.longest => Started::Deferred(Work::Kernel(std::mem::take(inputs))),
             _ if needs_deadline(effort, self.longest) && is_product(action) => {
                 let attempt = || run_by_deadline(inputs, |inputs| compute(action, inputs)).transpose();
                 match contain_panic(instruction, attempt)? {
-                    Some(outputs) => outputs,
-                    None => return defer(Work::Kernel(std::mem::take(inputs))),
+                    Some(outputs) => Started::Done(outputs),
+                    None => Started::Deferred(Work::Kernel(std::mem::take(inputs))),
                 }
             }
-            _ => contain_panic(instruction, || {
-                run.perform(table, action, inputs, self.shards, self.registers, self.events)
-            })?,
-        };
-        inputs.clear();
-        run.finish(table, &instruction.outputs, outputs);
-        self.written.extend(run.written(table, action));
-        if let Some((trace, bytes, start)) = traced {
-            let (key, needed, written) = (run.key, run.needed(table, action), run.written(table, action));
-            recorder.record(
-                trace,
-                Ran {
-                    key,
-                    index,
-                    instruction,
-                    start,
-                    bytes,
-                    needed,
-                    written,
-                    recalled: run.recalled(action),
-                },
-            );
-        }
-        Ok(is_timed || effort >= LONGEST_DEAFNESS as f64)
+            _ => {
+                let perform = || run.perform(table, action, inputs, self.shards, self.registers, self.events);
+                let outputs = contain_panic(instruction, perform)?;
+                self.written.extend(run.written(table, action));
+                Started::Done(outputs)
+            }
+        })
     }
 }

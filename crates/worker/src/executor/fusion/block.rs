@@ -7,7 +7,7 @@ use stepwise_graph::ops::Outputs;
 use stepwise_program::{Action, Instruction, Slot};
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
-use stepwise_tensor::fused_kernel::FusedKernel;
+use stepwise_tensor::fused_kernel::{FusedKernel, Scratch};
 
 use crate::executor::perform::contain_panic;
 
@@ -23,8 +23,11 @@ pub(in crate::executor) struct Block {
 impl Block {
     /// Gives just what the members would, unless they have to be run one by one.
     #[inline]
-    pub fn run(&self, inputs: &[Tensor]) -> Option<Outputs> {
-        catch_unwind(AssertUnwindSafe(|| self.fused_kernel.run(inputs))).ok().flatten().map(Outputs::from_vec)
+    pub fn run(&self, inputs: &[Tensor], scratch: &mut Scratch) -> Option<Outputs> {
+        catch_unwind(AssertUnwindSafe(|| self.fused_kernel.run(inputs, scratch)))
+            .ok()
+            .flatten()
+            .map(Outputs::from_vec)
     }
 
     #[cold]

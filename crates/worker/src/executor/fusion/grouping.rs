@@ -9,10 +9,10 @@ use stepwise_graph::Pure;
 use stepwise_graph::ops::{Known, Prepared};
 use stepwise_program::{Action, Instruction, Program, Slot};
 use stepwise_tensor::Tensor;
-use stepwise_tensor::fused_kernel::{Builder, Register};
+use stepwise_tensor::fused_kernel::{Builder, Output, Register};
 
 use super::{Block, Forms};
-use crate::executor::table::Table;
+use crate::executor::table::{Kind, Table};
 
 /// An instruction with a larger output is not fused: its fixed cost is lost in its work, and overwriting its input matters
 /// more.
@@ -41,6 +41,8 @@ struct Grouping<'a> {
     forms: &'a Forms,
     /// For each slot, the instruction that fills it.
     fillers: Vec<usize>,
+    /// For each slot, the instructions that wait for it.
+    waiters: Vec<SmallVec<[u32; 2]>>,
     roles: Vec<Role>,
 }
 
@@ -51,7 +53,11 @@ pub(super) fn fuse(table: &Table, forms: &Forms) -> Option<Table> {
     if table.instructions.iter().skip_while(is_receive).any(|instruction| is_receive(&instruction)) {
         return None;
     }
-    let mut grouping = Grouping { table, forms, fillers: vec![0; forms.len()], roles: Vec::new() };
+    let mut waiters = vec![SmallVec::new(); forms.len()];
+    for (position, instruction) in (0..).zip(&table.instructions) {
+        instruction.needs().for_each(|slot| waiters[slot.index()].push(position));
+    }
+    let mut grouping = Grouping { table, forms, waiters, fillers: vec![0; forms.len()], roles: Vec::new() };
     for (position, instruction) in table.instructions.iter().enumerate() {
         instruction.outputs.iter().for_each(|slot| grouping.fillers[slot.index()] = position);
         grouping.roles.push(grouping.role(instruction).unwrap_or(Role::Gate));
@@ -101,7 +107,7 @@ impl<'a> Grouping<'a> {
     fn sink_views(&mut self) {
         for (position, instruction) in self.table.instructions.iter().enumerate().rev() {
             if let Role::Member { prepared: Prepared::View, .. } = self.roles[position]
-                && let &[reader] = self.table.waiters(instruction.outputs[0])
+                && let [reader] = self.waiters[instruction.outputs[0].index()][..]
                 && let Role::Member { gates, .. } = &self.roles[reader as usize]
             {
                 self.roles[position] =
@@ -140,10 +146,12 @@ impl<'a> Grouping<'a> {
     }
 
     fn into_table(mut self, groups: Vec<Vec<usize>>) -> Table {
-        let (plain, mut is_fused) = (self.table, vec![false; self.roles.len()]);
-        groups.iter().flatten().for_each(|&member| is_fused[member] = true);
+        let (plain, mut block_of) = (self.table, vec![None; self.roles.len()]);
+        for members in &groups {
+            members.iter().for_each(|&member| block_of[member] = Some(members[0]));
+        }
         let mut blocks: FxHashMap<usize, Block> =
-            groups.iter().map(|members| (members[0], self.block(members))).collect();
+            groups.iter().map(|members| (members[0], self.block(members, &block_of))).collect();
         let mut slots = FxHashMap::default();
         let mut renumber = |old: &[Slot]| -> Vec<Slot> {
             let new = |&slot: &Slot| {
@@ -156,21 +164,37 @@ impl<'a> Grouping<'a> {
         for (position, old) in plain.instructions.iter().enumerate() {
             let block = blocks.remove(&position);
             let is_copied = matches!(self.roles[position], Role::Constant)
-                && plain.waiters(old.outputs[0]).iter().all(|&reader| is_fused[reader as usize]);
+                && self.waiters[old.outputs[0].index()]
+                    .iter()
+                    .all(|&reader| block_of[reader as usize].is_some());
             let (action, inputs, outputs) = match &block {
                 Some(block) => (Action::Signal, &block.inputs, &block.outputs),
-                None if is_fused[position] || is_copied => continue,
+                None if block_of[position].is_some() || is_copied => continue,
                 None => (old.action.clone(), &old.inputs, &old.outputs),
             };
             let [inputs, after, outputs] = [inputs, &old.after, outputs].map(|slots| renumber(slots));
             instructions.push(Instruction { action, inputs, after, outputs, node: old.node });
-            fused.push(block.map(Box::new));
+            fused.extend(block.map(|block| (instructions.len() - 1, Box::new(block))));
         }
-        Table::new(Program { instructions, slots: slots.len() as u32 }, plain.variables.clone())
-            .with_blocks(fused)
+        let mut table =
+            Table::new(Program { instructions, slots: slots.len() as u32 }, plain.variables.clone());
+        fused.into_iter().for_each(|(position, block)| table.entries[position].kind = Kind::Block(block));
+        table
     }
 
-    fn block(&mut self, positions: &[usize]) -> Block {
+    /// The one send or block that reads a slot outside its `own` block, if there is no other. All that it reads from there ends
+    /// its life together and is never overwritten, so it may as well be one buffer.
+    fn bundle(&self, slot: Slot, own: usize, block_of: &[Option<usize>]) -> Option<usize> {
+        let is_send = |&reader: &usize| matches!(self.table.entries[reader].kind, Kind::Send(..));
+        let readers = self.waiters[slot.index()].iter().map(|&reader| reader as usize);
+        let mut bundles =
+            readers.map(|at| block_of[at].or(Some(at).filter(is_send))).filter(|&it| it != Some(own));
+        let first = bundles.next()?;
+        first.filter(|_| bundles.all(|other| other == first))
+    }
+
+    /// `block_of` has, for each fused instruction, the position of its block's first member.
+    fn block(&mut self, positions: &[usize], block_of: &[Option<usize>]) -> Block {
         let (table, forms) = (self.table, self.forms);
         let form = |slot: Slot| forms[slot.index()].as_ref().expect("a member's forms are steady");
         let (mut builder, mut registers) = (Builder::default(), FxHashMap::<Slot, Register>::default());
@@ -199,16 +223,19 @@ impl<'a> Grouping<'a> {
             };
             registers.insert(output, result);
             members.push(member.clone());
-            if table
-                .waiters(output)
+            if self.waiters[output.index()]
                 .iter()
                 .any(|&reader| positions.binary_search(&(reader as usize)).is_err())
             {
                 outputs.push(output);
             }
         }
-        let fused_kernel =
-            builder.finish(outputs.iter().map(|slot| (registers[slot], form(*slot).clone())).collect());
+        let output = |&slot: &Slot| Output {
+            register: registers[&slot],
+            form: form(slot).clone(),
+            bundle: self.bundle(slot, positions[0], block_of),
+        };
+        let fused_kernel = builder.finish(outputs.iter().map(output).collect());
         Block { fused_kernel, members, inputs, outputs }
     }
 }

@@ -12,10 +12,10 @@ mod tests;
 
 use std::sync::Arc;
 
-use stepwise_tensor::Form;
+use stepwise_tensor::{Form, Tensor};
 
 pub(super) use self::block::Block;
-use super::table::Table;
+use super::table::{Table, as_constant};
 
 /// How many steps are watched at first. It doubles with each wrong guess.
 const WATCHED_STEPS: u32 = 3;
@@ -44,6 +44,18 @@ pub(super) enum Observation {
     WrongGuess,
 }
 
+impl Observation {
+    /// Notes the forms of an instruction's outputs, if the step is being watched.
+    #[inline]
+    pub fn note(&mut self, table: &Table, instruction: u32, outputs: &[Tensor]) {
+        if let Self::Forms(forms) = self {
+            for (slot, output) in table.instructions[instruction as usize].outputs.iter().zip(outputs) {
+                forms[slot.index()] = Some(Form::of(output));
+            }
+        }
+    }
+}
+
 impl Tables {
     pub fn new(plain: Table) -> Self {
         Self { plain: Arc::new(plain), stage: Stage::Watching(0, None), wrong_guesses: 0 }
@@ -52,7 +64,7 @@ impl Tables {
     /// The table for a step, and what the step starts out with to tell. A trace shows every operation.
     pub fn choose(&self, is_traced: bool) -> (&Arc<Table>, Observation) {
         match &self.stage {
-            Stage::Watching(..) => (&self.plain, Observation::Forms(vec![None; self.plain.reads.len()])),
+            Stage::Watching(..) => (&self.plain, Observation::Forms(vec![None; self.plain.slots])),
             Stage::Settled(_) if is_traced => (&self.plain, Observation::Nothing),
             Stage::Settled(fused) => (fused, Observation::Nothing),
         }
@@ -72,6 +84,9 @@ impl Tables {
                     .for_each(|(kept, _)| *kept = None);
                 *steps += 1;
                 if *steps >= WATCHED_STEPS << self.wrong_guesses {
+                    for (slot, constant) in self.plain.instructions.iter().filter_map(as_constant) {
+                        steady[slot.index()] = Some(Form::of(constant));
+                    }
                     let fused = grouping::fuse(&self.plain, steady);
                     self.stage = Stage::Settled(fused.map_or_else(|| self.plain.clone(), Arc::new));
                 }
