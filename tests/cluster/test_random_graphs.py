@@ -15,7 +15,7 @@ import stepwise as sw
 
 CASES = range(*map(int, os.environ.get("STEPWISE_RANDOM_GRAPHS", "60").split(":")))
 CLIENTS, STEPS, IN_FLIGHT = 3, 40, 16
-PLACERS = ["cost", "greedy", "round_robin", "flat", "nested"]
+PLACERS = ["cost", "greedy", "round_robin", "striped", "flat", "nested"]
 
 
 @pytest.fixture(scope="module", params=[1, 5], ids=["one machine", "five machines"])

@@ -15,7 +15,9 @@ use crate::{
     Cluster, EarlierTasks, Forecast, Model, Plan, Precedent, Request, Traffic, explain, memory, predict,
 };
 
-/// Owners are chosen only if they cut a step to this share, since they take more processor time than shards alone.
+/// A striped exchange is chosen if a step should take no more than this share of a direct one's time.
+const WORTH_STRIPES: f64 = 1.0;
+/// Owners of rows are chosen only if they cut a step to this share, since they take more processor time than shards alone.
 const WORTH_OWNERS: f64 = 0.95;
 /// A nested exchange replaces a flat one only if it cuts a step to this share. Each of its further hops waits for the slowest
 /// of many frames, which a forecast leaves out.
@@ -104,13 +106,23 @@ impl<'a> Drafter<'a> {
 
     /// The forms of exchange to choose among. If there are several, the direct one is the first.
     fn forms(&self, placed: &Placed, precedent: Option<&Precedent>) -> Vec<ExchangeForm> {
-        let possible = placed.ownable.forms();
+        let mut possible = placed.ownable.forms();
         let only = match (precedent.map(|it| it.choices.form), self.request.placer) {
             (Some(form), _) | (None, Placer::CostWith(form)) if possible.contains(&form) => form,
-            (None, Placer::CostWith(_)) => possible[possible.len() - 1],
+            (None, Placer::CostWith(ExchangeForm::Flat | ExchangeForm::Nested)) => {
+                possible[possible.len() - 1]
+            }
             (None, Placer::Random(seed)) => possible[seed as usize % possible.len()],
-            // Owners add work to take bytes off the links, and machines that share one host's cores have no links.
-            (None, Placer::Cost) if self.request.costs.shared_cores.is_none() => return possible,
+            (None, Placer::Cost) => {
+                // Owners of rows add work to take bytes off the links, and machines that share one host's cores have no links.
+                let has_links = self.request.costs.shared_cores.is_none();
+                possible.retain(|form| match form {
+                    ExchangeForm::Direct => true,
+                    ExchangeForm::Striped => placed.ownable.has_more_readers_than_holders(),
+                    ExchangeForm::Flat | ExchangeForm::Nested => has_links,
+                });
+                return possible;
+            }
             _ => ExchangeForm::Direct,
         };
         vec![only]
@@ -130,11 +142,14 @@ impl<'a> Drafter<'a> {
         let mut drafts = self.threads.map(forms, &judge).into_iter();
         let (mut draft, mut model, mut forecast) =
             drafts.next().expect("the direct exchange is always possible")?;
-        let mut to_beat = WORTH_OWNERS * forecast.seconds;
         for other in drafts.flatten() {
-            if other.2.seconds < to_beat {
+            let worth = match (draft.form, other.0.form) {
+                (_, ExchangeForm::Striped) => WORTH_STRIPES,
+                (ExchangeForm::Flat, _) => WORTH_NESTING,
+                _ => WORTH_OWNERS,
+            };
+            if other.2.seconds < worth * forecast.seconds {
                 (draft, model, forecast) = other;
-                to_beat = WORTH_NESTING * forecast.seconds;
             }
         }
         Ok((draft, (model, forecast)))
@@ -142,8 +157,10 @@ impl<'a> Drafter<'a> {
 
     fn draft(&self, placed: &Placed, form: ExchangeForm) -> Result<Draft, GraphError> {
         let (&Self { flow, cluster, links, .. }, costs) = (self, self.request.costs);
-        let net =
+        let mut net =
             lower::lower(flow, cluster, &placed.placement, &placed.ownable, form, self.request.memory_limit);
+        let free_bytes = |task| cluster.position(task).map_or(0, |at| placed.placement.free_bytes[at]);
+        lower::delegate_to_tasks(&mut net, costs, free_bytes);
         let net = partition::insert_transfers(net, links, costs);
         let net = partition::mirror_writes(net, &placed.standbys, links, costs);
         let fit = || {

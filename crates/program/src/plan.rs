@@ -39,6 +39,8 @@ pub enum ExchangeForm {
     Flat,
     /// Through owners, with groups of machines merging what they send on the way.
     Nested,
+    /// Rows as in [`ExchangeForm::Direct`]. Dense variables have owners on the machines that hold the rows, and share their frames.
+    Striped,
 }
 
 /// One machine's part of a plan.
@@ -52,7 +54,7 @@ pub struct MachinePlan {
     pub peers: Vec<MachineId>,
     /// The predicted bytes that it sends each of them in a step.
     pub sent_bytes: BTreeMap<MachineId, u64>,
-    /// The agent's sends that can wait for another frame to the same machine, while at least so many earlier steps are running.
+    /// The agent's sends that can wait for another to the same place, while at least so many earlier steps are running.
     pub riders: Vec<(Place, EdgeId, u32)>,
     /// The agent's sends that are for standbys, and so can let others go first.
     pub mirrored: Vec<(Place, EdgeId)>,

@@ -74,7 +74,8 @@ impl Takeover {
     /// Adds the lost machine's part to the heir's. Both have been readdressed.
     pub fn merge(self, heirs: &mut MachinePlan, mut lost: MachinePlan) {
         let for_standbys = lost.mirrored.iter_mut().map(|(to, edge)| (to, edge));
-        for (to, edge) in sends(&mut lost.agent).chain(for_standbys) {
+        let riders = lost.riders.iter_mut().map(|(to, edge, _)| (to, edge));
+        for (to, edge) in sends(&mut lost.agent).chain(for_standbys).chain(riders) {
             if let Place::Task(task) = *to {
                 *to = self.successor_of(*to);
                 edge.0 += heirs.tasks.get(&task.index).map_or(0, Program::receives);

@@ -40,7 +40,7 @@ from stepwise._session.uploads import Assignment
 from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 from stepwise.keyed import KeyedEmbedding
 
-EXCHANGES = ("direct", "flat", "nested")
+EXCHANGES = ("direct", "striped", "flat", "nested")
 PLACERS = ("cost", "greedy", "round_robin", *EXCHANGES)
 
 T = TypeVar("T")
@@ -92,7 +92,8 @@ class Session(ABC):
 
         `fetch` is a dict of tensors, a list of them or just one. `feed` lists intermediate tensors that will
         always be fed. `placer` may also be `"greedy"` or `"round_robin"`, which are kept for comparison.
-        So are `"direct"`, `"flat"` and `"nested"`, which place as `"cost"` does but fix the form of exchange.
+        So are `"direct"`, `"striped"`, `"flat"` and `"nested"`, which place as `"cost"` does but fix the
+        form of exchange.
 
         After `OutcomeUnknown` the variables may have been made, so compile it again.
         """

@@ -85,7 +85,7 @@ def parser() -> argparse.ArgumentParser:
     add("--seed", type=WHOLE, help="of the data and the first weights; default %(default)s")
     add(
         "--placer",
-        choices=["cost", "greedy", "round_robin", "hand", "direct", "flat", "nested"],
+        choices=["cost", "greedy", "round_robin", "hand", "direct", "striped", "flat", "nested"],
         help="default %(default)s; hand is for irregular",
     )
     add("--users", type=COUNT, metavar="N", help="in the crowd, or clients in the swarm; default %(default)s")

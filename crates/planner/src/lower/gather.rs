@@ -11,6 +11,9 @@ use crate::fan::{Fan, aligned_groups, local_subtrees};
 use crate::flow::Flow;
 use crate::net::{Size, WireId, Wires, Work, stripes_of};
 
+/// What a machine has to be merged goes with its gradients for an owner, if it is no larger than this.
+const MOST_RIDING_BYTES: u64 = 4 << 10;
+
 /// The result for one aligned subtree of replicas.
 #[derive(Clone, Copy)]
 struct Partial {
@@ -127,6 +130,16 @@ impl Lowering<'_> {
 
     /// Merges up one tree. Each stripe's tree has other machines as its inner nodes.
     fn merge_stripe(&mut self, merge: Merge, mut partials: Vec<Partial>, fan: Fan, stripe: usize) -> WireId {
+        let is_small = self.net.bytes([partials[0].wire]) <= MOST_RIDING_BYTES;
+        if let Some(tree) =
+            is_small.then(|| self.tree_to_an_owner(partials.iter().map(|it| it.first_replica))).flatten()
+        {
+            for (machine, sources) in tree {
+                let group = Vec::from_iter(sources.into_iter().map(|source| partials[source]));
+                partials.push(self.merge(merge, &group, Place::Agent(machine)));
+            }
+            return partials[partials.len() - 1].wire;
+        }
         while partials.len() > fan.radix {
             let leaves: Vec<u32> = partials.iter().map(|partial| partial.first_replica).collect();
             let groups = aligned_groups(&leaves, fan.radix).into_iter();

@@ -2,6 +2,7 @@
 
 mod along_shards;
 mod bags;
+mod delegate;
 mod exchange;
 mod gather;
 mod owners;
@@ -14,6 +15,7 @@ mod variables;
 use std::sync::Arc;
 
 use bags::Pools;
+pub(crate) use delegate::delegate_to_tasks;
 use exchange::Exchanges;
 pub(crate) use owners::Ownable;
 use owners::Owners;

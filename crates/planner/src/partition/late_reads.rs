@@ -19,7 +19,8 @@ pub(super) fn put_off_reads(program: &mut Program) {
     for at in reads {
         let rows = program.instructions[at].outputs[0];
         let readers = program.instructions.iter().filter(|reader| reader.needs().any(|slot| slot == rows));
-        let mut awaited = readers.map(|reader| last_arrival(reader, &arrivals));
+        let mut awaited =
+            readers.map(|reader| last_arrival(reader.needs().filter(|&it| it != rows), &arrivals));
         if let Some(Some(slot)) = awaited.next()
             && awaited.all(|other| other == Some(slot))
             && arrivals[rows.index()] != Some(slot)
@@ -35,13 +36,13 @@ fn last_arrivals(program: &Program) -> Vec<Option<Slot>> {
     for instruction in &program.instructions {
         let last = match instruction.action {
             Action::Receive => instruction.outputs.first().copied(),
-            _ => last_arrival(instruction, &arrivals),
+            _ => last_arrival(instruction.needs(), &arrivals),
         };
         instruction.outputs.iter().for_each(|slot| arrivals[slot.index()] = last);
     }
     arrivals
 }
 
-fn last_arrival(instruction: &Instruction, arrivals: &[Option<Slot>]) -> Option<Slot> {
-    instruction.needs().filter_map(|slot| arrivals[slot.index()]).max()
+fn last_arrival(slots: impl Iterator<Item = Slot>, arrivals: &[Option<Slot>]) -> Option<Slot> {
+    slots.filter_map(|slot| arrivals[slot.index()]).max()
 }

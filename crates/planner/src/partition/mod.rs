@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 pub(crate) use bundle::{Message, bundle};
 pub(crate) use mirror::mirror_writes;
-use stepwise_program::{MachineId, MachinePlan, Place};
+use stepwise_program::{Action, MachineId, MachinePlan, Place};
 pub(crate) use transfers::insert_transfers;
 
 use crate::links::Links;
@@ -49,7 +49,12 @@ pub(crate) fn machine_plans(
     }
     let mut pairs: BTreeSet<_> =
         messages.iter().map(|message| (message.from.machine(), message.to.machine())).collect();
-    for (parent, child) in launch::tree(root, machines.keys().copied().collect(), links) {
+    // Machines that write are the last to stage a step, and the others' word of theirs can go with what they send them.
+    let writes = net.work.iter().filter(|work| matches!(work.action, Some(Action::Write(..))));
+    let writers: BTreeSet<_> = writes.map(|work| work.place.machine()).collect();
+    let mut members = Vec::from_iter(machines.keys().copied());
+    members.sort_by_key(|machine| !writers.contains(machine));
+    for (parent, child) in launch::tree(root, members, links) {
         machines.entry(child).or_default().parent = Some(parent);
         machines.entry(parent).or_default().children.push(child);
         pairs.insert((parent, child));

@@ -1,34 +1,34 @@
-//! Finds the transfers that can wait for another frame to the same machine, and says for how long.
+//! Finds the sends of an agent that can wait for another to the same place, and says for how long.
 //!
-//! A plan with owners sends ids and marks to nearly every machine that it talks to, many steps before they are needed. A
-//! step's *lead* on a machine is the number of earlier steps that are still running there. Each such transfer may wait while
-//! its step's lead leaves time for the hops that come after it.
+//! An exchange sends ids to every machine and task that it involves, many steps before they are needed. A step's *lead* on
+//! a machine is the number of earlier steps that are still running there. Each such transfer may wait while its step's lead
+//! leaves time for the hops that come after it.
 
 use rustc_hash::FxHashSet;
-use stepwise_program::{Action, REACH, Register};
+use stepwise_program::{Action, Place, REACH, Register};
 
 use super::Message;
 use crate::net::{Net, Work};
 
 /// Sets [`Message::least_lead`] wherever a message runs ahead, on a link that has some other frame in every step.
 pub(super) fn find_riders(net: &Net, messages: &mut [Message]) {
-    if !net.work.iter().any(|work| matches!(work.action, Some(Action::Keep(_)))) {
+    if !net.work.iter().any(|work| matches!(work.action, Some(Action::Keep(_) | Action::Route(_)))) {
         return;
     }
     let is_ahead = runs_ahead(net);
     let leads = least_leads(net, &is_ahead);
     let can_wait = |message: &Message| message.sent.iter().all(|wire| is_ahead[wire.index()]);
-    let is_frame = |message: &Message| message.from.machine() != message.to.machine() && !message.is_mirrored;
-    let carriers = messages.iter().filter(|message| is_frame(message) && !can_wait(message));
+    let is_agents = |message: &Message| matches!(message.from, Place::Agent(_)) && !message.is_mirrored;
+    let carriers = messages.iter().filter(|message| is_agents(message) && !can_wait(message));
     let busy_links: FxHashSet<_> = carriers.map(|message| (message.from, message.to)).collect();
-    for message in messages.iter_mut().filter(|message| is_frame(message) && can_wait(message)) {
+    for message in messages.iter_mut().filter(|message| is_agents(message) && can_wait(message)) {
         let lead = message.sent.iter().map(|wire| leads[wire.index()]).max();
         message.least_lead = lead.filter(|_| busy_links.contains(&(message.from, message.to)));
     }
 }
 
 /// For each wire, whether it can be made many steps before the chain reaches its step.
-fn runs_ahead(net: &Net) -> Vec<bool> {
+pub(super) fn runs_ahead(net: &Net) -> Vec<bool> {
     let mut is_ahead = vec![false; net.wires.len()];
     for work in &net.work {
         let waits_itself = match work.action {
@@ -42,7 +42,7 @@ fn runs_ahead(net: &Net) -> Vec<bool> {
     is_ahead
 }
 
-/// For each wire that runs ahead, the lead at which it should leave. Each hop between machines is allowed one step.
+/// For each wire that runs ahead, the lead at which it should leave. Each hop from an agent is allowed one step.
 fn least_leads(net: &Net, is_ahead: &[bool]) -> Vec<u32> {
     let previewed = |work: &Work| match work.action {
         Some(Action::Preview { register, .. }) => Some(register),
@@ -58,8 +58,8 @@ fn least_leads(net: &Net, is_ahead: &[bool]) -> Vec<u32> {
             _ => 1,
         };
         let outputs = work.outputs().filter(|wire| is_ahead[wire.index()]);
-        let crosses = work.action.is_none() && net.machine(work.inputs[0]) != work.place.machine();
-        let lead = outputs.map(|wire| leads[wire.index()]).fold(own, u32::max) + u32::from(crosses);
+        let can_ride = work.action.is_none() && matches!(net.wire(work.inputs[0]).place, Place::Agent(_));
+        let lead = outputs.map(|wire| leads[wire.index()]).fold(own, u32::max) + u32::from(can_ride);
         work.needs().for_each(|wire| leads[wire.index()] = leads[wire.index()].max(lead));
     }
     leads

@@ -3,10 +3,11 @@
 use std::hash::BuildHasher;
 use std::ops::Range;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use stepwise_program::{Action, MachineId, Place};
 
+use super::piggyback::runs_ahead;
 use crate::Costs;
 use crate::fan::{Fan, even_parts};
 use crate::links::Links;
@@ -15,18 +16,27 @@ use crate::net::{Dispatch, Net, Wire, WireId, Wires, Work, stripes_of};
 /// Tensors that go from one machine to the same others, and so can share one tree's frames.
 type Multicast = (MachineId, SmallVec<[MachineId; 2]>, bool);
 
+/// Tensors of up to this size in all go straight to each of many machines, if frames go there anyway.
+const MOST_RIDING_BYTES: u64 = 1 << 10;
+
 /// Gives a net in which work reads only its own place's wires, apart from moves.
 pub(crate) fn insert_transfers(mut net: Net, links: &Links, costs: &Costs) -> Net {
+    let (is_ahead, mut busy_links) = (runs_ahead(&net), FxHashSet::default());
     let work = std::mem::take(&mut net.work);
     let mut readers = Readers::find(&work, &net.wires);
     let mut multicast_bytes: FxHashMap<Multicast, u64> = FxHashMap::default();
     for (wire, id) in net.wires.iter().zip((0..).map(WireId)) {
+        if let ([reader, others @ ..], false) = (readers.of(id), is_ahead[id.index()])
+            && others.iter().all(|other| other.machine() == reader.machine())
+        {
+            busy_links.insert((wire.place.machine(), reader.machine()));
+        }
         if wire.bundled && wire.dispatch == Dispatch::Early && readers.of(id).len() > 1 {
             *multicast_bytes.entry(multicast(wire, readers.of(id))).or_default() += wire.size.bytes;
         }
     }
     net.work.reserve(work.len() + 2 * readers.places.len());
-    let mut mover = Mover { net, copies: FxHashMap::default(), multicast_bytes, links, costs };
+    let mut mover = Mover { net, copies: FxHashMap::default(), multicast_bytes, busy_links, links, costs };
     let mut copies = vec![WireId(0); readers.places.len()];
     for mut work in work {
         for wire in work.inputs.iter_mut().chain(&mut work.after) {
@@ -98,6 +108,8 @@ struct Mover<'a> {
     /// Where the wire that is being delivered has come to so far, and its stripes.
     copies: FxHashMap<(WireId, Place), WireId>,
     multicast_bytes: FxHashMap<Multicast, u64>,
+    /// The links that have a frame in every step, whatever the shapes of the trees.
+    busy_links: FxHashSet<(MachineId, MachineId)>,
     links: &'a Links,
     costs: &'a Costs,
 }
@@ -129,6 +141,10 @@ impl Mover<'_> {
         }
         let Wire { size, node, bundled, .. } = *self.net.wire(wire);
         let together_bytes = if bundled { self.multicast_bytes[multicast] } else { size.bytes };
+        let is_busy = |&machine: &MachineId| self.busy_links.contains(&(*source, machine));
+        if bundled && together_bytes <= MOST_RIDING_BYTES && machines.iter().all(is_busy) {
+            return machines.iter().for_each(|&machine| self.cross(wire, *source, machine));
+        }
         let fan = Fan::choose(together_bytes, machines.len(), self.costs);
         if !fan.divides(size.bytes, size.rows, together_bytes) {
             return self.send_stripe(wire, *source, machines, fan, 0);

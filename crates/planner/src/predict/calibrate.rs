@@ -138,11 +138,11 @@ impl Model {
                     parts[3] += USUAL_OVERHEAD * usual;
                     continue;
                 }
-                Kind::Message { .. } => (1, 0.0, 0),
-                Kind::Frame { bytes, share, .. } => (0, share, bytes),
-                Kind::Launch { messages, frames } => (messages, f64::from(frames), 0),
+                Kind::Message { share, .. } => (share, 0.0, 0),
+                Kind::Frame { bytes, share, .. } => (0.0, share, bytes),
+                Kind::Launch { messages, frames } => (f64::from(messages), f64::from(frames), 0),
             };
-            parts[0] += f64::from(messages) * usual.message_seconds;
+            parts[0] += messages * usual.message_seconds;
             parts[1] += frames * usual.frame_seconds;
             parts[2] += bytes as f64 / usual.socket_bytes_per_second;
         }

@@ -22,6 +22,8 @@ pub struct Model {
     pub(super) places: Vec<Place>,
     pub(super) most_in_flight: u32,
     pub(super) has_owners: bool,
+    /// Whether rows have owners, which need the ids of later steps.
+    pub(super) looks_ahead: bool,
 }
 
 /// An instruction, or one end of a message.
@@ -42,8 +44,8 @@ pub(super) struct Job {
 pub(super) enum Kind {
     /// With its estimated time on an ordinary task, and the bytes from other processes that it is the first to read.
     Work { node: NodeId, name: &'static str, seconds: f64, cold_bytes: u64 },
-    /// Between a task and its agent.
-    Message { is_send: bool },
+    /// Between a task and its agent, with a share as for a frame.
+    Message { is_send: bool, share: f64 },
     /// Between agents. Its fixed cost is this share of a frame's, which is less than all if it rides with another.
     Frame { bytes: u64, is_send: bool, share: f64 },
     /// A process's share of starting a step and reporting it staged.
@@ -64,7 +66,13 @@ impl Model {
     }
 
     pub(crate) fn without_jobs(most_in_flight: u32) -> Self {
-        Self { jobs: Arc::default(), places: Vec::new(), most_in_flight, has_owners: false }
+        Self {
+            jobs: Arc::default(),
+            places: Vec::new(),
+            most_in_flight,
+            has_owners: false,
+            looks_ahead: false,
+        }
     }
 
     /// How many steps the tasks' memory has room for at once.
@@ -130,7 +138,7 @@ impl Builder {
         let [send, receive] = [(message.from, true), (message.to, false)].map(|(place, is_send)| {
             let is_local = message.from.machine() == message.to.machine();
             let kind = if is_local {
-                Kind::Message { is_send }
+                Kind::Message { is_send, share }
             } else {
                 Kind::Frame { bytes: message.bytes, is_send, share }
             };
@@ -167,6 +175,7 @@ impl Builder {
         if let Action::ReadUnlessKept(shard) | Action::ReadRowsEarly(shard) = action {
             self.owned.insert(shard.variable);
         }
+        self.model.looks_ahead |= matches!(action, Action::Preview { .. });
         let (store, writes, steps_later) = match *action {
             Action::Read(shard) | Action::ReadRows(shard) => (Store::Shard(shard), false, Some(1)),
             Action::ReadRowsEarly(shard) => (Store::Shard(shard), false, Some(REACH as u32 + 1)),

@@ -215,7 +215,7 @@ impl<'a> Simulation<'a> {
         for &follower in &job.followers {
             let next = step * jobs.len() + follower as usize;
             match job.kind {
-                Kind::Message { is_send: true } if self.counts(job) => {
+                Kind::Message { is_send: true, .. } if self.counts(job) => {
                     self.expect(self.now + self.priced.costs.message_latency_seconds, Event::Delivered(next));
                 }
                 Kind::Frame { is_send: true, bytes, share } if self.counts(job) => {

@@ -108,9 +108,10 @@ fn draw(seed: u64, parameter_machines: usize, rng: &mut Rng) -> (Planned, usize)
     };
     let per_machine = rng.pick(&[1, 2, 3, 4]);
     let cluster = cluster(parameter_machines * per_machine, per_machine * (3 + rng.below(12)), per_machine);
-    let [direct, flat, nested] =
-        [ExchangeForm::Direct, ExchangeForm::Flat, ExchangeForm::Nested].map(Placer::CostWith);
-    let placer = rng.pick(&[direct, flat, nested, flat, nested, Placer::Random(seed)]);
+    let [direct, striped, flat, nested] =
+        [ExchangeForm::Direct, ExchangeForm::Striped, ExchangeForm::Flat, ExchangeForm::Nested]
+            .map(Placer::CostWith);
+    let placer = rng.pick(&[direct, striped, flat, nested, flat, nested, Placer::Random(seed)]);
     (Planned::new(step, cluster, placer, &odd_costs(rng)), rows)
 }
 

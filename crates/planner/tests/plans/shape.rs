@@ -38,9 +38,9 @@ fn a_tower_wakes_twice_and_sends_twice() {
     for program in towers(&plan, &cluster) {
         let (mut receives, sends) = messages(program);
         receives.sort_unstable();
-        // The counter, then the rows with six weights. The ids, then the losses with seven gradients, of
-        // which the largest goes as its two factors.
-        assert_eq!((receives, sends), (vec![1, 7], vec![1, 9]));
+        // The counter, then ten machines' rows with their map and six weights. The ids, then the losses with seven
+        // gradients, of which the largest goes as its two factors.
+        assert_eq!((receives, sends), (vec![1, 17], vec![1, 9]));
     }
     let sharded: Vec<_> = homes.iter().filter(|homes| homes.len() > 1).collect();
     assert_eq!(sharded, [&Vec::from_iter(cluster.tasks[..80].iter().map(|task| task.id)); 2]);
@@ -324,9 +324,9 @@ fn in_a_nested_exchange_only_rows_and_gradients_need_frames() {
         leads.sort_unstable();
         leads
     };
-    assert_eq!(leads(45, 9), [None, Some(2), Some(3), Some(6)], "gradients, owned ids, far ids and all ids");
-    assert_eq!(leads(9, 45), [None, Some(5)], "rows and marks");
-    assert_eq!(leads(45, 46), [None, None, Some(4)], "gradients, values and near ids");
+    assert_eq!(leads(45, 9), [None, Some(3), Some(4), Some(7)], "gradients, owned ids, far ids and all ids");
+    assert_eq!(leads(9, 45), [None, Some(6)], "rows and marks");
+    assert_eq!(leads(45, 46), [None, None, Some(5)], "gradients, values and near ids");
 }
 
 #[test]
@@ -344,4 +344,26 @@ fn on_one_machine_a_tower_passes_its_rows_on_without_waiting_for_its_dense_gradi
             |it: &Instruction| matches!(it.action, Action::Send { .. }) && it.inputs[..] == sums[..];
         assert!(program.instructions.iter().any(is_send_of_sums), "{:?}", messages(program));
     }
+}
+
+#[test]
+fn on_one_host_a_step_has_one_frame_each_way_between_two_machines_and_one_message_for_each_task() {
+    let (cluster, costs) = (cluster(80, 400, 8), Costs { shared_cores: Some(32), ..Costs::default() });
+    let (plan, _) = plan_with(&Ranker::FULL.step(), &cluster, Placer::Cost, &costs).unwrap();
+    assert!(plan.description.contains("striped"), "{}", plan.description);
+    let mut unridden = BTreeMap::<_, usize>::new();
+    for (&from, part) in &plan.machines {
+        for instruction in &part.agent.instructions {
+            if let Action::Send { to, edge } = instruction.action
+                && !part.riders.iter().any(|rider| (rider.0, rider.1) == (to, edge))
+            {
+                *unridden.entry((from, to)).or_default() += 1;
+            }
+        }
+    }
+    // The dense variables' own task also hears from their owners.
+    let is_of_root = |to: Place| matches!(to, Place::Task(task) if task.machine == plan.root);
+    assert!(unridden.iter().all(|(&(_, to), &count)| count == 1 || is_of_root(to)), "{unridden:?}");
+    let frames = unridden.keys().filter(|(_, to)| matches!(to, Place::Agent(_))).count();
+    assert_eq!(frames, 2 * 50 * 10 + 2 * 9);
 }

@@ -40,8 +40,9 @@ fn run_stream(step: &Step, rows: usize, seed: u64) {
     let mut clusters = std::iter::repeat_with(|| random_cluster(&mut rng));
     let cluster = clusters.find(|it| it.tasks.last().unwrap().id.machine != MachineId(0)).unwrap();
     let placers = [seed, !seed].map(|seed| {
-        let [flat, nested] = [ExchangeForm::Flat, ExchangeForm::Nested].map(Placer::CostWith);
-        rng.pick(&[Placer::Cost, flat, nested, Placer::Random(seed), Placer::Random(seed ^ 1)])
+        let [striped, flat, nested] =
+            [ExchangeForm::Striped, ExchangeForm::Flat, ExchangeForm::Nested].map(Placer::CostWith);
+        rng.pick(&[Placer::Cost, striped, flat, nested, Placer::Random(seed), Placer::Random(seed ^ 1)])
     });
     println!("seed {seed}, {placers:?}");
     let (plans, homes) = two_plans(step, &cluster, placers, &mut rng);

@@ -33,6 +33,8 @@ pub(super) struct Staging {
     /// The agent itself, its tasks and its children, until each has staged.
     awaited: Vec<Place>,
     fetches: Vec<Tensor>,
+    /// Whether the agent's own program has yet to end.
+    is_running: bool,
 }
 
 impl Agent {
@@ -85,7 +87,13 @@ impl Agent {
         }
         self.staging.insert(
             launch.key,
-            Staging { plan: launch.plan, parent: part.plan.parent, awaited, fetches: Vec::new() },
+            Staging {
+                plan: launch.plan,
+                parent: part.plan.parent,
+                awaited,
+                fetches: Vec::new(),
+                is_running: true,
+            },
         );
     }
 
@@ -112,7 +120,9 @@ impl Agent {
                     self.outputs.push(AgentOutput::Leader(Report::Failed(key, failure)))
                 }
                 Event::Done(key, fetches) => {
-                    self.staging.entry(key).and_modify(|staging| staging.fetches = fetches);
+                    self.staging
+                        .entry(key)
+                        .and_modify(|staging| (staging.fetches, staging.is_running) = (fetches, false));
                     self.staged(key, Place::Agent(self.id()));
                     self.send_what_is_no_longer_ahead();
                 }
@@ -130,7 +140,10 @@ impl Agent {
 
     /// Sends them now. This is due once they have waited for [`LONGEST_DEFERRAL`](super::LONGEST_DEFERRAL).
     pub fn send_deferred(&mut self) {
-        self.deferred.take().into_iter().for_each(|(peer, transfer)| self.send_now(peer, transfer));
+        self.deferred
+            .take()
+            .into_iter()
+            .for_each(|(peer, transfer)| self.send_now(Place::Agent(peer), transfer));
     }
 
     /// Whether a transfer is for a standby, and the next step is here already. If not, the client may be waiting for the commit.
@@ -142,37 +155,44 @@ impl Agent {
 
     fn send(&mut self, to: Place, transfer: Transfer) {
         match to {
-            Place::Task(task) => self.outputs.push(AgentOutput::Task(task.index, ToTask::Transfer(transfer))),
             Place::Agent(peer) if self.can_defer(to, &transfer) => self.deferred.defer(peer, transfer),
-            Place::Agent(peer) if let Some(least_lead) = self.least_lead_to_ride(to, &transfer) => {
-                self.piggyback.hold(peer, transfer, least_lead)
+            _ if let Some(least_lead) = self.least_lead_to_ride(to, &transfer) => {
+                self.piggyback.hold(to, transfer, least_lead)
             }
-            Place::Agent(peer) => {
+            Place::Task(_) => self.send_now(to, transfer),
+            Place::Agent(_) => {
                 self.deferred.passed_by(&transfer);
-                self.send_now(peer, transfer);
+                self.send_now(to, transfer);
             }
         }
     }
 
-    /// Gives `None` unless the transfer can wait now for a frame that an earlier step will send the same way.
+    /// Gives `None` unless the transfer can wait now for one that an earlier step will send the same way.
     fn least_lead_to_ride(&self, to: Place, &Transfer { key, edge, .. }: &Transfer) -> Option<usize> {
         let least_lead = *self.parts.get(&self.staging.get(&key)?.plan)?.riders.get(&(to, edge))?;
-        (self.executor.running_before(key) >= least_lead).then_some(least_lead)
+        self.has_lead(key, least_lead).then_some(least_lead)
     }
 
-    fn send_now(&mut self, peer: MachineId, transfer: Transfer) {
-        self.outputs.push(AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)));
-        self.send_riders(peer);
+    /// Whether at least so many earlier steps of the same plan are still running in the agent.
+    fn has_lead(&self, key: StepKey, lead: usize) -> bool {
+        let Some(own) = self.staging.get(&key) else { return false };
+        let earlier = self.staging.range(..key).rev().take_while(|(it, _)| it.workspace == key.workspace);
+        earlier.filter(|(_, it)| it.is_running && it.plan == own.plan).take(lead).count() == lead
     }
 
-    fn send_riders(&mut self, peer: MachineId) {
-        let riders = self.piggyback.take(peer);
-        self.outputs.extend(riders.map(|transfer| AgentOutput::Peer(peer, PeerMessage::Transfer(transfer))));
+    /// Riders go last, so that the receiver comes to the urgent transfer first.
+    fn send_now(&mut self, to: Place, transfer: Transfer) {
+        self.outputs.push(addressed(to, transfer));
+        self.send_riders(to);
+    }
+
+    fn send_riders(&mut self, to: Place) {
+        self.outputs.extend(self.piggyback.take(to).map(|transfer| addressed(to, transfer)));
     }
 
     fn send_what_is_no_longer_ahead(&mut self) {
-        for peer in self.piggyback.overdue_peers(|key| self.executor.running_before(key)) {
-            self.send_riders(peer);
+        for to in self.piggyback.overdue_places(|key, lead| self.has_lead(key, lead)) {
+            self.send_riders(to);
         }
     }
 
@@ -188,5 +208,12 @@ impl Agent {
                 None => AgentOutput::Leader(Report::Staged(key, fetches)),
             });
         }
+    }
+}
+
+fn addressed(to: Place, transfer: Transfer) -> AgentOutput {
+    match to {
+        Place::Task(task) => AgentOutput::Task(task.index, ToTask::Transfer(transfer)),
+        Place::Agent(peer) => AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)),
     }
 }

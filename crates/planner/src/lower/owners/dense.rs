@@ -16,6 +16,8 @@ use crate::net::{Dispatch, Size, WireId, Wires};
 
 /// Each stripe costs every machine a tensor in and a tensor out, so a small variable has few.
 const LEAST_STRIPE_BYTES: u64 = 1 << 10;
+/// Nor is a stripe much smaller than one part in this many of all that its owner has.
+const MOST_STRIPES_FOR_AN_OWNER: u64 = 4;
 
 /// Which rows of a family's variables each owner has.
 pub(super) struct Stripes {
@@ -26,9 +28,10 @@ pub(super) struct Stripes {
 
 impl Stripes {
     /// `next_owner` is where the last small family ended, so that they do not all burden the first owners.
-    fn new(nest: Rc<Nest>, rows: usize, bytes: u64, next_owner: &mut usize) -> Self {
+    fn new(nest: Rc<Nest>, rows: usize, bytes: u64, share_bytes: u64, next_owner: &mut usize) -> Self {
         let owners = nest.owners().len();
-        let stripes = ((bytes / LEAST_STRIPE_BYTES) as usize).clamp(1, owners.min(rows));
+        let least_bytes = LEAST_STRIPE_BYTES.max(share_bytes / MOST_STRIPES_FOR_AN_OWNER);
+        let stripes = ((bytes / least_bytes) as usize).clamp(1, owners.min(rows));
         let first = if *next_owner + stripes <= owners { *next_owner } else { 0 };
         if stripes < owners {
             *next_owner = first + stripes;
@@ -65,10 +68,17 @@ impl Lowering<'_> {
         &mut self,
         family: &Family,
         nest: Rc<Nest>,
+        share_bytes: u64,
         next_owner: &mut usize,
     ) -> Team {
         let rows = if let Rows::All(rows) = family.rows { rows } else { 1 };
-        let stripes = Rc::new(Stripes::new(nest, rows, self.flow.bytes(family.served[0].into()), next_owner));
+        let stripes = Rc::new(Stripes::new(
+            nest,
+            rows,
+            self.flow.bytes(family.served[0].into()),
+            share_bytes,
+            next_owner,
+        ));
         let member =
             |owner: &NestNode| Member { place: Place::Agent(owner.machine), share: stripes.share_of(owner) };
         let mut team = Team {
@@ -156,6 +166,11 @@ impl Lowering<'_> {
         {
             let parts: Wires = node.targets.iter().filter_map(|&target| values[target]).collect();
             let join = || {
+                if let [only] = parts[..]
+                    && node.sources.is_empty()
+                {
+                    return only;
+                }
                 self.emit_pass(
                     Action::Concat,
                     Place::Agent(node.machine),
@@ -174,6 +189,27 @@ impl Lowering<'_> {
         for (leaf, value) in stripes.nest.leaves().iter().zip(values) {
             self.owners.served.insert((read, leaf.machine), value.expect("a leaf leads to every owner"));
         }
+    }
+
+    /// If the current node's replicas have owners, a tree over these subtrees of them whose every link has a frame of gradients.
+    /// Each entry merges some of the subtrees and earlier entries, on a machine. The last is on the node's site, if that is an owner's.
+    pub(in crate::lower) fn tree_to_an_owner(
+        &self,
+        first_replicas: impl Iterator<Item = u32>,
+    ) -> Option<Vec<(MachineId, Vec<usize>)>> {
+        let (nest, _) = self.owners.nests.get(&self.spread())?;
+        if !first_replicas.eq(nest.leaves().iter().map(|leaf| leaf.first_replica)) {
+            return None;
+        }
+        let site = self.site().machine();
+        let owner = nest.owners().iter().position(|it| it.machine == site).unwrap_or(nest.owners().len() - 1);
+        let on_the_way = (0..nest.nodes().len()).filter(|&node| nest.nodes()[node].owners.contains(&owner));
+        let on_the_way = Vec::from_iter(on_the_way);
+        let entry = |&node: &usize| {
+            let NestNode { machine, sources, .. } = &nest.nodes()[node];
+            (*machine, sources.iter().map(|source| on_the_way.partition_point(|it| it < source)).collect())
+        };
+        Some(on_the_way[nest.leaves().len()..].iter().map(entry).collect())
     }
 
     /// The replicas of each partial sum that [`Self::sum_through_owners`] wants, if the current node has owners.

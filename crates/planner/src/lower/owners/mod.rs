@@ -1,7 +1,7 @@
 //! Owners: agents that repeat a variable's update, so that the next step need not wait for its shards.
 //!
-//! An owner is the agent of a machine that runs replicas. It finishes the sum of some rows' gradients, applies the update
-//! to those rows, keeps the result, and serves it to the next step. The sums then go on to the shards, which update
+//! An owner is the agent of a machine that runs replicas or holds tables. It finishes the sum of some rows' gradients, applies
+//! the update to those rows, keeps the result, and serves it to the next step. The sums then go on to the shards, which update
 //! themselves as they always do. Owners run the same kernels on the same bits, so the two stay equal.
 
 mod dense;
@@ -11,6 +11,7 @@ mod tables;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, Pure, UpdateKind, Value, VariableRef};
@@ -30,6 +31,8 @@ use crate::net::{Size, WireId, Wires, Work};
 #[derive(Default)]
 pub(super) struct Owners {
     teams: Vec<Team>,
+    /// For the tasks of some replicas, their network, and the bytes that each machine has for each of its owners.
+    nests: FxHashMap<Arc<[TaskId]>, (Rc<Nest>, u64)>,
     /// The team that repeats or serves each node.
     team_of: FxHashMap<NodeId, usize>,
     /// For each read of a dense variable, its value on each machine that has replicas.
@@ -85,18 +88,24 @@ impl Lowering<'_> {
     /// Gives every family its owners, and brings them their rows as they were before the step.
     pub(super) fn appoint_owners(&mut self, ownable: &Ownable, form: ExchangeForm) {
         self.gate.clear();
-        let mut nests: FxHashMap<&[TaskId], Rc<Nest>> = FxHashMap::default();
         let mut next_stripe = 0;
-        for family in &ownable.families {
-            let nest = nests.entry(&family.spread).or_insert_with(|| {
-                let sharing = ownable.families.iter().filter(|other| other.spread == family.spread);
-                let bytes = sharing.map(|other| self.bytes_for_owners(other)).fold(0, u64::saturating_add);
-                Nest::new(&family.spread, form, bytes, self.flow.costs).into()
-            });
+        for family in ownable.families_in(form) {
+            let sharing = || ownable.families_in(form).filter(|other| other.spread == family.spread);
+            if !self.owners.nests.contains_key(&family.spread) {
+                let bytes = |family| self.bytes_for_owners(family);
+                let all_bytes = sharing().map(bytes).fold(0, u64::saturating_add);
+                let nest = match form {
+                    ExchangeForm::Striped => Nest::on(&family.spread, ownable.holders_beside(family)),
+                    _ => Nest::new(&family.spread, form, all_bytes, self.flow.costs),
+                };
+                let share_bytes = all_bytes / nest.owners().len() as u64;
+                self.owners.nests.insert(family.spread.clone(), (nest.into(), share_bytes));
+            }
+            let (nest, share_bytes) = self.owners.nests[&family.spread].clone();
             let team = match family.rows {
-                Rows::Listed(key) => self.appoint_table_owners(family, key, nest),
+                Rows::Listed(key) => self.appoint_table_owners(family, key, &nest),
                 Rows::All(_) | Rows::Scalar => {
-                    self.appoint_dense_owners(family, nest.clone(), &mut next_stripe)
+                    self.appoint_dense_owners(family, nest, share_bytes, &mut next_stripe)
                 }
             };
             let index = self.owners.teams.len();

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stepwise_graph::{NodeId, Op, Pure, TensorType, UpdateKind, Value, VariableRef};
-use stepwise_program::{ExchangeForm, TaskId};
+use stepwise_program::{ExchangeForm, MachineId, TaskId};
 
-use super::nest::Nest;
+use super::nest::{Nest, count_machines};
 use crate::flow::{Flow, Layout};
+use crate::lower::exchange::MOST_PEERS;
 use crate::place::Placement;
 
 /// The most variables that a plan's description names.
@@ -15,7 +16,9 @@ const MOST_NAMED: usize = 6;
 
 /// What owners could take over in one placement of a step.
 pub(crate) struct Ownable {
-    pub(super) families: Vec<Family>,
+    families: Vec<Family>,
+    /// For the tasks of some replicas, the machines that hold the tables which they train.
+    holders: BTreeMap<Arc<[TaskId]>, BTreeSet<MachineId>>,
     /// For each node, whether the ids of an ownable table depend on it.
     leads_to_ids: Vec<bool>,
 }
@@ -63,25 +66,59 @@ impl Ownable {
         for family in flow.nodes().filter_map(|(id, _)| finder.dense(id)) {
             join(&mut families, family);
         }
-        Self { families, leads_to_ids }
+        let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
+        for (id, node) in flow.nodes() {
+            if let Op::SumRows { variable } = node.op
+                && let Some(spread) = finder.spread(id)
+            {
+                let homes = placement.homes[variable.index()].iter();
+                holders.entry(spread.clone()).or_default().extend(homes.map(|home| home.machine));
+            }
+        }
+        Self { families, holders, leads_to_ids }
     }
 
-    /// The forms of exchange that are possible, the direct one first.
+    /// The forms of exchange that are possible, from the direct one to the least direct.
     pub fn forms(&self) -> Vec<ExchangeForm> {
         let suits =
-            |form: &ExchangeForm| self.families.iter().any(|family| Nest::is_possible(&family.spread, *form));
-        let with_owners = [ExchangeForm::Flat, ExchangeForm::Nested].into_iter().filter(suits);
-        [ExchangeForm::Direct].into_iter().chain(with_owners).collect()
+            |&form: &ExchangeForm| self.families_in(form).any(|it| Nest::is_possible(&it.spread, form));
+        let with_owners = [ExchangeForm::Striped, ExchangeForm::Flat, ExchangeForm::Nested];
+        [ExchangeForm::Direct].into_iter().chain(with_owners.into_iter().filter(suits)).collect()
+    }
+
+    /// The families that have owners in an exchange of this form.
+    pub(super) fn families_in(&self, form: ExchangeForm) -> impl Iterator<Item = &Family> {
+        self.families.iter().filter(move |family| match form {
+            ExchangeForm::Direct => false,
+            ExchangeForm::Flat | ExchangeForm::Nested => true,
+            ExchangeForm::Striped => {
+                !matches!(family.rows, Rows::Listed(_))
+                    && Nest::is_possible(&family.spread, form)
+                    && self.holders.get(&family.spread).is_some_and(|it| (2..=MOST_PEERS).contains(&it.len()))
+            }
+        })
+    }
+
+    /// Whether some replicas are on more machines than their tables. If not, a dense variable's own machine can serve them all
+    /// with no more frames than it would exchange with the owners of its stripes.
+    pub fn has_more_readers_than_holders(&self) -> bool {
+        self.holders.iter().any(|(spread, holders)| count_machines(spread) > holders.len())
+    }
+
+    /// The machines that own a family's stripes in a striped exchange.
+    pub(super) fn holders_beside(&self, family: &Family) -> &BTreeSet<MachineId> {
+        &self.holders[&family.spread]
     }
 
     /// A line for a plan's description, or nothing if the plan has no owners.
     pub fn describe(&self, flow: &Flow, form: ExchangeForm) -> String {
-        let form = match form {
+        let served = self.families_in(form).flat_map(|family| &family.served);
+        let (hosts, form) = match form {
             ExchangeForm::Direct => return String::new(),
-            ExchangeForm::Flat => "flat",
-            ExchangeForm::Nested => "nested",
+            ExchangeForm::Striped => ("tables", "striped"),
+            ExchangeForm::Flat => ("replicas", "flat"),
+            ExchangeForm::Nested => ("replicas", "nested"),
         };
-        let served = self.families.iter().flat_map(|family| &family.served);
         let variables: BTreeSet<_> = served.filter_map(|&id| flow.node(id).op.variable()).collect();
         let named = variables
             .iter()
@@ -89,7 +126,7 @@ impl Ownable {
             .map(|&variable| format!("'{}'", flow.graph.variable(variable).name));
         let rest = (variables.len() > MOST_NAMED).then(|| format!("{} more", variables.len() - MOST_NAMED));
         let names = named.chain(rest).collect::<Vec<_>>().join(", ");
-        format!("\nOwners: the replicas' machines update {names} for the next step, in a {form} exchange.")
+        format!("\nOwners: the {hosts}' machines update {names} for the next step, in a {form} exchange.")
     }
 
     pub(in crate::lower) fn leads_to_ids(&self, id: NodeId) -> bool {
