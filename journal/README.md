@@ -39,6 +39,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A hot standby, or only the changed rows](second-copies.md)
 - [One reconciler for shards](one-reconciler-for-shards.md)
 - [A shard's grace outlasts the leader](a-grace-across-leaders.md)
+- [Bulk data around the leader](parcels.md)
 - [Making a new copy of a shard that is being trained](streaming-a-shard.md)
 - [Writing checkpoints past the page cache](checkpoint-writes.md)
 - [Saving 8 GB every 30 s without anyone noticing](saving-under-training.md)

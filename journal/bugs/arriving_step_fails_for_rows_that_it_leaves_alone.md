@@ -4,7 +4,9 @@
 
 **Cause.** The ids are in the feeds, and only the leader works out the rows from them. Until it has them, [the step is taken to need all shards of its variables](arriving_step_fails_for_another_steps_shard.md).
 
-**Still open.** Without that, a step that does need the shard [has its error late](arriving_step_outlasts_its_shard.md), which is worse.
+**Still open.** But only for what the leader's connection still carries, since feeds, fetches and reads of over 64 KiB now [go around it](../parcels.md). What follows was tried before that.
+
+Without that, a step that does need the shard [has its error late](arriving_step_outlasts_its_shard.md), which is worse.
 A fix was built and taken out again. The leader listed the absent rows, and the client worked out its steps' rows and charged only the steps that touch one. The step above then succeeded, even with that machine flapping.
 But a step can need a machine for more than its rows. With the machine killed, these had their errors late, where they otherwise have them after 22 s:
 

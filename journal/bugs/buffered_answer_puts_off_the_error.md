@@ -7,7 +7,9 @@ when there is no quorum. With 5 s of a fetch in that queue and both followers ki
 [The leader's kernel now holds little](stopped_leaders_kernel_puts_off_the_error.md), but a router, a tunnel or a proxy may hold many seconds of it. TCP fills whatever queue there is: one that dropped nothing grew to over 30 s.
 Likewise a read learns of a shard that is out of reach only after the chunks that were sent before.
 
-**Still open.** Those bytes are the same as a live leader's, so the client cannot tell from its link, and without the wait no such call ever succeeded. [Pings that overtake the answer](calls_behind_a_long_answer_run_out.md) were tried, and wait in the
+**Still open.** But only for what the leader's connection still carries, since feeds, fetches and reads of over 64 KiB now [go around it](../parcels.md). What follows was tried before that.
+
+Those bytes are the same as a live leader's, so the client cannot tell from its link, and without the wait no such call ever succeeded. [Pings that overtake the answer](calls_behind_a_long_answer_run_out.md) were tried, and wait in the
 same buffers. So does a second connection. Beside a healthy fetch at 600 kbit/s, one took 20 and 24 s over its TCP and TLS handshakes alone, so a client that relied on it would give up a live leader. It was therefore not built into the client.
 The leader could keep the network's queue short if clients said how much they had read. That changes the protocol, and was not tried.
 

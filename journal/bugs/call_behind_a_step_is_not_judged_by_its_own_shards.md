@@ -7,7 +7,7 @@ A `move` of the frozen shard behind that feed had its error only after 54 s. Not
 **Cause.** A read first asks for a snapshot, which names no variable, and what a save must write is known only at its turn. So both are charged for every shard while they wait
 [in the leader's queues](step_with_a_dead_shard_waits_behind_a_long_step.md) or [behind an arriving step](read_behind_an_arriving_step_outlasts_its_shard.md). A `move` behind an arriving step is charged for none.
 
-**Still open.** No fix was built. The request for a snapshot would have to list the rows that will be read, and the leader's unasked answers every absent shard. Without the charge, a read that does need the shard had its error
-after 66 s, and later still behind a longer feed, so the charge was kept.
+**Fix.** A read now names its rows when it asks for its snapshot, and is charged only for their shards. A large feed [goes around the leader](../parcels.md), so the calls behind it reach the leader at once.
+A save is of the whole workspace, so it still counts as needing every shard. So does a read while it is itself on a thin link, which is [the arriving step's issue](arriving_step_fails_for_rows_that_it_leaves_alone.md).
 
-**Test.** `a_read_behind_a_long_step_is_not_failed_by_another_variables_shard`, in the coordinator's `tests/stalls.rs`, is expected to fail.
+**Test.** `a_read_behind_a_long_step_is_not_failed_by_another_variables_shard`, in the coordinator's `tests/stalls.rs`.

@@ -8,7 +8,9 @@ An idle cluster kept its leader on such cables. Release 0.2 loses its leaders in
 Those take it for gone, and elect another. The call starts again there, and does the same to that one. [Clients'](clients_thin_link_passes_for_silence.md) and
 [machines'](large_feed_on_a_thin_link_passes_for_silence.md) thin links are excused by the bytes that arrive, but a follower sees none of these.
 
-**Still open.** Followers that waited longer would slow every failover. So five ways to keep the queue short were built, and none was kept. The last four act on the leader's connections to clients and machines, in both directions.
+**Fix.** Large feeds, fetches and reads now [go around the leader](../parcels.md).
+
+**Tried before.** Followers that waited longer would slow every failover. So five ways to keep the queue short were built, and none was kept. The last four act on the leader's connections to clients and machines, in both directions.
 The table has one run of each, with real processes. It gives the elections during the calls, and whether those failed. The thin cables had 1,200 kbit/s, and carried 2.4 MB in all.
 
 | | A read | A feed | Four reads at once | 9.6 MB at 10 Mbit/s | 96 MB on fast cables |
@@ -25,4 +27,4 @@ Each way was also slower on fast cables, and a buffer whose size has been set is
 
 If only the leader's cable is thin, one election mends it: the read then took 5 s.
 
-**Test.** `test_a_large_read_does_not_unseat_a_leader_whose_own_link_is_thin`, in `tests/chaos/test_cut_links.py`, is expected to fail. It needs network namespaces.
+**Test.** `test_a_large_read_does_not_unseat_a_leader_whose_own_link_is_thin`, in `tests/chaos/test_cut_links.py`. It needs network namespaces.

@@ -1,6 +1,5 @@
 """Links that are cut, flap, or are slow or lossy, each in a network of its own."""
 
-from known_issues import expect_fixed, known_issue
 from runs import in_private_network
 
 
@@ -24,8 +23,7 @@ def test_an_impaired_link_really_is_slow_or_lossy_until_it_is_repaired(tmp_path)
     in_private_network("impaired_link.py", tmp_path)
 
 
-@known_issue("large_call_unseats_a_leader_on_a_thin_link")
 def test_a_large_read_does_not_unseat_a_leader_whose_own_link_is_thin(tmp_path, monkeypatch):
     monkeypatch.setenv("STEPWISE_LOG", "info")
     in_private_network("thin_masters.py", tmp_path)
-    expect_fixed((tmp_path / "cluster/leader").read_text() == "kept", "the masters elected another leader")
+    assert (tmp_path / "cluster/leader").read_text() == "kept", "the masters elected another leader"

@@ -1,10 +1,11 @@
-"""A machine that is taking a large feed over a thin link is not silent."""
+"""A machine that is taking a large plan over a thin link is not silent."""
 
 import contextlib
 import os
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from waiting import eventually
@@ -15,22 +16,22 @@ from harness.gate import hang_up
 from harness.network import Loopback
 from stepwise._local import executable
 
-FEED_BYTES = 5_000_000
+CONSTANT_BYTES = 5_000_000
 THIN_BYTES = range(300_000, 3_300_000)
-"""The part of a connection's bytes that trickles. Only a feed gets so far, and it then takes 20 s."""
+"""The part of a connection's bytes that trickles. Only a plan gets so far, and it then takes 20 s."""
 THIN_BYTES_A_SECOND = 150_000
 
 
 class ThinLink:
-    """A relay in front of a master. While a feed trickles to an agent, it holds what that agent sends.
+    """A relay in front of a master. While a plan trickles to an agent, it holds what that agent sends.
 
-    So does TCP, when the acknowledgements of the agent's heartbeats wait in a queue behind the feed.
+    So does TCP, when the acknowledgements of the agent's heartbeats wait in a queue behind the plan.
     """
 
     def __init__(self, master):
         self.master, self.listener = master, socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
-        self.feed_began, self.feed_passed = threading.Event(), threading.Event()
+        self.plan_began, self.plan_passed = threading.Event(), threading.Event()
         threading.Thread(target=self.accept, daemon=True).start()
 
     def close(self):
@@ -70,11 +71,11 @@ class ThinLink:
                 passed += len(data)
                 if passed in THIN_BYTES:
                     is_clear.clear()
-                    self.feed_began.set()
+                    self.plan_began.set()
                     time.sleep(len(data) / THIN_BYTES_A_SECOND)
                 elif passed >= THIN_BYTES.stop:
                     is_clear.set()
-                    self.feed_passed.set()
+                    self.plan_passed.set()
         is_clear.set()
         hang_up(caller)
 
@@ -90,7 +91,7 @@ def started(folder, role, *flags):
         node.kill()
 
 
-def test_the_leader_keeps_a_machine_that_is_taking_a_large_feed(tmp_path, monkeypatch):
+def test_the_leader_keeps_a_machine_that_is_taking_a_large_plan(tmp_path, monkeypatch):
     monkeypatch.setenv("STEPWISE_LOG", "info")
     host = Loopback().add_host()
     with contextlib.ExitStack() as stack:
@@ -103,25 +104,15 @@ def test_the_leader_keeps_a_machine_that_is_taking_a_large_feed(tmp_path, monkey
         stack.enter_context(started(tmp_path, "agent", f"--join={link.address}", *tasks))
         eventually(lambda: b"a machine joined" in master.log.read_bytes())
 
-        g = sw.Graph()
-        total = sw.sum(g.input("x", (FEED_BYTES // 8,), "float64"))
+        total = sw.Graph().input("x", (), "float64") * np.random.default_rng(0).random(CONSTANT_BYTES // 8)
         session = stack.enter_context(sw.connect(link.address, "w"))
-        step = session.compile(updates=g.variable("v", (), "float64").add(total))
-        feeds = {"x": np.random.default_rng(0).random(FEED_BYTES // 8)}
-        future = step.submit(feeds)
+        stack.enter_context(ThreadPoolExecutor(1)).submit(lambda: session.compile(total.sum()).run({"x": 1}))
 
         def losses():
             return master.log.read_bytes().count(b"lost a machine")
 
-        def keep_feeding_until(condition):
-            nonlocal future
-            if future.done():
-                future = step.submit(feeds)
-            return condition()
-
-        eventually(lambda: keep_feeding_until(link.feed_began.is_set))
+        eventually(link.plan_began.is_set)
         before = losses()
-        eventually(lambda: keep_feeding_until(lambda: losses() > before or link.feed_passed.is_set()))
+        eventually(lambda: losses() > before or link.plan_passed.is_set())
         was_kept = losses() == before
-        future.cancel()
-    assert was_kept, "the leader gave the machine up while its feed was still arriving"
+    assert was_kept, "the leader gave the machine up while its plan was still arriving"

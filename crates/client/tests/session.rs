@@ -1,5 +1,8 @@
 //! A session against scripted masters, under a fake clock.
 
+#[path = "session/parcels.rs"]
+mod parcels;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -11,6 +14,7 @@ use stepwise_protocol::client::{
     Allowance, CallId, CompiledId, Error, FIRST_UNASKED_PING, Move, Reply, Request, SessionId, SnapshotId,
     Subject,
 };
+use stepwise_protocol::parcel::DepotRequest;
 use stepwise_protocol::stalls::{ArrivingSteps, Headway, Stalls, Work};
 use stepwise_protocol::{Generation, Rows, StepNumber};
 use stepwise_tensor::Tensor;
@@ -33,6 +37,10 @@ struct World {
     seen: Vec<(LinkId, CallId, Request)>,
     outcomes: BTreeMap<CallId, Outcome>,
     step: CompiledId,
+    /// What depots have been asked, and have yet to answer.
+    asked: Vec<(LinkId, DepotRequest)>,
+    /// The links on which a frozen leader has been pinged.
+    unanswered_pings: Vec<LinkId>,
 }
 
 impl World {
@@ -61,6 +69,8 @@ impl World {
             seen: vec![],
             outcomes: BTreeMap::new(),
             step,
+            asked: vec![],
+            unanswered_pings: vec![],
         };
         world.pass(1);
         assert_eq!(world.outcomes.remove(&compile), Some(Ok(Reply::Done)), "the redirect is followed");
@@ -72,6 +82,8 @@ impl World {
         while let Some(output) = self.session.poll() {
             match output {
                 Output::Connect(link, address) => drop(self.links.insert(link, address)),
+                Output::ConnectToDepot(..) => {}
+                Output::AskDepot(link, request) => self.asked.push((link, request)),
                 Output::Close(link) => drop(self.links.remove(&link)),
                 Output::Finish(call, outcome) => assert!(self.outcomes.insert(call, outcome).is_none()),
                 Output::Send(link, call, request) => self.serve(link, call, request),
@@ -82,7 +94,7 @@ impl World {
     fn serve(&mut self, link: LinkId, call: CallId, request: Request) {
         let master = self.links[&link].as_str();
         if self.frozen.contains(&master) {
-            return;
+            return self.unanswered_pings.extend((request == Request::Ping).then_some(link));
         }
         let outcome = match &request {
             _ if master != self.leader => Some(Err(Error::NotLeader(Some(self.leader.into())))),
@@ -223,30 +235,6 @@ fn a_lone_call_waits_for_as_long_as_its_answer_is_arriving() {
         world.answer(step, committed());
         assert_eq!(world.outcomes[&step], outcome);
     }
-}
-
-#[test]
-fn a_read_waits_for_as_long_as_its_chunks_are_arriving_but_vouches_for_no_other_call() {
-    let chunk = |snapshot| Request::Read(snapshot, "v".into(), Rows::Range(0..1));
-    let waits = |third: &dyn Fn([SnapshotId; 2]) -> Request| {
-        let mut world = World::new();
-        let snapshots = [1, 2].map(|number| {
-            let pin = world.call(Request::Pin);
-            world.answer(pin, Ok(Reply::Pinned(SnapshotId(number), Default::default())));
-            SnapshotId(pin.0)
-        });
-        let calls = [chunk(snapshots[0]), chunk(snapshots[0]), third(snapshots)].map(|it| world.call(it));
-        let link = world.seen[0].0;
-        world.frozen.push("a");
-        for _ in 0..60 {
-            world.pass(1);
-            world.session.receiving(world.now, link);
-        }
-        !world.outcomes.contains_key(&calls[2])
-    };
-    assert!(waits(&|[own, _]| chunk(own)));
-    assert!(!waits(&|[_, other]| chunk(other)));
-    assert!(!waits(&|_| Request::Save));
 }
 
 #[test]

@@ -23,6 +23,7 @@ use crate::health::Health;
 use crate::io::{Effect, StoreCall, StoreCallId};
 use crate::late_calls::LateCalls;
 use crate::outbox::Outbox;
+use crate::parcels::Parcels;
 use crate::settings::{Leadership, Settings};
 use crate::sharing::lone_turn::LoneTurn;
 use crate::sharing::precedence::Precedence;
@@ -60,6 +61,7 @@ pub(super) struct Context {
     pub installs: BTreeMap<PlanId, WorkspaceId>,
     pub store_calls: BTreeMap<StoreCallId, Option<WorkspaceId>>,
     pub late_calls: LateCalls,
+    pub parcels: Parcels,
     /// How many installed plans use each task.
     pub plans_on: BTreeMap<TaskId, u32>,
     pub demand: Demand,
@@ -109,6 +111,7 @@ impl Context {
             installs: BTreeMap::new(),
             store_calls: BTreeMap::new(),
             late_calls: LateCalls::default(),
+            parcels: Parcels::default(),
             plans_on: BTreeMap::new(),
             demand: Demand::default(),
             incoming: BTreeMap::new(),

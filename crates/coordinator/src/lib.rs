@@ -30,6 +30,7 @@ mod io;
 mod late_calls;
 mod monitoring;
 mod outbox;
+mod parcels;
 mod planner;
 mod plans;
 mod settings;
@@ -265,6 +266,7 @@ impl Coordinator {
         self.cx.forget_old_strikes();
         self.count_usage();
         self.expel_clients();
+        self.review_parcels();
         self.dirty.extend(self.workspaces.keys());
     }
 

@@ -40,6 +40,8 @@ pub struct Settings {
     pub queued_steps: usize,
     /// The most bytes of feeds that a workspace may hold.
     pub queued_bytes: usize,
+    /// The largest answer to a read that goes by way of the leader.
+    pub inline_bytes: usize,
     /// How long an agent may be silent before its machine is given up.
     pub silence: Duration,
     /// The most machines that send their heartbeats straight to the leader. The others' come through these.
@@ -83,6 +85,7 @@ impl Default for Settings {
             in_flight: 16,
             queued_steps: 4096,
             queued_bytes: 1 << 30,
+            inline_bytes: stepwise_protocol::parcel::INLINE_BYTES,
             silence: Duration::from_secs(3),
             most_relays: 128,
             patience: Duration::from_secs(12),

@@ -13,6 +13,7 @@ const LAYERS: &[&[&str]] = &[
         "planner",
         "io",
         "late_calls",
+        "parcels",
         "outbox",
         "settings",
         "wait",

@@ -76,12 +76,17 @@ impl FedIds {
     /// For each variable, the ids that these feeds may lead to, or `None` if they are unknown or many. Some may be out of
     /// range.
     pub fn evaluate(&self, feeds: &[Tensor]) -> Vec<Option<Vec<i64>>> {
+        self.evaluate_known(|position| Some(&feeds[position]))
+    }
+
+    /// The same, if `feed` gives only some of them.
+    pub fn evaluate_known<'a>(&self, feed: impl Fn(usize) -> Option<&'a Tensor>) -> Vec<Option<Vec<i64>>> {
         let mut room = MOST_IDS_IN_ALL;
         let mut evaluate = |sources: &Vec<Source>| {
             let mut ids = Vec::new();
             for Source { origin, functions } in sources {
                 let start = match origin {
-                    Origin::Feed(position) => &feeds[*position],
+                    Origin::Feed(position) => feed(*position)?,
                     Origin::Constant(tensor) => tensor,
                 };
                 if ids.len() + start.len() > MOST_IDS {

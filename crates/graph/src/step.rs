@@ -55,6 +55,14 @@ impl Step {
 
     /// Checks that there is one feed for each input, of the right type and shape.
     pub fn check_feeds(&self, feeds: &[Tensor]) -> Result<(), GraphError> {
+        self.check_feed_layouts(feeds.iter().map(|feed| (feed.dtype(), feed.shape())))
+    }
+
+    /// The same, from just the type and shape of each.
+    pub fn check_feed_layouts<'a>(
+        &self,
+        feeds: impl ExactSizeIterator<Item = (stepwise_tensor::DType, &'a [usize])>,
+    ) -> Result<(), GraphError> {
         if let Some(&missing) = self.feeds.get(feeds.len()) {
             return Err(self.graph.blame(missing, "it was not fed"));
         }
@@ -65,12 +73,13 @@ impl Step {
                 feeds.len()
             )));
         }
-        for (&input, feed) in self.feeds.iter().zip(feeds) {
+        for (&input, (dtype, shape)) in self.feeds.iter().zip(feeds) {
             let ty = self.graph.type_of(input.into());
-            if !ty.admits(feed) {
-                return Err(self
-                    .graph
-                    .blame(input, format!("it takes {ty}, but was fed {}", TensorType::of(feed))));
+            if !ty.admits_layout(dtype, shape) {
+                return Err(self.graph.blame(
+                    input,
+                    format!("it takes {ty}, but was fed {}", TensorType::fixed(dtype, shape)),
+                ));
             }
         }
         Ok(())

@@ -44,12 +44,16 @@ impl TensorType {
 
     /// Whether the tensor has this type, with any length for an axis that varies.
     pub fn admits(&self, tensor: &Tensor) -> bool {
-        self.dtype == tensor.dtype()
-            && self.dims.len() == tensor.shape().len()
+        self.admits_layout(tensor.dtype(), tensor.shape())
+    }
+
+    pub(crate) fn admits_layout(&self, dtype: DType, shape: &[usize]) -> bool {
+        self.dtype == dtype
+            && self.dims.len() == shape.len()
             && self
                 .dims
                 .iter()
-                .zip(tensor.shape())
+                .zip(shape)
                 .all(|(dim, &length)| dim.known().is_none_or(|known| known == length))
     }
 

@@ -228,8 +228,11 @@ pub struct LossEntry {
 
 /// The memory that tensors take, counting the small ones fairly.
 pub fn weight(tensors: &[Tensor]) -> usize {
-    tensors.iter().map(|tensor| tensor.bytes().len() + 256).sum()
+    tensors.iter().map(|tensor| tensor.bytes().len() + TENSOR_OVERHEAD_BYTES).sum()
 }
+
+/// What a tensor that a master holds counts for, beside its values.
+pub const TENSOR_OVERHEAD_BYTES: usize = 256;
 
 impl Metadata {
     /// The generation that the last rollback began.

@@ -232,10 +232,9 @@ async fn read_requests(
         let is_large = bytes > LARGE_MESSAGE_BYTES;
         let mut large = if is_large { Some(share.room_for_large_message().await) } else { None };
         share.turn().await;
-        // A message has a little more in it than the tensors that its sender thinks of.
         let most = share.message_bytes();
-        let input = match Limit::MessageBytes.check(bytes as u64, most as u64) {
-            Err(exceeded) if bytes > most + most / 64 + 1024 => {
+        let input = match Limit::check_message(bytes as u64, most as u64) {
+            Err(exceeded) => {
                 large.take();
                 // The refusal goes first, since the rest of the message is read only at the user's pace.
                 let refusal = Input::Refused(id, receiver.peek().await?, exceeded.into());
@@ -268,7 +267,14 @@ async fn read_requests(
             }
         };
         // Any other request may take the coordinator a long time, which is known only afterwards.
-        let is_quick = matches!(input, Input::Request(_, _, Request::Submit(_) | Request::Ping));
+        let is_quick = matches!(
+            input,
+            Input::Request(
+                _,
+                _,
+                Request::Submit(_) | Request::Ping | Request::Collected(_) | Request::Forward(_)
+            )
+        );
         let waiting = if is_quick { None } else { Some(share.room_for_request().await) };
         if !is_quick {
             share.turn().await;

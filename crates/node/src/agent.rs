@@ -86,7 +86,8 @@ impl AgentProcess {
         let leader_token = children.end_token();
         let mesh = Mesh::bind(listen, security.clone(), poll.registry(), Token(leader_token.0 + 1))?;
         let address = advertised(advertise, mesh.address()?)?;
-        let uploads = UploadServer::start(upload_listen, security.clone())?;
+        let depot = stepwise_worker::Depot::default();
+        let uploads = UploadServer::start(upload_listen, security.clone(), depot.clone())?;
         let upload_address =
             format!("{}:{}", address.rsplit_once(':').map_or(&*address, |it| it.0), uploads.port());
         let lives: Vec<_> =
@@ -113,8 +114,11 @@ impl AgentProcess {
         let relayed_answers = watch::Sender::new(());
         let leader_events =
             leader::start(masters, security, join.subscribe(), relayed_answers.subscribe(), waker)?;
-        let agent =
-            Agent::new(lives).with_clock(super::clock).on_host(host).isolating_users(memory_bytes, spawner);
+        let agent = Agent::new(lives)
+            .with_depot(depot)
+            .with_clock(super::clock)
+            .on_host(host)
+            .isolating_users(memory_bytes, spawner);
         let next_tick = Instant::now();
         Ok(Self {
             agent,
@@ -217,6 +221,7 @@ impl AgentProcess {
                 let (cluster, machine) = (welcome.cluster, welcome.machine);
                 if self.agent.welcome(welcome) {
                     self.mesh.identify(cluster.0, machine.0);
+                    self.uploads.report_to(&reports);
                     self.reports = Some(reports);
                     self.speak();
                     self.heartbeat(false);

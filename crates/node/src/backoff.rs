@@ -43,11 +43,6 @@ struct Window {
 }
 
 impl Backoff {
-    /// The most bytes a second that steps have been found to bear, if they have ever suffered.
-    pub fn ceiling(&self) -> Option<f64> {
-        self.limit
-    }
-
     /// The rate for a save that would otherwise go at `wanted`.
     pub fn limit(&self, wanted: f64) -> f64 {
         self.limit.map_or(wanted, |limit| limit.clamp(wanted / MOST_STRETCH, wanted))

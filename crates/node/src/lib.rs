@@ -7,6 +7,7 @@ mod children;
 mod code_pages;
 mod data;
 mod delays;
+mod depot_server;
 mod forks;
 mod halts;
 mod heap;

@@ -301,7 +301,7 @@ impl TaskProcess {
                 }
                 self.channel.queue(message);
             }
-            TaskOutput::Bulk(bytes, transfer) => self.bulk.push(bytes, *transfer),
+            TaskOutput::Bulk(transfer) => self.bulk.push(*transfer),
             TaskOutput::UseStore(location) => self.store.locate(location),
             TaskOutput::ExpectStore(identity) => self.store.expect(identity),
             TaskOutput::ShareStore(share) => self.store.share(share),

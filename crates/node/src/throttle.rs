@@ -1,38 +1,45 @@
 //! Holds back a task's bulk transfers while steps suffer from them: the pieces of a new copy, and the reads of a scrub.
 //!
-//! Unlike a save, neither has a time by which it should end. So they go at full speed until [`Backoff`] sets a limit.
+//! Unlike a save, neither has a time by which it should end. So they go at full speed, and rest whenever steps have lost more than
+//! their share of time. Each rest shows how steps go without them, so steps that are slow for another reason soon hold nothing back.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use stepwise_protocol::coverage::Probe;
 
-use super::backoff::Backoff;
-
-/// The rate of transfers is measured over this long.
-const MEASURED: Duration = Duration::from_secs(1);
-/// A transfer is taken to use the link for this long after its turn has ended.
-const LINGER: Duration = Duration::from_millis(300);
+/// The share of their rate that steps may lose to new copies and scrubs.
+const TOLERATED_LOSS: f64 = 0.2;
+/// Those rest for at least this long at a time, which is enough to see how steps then go.
+const LEAST_REST: Duration = Duration::from_millis(500);
+/// A transfer is taken to use the link for this long after it has begun.
+const LINGER: Duration = Duration::from_millis(200);
+/// The usual time between steps is an average over about this many.
+const USUAL_STEPS: f64 = 16.0;
+/// A gap between two steps counts for no more than this beyond the usual, and as much again as is usual. The rest may be a pause in training.
+const LONGEST_DELAY: Duration = Duration::from_millis(500);
 
 /// A queue of transfers, which leave in order.
 pub(super) struct Throttle<T> {
-    /// Each has its size in bytes. Whoever asked for one waits for it, which bounds this.
-    waiting: VecDeque<(usize, T)>,
-    backoff: Backoff,
-    /// When each recent transfer began, and its size.
-    recent: VecDeque<(Instant, usize)>,
-    /// When the last transfer has had its share of time, and the next may begin.
-    turn_ends: Instant,
+    /// Whoever asked for one waits for it, which bounds this.
+    waiting: VecDeque<T>,
+    in_use_until: Instant,
+    last_step: Option<Instant>,
+    /// The seconds that steps have lately taken beside no transfer, and how many those were. Both fade.
+    usual: (f64, f64),
+    /// The seconds that steps have lost, beyond their share.
+    debt: f64,
+    rest_ends: Instant,
 }
 
 impl<T> Throttle<T> {
     pub fn new(now: Instant) -> Self {
-        let (waiting, backoff, recent) = Default::default();
-        Self { waiting, backoff, recent, turn_ends: now }
+        let (waiting, last_step, usual, debt) = Default::default();
+        Self { waiting, in_use_until: now, last_step, usual, debt, rest_ends: now }
     }
 
-    pub fn push(&mut self, bytes: usize, transfer: T) {
-        self.waiting.push_back((bytes, transfer));
+    pub fn push(&mut self, transfer: T) {
+        self.waiting.push_back(transfer);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -40,14 +47,26 @@ impl<T> Throttle<T> {
     }
 
     pub fn note_step_ended(&mut self, now: Instant) {
-        let is_in_use = !self.recent.is_empty() && now < self.turn_ends + LINGER;
-        let bytes = self.recent.iter().map(|&(_, bytes)| bytes as f64);
-        self.backoff.note_step_ended(now, is_in_use.then(|| bytes.sum::<f64>() / MEASURED.as_secs_f64()));
+        let Some(began) = self.last_step.replace(now) else { return };
+        let (gap, (seconds, steps)) = ((now - began).as_secs_f64(), self.usual);
+        let usual = seconds / steps.max(1.0);
+        let gap = gap.min(2.0 * usual + LONGEST_DELAY.as_secs_f64());
+        if self.in_use_until <= began {
+            let kept = 1.0 - 1.0 / USUAL_STEPS;
+            self.usual = (kept * seconds + gap, kept * steps + 1.0);
+            return;
+        }
+        // Steps end in bursts, so a few quick ones may make up for a slow one.
+        let least_debt = TOLERATED_LOSS * LEAST_REST.as_secs_f64();
+        self.debt = (self.debt + (1.0 - TOLERATED_LOSS) * gap - usual).max(-least_debt);
+        if self.debt >= least_debt {
+            self.rest_ends = now + Duration::from_secs_f64(std::mem::take(&mut self.debt) / TOLERATED_LOSS);
+        }
     }
 
     /// How long the first transfer must still wait, if there is one.
     pub fn delay(&self, now: Instant, are_steps_running: bool) -> Option<Duration> {
-        let turn = if are_steps_running { self.turn_ends } else { now };
+        let turn = if are_steps_running { self.rest_ends } else { now };
         self.waiting.front().map(|_| turn.saturating_duration_since(now))
     }
 
@@ -56,12 +75,8 @@ impl<T> Throttle<T> {
         if Probe::TransferGaveWay.hit_if(!self.delay(now, are_steps_running)?.is_zero()) {
             return None;
         }
-        let (bytes, transfer) = self.waiting.pop_front()?;
-        while self.recent.pop_front_if(|(began, _)| now - *began > MEASURED).is_some() {}
-        self.recent.push_back((now, bytes));
-        let seconds = self.backoff.ceiling().map_or(0.0, |rate| bytes as f64 / rate);
-        self.turn_ends = now + Duration::from_secs_f64(seconds);
-        Some(transfer)
+        self.in_use_until = now + LINGER;
+        self.waiting.pop_front()
     }
 }
 
@@ -69,10 +84,9 @@ impl<T> Throttle<T> {
 mod tests {
     use super::*;
 
-    const PIECE_BYTES: usize = 2_000_000;
     const MILLISECOND: Duration = Duration::from_millis(1);
 
-    /// The megabytes and the steps a second in the last minute of three. From the tenth second on, pieces go one at a
+    /// The megabytes and the steps a second in the last minute of three. From the tenth second on, pieces of 2 MB go one at a
     /// time over a link of 200 MB/s. `step_millis` says how long a step takes while a piece is on the link, and while none is.
     fn copy_beside_steps(step_millis: impl Fn(bool) -> f64) -> (f64, f64) {
         let began = Instant::now();
@@ -81,7 +95,7 @@ mod tests {
         for millis in 0..180_000 {
             let (now, is_counted) = (began + MILLISECOND * millis, u32::from(millis >= 120_000));
             if millis == link_free_at {
-                throttle.push(PIECE_BYTES, ());
+                throttle.push(());
             }
             if throttle.admit(now, true).is_some() {
                 link_free_at = millis + 10;
@@ -112,8 +126,8 @@ mod tests {
     #[test]
     fn nothing_waits_while_no_steps_run() {
         let now = Instant::now();
-        let mut throttle = Throttle { turn_ends: now + LINGER, ..Throttle::new(now) };
-        throttle.push(PIECE_BYTES, ());
+        let mut throttle = Throttle { rest_ends: now + LINGER, ..Throttle::new(now) };
+        throttle.push(());
         assert_eq!((throttle.admit(now, true), throttle.admit(now, false)), (None, Some(())));
     }
 }

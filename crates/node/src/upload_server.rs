@@ -1,5 +1,5 @@
-//! An agent's port for clients' arrays. It puts them in the store, on a thread of its own, so that they pass through
-//! neither the leader nor the agent's loop.
+//! An agent's port for clients. It puts their arrays in the store and serves their parcels, on threads of its own, so that those pass
+//! through neither the leader nor the agent's loop.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -8,17 +8,21 @@ use std::time::{Duration, Instant};
 
 use stepwise_checkpoint::Store;
 use stepwise_protocol::Piece;
-use stepwise_protocol::control::StoreShare;
+use stepwise_protocol::control::{Report, StoreShare};
 use stepwise_protocol::upload::{
     UploadAnswer, UploadBudget, UploadGrant, UploadId, UploadMessage, part_path,
 };
 use stepwise_transport::{Connection, Listener, Security};
-use tokio::sync::{Semaphore, watch};
+use stepwise_worker::Depot;
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
+use super::depot_server::{DepotServer, Reports};
 use super::store_shares::{SHARE_POLL, StoreShares, folder_of};
 use super::{WorkerError, new_incarnation};
 
+/// The most threads on which an agent serves clients.
+const MOST_THREADS: usize = 4;
 /// Users share no limit here, so none can keep another out. Without TLS everyone is one user.
 const CONNECTIONS_A_USER: usize = 256;
 /// What one user's pieces may take of the agent's memory. A larger piece goes alone.
@@ -48,12 +52,14 @@ struct Lease {
 /// What is left of one user's limits.
 struct Share {
     connections: Semaphore,
+    depot_links: Semaphore,
     bytes: Semaphore,
 }
 
 pub(super) struct UploadServer {
     port: u16,
     grants: watch::Sender<Grants>,
+    reports: watch::Sender<Reports>,
     tidied_at: Instant,
     store_shares: Arc<Mutex<StoreShares>>,
 }
@@ -67,8 +73,16 @@ struct Upload {
 
 impl UploadServer {
     /// The agent's own port has been checked for exposure, and this one is on the same interface.
-    pub(super) fn start(address: SocketAddr, security: Security) -> Result<Self, WorkerError> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    pub(super) fn start(address: SocketAddr, security: Security, depot: Depot) -> Result<Self, WorkerError> {
+        let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("clients")
+            .enable_all()
+            .build()?;
+        let reports = watch::Sender::new(None);
+        let depot = DepotServer { depot, reports: reports.subscribe() };
+        runtime.spawn(depot.clone().keep_ticking());
         let mut listener = runtime.block_on(Listener::bind(&address.to_string(), security, true))?;
         let (port, (grants, watched)) = (listener.local_addr().port(), watch::channel(Grants::new()));
         let accept = async move {
@@ -78,14 +92,20 @@ impl UploadServer {
                 let share = shares.entry(connection.peer.to_string()).or_insert_with(|| {
                     Arc::new(Share {
                         connections: Semaphore::new(CONNECTIONS_A_USER),
+                        depot_links: Semaphore::new(CONNECTIONS_A_USER),
                         bytes: Semaphore::new(BYTES_A_USER),
                     })
                 });
-                tokio::spawn(serve(connection, watched.clone(), share.clone()));
+                tokio::spawn(serve(connection, watched.clone(), share.clone(), depot.clone()));
             }
         };
         std::thread::Builder::new().name("uploads".into()).spawn(move || runtime.block_on(accept))?;
-        Ok(Self { port, grants, tidied_at: Instant::now(), store_shares: Arc::default() })
+        Ok(Self { port, grants, reports, tidied_at: Instant::now(), store_shares: Arc::default() })
+    }
+
+    /// Follows a welcome from a leader.
+    pub(super) fn report_to(&self, reports: &mpsc::UnboundedSender<Report>) {
+        self.reports.send_replace(Some(reports.downgrade()));
     }
 
     pub(super) fn port(&self) -> u16 {
@@ -121,12 +141,24 @@ impl UploadServer {
 }
 
 /// Any failure closes the connection, and the client then tries another machine.
-async fn serve(connection: Connection, mut grants: watch::Receiver<Grants>, share: Arc<Share>) -> Option<()> {
-    let _connection = share.connections.try_acquire().ok()?;
+async fn serve(
+    connection: Connection,
+    mut grants: watch::Receiver<Grants>,
+    share: Arc<Share>,
+    depot: DepotServer,
+) -> Option<()> {
+    let permit = share.connections.try_acquire().ok()?;
     let (mut answers, mut messages) = connection.split::<UploadAnswer, UploadMessage>();
     timeout(GRANT_WAIT, messages.next_size()).await.ok()?.ok().filter(|&bytes| bytes <= MOST_BEGIN_BYTES)?;
-    let UploadMessage::Begin(id) = timeout(GRANT_WAIT, messages.recv()).await.ok()?.ok()? else {
-        return None;
+    let id = match timeout(GRANT_WAIT, messages.recv()).await.ok()?.ok()? {
+        UploadMessage::Begin(id) => id,
+        UploadMessage::Depot => {
+            // Idle links to the depot must leave room for uploads.
+            let _link = share.depot_links.try_acquire().ok()?;
+            drop(permit);
+            return depot.serve(answers.retyped(), messages.retyped()).await;
+        }
+        UploadMessage::Piece(..) => return None,
     };
     let leased = |grants: &Grants| {
         grants.get(&id).filter(|lease| Instant::now() < lease.until).map(|lease| lease.upload.clone())
@@ -159,11 +191,13 @@ impl Upload {
         let unique = new_incarnation().map_err(|error| error.to_string())?.0;
         let name = part_path(&self.folder, format_args!("{unique:016x}"), &piece);
         let (cost, folder) = (lock(&self.budget).spend(&piece)?, folder_of(&name));
-        // One thread serves all uploads, so no other piece begins between this look and the note below.
-        while !lock(&self.store_shares).admits(folder, Instant::now()) {
+        let begins = || {
+            let mut shares = lock(&self.store_shares);
+            shares.admits(folder, Instant::now()).then(|| shares.note_begun(folder.into())).is_some()
+        };
+        while !begins() {
             tokio::time::sleep(SHARE_POLL).await;
         }
-        lock(&self.store_shares).note_begun(folder.into());
         let began = Instant::now();
         let outcome = store.write_part(&name, &piece).await;
         lock(&self.store_shares).note_ended(folder, began, Instant::now());

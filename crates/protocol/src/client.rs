@@ -4,6 +4,7 @@
 //! take effect in the order sent; replies come in any order.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{GraphError, Initializer, Step, TaskKind};
@@ -12,6 +13,7 @@ use stepwise_tensor::{Tensor, id};
 
 use crate::keeps::{Beginning, CheckpointAddress, CheckpointContents, Keep, Provenance};
 use crate::limits::{Exceeded, Limit};
+use crate::parcel::{DepotAnswer, DepotRequest, FeedOutline, Item, Layout, Parcel, ParcelId};
 use crate::upload::{UploadId, UploadTargets};
 use crate::watch::{PlanView, SlowStep, VitalsReport, Watch};
 use crate::{ClusterId, Generation, Rows, StepNumber};
@@ -43,6 +45,9 @@ id! {
 /// [`Open::is_named`].
 pub const UNNAMED_RUN: &str = "unnamed-";
 
+/// The most parcels that a client says it has collected in one request.
+pub const MOST_COLLECTED: usize = 1024;
+
 /// From a client to the leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -54,11 +59,11 @@ pub enum Request {
     Compile(CompiledId, Box<Step>, Placer),
     /// Forgets a compiled step once its submitted steps have ended.
     Release(CompiledId),
-    /// Runs a step. Answered by [`Reply::Committed`].
+    /// Runs a step. Answered by [`Reply::Committed`] or [`Reply::CommittedWithParcel`].
     Submit(Submit),
     /// Pins the workspace after the session's earlier steps. Answered by [`Reply::Pinned`].
     Pin,
-    /// Reads rows of a named variable from a snapshot. Answered by [`Reply::Rows`].
+    /// Reads rows of a named variable from a snapshot. Answered by [`Reply::Rows`] or [`Reply::RowParcels`].
     Read(SnapshotId, String, Rows),
     /// Releases a snapshot.
     Unpin(SnapshotId),
@@ -165,6 +170,15 @@ pub enum Request {
     Loop(String, LoopState),
     /// Answered by [`Reply::Loops`], even if the session has a loss to hear of.
     Loops,
+    /// Like `Pin`, but only for the shards that have these rows of these variables. A name that no variable has is left out.
+    PinRows(Vec<(String, Range<usize>)>),
+    /// Reads rows of a variable after the session's earlier steps, and pins nothing. Answered like `Read`, or by [`Reply::Done`] if
+    /// the client must use a snapshot: because no variable has this name and layout, or a shard has gone on too far meanwhile.
+    Peek(String, Layout, Rows),
+    /// Says that the client has done with these parcels. Answered by [`Reply::Done`].
+    Collected(Vec<ParcelId>),
+    /// For the depot of an agent that the client cannot reach. Answered by [`Reply::Done`], and later by [`Reply::Forwarded`].
+    Forward(DepotRequest),
 }
 
 /// Whether a loop would run its batches again, if a rollback undid them.
@@ -204,6 +218,11 @@ impl Request {
     /// Whether it is a save of any kind.
     pub fn is_save(&self) -> bool {
         matches!(self, Self::Save | Self::SaveFull | Self::SaveKept { .. })
+    }
+
+    /// Whether it asks for a snapshot.
+    pub fn is_pin(&self) -> bool {
+        matches!(self, Self::Pin | Self::PinRows(_))
     }
 
     /// What it may leave behind.
@@ -256,6 +275,10 @@ impl Request {
             | Self::LastLoop
             | Self::Loop(..)
             | Self::Loops
+            | Self::PinRows(_)
+            | Self::Peek(..)
+            | Self::Collected(_)
+            | Self::Forward(_)
             | Self::Watch(..) => Consequence::None,
         }
     }
@@ -376,8 +399,10 @@ pub struct Submit {
     pub compiled: CompiledId,
     /// The request's key. The client makes one up if the user gave none.
     pub key: String,
-    /// One tensor for each of the step's feeds.
+    /// One tensor for each of the step's feeds, unless there is an outline.
     pub feeds: Vec<Tensor>,
+    /// It stands in for feeds that need a parcel.
+    pub outline: Option<Box<FeedOutline>>,
     /// Counts the failures for the cluster's reasons that the session had heard of. Once a step fails so,
     /// every later step of the same streak does too, even one that was still on its way.
     pub streak: u64,
@@ -457,6 +482,14 @@ pub enum Reply {
         /// For a loop whose prefix begins with one of these, [`Loss::hides_write`] may be false though a write was lost.
         forgotten: Vec<String>,
     },
+    /// A parcel to fill or to collect for this call. It is [`NEWS`], and comes before the call's answer.
+    Parcel(CallId, Parcel),
+    /// What a depot has answered, or would have. It is [`NEWS`].
+    Forwarded(DepotAnswer),
+    /// The step committed, and its large fetches are in this parcel.
+    CommittedWithParcel(StepNumber, Vec<Item>, ParcelId),
+    /// The rows asked for have this layout, and are in these parcels. Each comes with the first row of its shard, in ascending order.
+    RowParcels(Layout, Vec<(usize, ParcelId)>),
 }
 
 /// Why a request failed. Each says whether a step happened.

@@ -15,6 +15,7 @@ use stepwise_program::{MachineId, MachinePlan, Takeover, TaskId, TaskSpec};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::client::{Priority, SaveProgress};
+use crate::parcel::{DepotAnswer, DepotRequest, Fed, Item, Layout, ParcelId, Purpose};
 use crate::step::{Failure, Launch, Watermark};
 use crate::upload::{UploadGrant, UploadId};
 use crate::{
@@ -52,7 +53,7 @@ pub enum Command {
     /// Forgets a workspace's parts in [`Report::KeptPlans`].
     ForgetKeptPlans(WorkspaceId),
     /// Starts a step at its plan's root, once all the plan's machines have it and have entered the epoch.
-    Launch(Launch, Vec<Tensor>),
+    Launch(Launch, Fed),
     /// Moves the watermark of the given epoch when no launch is there to carry it.
     Advance(WorkspaceId, Epoch, Watermark),
     /// Has the agent remember a durable change count for as long as it lives. Answered by [`Report::Witnessed`].
@@ -79,6 +80,12 @@ pub enum Command {
     Shutdown,
     /// Gives every master's address, whenever that list has changed since the welcome.
     Masters(Vec<String>),
+    /// Makes an empty parcel for a step's feeds. Answered by a [`Report::Parcel`] with this number.
+    Expect(WorkspaceId, u64, Vec<Layout>),
+    /// Forgets a parcel, after the workspace's earlier launches.
+    Discard(Option<WorkspaceId>, ParcelId),
+    /// From a client that cannot reach the depot. Answered by [`Report::Forwarded`].
+    Forward(WorkspaceId, DepotRequest),
 }
 
 impl Command {
@@ -100,6 +107,9 @@ impl Command {
             | Self::Uninstall(workspace, _)
             | Self::Launch(Launch { key: StepKey { workspace, .. }, .. }, _)
             | Self::Advance(workspace, ..)
+            | Self::Expect(workspace, ..)
+            | Self::Discard(Some(workspace), _)
+            | Self::Forward(workspace, _)
             | Self::Witness(workspace, _)
             | Self::ForgetWorkspace(workspace)
             | Self::ForgetKeptPlans(workspace)
@@ -124,7 +134,7 @@ impl Report {
             Self::Staged(StepKey { workspace, .. }, _) | Self::Timeline(workspace, ..) => {
                 Some(workspace.index() as u64)
             }
-            Self::Chore(_, Ok(ChoreOutput::Rows(_))) => Some(READS_LANE),
+            Self::Chore(_, Ok(ChoreOutput::Rows(_))) | Self::Forwarded(_) => Some(READS_LANE),
             _ => None,
         }
     }
@@ -234,6 +244,12 @@ pub enum Report {
     Saving(ChoreId, SaveProgress),
     /// A chore's outcome.
     Chore(ChoreId, Result<ChoreOutput, ChoreError>),
+    /// The depot has a new parcel, for the absent ones among these. It stands in for a `Staged`, or for a chore's outcome.
+    Parcel(Purpose, ParcelId, Vec<Item>),
+    /// A client has filled this parcel.
+    Filled(ParcelId),
+    /// Answers a [`Command::Forward`].
+    Forwarded(DepotAnswer),
 }
 
 /// A machine's introduction.
@@ -549,6 +565,8 @@ pub enum Chore {
     CloseStream(StreamId),
     /// Slows the workspace's transfers to and from the store, those under way too. It is not answered.
     ShareStore(StoreShare),
+    /// Like `Read`, but the rows stay in the agent's depot.
+    Deposit(Rows),
 }
 
 /// How much of the store one task or agent may use for a workspace, while other users want it too.
@@ -693,6 +711,8 @@ pub enum ChoreOutput {
     Verified,
     /// The rows.
     Rows(Tensor),
+    /// The rows are in this parcel.
+    Parcel(ParcelId),
 }
 
 /// Why a chore failed.

@@ -19,6 +19,17 @@ pub enum Probe {
     ReaderCommittedBehindCheckpoint,
     /// A variable that a step had made again was dropped, since the step was refused.
     RefusedStepsVariableDropped,
+    // Parcels.
+    /// The leader forwarded a piece for a client that could not reach its agent.
+    PieceForwarded,
+    /// A client was asked for a step's feeds again, since their agent was lost or the plan had another root.
+    FeedsSentAgain,
+    /// A step committed before its client had collected its fetches.
+    CommittedUncollected,
+    /// A client made a read again, since a parcel of its answer was lost.
+    RowsReadAgain,
+    /// A read that pinned nothing found that its version had gone.
+    PeekCameTooLate,
     // Durability.
     /// A leader found that the fence it tried to create was there already.
     TokenTaken,

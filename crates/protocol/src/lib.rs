@@ -7,6 +7,7 @@ mod ids;
 pub mod keeps;
 pub mod limits;
 pub mod lost_steps;
+pub mod parcel;
 mod part;
 pub mod ranges;
 mod slack;
@@ -17,6 +18,8 @@ pub mod succession;
 pub mod timing;
 pub mod upload;
 pub mod watch;
+pub mod window;
+pub mod work;
 
 pub use ids::*;
 pub use part::{Part, Piece, Rewrite, Rows, without_file_names};

@@ -107,6 +107,15 @@ impl Limit {
         if wanted <= most { Ok(()) } else { Err(Exceeded { limit: self, wanted, most }) }
     }
 
+    /// Checks the size of a request. That has a little more in it than the tensors that its sender thinks of, which is let pass.
+    pub fn check_message(bytes: u64, most: u64) -> Result<(), Exceeded> {
+        if bytes <= most.saturating_add(most / 64 + 1024) {
+            Ok(())
+        } else {
+            Self::MessageBytes.check(bytes, most)
+        }
+    }
+
     fn remedy(self) -> &'static str {
         match self {
             Self::Connections => "Close some sessions",

@@ -1,12 +1,15 @@
 //! What travels between workers while a step runs.
 
+use std::borrow::Cow;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
 use stepwise_program::{EdgeId, ShardRef, TaskId};
 use stepwise_tensor::Tensor;
 
 use crate::client::Priority;
-use crate::{PlanId, StepKey, Ticket, TraceId, Version};
+use crate::{PlanId, StepKey, Ticket, TraceId, VariableId, Version};
 
 /// Starts one attempt at a step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,9 +65,25 @@ pub struct Watermark {
     /// The ticket as of which the shards had the values that a rollback would bring back. A shard keeps that version
     /// too, for as long as doing so takes little memory.
     pub restore_point: Option<Ticket>,
+    /// Further pins, each only for the shards that have any of these rows of this variable.
+    pub row_pins: Vec<RowPin>,
 }
 
+/// A pin for some rows of one variable.
+pub type RowPin = (Ticket, VariableId, Range<usize>);
+
 impl Watermark {
+    /// The watermark for the shard that has these rows, with all its pins in `pins`.
+    pub fn for_shard(&self, variable: VariableId, held: Range<usize>) -> Cow<'_, Self> {
+        let mut own = Cow::Borrowed(self);
+        for (ticket, pinned, rows) in &self.row_pins {
+            if *pinned == variable && rows.start < held.end && held.start < rows.end {
+                own.to_mut().pins.push(*ticket);
+            }
+        }
+        own
+    }
+
     /// Whether the step with this ticket has committed.
     ///
     /// Rule: a write that has been overtaken can still be undone.

@@ -96,6 +96,8 @@ pub enum UploadMessage {
     Begin(UploadId),
     /// Some rows and their values, as in a [`Piece`](crate::Piece). It gets an [`UploadAnswer`].
     Piece(Rows, Tensor),
+    /// The first, in place of `Begin`, on a connection that then carries [requests to the depot](crate::parcel::DepotRequest).
+    Depot,
 }
 
 /// The part, once it is durable, or why it is not.

@@ -117,6 +117,20 @@ impl Bitmap {
         (rows, None)
     }
 
+    /// As [`Self::take`], but only if every row from `start` on is set, as far as it would go.
+    pub(super) fn take_run(&mut self, start: usize, most: usize) -> Option<(Range<usize>, Option<usize>)> {
+        let bits = self.bits_of(start..self.rows.min(start + most));
+        if bits.is_empty() || masks(bits.clone()).any(|(index, mask)| self.word(index) & mask != mask) {
+            return None;
+        }
+        if std::mem::take(&mut self.all) {
+            self.set_range(0..self.rows);
+        }
+        masks(bits.clone()).for_each(|(index, mask)| self.words[index] &= !mask);
+        let end = self.rows_of(bits.end - 1).end;
+        Some((self.rows_of(bits.start).start..end, (end < self.rows).then_some(end)))
+    }
+
     fn include(&mut self, other: &Self) {
         self.all |= other.all;
         self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word |= other);

@@ -115,7 +115,7 @@ proptest! {
                 Move::Stream { rows } => {
                     prop_assert!(shard.take_unsent(StreamId(2), cursor, 16).is_none());
                     let piece = shard.take_unsent(StreamId(1), cursor, 16 * rows).unwrap().unwrap();
-                    for (&row, &value) in piece.rows.values::<i64>().iter().zip(piece.values.values::<i64>()) {
+                    for (&row, &value) in positions(&piece).iter().zip(piece.values.values::<i64>()) {
                         copy[row as usize] = value;
                     }
                     if let Some(exact) = piece.exact {
@@ -337,7 +337,8 @@ impl Spilling {
             }
         }
         let piece = shard.take_unsent(StreamId(1), 0, 1000).unwrap().unwrap();
-        let rows = piece.rows.values::<i64>().iter().zip(piece.values.values::<i64>());
+        let positions = positions(&piece);
+        let rows = positions.iter().zip(piece.values.values::<i64>());
         rows.for_each(|(&row, &value)| self.copy[row as usize] = value);
         assert!(piece.exact.is_none_or(|exact| self.copy == self.known[exact.ticket.index()]));
     }
@@ -516,4 +517,9 @@ proptest! {
         let ((old, value), new) = (&versions[mark.pins.last().unwrap_or(&mark.committed).index()], version(99, 99));
         prop_assert!(!shard.restore(*old, new) || shard.read(new) == Some(vector(value)));
     }
+}
+
+fn positions(piece: &RowBatch) -> Vec<i64> {
+    let rows = piece.rows.values::<i64>();
+    if piece.rows.shape().is_empty() { (rows[0]..).take(piece.values.rows()).collect() } else { rows.into() }
 }

@@ -19,7 +19,7 @@ pub(super) struct Unsent {
 
 /// Some of the newest version's rows.
 pub struct RowBatch {
-    /// An int64 vector of their positions in the shard.
+    /// An int64 vector of their positions in the shard, or a scalar for the first if they are consecutive.
     pub rows: Tensor,
     /// One row for each.
     pub values: Tensor,
@@ -53,18 +53,26 @@ impl Shard {
     /// Takes about `bytes` of the unsent rows from `start` on, or `None` if this is not the open stream.
     pub fn take_unsent(&mut self, stream: StreamId, start: usize, bytes: usize) -> Option<Result<RowBatch>> {
         let unsent = self.unsent.as_mut().filter(|unsent| unsent.stream == stream)?;
-        let most = bytes.div_ceil(self.value.row_bytes() + size_of::<i64>());
-        let (rows, next) = unsent.rows.take(start, most);
+        let width = self.value.row_bytes();
+        let (run, (rows, next)) = match unsent.rows.take_run(start, (bytes / width.max(1)).max(1)) {
+            Some((run, next)) => (Some(run), (Vec::new(), next)),
+            None => (None, unsent.rows.take(start, bytes.div_ceil(width + size_of::<i64>()))),
+        };
         let exact =
             (next.is_none() && unsent.rows.is_clear() && !self.is_partly_written).then_some(self.head);
         let is_of_first_pass = unsent.is_in_first_pass;
         unsent.is_in_first_pass &= next.is_some();
         let gather = || {
-            let shape = [&[rows.len()], self.value.row_shape()].concat();
+            let shape =
+                [&[run.as_ref().map_or(rows.len(), |run| run.len())], self.value.row_shape()].concat();
             let mut values = Tensor::scratch(self.value.dtype(), &shape)?;
-            past::gather(&self.value, &rows, values.bytes_mut());
-            let rows =
-                Tensor::from_slice(&[rows.len()], &Vec::from_iter(rows.iter().map(|&row| row as i64)))?;
+            let rows = if let Some(run) = run {
+                values.bytes_mut().copy_from_slice(&self.value.bytes()[run.start * width..run.end * width]);
+                Tensor::scalar(run.start as i64)
+            } else {
+                past::gather(&self.value, &rows, values.bytes_mut());
+                Tensor::from_slice(&[rows.len()], &Vec::from_iter(rows.iter().map(|&row| row as i64)))?
+            };
             Ok(RowBatch { rows, values, next, exact, is_of_first_pass })
         };
         // Rows that were unmarked and not sent must not be taken for sent.

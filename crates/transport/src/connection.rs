@@ -272,6 +272,12 @@ pub struct Sender<T> {
 }
 
 impl<T: Serialize> Sender<T> {
+    /// The same sender, for a connection that goes on with messages of another type.
+    pub fn retyped<U>(self) -> Sender<U> {
+        let Self { writer, encoding, buffer, written, ever_written, message: _ } = self;
+        Sender { writer, encoding, buffer, written, ever_written, message: PhantomData }
+    }
+
     /// Adds a message to the next [`flush`](Self::flush), so that several share one write.
     /// After an error nothing was added, and the connection is still good.
     pub fn queue(&mut self, message: &T) -> Result<()> {
@@ -353,6 +359,12 @@ pub struct Receiver<T> {
 }
 
 impl<T: DeserializeOwned> Receiver<T> {
+    /// The same receiver, for a connection that goes on with messages of another type.
+    pub fn retyped<U>(self) -> Receiver<U> {
+        let Self { reader, encoding, buffer, consumed, ever_read, progress, early, message: _ } = self;
+        Receiver { reader, encoding, buffer, consumed, ever_read, progress, early, message: PhantomData }
+    }
+
     /// The next message, or [`Error::Closed`]. Nothing is lost if this is cancelled.
     pub async fn recv(&mut self) -> Result<T> {
         loop {

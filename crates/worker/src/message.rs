@@ -123,14 +123,14 @@ pub struct FragmentHead {
 /// Between a task that holds a shard and one that is making a copy of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StreamMessage {
-    /// Asks for the next unsent rows.
+    /// Asks for more of the unsent rows.
     Ask {
         /// The stream.
         stream: StreamId,
         /// The shard.
         shard: (WorkspaceId, ShardId),
-        /// How far this pass has come.
-        start: usize,
+        /// Whether it begins a pass. If not, it says that one more piece has arrived.
+        begins_pass: bool,
         /// Whether this is the stream's first message.
         opens: bool,
         /// The committed version that the receiver had before the stream, if it had any.
@@ -142,8 +142,10 @@ pub enum StreamMessage {
         stream: StreamId,
         /// The rows' positions and their values, and then the shard's marks if the piece is `exact`.
         tensors: Vec<Tensor>,
-        /// Where the pass goes on.
-        next: Option<usize>,
+        /// How many of the pass's pieces come before it.
+        number: usize,
+        /// Whether it is the pass's last.
+        ends_pass: bool,
         /// The version that the receiver now has, if it has one, and the one that the marks go back to.
         exact: Option<(Version, Version)>,
     },

@@ -27,6 +27,8 @@ pub struct Thresholds {
     pub quick_read_rows: usize,
     /// An uploaded write that needs more memory than this is spilled to disk, however much is free.
     pub unspilled_bytes: usize,
+    /// The most bytes of a step's fetches that go by way of the leader.
+    pub inline_bytes: usize,
 }
 
 impl Default for Thresholds {
@@ -38,6 +40,7 @@ impl Default for Thresholds {
             old_rows_budget: OLD_ROWS_BUDGET,
             quick_read_rows: QUICK_READ_ROWS,
             unspilled_bytes: usize::MAX,
+            inline_bytes: stepwise_protocol::parcel::INLINE_BYTES,
         }
     }
 }

@@ -34,7 +34,7 @@ from stepwise._session.records import (
     SavedVariable,
     VariableInfo,
 )
-from stepwise._session.snapshot import Snapshot
+from stepwise._session.snapshot import ALL_ROWS, Rows, Scope, Snapshot, span_of
 from stepwise._session.step import Committed, CompiledStep, after_creating, failed
 from stepwise._session.uploads import Assignment
 from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
@@ -75,6 +75,7 @@ class Session(ABC):
     def __init__(self, workspace: str, run: str | None) -> None:
         self._token = secrets.token_hex(5)
         self._made_up_keys: dict[str, Iterator[int]] = {}
+        self._last_read: dict[str, VariableInfo] = {}
         self._notes = Notes()
         self._is_named = run is not None
         self._shares_run = False
@@ -106,23 +107,44 @@ class Session(ABC):
         """A variable's value after the session's earlier steps: all of it, or `rows` (ids or a slice)."""
         name = name_of(variable)
 
-        def read(snapshot: Snapshot) -> np.ndarray:
-            info = _find(snapshot.variables, name)
-            if not isinstance(variable, str) and (info.dtype, info.shape) != (variable.dtype, variable.shape):
-                raise graph_error(
-                    f"read of '{name}'", f"the workspace has it as {info.dtype}{list(info.shape)}"
-                )
-            return snapshot.read(info, _rows(info, rows))
-
         try:
-            return self._with_snapshot(read)
+            return self._read(variable, rows)
         except NoSuchVariable:
             if isinstance(variable, str):
                 raise
         _rows(_declared(variable), rows)
         self._create(variable)
         with after_creating(name):
-            return self._with_snapshot(read)
+            return self._read(variable, rows)
+
+    def _read(self, variable: Variable | str, rows: Any) -> np.ndarray:
+        """Which rows are meant depends on the variable's shape, so it goes by the shape that it last saw."""
+        name = name_of(variable)
+
+        def meant(info: VariableInfo) -> Rows:
+            if not isinstance(variable, str) and (info.dtype, info.shape) != (variable.dtype, variable.shape):
+                found = f"the workspace has it as {info.dtype}{list(info.shape)}"
+                raise graph_error(f"read of '{name}'", found)
+            return _rows(info, rows)
+
+        def read(snapshot: Snapshot) -> np.ndarray | None:
+            info = self._last_read[name] = _find(snapshot.variables, name)
+            return snapshot.read(info, meant(info)) if seen is None or seen.shape == info.shape else None
+
+        if (seen := self._last_read.get(name)) is not None:
+            try:
+                wanted = meant(seen)
+            except Error:
+                pass
+            else:
+                if (values := self._peek(seen, wanted)) is not None:
+                    return values
+                if (values := self._with_snapshot(read, {name: span_of(wanted)})) is not None:
+                    return values
+        seen = None
+        values = self._with_snapshot(read, {name: ALL_ROWS})
+        assert values is not None, "a snapshot of all its rows has those that are meant"
+        return values
 
     @staged
     def write(
@@ -153,7 +175,7 @@ class Session(ABC):
                     raise
                 assignment(_declared(variable)).check_values()
                 # A snapshot is refused for a loss, as the write's step would be, but a compile is not.
-                self._with_snapshot(lambda _: None)
+                self._with_snapshot(lambda _: None, {})
                 self._create(variable)
                 stack.enter_context(after_creating(name))
                 info = _find(self.variables(), name)
@@ -345,7 +367,8 @@ class Session(ABC):
             chosen = {key: _find(snapshot.variables, name_of(variable)) for key, variable in wanted.items()}
             export.write(path, chosen, snapshot, progress)
 
-        self._with_snapshot(export_from)
+        scope = None if variables is None else dict.fromkeys(map(name_of, variables.values()), ALL_ROWS)
+        self._with_snapshot(export_from, scope)
 
     @staged
     def acknowledge(self, error: StepsLost | Loss) -> None:
@@ -537,9 +560,16 @@ class Session(ABC):
         """Changes when steps may go ahead again, after some have failed for the cluster's reasons."""
         return 0
 
+    def _peek(self, info: VariableInfo, rows: Rows) -> np.ndarray | None:
+        """Some rows of a variable that is still as `info` says, if they can be had without a snapshot."""
+        return None
+
     @abstractmethod
-    def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
-        """Calls `use` on the workspace after the session's earlier steps; and again, if that is cut short."""
+    def _with_snapshot(self, use: Callable[[Snapshot], T], scope: Scope | None = None) -> T:
+        """Calls `use` on the workspace after the session's earlier steps; and again, if that is cut short.
+
+        The snapshot may lack whatever is outside `scope`.
+        """
 
     @abstractmethod
     def _grow(self, wanted: growth.Growth) -> None: ...

@@ -118,8 +118,12 @@ def start_reshard(connection: Connection, counts: Mapping[str, int]) -> Future[o
     return connection.start({"Reshard": list(counts.items())})
 
 
-def start_pin(connection: Connection) -> Future[Pin]:
-    return connection.start("Pin", lambda reply: Pin(reply[0], list(map(VariableInfo.from_wire, reply[1]))))
+def start_pin(connection: Connection, scope: Mapping[str, range] | None) -> Future[Pin]:
+    wanted = [(name, {"start": rows.start, "end": rows.stop}) for name, rows in (scope or {}).items()]
+    return connection.start(
+        "Pin" if scope is None else {"PinRows": wanted},
+        lambda reply: Pin(reply[0], list(map(VariableInfo.from_wire, reply[1]))),
+    )
 
 
 def begin_upload(connection: Connection, upload: int, nbytes: int) -> UploadTargets:

@@ -37,7 +37,7 @@ from stepwise._session.records import (
     VariableInfo,
 )
 from stepwise._session.slow_steps import SlowStep
-from stepwise._session.snapshot import Rows, Snapshot
+from stepwise._session.snapshot import Rows, Scope, Snapshot, row_cost, shaped
 from stepwise._session.step import Committed
 from stepwise._session.trace import Trace
 from stepwise._session.uploads import Assignment, Upload
@@ -55,6 +55,8 @@ from stepwise.errors import (
 )
 
 CHUNKS_IN_FLIGHT = 16
+PEEKED_BYTES = 64 << 10
+"""A read of no more than this is first tried without a snapshot."""
 FED_BYTES = 1 << 20
 """A write of no more than this goes as a feed, which needs no store."""
 LOADING_POLL_SECONDS = 0.1
@@ -374,9 +376,16 @@ class RemoteSession(Session):
                     return workspace
         return {}
 
-    def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
+    def _peek(self, info: VariableInfo, rows: Rows) -> np.ndarray | None:
+        ids = rows if isinstance(rows, range) else rows.ravel()
+        if not 0 < len(ids) * row_cost(info) <= PEEKED_BYTES:
+            return None
+        values = self._native.peek(info.name, info.dtype.name, info.shape, ids)
+        return None if values is None else shaped(values, info, rows)
+
+    def _with_snapshot(self, use: Callable[[Snapshot], T], scope: Scope | None = None) -> T:
         while True:
-            pinned = control.start_pin(self._connection)
+            pinned = control.start_pin(self._connection, scope)
             try:
                 snapshot = _Pinned(self._connection, pinned.result())
                 # A snapshot goes with its leader. Chunks of two must not mix, so the read starts again.

@@ -34,7 +34,7 @@ from stepwise._session.records import (
     SavedVariable,
     VariableInfo,
 )
-from stepwise._session.snapshot import Rows, Snapshot
+from stepwise._session.snapshot import Rows, Scope, Snapshot
 from stepwise._session.step import Committed, failed
 from stepwise.errors import (
     CheckpointError,
@@ -402,7 +402,7 @@ class SerialSession(Session):
         future.add_done_callback(lambda _: self._background.remove(future))
         return future
 
-    def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
+    def _with_snapshot(self, use: Callable[[Snapshot], T], scope: Scope | None = None) -> T:
         with self._turn():
             return use(_Held(self._open))
 

@@ -7,20 +7,41 @@ import math
 import mmap
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from stepwise._session.records import VariableInfo
 
-# Reads pass through the leader, in chunks small enough not to hold up other clients' steps.
 CHUNK_BYTES = 1 << 20
+"""A task copies a chunk between two steps, so it must be too small to hold them up."""
 PAGING_THREADS = 6
 PAGING_BYTES = 16 << 20
 
 Rows = range | np.ndarray
 """Consecutive rows, or int64 ids. A scalar is row 0."""
+Scope = Mapping[str, range]
+"""The rows that a snapshot is to keep, by their variables' names."""
+ALL_ROWS = range(2**62)
+
+
+def span_of(rows: Rows) -> range:
+    if isinstance(rows, range):
+        return rows
+    return range(int(rows.min()), int(rows.max()) + 1) if rows.size else range(0)
+
+
+def row_cost(info: VariableInfo) -> int:
+    """The bytes that reading a row moves. An id takes eight, which may be more than its row."""
+    return max(8, math.prod(info.shape[1:]) * info.dtype.itemsize)
+
+
+def shaped(values: np.ndarray, info: VariableInfo, rows: Rows) -> np.ndarray:
+    """A list of rows, in the shape in which they were asked for."""
+    if isinstance(rows, range):
+        return values if info.shape else values.reshape(())
+    return values.reshape((*rows.shape, *info.shape[1:]))
 
 
 class Snapshot(ABC):
@@ -36,14 +57,11 @@ class Snapshot(ABC):
                 await_pages(start + len(chunk))
                 values[start : start + len(chunk)] = chunk
                 start += len(chunk)
-        if isinstance(rows, range):
-            return values if info.shape else values.reshape(())
-        return values.reshape((*rows.shape, *info.shape[1:]))
+        return shaped(values, info, rows)
 
     def chunks(self, info: VariableInfo, rows: Rows) -> Iterator[np.ndarray]:
         """The values of a range or a vector of rows, in order."""
-        # An id takes eight bytes, which may be more than its row.
-        count = max(1, CHUNK_BYTES // max(8, math.prod(info.shape[1:]) * info.dtype.itemsize))
+        count = max(1, CHUNK_BYTES // row_cost(info))
         return self._fetch(info, (rows[start : start + count] for start in range(0, len(rows), count)))
 
     @abstractmethod

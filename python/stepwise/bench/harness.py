@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 from stepwise.bench import figures, files, recording, verify
+from stepwise.bench.bulk import bulk
 from stepwise.bench.checkpoints import checkpoints
 from stepwise.bench.crowd import crowd
 from stepwise.bench.dlrm import box_size, dlrm, tables
@@ -37,6 +38,7 @@ BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
 }
 STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {
     "checkpoints": checkpoints,
+    "bulk": bulk,
     "crowd": crowd,
     "swarm": swarm,
     "executor": executor,

@@ -53,6 +53,11 @@ pub enum Ask {
     /// Takes back the request with this key, which the call at this position in the history submitted.
     Cancel(usize, String),
     Pin,
+    Peek {
+        variable: String,
+        layout: stepwise_protocol::parcel::Layout,
+        rows: Vec<i64>,
+    },
     /// Some rows of a variable, from the snapshot that the call at this position in the history pinned.
     Read {
         pin: usize,

@@ -309,3 +309,13 @@ fn names_and_forks_outlast_whatever_saves_do() {
     let summary = kept_promises(Names.cases(0..150).chain(NamedBackups.cases(0..50)));
     assert!(summary.steps > 5_000 && summary.rollbacks > 200, "{summary:?}");
 }
+
+#[test]
+fn the_promises_hold_when_tensors_go_around_the_leader() {
+    let summary = kept_promises(Parcels.cases(0..200));
+    for probe in
+        [Probe::PieceForwarded, Probe::FeedsSentAgain, Probe::CommittedUncollected, Probe::RowsReadAgain]
+    {
+        assert_reached(&summary, probe);
+    }
+}

@@ -13,7 +13,7 @@ use super::socket::Socket;
 use crate::session::{LinkId, Outcome};
 
 /// Small requests share a write up to this size. Large ones go singly, so the buffer stays in the cache.
-const BATCH_BYTES: usize = 256 << 10;
+pub(super) const BATCH_BYTES: usize = 256 << 10;
 
 /// Bounded by the session, which sends each unanswered call once.
 type Outbox = UnboundedReceiver<(CallId, Request)>;

@@ -1,5 +1,6 @@
 //! Sockets, a clock and a thread for a [`Session`].
 
+mod depot_link;
 mod link;
 mod socket;
 
@@ -12,13 +13,17 @@ pub use socket::sockets;
 use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SnapshotId};
+use stepwise_protocol::parcel::DepotRequest;
 use stepwise_tensor::Tensor;
 use stepwise_transport::Security;
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::AbortHandle;
 
 use crate::session::{BudgetId, Identity, Limits, LinkId, Outcome, Output, Session, TICK};
+
+/// How many threads carry a session's parcels.
+const PARCEL_THREADS: usize = 4;
 
 /// Where and as whom a [`Client`] connects.
 #[derive(Clone, Debug, Default)]
@@ -44,6 +49,9 @@ struct State {
     session: Session,
     waiters: HashMap<CallId, Waiter>,
     links: HashMap<LinkId, (UnboundedSender<(CallId, Request)>, AbortHandle)>,
+    depot_links: HashMap<LinkId, (UnboundedSender<DepotRequest>, AbortHandle)>,
+    /// The threads for those, once there has been one.
+    parcel_threads: Option<Runtime>,
     /// For each thread that is in a call of several stages, that call's.
     budgets: HashMap<ThreadId, BudgetId>,
     closed: bool,
@@ -96,7 +104,23 @@ impl Shared {
             }
             // A link whose task has ended is about to be reported as failed.
             Output::Send(link, call, request) => drop(state.links[&link].0.send((call, request))),
-            Output::Close(link) => state.links.remove(&link).into_iter().for_each(|(_, task)| task.abort()),
+            Output::ConnectToDepot(link, address) => {
+                if state.parcel_threads.is_none() && !state.closed {
+                    let mut threads = tokio::runtime::Builder::new_multi_thread();
+                    threads.worker_threads(PARCEL_THREADS).thread_name("stepwise-parcel").enable_all();
+                    state.parcel_threads = threads.build().ok();
+                }
+                let runtime = state.parcel_threads.as_ref().map_or(&self.runtime, Runtime::handle);
+                let (sender, outbox) = unbounded_channel();
+                let shared = self.this.upgrade().expect("the caller holds it");
+                let task = runtime.spawn(depot_link::run(shared, link, address, outbox));
+                state.depot_links.insert(link, (sender, task.abort_handle()));
+            }
+            Output::AskDepot(link, request) => drop(state.depot_links[&link].0.send(request)),
+            Output::Close(link) => {
+                let task = state.links.remove(&link).map(|(_, task)| task);
+                task.or_else(|| Some(state.depot_links.remove(&link)?.1)).inspect(AbortHandle::abort);
+            }
             Output::Finish(call, outcome) => {
                 state.waiters.remove(&call).expect("set with the call")(call, outcome)
             }
@@ -117,6 +141,8 @@ impl Client {
                 session,
                 waiters: HashMap::new(),
                 links: HashMap::new(),
+                depot_links: HashMap::new(),
+                parcel_threads: None,
                 budgets: HashMap::new(),
                 closed: false,
             }),
@@ -132,6 +158,8 @@ impl Client {
                 tokio::time::sleep(TICK).await;
                 ticked.update(|state, now| state.session.tick(now));
             }
+            let threads = ticked.lock().parcel_threads.take();
+            threads.into_iter().for_each(Runtime::shutdown_background);
         };
         thread::Builder::new().name("stepwise-client".into()).spawn(move || runtime.block_on(keep_time))?;
         Ok(Self(shared))

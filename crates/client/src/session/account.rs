@@ -72,13 +72,19 @@ impl Account {
         self.own.note_silence(EVERY_CALL, since..now);
     }
 
-    /// A step that has yet to reach the leader may need a shard which was out of reach for this time.
-    pub fn note_arriving_step_stalled(&mut self, step: CallId, time: Range<Duration>) {
+    /// Something that a call needs was silent for this time, and the leader could not charge it for that.
+    pub fn note_silence_of(&mut self, call: CallId, time: Range<Duration>) {
         self.own.forget_old(time.end);
-        self.own.note_silence(step, time);
+        self.own.note_silence(call, time);
     }
 
-    /// The same for a save or a pin behind such a step. No later call has to follow it.
+    /// A parcel that was under way for this time has to begin again.
+    pub fn note_parcel_lost(&mut self, call: CallId, time: Range<Duration>) {
+        self.own.forget_old(time.end);
+        self.own.note_undone(call, time);
+    }
+
+    /// A save or a pin that is behind a step on its way to the leader may need a shard which was out of reach. No later call has to follow it.
     pub fn note_arriving_snapshot_stalled(&mut self, call: CallId, time: Range<Duration>) {
         self.own.forget_old(time.end);
         self.own.note_lone_silence(call, time);

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use stepwise_protocol::client::{CallId, CompiledId, Consequence, Error, Reply, Request, SnapshotId, Submit};
 use stepwise_protocol::limits::Limit;
+use stepwise_protocol::parcel::{self, FeedOutline};
 use stepwise_protocol::stalls::Waiter;
+use stepwise_protocol::work::Meaning;
 use stepwise_tensor::Tensor;
 
 use super::{LinkId, OPEN, Outcome, Output};
@@ -23,6 +25,8 @@ struct Call {
     attempts: u32,
     /// For a step that joined a broken streak, the error that broke it.
     streak_error: Option<Error>,
+    /// The feeds that its outline leaves out.
+    absent_feeds: Vec<Tensor>,
 }
 
 impl Call {
@@ -73,6 +77,15 @@ struct Compiled {
     /// It is kept until it has been released, and has no unanswered steps.
     is_released: bool,
     steps: usize,
+    /// It is worked out for the first step whose feeds need a parcel.
+    meaning: Option<Meaning>,
+}
+
+impl Compiled {
+    fn meaning(&mut self) -> Meaning {
+        let Request::Recompile(_, step, _) = &self.request else { unreachable!("it is kept as such") };
+        *self.meaning.get_or_insert_with(|| Meaning::of(step))
+    }
 }
 
 /// Steps that stand or fall together: see [`Submit::streak`].
@@ -102,16 +115,27 @@ pub(super) struct Calls {
     /// Requests that concern only the current link, and whose answers do not matter.
     tidying: Vec<Request>,
     streak: Streak,
-    feed_bytes: usize,
+    /// The reads to send once more on this link.
+    repeats: Vec<CallId>,
+    inline_feed_bytes: usize,
+    absent_feed_bytes: usize,
+    /// Larger feeds go in a parcel.
+    inline_bytes: usize,
     pub(super) finished: VecDeque<(CallId, Outcome)>,
 }
 
-fn feed_bytes(step: &Submit) -> usize {
-    step.feeds.iter().map(|feed| feed.bytes().len()).sum()
+fn bytes_of<'a>(tensors: impl IntoIterator<Item = &'a Tensor>) -> usize {
+    tensors.into_iter().map(|tensor| tensor.bytes().len()).sum()
+}
+
+/// The size of the feeds that go to the leader.
+fn inline_bytes(step: &Submit) -> usize {
+    let outlined = step.outline.iter().flat_map(|outline| &outline.items).filter_map(parcel::Item::value);
+    bytes_of(step.feeds.iter().chain(outlined))
 }
 
 impl Calls {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(inline_bytes: usize) -> Self {
         Self {
             last: OPEN,
             pending: BTreeMap::new(),
@@ -123,7 +147,10 @@ impl Calls {
             interrupted_at: Duration::ZERO,
             tidying: Vec::new(),
             streak: Streak::default(),
-            feed_bytes: 0,
+            repeats: Vec::new(),
+            inline_feed_bytes: 0,
+            absent_feed_bytes: 0,
+            inline_bytes,
             finished: VecDeque::new(),
         }
     }
@@ -132,17 +159,22 @@ impl Calls {
         self.pending.len()
     }
 
-    /// Whether there are some, and all are for chunks of one snapshot.
-    pub(super) fn are_one_read(&self) -> bool {
-        let mut snapshots = self.pending.values().map(|call| match call.request {
-            Request::Read(snapshot, ..) => Some(snapshot),
-            _ => None,
-        });
-        snapshots.next().flatten().is_some_and(|first| snapshots.all(|other| other == Some(first)))
+    pub(super) fn feed_bytes(&self) -> usize {
+        self.inline_feed_bytes + self.absent_feed_bytes
     }
 
-    pub(super) fn feed_bytes(&self) -> usize {
-        self.feed_bytes
+    pub(super) fn inline_feed_bytes(&self) -> usize {
+        self.inline_feed_bytes
+    }
+
+    /// What a call has to fill a parcel with, unless it has ended.
+    pub(super) fn absent_feeds(&self, id: CallId) -> Option<&[Tensor]> {
+        self.pending.get(&id).map(|call| &call.absent_feeds[..])
+    }
+
+    /// Sends a read again, since some of its answer has been lost.
+    pub(super) fn repeat(&mut self, id: CallId) {
+        self.repeats.push(id);
     }
 
     pub(super) fn streak(&self) -> u64 {
@@ -186,7 +218,11 @@ impl Calls {
     /// The saves and pins that were made after some step, among the calls from `first` on.
     pub(super) fn snapshots_behind_steps(&self, first: CallId) -> impl Iterator<Item = CallId> {
         let behind = self.pending.range(first..).skip_while(|(_, call)| call.step().is_none());
-        behind.filter(|(_, call)| call.request == Request::Pin || call.request.is_save()).map(|(&id, _)| id)
+        behind
+            .filter(|(_, call)| {
+                call.request.is_pin() || matches!(call.request, Request::Peek(..)) || call.request.is_save()
+            })
+            .map(|(&id, _)| id)
     }
 
     pub(super) fn next_id(&self) -> CallId {
@@ -201,7 +237,7 @@ impl Calls {
         self.last = self.last.next();
         self.interrupted.take_if(|_| now >= self.interrupted_at + RESTARTS_WITHIN);
         let earlier = match &request {
-            Request::Pin => self.interrupted.take(),
+            Request::Pin | Request::PinRows(_) => self.interrupted.take(),
             Request::Read(snapshot, ..) => {
                 self.interrupted_at = now;
                 self.readers.get(snapshot).and_then(|&(began, is_restart)| is_restart.then_some(began))
@@ -209,7 +245,10 @@ impl Calls {
             _ => None,
         };
         let (began, is_restart) = (earlier.unwrap_or(now), earlier.is_some());
-        self.pending.insert(self.last, Call { request, began, is_restart, attempts: 0, streak_error: None });
+        self.pending.insert(
+            self.last,
+            Call { request, began, is_restart, attempts: 0, streak_error: None, absent_feeds: Vec::new() },
+        );
         self.last
     }
 
@@ -231,10 +270,20 @@ impl Calls {
         // A step that is doomed still goes to the leader, since its key may have committed.
         let streak_error = self.streak.broken_by.clone().map(|(_, error)| error);
         let (streak, doomed) = (self.streak.number, streak_error.is_some());
-        let step = Submit { compiled, key, feeds, streak, resent: false, doomed, unless };
-        self.feed_bytes += feed_bytes(&step);
+        let mut step = Submit { compiled, key, feeds, outline: None, streak, resent: false, doomed, unless };
+        let mut absent_feeds = Vec::new();
+        if let Some((items, contents)) = parcel::split(&step.feeds, self.inline_bytes)
+            && let Some(compiled) = self.compiled.get_mut(&compiled)
+        {
+            let work = compiled.meaning().work(&std::mem::take(&mut step.feeds));
+            (step.outline, absent_feeds) = (Some(Box::new(FeedOutline { items, work })), contents);
+        }
+        self.inline_feed_bytes += inline_bytes(&step);
+        self.absent_feed_bytes += bytes_of(&absent_feeds);
         let id = self.add(now, Request::Submit(step));
-        self.pending.entry(id).and_modify(|call| call.streak_error = streak_error);
+        self.pending
+            .entry(id)
+            .and_modify(|call| (call.streak_error, call.absent_feeds) = (streak_error, absent_feeds));
         match self.compiled.get_mut(&compiled) {
             Some(compiled) => compiled.steps += 1,
             None => self.abandon(id, &Error::Invalid("the step is not compiled in this session".into())),
@@ -277,13 +326,15 @@ impl Calls {
         }
     }
 
-    /// Sends what has not gone out on this link yet, in order.
-    pub(super) fn send(&mut self, link: LinkId, out: &mut VecDeque<Output>) {
-        for request in self.tidying.drain(..) {
+    /// Sends what has not gone out on this link yet, in order. The answers to the `errands` do not matter.
+    pub(super) fn send(&mut self, link: LinkId, errands: Vec<Request>, out: &mut VecDeque<Output>) {
+        for request in self.tidying.drain(..).chain(errands) {
             self.last = self.last.next();
             out.push_back(Output::Send(link, self.last, request));
         }
-        while let Some((&id, call)) = self.pending.range_mut(self.cursor..).next() {
+        while let Some(id) = self.repeats.pop().or_else(|| Some(*self.pending.range(self.cursor..).next()?.0))
+        {
+            let Some(call) = self.pending.get_mut(&id) else { continue };
             let mut request = call.request.clone();
             if let Request::Submit(step) = &mut request {
                 step.resent = call.attempts > 0;
@@ -302,7 +353,7 @@ impl Calls {
                 *snapshot = leaders;
             }
             call.attempts += 1;
-            self.cursor = id.next();
+            self.cursor = self.cursor.max(id.next());
             out.push_back(Output::Send(link, id, request));
         }
     }
@@ -313,8 +364,10 @@ impl Calls {
         match (&call.request, &mut outcome) {
             (Request::Compile(compiled, step, placer), Ok(_)) => {
                 let request = Request::Recompile(*compiled, step.clone(), *placer);
-                self.compiled
-                    .insert(*compiled, Compiled { request, on_link: true, is_released: false, steps: 0 });
+                self.compiled.insert(
+                    *compiled,
+                    Compiled { request, on_link: true, is_released: false, steps: 0, meaning: None },
+                );
                 return self.finished.push_back((id, outcome));
             }
             (&Request::Compile(compiled, ..), Err(error)) => {
@@ -322,7 +375,7 @@ impl Calls {
                 *error = call.refused(error.clone());
             }
             (_, Err(error)) => *error = call.refused(error.clone()),
-            (Request::Pin, Ok(Reply::Pinned(snapshot, _))) => {
+            (Request::Pin | Request::PinRows(_), Ok(Reply::Pinned(snapshot, _))) => {
                 self.snapshots.insert(SnapshotId(id.0), std::mem::replace(snapshot, SnapshotId(id.0)));
                 self.readers.insert(SnapshotId(id.0), (call.began, call.is_restart));
             }
@@ -358,6 +411,7 @@ impl Calls {
         self.interrupted = None;
         self.compiled.values_mut().for_each(|compiled| compiled.on_link = false);
         self.tidying.clear();
+        self.repeats.clear();
     }
 
     /// Ends every call without the leader's word, for one reason if it is a step and another if not.
@@ -397,7 +451,8 @@ impl Calls {
     fn remove(&mut self, id: CallId) -> Option<Call> {
         let call = self.pending.remove(&id)?;
         if let Some(step) = call.step() {
-            self.feed_bytes -= feed_bytes(step);
+            self.inline_feed_bytes -= inline_bytes(step);
+            self.absent_feed_bytes -= bytes_of(&call.absent_feeds);
             self.let_go(step.compiled, |compiled| compiled.steps -= 1);
         }
         Some(call)

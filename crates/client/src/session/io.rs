@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use stepwise_protocol::client::{CallId, Error, Reply, Request, SessionId};
+use stepwise_protocol::parcel::{DepotRequest, INLINE_BYTES, PIECE_BYTES};
 use stepwise_protocol::timing::CLIENT_PATIENCE;
 
-/// One connection to one master. Never used twice.
+/// One connection to a master or to an agent's depot. Never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
@@ -19,6 +20,10 @@ pub enum Output {
     Connect(LinkId, String),
     /// Send a request, as soon as the link is up.
     Send(LinkId, CallId, Request),
+    /// Start connecting to the depot at this address.
+    ConnectToDepot(LinkId, String),
+    /// Send it a request, as soon as the link is up.
+    AskDepot(LinkId, DepotRequest),
     /// Close a link, dropping whatever it has not sent.
     Close(LinkId),
     /// Give the caller this outcome. Every call gets exactly one.
@@ -49,10 +54,20 @@ pub struct Limits {
     pub calls: usize,
     /// The same, for the bytes of their feeds. One step is let through whatever its size.
     pub feed_bytes: usize,
+    /// The most bytes of one step's feeds that go by way of the leader.
+    pub inline_bytes: usize,
+    /// The largest piece of a parcel. It is a power of two.
+    pub piece_bytes: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { patience: CLIENT_PATIENCE, calls: 512, feed_bytes: 128 << 20 }
+        Self {
+            patience: CLIENT_PATIENCE,
+            calls: 512,
+            feed_bytes: 128 << 20,
+            inline_bytes: INLINE_BYTES,
+            piece_bytes: PIECE_BYTES,
+        }
     }
 }

@@ -6,15 +6,19 @@
 
 mod account;
 mod calls;
+mod courier;
+mod depots;
 mod io;
+mod parcels;
 mod search;
 mod stages;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use account::Account;
 use calls::Calls;
+use courier::Courier;
 pub use io::{Identity, Limits, LinkId, Outcome, Output};
 use search::Search;
 pub use stages::BudgetId;
@@ -22,7 +26,7 @@ use stages::{Stage, Stages};
 use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{
-    CallId, CompiledId, Error, FIRST_UNASKED_PING, Open, Reply, Request, SnapshotId, WorkspaceIdentity,
+    CallId, CompiledId, Error, FIRST_UNASKED_PING, NEWS, Open, Reply, Request, SnapshotId, WorkspaceIdentity,
 };
 use stepwise_protocol::stalls::{Headway, Stalls, Waiter, Work};
 use stepwise_protocol::{Generation, StepNumber};
@@ -90,6 +94,9 @@ pub struct Session {
     search: Search,
     link: Option<Link>,
     calls: Calls,
+    courier: Courier,
+    /// The leader's answers whose parcels are still being collected.
+    incomplete: BTreeMap<CallId, Reply>,
     account: Account,
     stages: Stages,
     /// The latest thing that went wrong, to explain giving up.
@@ -106,6 +113,9 @@ impl Session {
     pub fn new(masters: Vec<String>, identity: Option<Identity>, limits: Limits) -> Self {
         Self {
             identity,
+            calls: Calls::new(limits.inline_bytes),
+            courier: Courier::new(limits.piece_bytes),
+            incomplete: BTreeMap::new(),
             limits,
             attempt: 0,
             generation: None,
@@ -113,7 +123,6 @@ impl Session {
             workspace: None,
             search: Search::new(masters),
             link: None,
-            calls: Calls::new(),
             account: Account::default(),
             stages: Stages::default(),
             trouble: String::new(),
@@ -164,7 +173,7 @@ impl Session {
     /// Makes a call that has just been made one of those stages. A second pin among them starts a read again, however late it comes.
     pub fn charge_to(&mut self, now: Duration, budget: BudgetId, call: CallId) {
         self.stages.join(budget, call, now);
-        if matches!(self.calls.request(call), Some(Request::Pin))
+        if self.calls.request(call).is_some_and(Request::is_pin)
             && let Some(began) = self.stages.note_pin(budget, now)
         {
             self.calls.note_restart(call, began);
@@ -244,6 +253,7 @@ impl Session {
 
     /// Lets time pass.
     pub fn tick(&mut self, now: Duration) {
+        self.courier.tick(now, &mut self.account);
         let Some(oldest) = self.calls.waiting_since() else { return self.search.stop(&mut self.outputs) };
         if self.has_run_out(oldest, now) || self.has_stage_run_out(now) {
             let waited = self.limits.patience;
@@ -309,6 +319,11 @@ impl Session {
                 self.account.note_headway(&headway, link.pinged_at);
                 link.date(&headway, link.pinged_at);
             }
+            NEWS => match outcome {
+                Ok(Reply::Parcel(call, parcel)) => self.hear_of_parcel(now, call, parcel),
+                Ok(Reply::Forwarded(answer)) => self.take_piece(now, None, answer),
+                _ => {}
+            },
             _ if call >= FIRST_UNASKED_PING => {
                 if let (Ok(Reply::Headway(headway)), Some(oldest)) = (outcome, self.calls.waiting_since()) {
                     link.awaits_store = matches!(headway.work, Work::Store(_));
@@ -327,14 +342,17 @@ impl Session {
                 {
                     self.generation = self.generation.max(Some(generation));
                 }
-                if let Ok(Reply::Committed(step, _)) | Err(Error::ResultExpired(step)) = outcome {
+                if let Ok(Reply::Committed(step, _) | Reply::CommittedWithParcel(step, ..))
+                | Err(Error::ResultExpired(step)) = outcome
+                {
                     self.seen = self.seen.max(step);
                     self.account.note_commit(call, now);
                 }
                 if outcome.is_err() && self.calls.first_step() == Some(call) {
                     self.account.note_first_step_failed(now);
                 }
-                self.calls.answer(call, outcome);
+                self.answer(call, outcome);
+                self.courier.send(now);
             }
         }
     }
@@ -343,8 +361,8 @@ impl Session {
     pub fn receiving(&mut self, now: Duration, from: LinkId) {
         if let Some(link) = self.link.as_mut().filter(|link| link.id == from) {
             let silent_since = std::mem::replace(&mut link.silent_since, now);
-            // The answers to pings wait behind it. A lone call needs none, since this is its own answer, or a chunk of it.
-            if link.open && (self.calls.len() == 1 || self.calls.are_one_read()) {
+            // The answers to pings wait behind it. A lone call needs none, since this is its own answer.
+            if link.open && self.calls.len() == 1 {
                 if now >= silent_since + PROMPT {
                     self.account.note_silence(silent_since, now);
                 }
@@ -357,7 +375,9 @@ impl Session {
     /// Hears that a link broke or could not be made. `for_good` means that trying again cannot help, as when
     /// the master refuses the client's credentials.
     pub fn link_failed(&mut self, now: Duration, link: LinkId, reason: &str, for_good: bool) {
-        if let Some(current) = self.link.as_ref().filter(|current| current.id == link) {
+        if depots::is_to_depot(link) {
+            self.courier.link_failed(now, link, &mut self.account);
+        } else if let Some(current) = self.link.as_ref().filter(|current| current.id == link) {
             self.trouble = format!("{}: {reason}", current.address);
             self.drop_link();
         } else if let Some(address) = self.search.conclude(now, link, for_good) {
@@ -374,11 +394,11 @@ impl Session {
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Output> {
         if let Some(link) = self.link.as_ref().filter(|link| link.open && self.outputs.is_empty()) {
-            self.calls.send(link.id, &mut self.outputs);
+            self.calls.send(link.id, self.courier.take_requests(), &mut self.outputs);
         }
         let finished =
             || self.calls.finished.pop_front().map(|(call, outcome)| Output::Finish(call, outcome));
-        self.outputs.pop_front().or_else(finished)
+        self.outputs.pop_front().or_else(|| self.courier.outputs.pop_front()).or_else(finished)
     }
 
     fn charge_arriving_steps(&mut self, headway: &Headway, answered_at: Duration) {
@@ -386,7 +406,7 @@ impl Session {
         let time = |since| answered_at.saturating_sub(headway.now.saturating_sub(since))..answered_at;
         for (compiled, step) in self.calls.first_steps(arriving.first) {
             if let Some(&since) = arriving.stalled_since.get(&compiled) {
-                self.account.note_arriving_step_stalled(step, time(since));
+                self.account.note_silence_of(step, time(since));
             }
         }
         for call in self.calls.snapshots_behind_steps(arriving.first) {
@@ -415,9 +435,9 @@ impl Session {
         })
     }
 
-    /// How long the unanswered feeds may take to cross a link.
+    /// How long the unanswered feeds may take to reach the leader.
     fn sending_time(&self) -> Duration {
-        Duration::from_secs_f64(self.calls.feed_bytes() as f64 / SLOWEST_BYTES_PER_SECOND)
+        Duration::from_secs_f64(self.calls.inline_feed_bytes() as f64 / SLOWEST_BYTES_PER_SECOND)
     }
 
     fn has_stage_run_out(&self, now: Duration) -> bool {
@@ -529,6 +549,7 @@ impl Session {
         if let Some(link) = self.link.take() {
             self.is_opening_in_doubt |= !link.open && self.refusal.is_none();
             self.outputs.push_back(Output::Close(link.id));
+            self.lose_parcels();
             self.calls.link_lost();
             self.account.note_link_lost(link.silent_since, self.calls.first_step());
         }

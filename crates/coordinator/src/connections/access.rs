@@ -132,7 +132,7 @@ impl Coordinator {
         self.cx.out.refuse(caller, Error::Denied(why));
     }
 
-    fn hang_up(&mut self, connection: ConnectionId) {
+    pub(super) fn hang_up(&mut self, connection: ConnectionId) {
         self.cx.out.at_once(Effect::Close(connection));
         self.client_left(connection);
     }

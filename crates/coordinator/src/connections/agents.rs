@@ -89,6 +89,9 @@ impl Coordinator {
             Report::Staged(key, fetches) => {
                 self.visit(key.workspace, |workspace, _| workspace.note_outcome(key, Ok(fetches)));
             }
+            Report::Parcel(purpose, id, items) => self.parcel_made((machine, connection), purpose, id, items),
+            Report::Filled(id) => self.dirty.extend(self.cx.parcels.note_filled(id)),
+            Report::Forwarded(answer) => self.cx.forward_answer(answer),
             Report::Failed(key, failure) => {
                 self.visit(key.workspace, |workspace, _| workspace.note_outcome(key, Err(failure)));
             }

@@ -8,7 +8,7 @@ use stepwise_ledger::manifest::{new_folder, stem_of_folder, stem_of_name};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{
-    Allowance, CallId, Error, FIRST_UNASKED_PING, Open, Reply, Request, SessionId, Subject,
+    Allowance, CallId, Error, FIRST_UNASKED_PING, NEWS, Open, Reply, Request, SessionId, Subject,
 };
 use stepwise_protocol::stalls::{Headway, Work};
 
@@ -37,6 +37,8 @@ pub(crate) struct Client {
     has_begun_opening: bool,
     /// Steps come in order, so any that has yet to arrive has this id or a later one.
     next_step: CallId,
+    /// When its last request came.
+    pub heard_at: Duration,
 }
 
 impl Client {
@@ -49,6 +51,7 @@ impl Client {
             unanswered: 0,
             has_begun_opening: false,
             next_step: CallId(0),
+            heard_at: Duration::ZERO,
         }
     }
 }
@@ -71,9 +74,16 @@ fn opener(user: Option<&str>, open: &Open) -> Subject {
 impl Coordinator {
     pub(crate) fn request(&mut self, caller: Caller, request: Request) {
         let Some(client) = self.clients.get_mut(&caller.connection) else { return };
+        client.heard_at = self.cx.now;
+        if caller.call == NEWS {
+            // Its answer would pass for news, which waits for no witness.
+            return self.hang_up(caller.connection);
+        }
         if matches!(
             request,
             Request::Ping
+                | Request::Collected(_)
+                | Request::Forward(_)
                 | Request::Status
                 | Request::Greet
                 | Request::Drain(..)
@@ -95,6 +105,14 @@ impl Coordinator {
             (Request::Ping, _) => {
                 let answer = self.answer_ping(caller);
                 self.cx.out.reply(caller, Ok(answer))
+            }
+            (Request::Collected(parcels), _) => {
+                let outcome = self.collected(caller.connection, &parcels).map(|()| Reply::Done);
+                self.cx.out.at_once(Effect::Reply(caller.connection, caller.call, outcome));
+            }
+            (Request::Forward(request), _) => {
+                let outcome = self.cx.forward_request(caller.connection, request).map(|()| Reply::Done);
+                self.cx.out.at_once(Effect::Reply(caller.connection, caller.call, outcome));
             }
             (Request::Status, _) => {
                 let user = client.user.clone();
@@ -181,7 +199,7 @@ impl Coordinator {
         let replies = effects.extract_if(.., |effect| {
             let Effect::Reply(connection, call, _) = effect else { return false };
             let Some(client) = self.clients.get_mut(connection) else { return true };
-            if client.cluster_calls.remove(call) {
+            if *call == NEWS || client.cluster_calls.remove(call) {
                 return false;
             }
             client.unanswered = client.unanswered.saturating_sub(1);

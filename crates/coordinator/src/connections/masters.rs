@@ -23,8 +23,7 @@ impl Coordinator {
         for machine in Vec::from_iter(self.cx.members.by_connection.values().copied()) {
             self.cx.command(machine, Command::Masters(masters.clone()));
         }
-        for (&connection, client) in &mut self.clients {
-            client.cluster_calls.insert(NEWS);
+        for &connection in self.clients.keys() {
             self.cx.out.at_once(Effect::Reply(connection, NEWS, Ok(Reply::Masters(masters.clone()))));
         }
         self.cx.leadership.masters = masters;

@@ -9,5 +9,6 @@ mod agents;
 pub mod clients;
 mod masters;
 mod notices;
+mod parcels;
 mod status;
 mod watchers;

@@ -50,15 +50,15 @@ impl Monitor {
     }
 
     /// Notes a step whose commit is the latest change to the ledger.
-    pub fn note_commit(
+    pub fn note_commit<'a>(
         &mut self,
         cx: &Context,
         times: StepTimes,
         key: &str,
         step: &Step,
-        fetches: &[Tensor],
+        fetch: impl Fn(usize) -> Option<&'a Tensor>,
     ) {
-        self.meter.outcomes.note_commit(cx.now, key, step, fetches);
+        self.meter.outcomes.note_commit(cx.now, key, step, fetch);
         self.meter.latency.record(cx.now - times.arrived);
         self.slow_steps.note_recorded(cx.out.position(), cx.state(self.id).change_count, times);
     }

@@ -34,7 +34,13 @@ pub struct OutcomeMeter {
 }
 
 impl OutcomeMeter {
-    pub fn note_commit(&mut self, now: Duration, key: &str, step: &Step, fetches: &[Tensor]) {
+    pub fn note_commit<'a>(
+        &mut self,
+        now: Duration,
+        key: &str,
+        step: &Step,
+        fetch: impl Fn(usize) -> Option<&'a Tensor>,
+    ) {
         self.skipped_batches += u64::from(key.ends_with(SKIPPED_SUFFIX));
         if step.plotted.is_empty() {
             return;
@@ -47,7 +53,7 @@ impl OutcomeMeter {
         }
         let (_, sums) = self.intervals.back_mut().expect("one was just added if there was none");
         for (position, name) in step.plotted.iter().take(MOST_SCALARS) {
-            let Some(value) = fetches.get(*position as usize).and_then(finite_scalar) else { continue };
+            let Some(value) = fetch(*position as usize).and_then(finite_scalar) else { continue };
             if let Some((sum, count)) = sums.get_mut(name) {
                 (*sum, *count) = (*sum + value, *count + 1);
             } else if sums.len() < MOST_SCALARS && name.len() <= MOST_NAME_BYTES {

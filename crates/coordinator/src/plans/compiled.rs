@@ -1,15 +1,13 @@
 //! A step that has been checked, and the hashes that stand for it.
 
-use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
-use serde::Serialize;
 use stepwise_graph::{FedIds, GraphError, Op, Pure, Step, UpdateKind, VariableRef};
 use stepwise_ledger::shard_versions::ShardSubset;
 use stepwise_program::Placer;
-use stepwise_tensor::Tensor;
-use twox_hash::XxHash3_128;
+use stepwise_protocol::work::{Meaning, hash};
 
+use super::feeds::Feeds;
 use super::variants::{Subsets, TouchedRows};
 use crate::planner::Fingerprint;
 
@@ -27,9 +25,8 @@ pub struct Compiled {
     pub writes: Vec<VariableRef>,
     /// Whether it reads an upload from the store as it runs.
     pub reads_upload: bool,
-    /// A hash of what it computes, which a request's key is bound to. It leaves out source lines, placement
-    /// and initializers, since none changes a result and a restarted job may well differ in them.
-    meaning: u128,
+    /// With a step's feeds, it gives what the step's key is bound to.
+    pub meaning: Meaning,
     fed_ids: Arc<FedIds>,
     /// If it is a variant of a step for just some of its shards: that step, and those shards.
     variant_of: Option<(Fingerprint, Subsets)>,
@@ -40,7 +37,7 @@ pub struct Compiled {
 impl Compiled {
     pub fn new(step: Step, placer: Placer) -> Result<Self, GraphError> {
         step.validate()?;
-        let (nodes, variables) = (step.graph.nodes(), step.graph.variables());
+        let nodes = step.graph.nodes();
         let updated = nodes.iter().filter_map(|node| match node.op {
             Op::Update(variable, _) => Some(variable),
             _ => None,
@@ -51,11 +48,7 @@ impl Compiled {
         let reads_upload = nodes.iter().any(|node| {
             matches!(node.op, Op::Update(_, UpdateKind::AssignUpload | UpdateKind::ScatterUpload))
         });
-        let bare =
-            |op: &Op| if let Op::Pure(pure) = op { Op::Pure(pure.without_origins()) } else { op.clone() };
-        let nodes: Vec<_> = nodes.iter().map(|node| (bare(&node.op), &node.inputs, &node.after)).collect();
-        let variables: Vec<_> = variables.iter().map(|v| (&v.name, v.dtype, &v.shape)).collect();
-        let (meaning, _) = hash(&(nodes, variables, &step.feeds, &step.fetches));
+        let meaning = Meaning::of(&step);
         let (fingerprint, sent_bytes) = hash(&(&step, placer));
         let fingerprint = Fingerprint(fingerprint);
         let bytes = 2 * sent_bytes + PLANNED_BYTES * step.expanded_size();
@@ -75,8 +68,8 @@ impl Compiled {
     }
 
     /// The rows that it can touch with these feeds, which have been checked against it.
-    pub fn touched_rows(&self, feeds: &[Tensor]) -> TouchedRows {
-        TouchedRows::new(self.fed_ids.evaluate(feeds))
+    pub fn touched_rows(&self, feeds: &Feeds) -> TouchedRows {
+        TouchedRows::new(self.fed_ids.evaluate_known(|position| feeds.value(position)))
     }
 
     pub fn reads_data(&self) -> bool {
@@ -134,43 +127,5 @@ impl Compiled {
     /// The shards that it runs on, of the variable at this position, unless that is all of them.
     pub(super) fn subset(&self, variable: usize) -> Option<&ShardSubset> {
         self.variant_of.as_ref()?.1[variable].as_ref()
-    }
-
-    /// A hash of running this step on these feeds, which have been checked against it.
-    pub fn work(&self, feeds: &[Tensor]) -> [u8; 16] {
-        let mut hasher = XxHash3_128::new();
-        hasher.write(&self.meaning.to_le_bytes());
-        for feed in feeds {
-            feed.shape().iter().for_each(|&length| hasher.write(&(length as u64).to_le_bytes()));
-            hasher.write(feed.bytes());
-        }
-        hasher.finish_128().to_le_bytes()
-    }
-}
-
-/// The hash and the size of the serialized form, which unlike `std::hash::Hash` is the same in every build. Large constants
-/// are hashed where they lie, since this runs on the leader's thread.
-pub(super) fn hash(value: &impl Serialize) -> (u128, u64) {
-    let mut sink = HashingSink { hasher: XxHash3_128::new(), bytes: 0 };
-    let mut buffered = postcard::to_io(value, BufWriter::new(&mut sink)).expect("a graph always serializes");
-    buffered.flush().expect("hashing cannot fail");
-    drop(buffered);
-    (sink.hasher.finish_128(), sink.bytes)
-}
-
-struct HashingSink {
-    hasher: XxHash3_128,
-    bytes: u64,
-}
-
-impl Write for HashingSink {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.hasher.write(bytes);
-        self.bytes += bytes.len() as u64;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }

@@ -11,9 +11,9 @@ use stepwise_planner::Plan;
 use stepwise_program::{Homes, Standbys};
 use stepwise_protocol::control::PlanStamp;
 use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::work::hash;
 use stepwise_protocol::{VariableId, WorkspaceId};
 
-use super::compiled::hash;
 use super::installs::{Layout, PlanEntry};
 use super::patching::Base;
 use crate::context::Context;

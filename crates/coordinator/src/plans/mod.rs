@@ -36,6 +36,7 @@ use stepwise_protocol::{PlanId, WorkspaceId};
 
 pub use self::compiled::Compiled;
 use self::compiles::{Compiling, SessionSteps};
+pub use self::feeds::Feeds;
 use self::first_values::FirstValues;
 pub use self::first_values::{UploadRequest, beginning_of, checkpoint_contents};
 use self::installs::PlanEntry;

@@ -11,11 +11,10 @@ use std::time::Duration;
 use stepwise_planner::{Calibration, Costs, Forecast, Timings};
 use stepwise_program::Placer;
 use stepwise_protocol::PlanId;
-use stepwise_tensor::Tensor;
 use stepwise_trace::Trace;
 
 use super::Plans;
-use super::feeds::FeedShapes;
+use super::feeds::{FeedShapes, Feeds};
 use super::installs::Layout;
 use super::pace::{DETECTIONS, DRIFT, Pace};
 use crate::context::Context;
@@ -192,7 +191,7 @@ impl Plans {
     }
 
     /// Keeps the batch of a step that has failed from shaping any later plan.
-    pub fn forget_feeds(&mut self, fingerprint: Fingerprint, feeds: &[Tensor]) {
+    pub fn forget_feeds(&mut self, fingerprint: Fingerprint, feeds: &Feeds) {
         self.entry(fingerprint).tuning.feeds.forget(feeds);
     }
 

@@ -14,10 +14,10 @@ use stepwise_ledger::catalog::Entry;
 use stepwise_ledger::shard_versions::ShardSubset;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::coverage::Probe;
-use stepwise_tensor::Tensor;
 
 use super::Plans;
 use super::compiled::Compiled;
+use super::feeds::Feeds;
 use super::installs::PlanEntry;
 use super::oversize::Oversize;
 use crate::context::Context;
@@ -106,7 +106,7 @@ impl Plans {
         cx: &Context,
         full: &Arc<Compiled>,
         rows: &mut TouchedRows,
-        feeds: &[Tensor],
+        feeds: &Feeds,
         oversize: Oversize,
     ) -> Arc<Compiled> {
         let chosen =

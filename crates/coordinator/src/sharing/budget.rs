@@ -35,10 +35,11 @@ impl Budget {
 
     /// Checks that this much more may wait in the workspace. Anything may if nothing does, so that no user is stuck.
     pub fn check_queued_bytes(&self, cx: &Context, more: u64) -> Result<(), Exceeded> {
-        if self.queued_bytes + cx.used_elsewhere(self.workspace, |it| it.queued_bytes) == 0 {
+        let queued = self.queued_bytes + cx.parcels.uncollected_in(self.workspace) as u64;
+        if queued + cx.used_elsewhere(self.workspace, |it| it.queued_bytes) == 0 {
             return Ok(());
         }
-        cx.check_usage(self.workspace, Limit::QueuedBytes, |it| it.queued_bytes, self.queued_bytes + more)
+        cx.check_usage(self.workspace, Limit::QueuedBytes, |it| it.queued_bytes, queued + more)
     }
 }
 

@@ -137,6 +137,10 @@ impl ChoreBatches {
         }
     }
 
+    pub fn batch_of(&self, chore: ChoreId) -> Option<ChoreBatchId> {
+        self.chores.get(&chore).map(|&(_, id, _)| id)
+    }
+
     /// How many shards a chore batch concerns.
     pub fn shards_in(&self, id: ChoreBatchId) -> usize {
         self.chore_batches[&id].shard_chores.len()
@@ -152,6 +156,11 @@ impl ChoreBatches {
         self.chore_batches
             .get(&id)
             .is_some_and(|chore_batch| matches!(chore_batch.failure, Some((ChoreError::Spent, _))))
+    }
+
+    /// Whether a task has lacked a shard chore's version at all.
+    pub fn has_missed_version(&self, id: ChoreBatchId) -> bool {
+        self.chore_batches[&id].times_gone.values().any(|&times| times > 0)
     }
 
     /// Whether a task has lacked a shard chore's version again, after the leader had time to hear of any fault. Its copy was then made

@@ -86,10 +86,10 @@ impl Snapshots {
         self.reads.pins().chain(self.saves.pins())
     }
 
-    /// The pins whose rows shards may forget as they save them, and the rest.
+    /// The pins whose rows shards may forget as they save them, and the rest that concern every shard.
     pub fn pins_by_kind(&self) -> (Vec<Ticket>, impl Iterator<Item = Ticket>) {
         let (saving, others) = self.saves.pins_by_kind();
-        (saving, self.reads.pins().chain(others))
+        (saving, self.reads.whole_pins().chain(others))
     }
 
     /// What saves and reads have been found waiting for since the last call.

@@ -1,6 +1,7 @@
 //! Snapshots, and the reading of rows from them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +10,11 @@ use stepwise_ledger::catalog::Entry;
 use stepwise_ledger::saving::Cut;
 use stepwise_protocol::client::{Error, Reply, SessionId, SnapshotId, VariableInfo};
 use stepwise_protocol::control::{Chore, ChoreOutput};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::limits::Limit;
-use stepwise_protocol::{Rows, ShardId, Ticket, VariableId, Version, WorkspaceId};
+use stepwise_protocol::parcel::Layout;
+use stepwise_protocol::step::RowPin;
+use stepwise_protocol::{ChoreId, Rows, ShardId, Ticket, VariableId, Version, WorkspaceId};
 use stepwise_tensor::{DType, Tensor};
 
 use super::chore_batches::{ChoreBatchId, ShardChore};
@@ -26,6 +30,8 @@ use crate::wait::Patience;
 const READS: usize = 1024;
 /// Later reads wait while those that have begun concern this many shards.
 const SHARDS_BEING_READ: usize = 2048;
+/// A snapshot of more variables than this pins the whole workspace, since every launch lists what is pinned.
+const MOST_LISTED_VARIABLES: usize = 16;
 /// Shards keep old rows for a snapshot, so a stalled client must not hold one for ever.
 const SNAPSHOT_IDLE: Duration = Duration::from_secs(120);
 
@@ -35,10 +41,21 @@ pub(super) struct Reads {
     under_way: Vec<Read>,
 }
 
+/// Which shards keep their part of a cut while steps go on.
+#[derive(Clone, Debug)]
+enum Pinned {
+    All,
+    /// Those that have any of these rows.
+    Rows(Arc<[(VariableId, Range<usize>)]>),
+    /// The read nearly always gets to its shards before any watermark has passed its cut.
+    Nothing,
+}
+
 #[derive(Debug)]
 struct Snapshot {
     connection: ConnectionId,
     cut: Arc<Cut>,
+    pinned: Pinned,
     used_at: Duration,
 }
 
@@ -47,6 +64,7 @@ struct Read {
     session: SessionId,
     caller: Caller,
     cut: Arc<Cut>,
+    pinned: Pinned,
     variable: VariableId,
     rows: Rows,
     bytes: u64,
@@ -54,9 +72,20 @@ struct Read {
 }
 
 impl Reads {
+    fn cuts(&self) -> impl Iterator<Item = (&Cut, &Pinned)> {
+        let cuts = self.snapshots.values().map(|snapshot| (&*snapshot.cut, &snapshot.pinned));
+        cuts.chain(self.under_way.iter().map(|read| (&*read.cut, &read.pinned)))
+    }
+
+    /// The tickets as of which anything is being read.
     pub fn pins(&self) -> impl Iterator<Item = Ticket> {
-        let cuts = self.snapshots.values().map(|snapshot| &snapshot.cut);
-        cuts.chain(self.under_way.iter().map(|read| &read.cut)).flat_map(|cut| cut.pins.iter().copied())
+        self.cuts().flat_map(|(cut, _)| cut.pins.iter().copied())
+    }
+
+    /// Those that every shard must keep.
+    pub fn whole_pins(&self) -> impl Iterator<Item = Ticket> {
+        let whole = self.cuts().filter(|(_, pinned)| matches!(pinned, Pinned::All));
+        whole.flat_map(|(cut, _)| cut.pins.iter().copied())
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
@@ -85,17 +114,52 @@ impl Snapshots {
         }
     }
 
-    pub fn pin(&mut self, cx: &mut Context, caller: Caller, present: &[Ticket]) -> Result<Reply, Error> {
+    /// The pins that only some shards must keep.
+    pub fn row_pins(&self) -> Vec<RowPin> {
+        let mut pins = Vec::new();
+        for (cut, pinned) in self.reads.cuts() {
+            let Pinned::Rows(listed) = pinned else { continue };
+            for &ticket in &cut.pins {
+                pins.extend(listed.iter().map(|(variable, rows)| (ticket, *variable, rows.clone())));
+            }
+        }
+        pins.sort_unstable_by_key(|(ticket, variable, rows)| (*ticket, *variable, rows.start, rows.end));
+        pins.dedup();
+        pins
+    }
+
+    /// Whose read a chore is for.
+    pub fn reader_of(&self, chore: ChoreId) -> Option<Caller> {
+        self.reads.caller_of(self.chore_batches.batch_of(chore)?)
+    }
+
+    /// Pins the `wanted` rows of some variables, or with none the whole workspace.
+    pub fn pin(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        present: &[Ticket],
+        wanted: Option<Vec<(String, Range<usize>)>>,
+    ) -> Result<Reply, Error> {
         cx.check_usage(self.id, Limit::Snapshots, |it| it.snapshots, self.count() as u64 + 1)?;
         // The seed keeps it apart from any that the client had from an earlier leader.
         let id = SnapshotId(cx.leadership.seed.wrapping_add(cx.fresh_id()));
+        let (metadata, wanted) =
+            (cx.metadata(self.id), wanted.filter(|it| it.len() <= MOST_LISTED_VARIABLES));
+        let find = |(name, rows): (String, _)| Some((metadata.variable(&name)?.0, rows));
+        let listed = wanted.map(|wanted| wanted.into_iter().filter_map(find).collect::<Arc<[_]>>());
+        let variables = match &listed {
+            Some(listed) => listed.iter().map(|(id, _)| describe(cx, &metadata.catalog[id])).collect(),
+            None => describe_variables(cx, self.id),
+        };
         let snapshot = Snapshot {
+            pinned: listed.map_or(Pinned::All, Pinned::Rows),
             connection: caller.connection,
             cut: Arc::new(Cut::of(cx.state(self.id), present.to_vec())),
             used_at: cx.now,
         };
         self.reads.snapshots.insert(id, snapshot);
-        Ok(Reply::Pinned(id, describe_variables(cx, self.id)))
+        Ok(Reply::Pinned(id, variables))
     }
 
     pub fn read(
@@ -113,19 +177,63 @@ impl Snapshots {
         snapshot.used_at = cx.now;
         let found =
             cx.metadata(self.id).variable(name).filter(|(id, _)| snapshot.cut.versions.contains_key(id));
-        let (variable, entry) =
-            found.ok_or_else(|| Error::Invalid(format!("there is no variable '{name}'")))?;
+        let (variable, _) = found.ok_or_else(|| Error::Invalid(format!("there is no variable '{name}'")))?;
+        let source = (snapshot.cut.clone(), snapshot.pinned.clone());
+        self.begin_read(cx, budget, (session, caller), source, variable, rows)
+    }
+
+    /// Begins a read of the `present` that pins nothing. Gives the answer if there is one at once.
+    pub fn peek(
+        &mut self,
+        cx: &mut Context,
+        budget: Budget,
+        reader: (SessionId, Caller),
+        present: Vec<Ticket>,
+        (name, layout): (&str, &Layout),
+        rows: Rows,
+    ) -> Result<Option<Reply>, Error> {
+        let is_expected = |it: &Variable| it.dtype == layout.dtype && it.shape == layout.shape;
+        let found =
+            cx.metadata(self.id).variable(name).filter(|(_, it)| is_expected(&it.declaration.variable));
+        let Some((variable, _)) = found else { return Ok(Some(Reply::Done)) };
+        let source = (Arc::new(Cut::of(cx.state(self.id), present)), Pinned::Nothing);
+        self.begin_read(cx, budget, reader, source, variable, rows).map(|()| None)
+    }
+
+    fn begin_read(
+        &mut self,
+        cx: &Context,
+        budget: Budget,
+        (session, caller): (SessionId, Caller),
+        (cut, pinned): (Arc<Cut>, Pinned),
+        variable: VariableId,
+        rows: Rows,
+    ) -> Result<(), Error> {
+        let entry = &cx.metadata(self.id).catalog[&variable];
         let count = count(&rows, &entry.declaration.variable)? as u64;
+        if let Pinned::Rows(listed) = &pinned
+            && !listed.iter().any(|(id, pinned)| *id == variable && is_within(&rows, pinned))
+        {
+            return Err(Error::Invalid(format!("the snapshot lacks those rows of '{}'", entry.name())));
+        }
         // Listed ids go to their shards in one message, and may be larger than the rows that come back.
         let id_bytes = if matches!(rows, Rows::Listed(_)) { size_of::<i64>() as u64 } else { 0 };
         let bytes = count.saturating_mul(entry.declaration.row_bytes().max(id_bytes));
-        let cut = snapshot.cut.clone();
         Limit::MessageBytes.check(bytes, cx.limit_in(self.id, Limit::MessageBytes))?;
         budget.check_queued_bytes(cx, bytes)?;
         if self.reads.under_way.len() >= READS {
             return Err(Error::Overloaded("too much is being read already".into()));
         }
-        self.reads.under_way.push(Read { session, caller, cut, variable, rows, bytes, chore_batch: None });
+        self.reads.under_way.push(Read {
+            session,
+            caller,
+            cut,
+            pinned,
+            variable,
+            rows,
+            bytes,
+            chore_batch: None,
+        });
         Ok(())
     }
 
@@ -143,19 +251,25 @@ impl Snapshots {
             }
             let declaration = entry.declaration.clone();
             let chore_batch = read.chore_batch.unwrap_or_else(|| {
-                let shard_chores = read.shard_chores(declaration.variable.sharding());
+                let shard_chores =
+                    read.shard_chores(&declaration.variable.sharding(), cx.settings.inline_bytes);
                 self.chore_batches.start(cx, self.id, shard_chores, Patience::new(cx.now))
             });
             read.chore_batch = Some(chore_batch);
+            if matches!(read.pinned, Pinned::Nothing) && self.chore_batches.has_missed_version(chore_batch) {
+                Probe::PeekCameTooLate.hit();
+                self.chore_batches.cancel(cx, chore_batch);
+                cx.out.reply(read.caller, Ok(Reply::Done));
+                continue;
+            }
             match self.chore_batches.run(cx, shards, chore_batch) {
                 None => {
                     shards_being_read += self.chore_batches.shards_in(chore_batch);
                     self.reads.under_way.push(read);
                 }
                 Some(outcome) => {
-                    let rows = outcome
-                        .and_then(|shard_chores| assemble(&read.rows, &declaration.variable, shard_chores));
-                    cx.out.reply(read.caller, rows.map(Reply::Rows));
+                    let answer = |shard_chores| answer(&read.rows, &declaration.variable, shard_chores);
+                    cx.out.reply(read.caller, outcome.and_then(answer));
                 }
             }
         }
@@ -215,15 +329,11 @@ impl Snapshots {
 }
 
 impl Read {
-    fn shard_chores(&self, sharding: Sharding) -> Vec<ShardChore> {
+    fn shard_chores(&self, sharding: &Sharding, inline_bytes: usize) -> Vec<ShardChore> {
+        let chore = if self.bytes > inline_bytes as u64 { Chore::Deposit } else { Chore::Read };
         let shard_chore = |(index, rows)| {
             let shard = ShardId { variable: self.variable, index };
-            ShardChore {
-                shard,
-                version: self.cut.version_of(shard),
-                chore: Some(Chore::Read(rows)),
-                output: None,
-            }
+            ShardChore { shard, version: self.cut.version_of(shard), chore: Some(chore(rows)), output: None }
         };
         match &self.rows {
             Rows::Range(wanted) => {
@@ -271,49 +381,51 @@ fn count(rows: &Rows, variable: &Variable) -> Result<usize, Error> {
     }
 }
 
-/// Puts the shards' answers in the order asked.
-fn assemble(rows: &Rows, variable: &Variable, shard_chores: Vec<ShardChore>) -> Result<Tensor, Error> {
-    let shape = [&[count(rows, variable)?], variable.row_shape()].concat();
-    if let [ShardChore { output: Some(ChoreOutput::Rows(answer)), .. }] = &shard_chores[..]
-        && answer.shape() == shape
-    {
-        return Ok(answer.clone());
+fn is_within(rows: &Rows, pinned: &Range<usize>) -> bool {
+    match rows {
+        Rows::Range(rows) => rows.is_empty() || pinned.start <= rows.start && rows.end <= pinned.end,
+        Rows::Listed(ids) => ids.values::<i64>().iter().all(|&id| pinned.contains(&(id as usize))),
     }
-    let mut out =
-        Tensor::scratch(variable.dtype, &shape).map_err(|error| Error::Overloaded(error.to_string()))?;
-    let mut answers: BTreeMap<u32, &[u8]> = BTreeMap::new();
-    for shard_chore in &shard_chores {
-        if let Some(ChoreOutput::Rows(answer)) = &shard_chore.output {
-            answers.insert(shard_chore.shard.index, answer.bytes());
+}
+
+/// The rows that the shards have given, or the parcels that have them.
+fn answer(rows: &Rows, variable: &Variable, shard_chores: Vec<ShardChore>) -> Result<Reply, Error> {
+    let layout =
+        Layout { dtype: variable.dtype, shape: [&[count(rows, variable)?], variable.row_shape()].concat() };
+    let (sharding, mut values, mut parcels) = (variable.sharding(), Vec::new(), Vec::new());
+    for ShardChore { shard, output, .. } in shard_chores {
+        let first_row = sharding.range(shard.index).start;
+        match output {
+            Some(ChoreOutput::Rows(rows)) => values.push((first_row, rows)),
+            Some(ChoreOutput::Parcel(parcel)) => parcels.push((first_row, parcel)),
+            _ => return Err(Error::Unavailable("a shard gave no rows".into())),
         }
     }
-    let (sharding, row_bytes) = (variable.sharding(), out.row_bytes());
-    let listed = if let Rows::Listed(ids) = rows { ids.values::<i64>() } else { &[] };
-    for (at, row) in out.bytes_mut().chunks_exact_mut(row_bytes.max(1)).enumerate() {
-        let id = if let Rows::Range(rows) = rows { rows.start + at } else { listed[at] as usize };
-        let answer = answers.get_mut(&sharding.shard_of(id)).and_then(|answer| answer.split_off(..row_bytes));
-        row.copy_from_slice(answer.ok_or_else(|| Error::Unavailable("a shard gave too few rows".into()))?);
+    if parcels.is_empty() {
+        rows.assemble(&layout, &values).map(Reply::Rows).map_err(|error| Error::Overloaded(error.to_string()))
+    } else {
+        Ok(Reply::RowParcels(layout, parcels))
     }
-    Ok(out)
 }
 
 /// The variables as clients are shown them.
 pub fn describe_variables(cx: &Context, workspace: WorkspaceId) -> Vec<VariableInfo> {
-    let describe = |entry: &Entry| {
-        let Variable { name, dtype, shape, shards, .. } = &entry.declaration.variable;
-        let names = |tasks: &Vec<_>| tasks.iter().map(|&task| cx.task_name(task).to_owned()).collect();
-        let (homes, standbys) = (names(&entry.homes), entry.standbys.iter().map(names).collect());
-        let first_rows = entry.shards().map(|(shard, _)| entry.sharding().range(shard).start).collect();
-        VariableInfo {
-            name: name.clone(),
-            dtype: *dtype,
-            shape: shape.clone(),
-            shards: *shards,
-            first_rows,
-            homes,
-            standbys,
-            provenance: entry.declaration.provenance.clone(),
-        }
-    };
-    cx.metadata(workspace).catalog.values().map(describe).collect()
+    cx.metadata(workspace).catalog.values().map(|entry| describe(cx, entry)).collect()
+}
+
+fn describe(cx: &Context, entry: &Entry) -> VariableInfo {
+    let Variable { name, dtype, shape, shards, .. } = &entry.declaration.variable;
+    let names = |tasks: &Vec<_>| tasks.iter().map(|&task| cx.task_name(task).to_owned()).collect();
+    let (homes, standbys) = (names(&entry.homes), entry.standbys.iter().map(names).collect());
+    let first_rows = entry.shards().map(|(shard, _)| entry.sharding().range(shard).start).collect();
+    VariableInfo {
+        name: name.clone(),
+        dtype: *dtype,
+        shape: shape.clone(),
+        shards: *shards,
+        first_rows,
+        homes,
+        standbys,
+        provenance: entry.declaration.provenance.clone(),
+    }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_ledger::history::Request;
-use stepwise_ledger::workspace::weight;
 use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{CallId, Error, Reply, SessionId, Submit};
 use stepwise_protocol::limits::Limit;
@@ -15,7 +14,7 @@ use super::keys::KeyHash;
 use super::sessions::{PendingRequest, RequestKind, SubmittedStep};
 use crate::context::Context;
 use crate::outbox::Caller;
-use crate::plans::Compiled;
+use crate::plans::{Compiled, Feeds};
 use crate::settings::PAYLOAD_BYTES;
 use crate::sharing::budget::Budget;
 use crate::wait::Patience;
@@ -111,6 +110,7 @@ impl Steps {
     pub(super) fn stop_counting(&mut self, pending: &PendingRequest) {
         if let Some(step) = pending.step() {
             self.keys.end_attempt(step.key);
+            self.spent_feeds.extend(step.parcel);
             self.pending_steps -= 1;
             self.ended_steps += 1;
             self.pending_bytes -= step.weight();
@@ -183,7 +183,7 @@ impl Steps {
         compiled: Option<Arc<Compiled>>,
     ) -> Result<SubmittedStep, Error> {
         self.check_run_of(cx, id)?;
-        let (session, Submit { key, feeds, streak, unless, .. }) = (&self.sessions[&id], submit);
+        let (session, Submit { key, feeds, outline, streak, unless, .. }) = (&self.sessions[&id], submit);
         let Some(compiled) = compiled else {
             return Err(Error::Invalid("the step is not compiled on this connection".into()));
         };
@@ -194,12 +194,17 @@ impl Steps {
             let limits = format!("at most {RULING_KEYS} keys, of at most {KEY_BYTES} bytes");
             return Err(Error::Invalid(format!("a step may be ruled out by {limits}")));
         }
-        if weight(&feeds) > PAYLOAD_BYTES {
+        let (work, feeds) = match outline {
+            Some(outline) => (outline.work, Feeds::Outline(outline.items)),
+            None => (compiled.meaning.work(&feeds), Feeds::Values(feeds)),
+        };
+        if feeds.weight() > PAYLOAD_BYTES {
             return Err(Error::Invalid(format!("a step may be fed at most {} MiB", PAYLOAD_BYTES >> 20)));
         }
-        compiled.step.check_feeds(&feeds).map_err(Error::StepFailed)?;
+        Limit::check_message(feeds.bytes() as u64, cx.limit(session.user.as_deref(), Limit::MessageBytes))?;
+        compiled.step.check_feed_layouts(feeds.layouts()).map_err(Error::StepFailed)?;
         let run = cx.metadata(self.id).run_id(&session.run);
-        let request = Request { run, key: key.into(), work: compiled.work(&feeds) };
+        let request = Request { run, key: key.into(), work };
         let (key, restart_costs) = (KeyHash::of(&request), Default::default());
         let (planned, rows) = (compiled.clone(), compiled.touched_rows(&feeds));
         Ok(SubmittedStep {
@@ -210,6 +215,7 @@ impl Steps {
             rows,
             request,
             feeds,
+            parcel: None,
             streak,
             arrived: cx.now,
             restart_costs,

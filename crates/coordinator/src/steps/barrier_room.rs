@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use stepwise_protocol::Rows;
 use stepwise_protocol::client::{Error, Request};
 use stepwise_protocol::keeps::Keep;
 
@@ -43,6 +44,11 @@ impl BarrierRoom {
                 }
                 Request::Reshard(shards) => sizes(shards),
                 Request::Share(users) => users.iter().map(size).sum(),
+                Request::PinRows(wanted) => wanted.iter().map(|(name, _)| size(name)).sum(),
+                Request::Peek(name, layout, rows) => {
+                    let ids = if let Rows::Listed(ids) = rows { ids.bytes().len() } else { 0 };
+                    size(name) + size_of_val(&layout.shape[..]) + ids
+                }
                 _ => 0,
             };
         if bytes > MOST_BYTES {

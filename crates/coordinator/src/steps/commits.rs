@@ -13,10 +13,11 @@ use stepwise_tensor::Tensor;
 
 use super::Steps;
 use super::order::{Attempt, Due, Slot};
+use super::parcels::FetchParcel;
 use super::sessions::{Barrier, PendingRequest, RequestKind};
 use crate::context::Context;
 use crate::outbox::Caller;
-use crate::plans::{Compiled, Route};
+use crate::plans::{Compiled, Feeds, Route};
 
 /// The most of a failure's text that is logged and kept.
 const FAILURE_BYTES: usize = 4096;
@@ -43,6 +44,8 @@ pub struct CommittedStep {
     pub arrived: Duration,
     pub launched: Duration,
     pub fetches: Vec<Tensor>,
+    /// It takes the place of those, if they are large.
+    pub parcel: Option<FetchParcel>,
 }
 
 /// An attempt that has failed, with nothing ahead of it that could yet be undone.
@@ -112,7 +115,7 @@ impl Steps {
     }
 
     /// The step as it was planned for an attempt that has failed, and its feeds.
-    pub fn work_of(&self, failed: &FailedAttempt) -> (&Compiled, &[Tensor]) {
+    pub fn work_of(&self, failed: &FailedAttempt) -> (&Compiled, &Feeds) {
         let step = self.order.slots[failed.at].pending.step().expect("only steps fail");
         (&step.planned, &step.feeds)
     }
@@ -210,6 +213,7 @@ impl Steps {
             arrived: step.arrived,
             launched: attempt.launched,
             fetches,
+            parcel: attempt.parcel,
         }
     }
 }

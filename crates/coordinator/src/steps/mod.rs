@@ -18,6 +18,7 @@ mod epochs;
 mod invariants;
 mod keys;
 mod order;
+mod parcels;
 mod sequencer;
 mod sessions;
 mod shortages;
@@ -56,6 +57,8 @@ pub struct Steps {
     /// The steps that are queued or running, and their feeds.
     pending_steps: usize,
     pending_bytes: usize,
+    /// The parcels of the steps that have just ended.
+    spent_feeds: Vec<stepwise_protocol::parcel::Purpose>,
     /// How many steps have stopped being that, and how many of those by committing.
     ended_steps: u64,
     committed_steps: u64,
@@ -81,6 +84,7 @@ impl Steps {
             order: Order::new(cx.state(id)),
             pending_steps: 0,
             pending_bytes: 0,
+            spent_feeds: Vec::new(),
             ended_steps: 0,
             committed_steps: 0,
             barrier_room: BarrierRoom::default(),

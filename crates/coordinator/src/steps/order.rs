@@ -25,6 +25,7 @@ use stepwise_protocol::succession::Successions;
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, StepNumber, Ticket, VariableId, Version};
 use stepwise_tensor::Tensor;
 
+use super::parcels::FetchParcel;
 use super::sessions::{PendingRequest, RequestKind};
 use crate::plans::Route;
 
@@ -68,6 +69,8 @@ pub struct Attempt {
     pub route: Arc<Route>,
     pub launched: Duration,
     pub outcome: Option<Result<Vec<Tensor>, Failure>>,
+    /// If it has this, its outcome waits for the client to collect it, and lists no fetches.
+    pub parcel: Option<FetchParcel>,
     /// The number set aside for it, if it only reads and a writer has overtaken it.
     pub reserved_number: Option<StepNumber>,
     /// Whether it was refused memory or uses a dropped variable, and its step only waits for the next epoch.
@@ -298,6 +301,7 @@ impl Order {
             pins,
             saving,
             restore_point: None,
+            row_pins: Vec::new(),
         }
     }
 

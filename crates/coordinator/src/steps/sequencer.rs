@@ -8,7 +8,6 @@ use stepwise_protocol::client::{Error, Request, SessionId};
 use stepwise_protocol::control::Command;
 use stepwise_protocol::step::{Launch, Watermark};
 use stepwise_protocol::{StepKey, StepNumber, TraceId};
-use stepwise_tensor::Tensor;
 
 use super::Steps;
 use super::keys::KeyHash;
@@ -17,7 +16,7 @@ use super::sessions::{Barrier, PendingRequest, RequestKind, SubmittedStep};
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
-use crate::plans::{Compiled, Oversize, Plans, Route, TouchedRows};
+use crate::plans::{Compiled, Feeds, Oversize, Plans, Route, TouchedRows};
 use crate::shards::Shards;
 use crate::snapshots::Snapshots;
 use crate::wait::Wait;
@@ -30,8 +29,6 @@ const MOST_WINDOWS: usize = 32;
 const BARRIERS_IN_ORDER: usize = 4;
 /// How often the watermark goes to every shard, for those that no launch reaches.
 const SPREAD_EVERY: Duration = Duration::from_secs(1);
-/// Feeds of this size can hold up a ping that follows them.
-const BULK_BYTES: usize = 128 << 10;
 
 /// What came of a session's turn.
 pub enum Turn {
@@ -99,7 +96,7 @@ impl Steps {
     fn watermark(&self, cx: &Context, snapshots: &Snapshots) -> Watermark {
         let (saving, others) = snapshots.pins_by_kind();
         let restore_point = Some(cx.state(self.id).saving.restore_point());
-        Watermark { restore_point, ..self.order.watermark(others, saving) }
+        Watermark { restore_point, row_pins: snapshots.row_pins(), ..self.order.watermark(others, saving) }
     }
 
     /// The barrier at the front of a session's queue, if that is what is there.
@@ -130,7 +127,7 @@ impl Steps {
         let Some(step) = self.sessions[&id].queue.front().and_then(PendingRequest::step) else {
             return Some(Turn::Taken);
         };
-        if self.sessions[&id].is_behind {
+        if self.is_behind(cx, id) {
             return Some(Turn::Passed);
         }
         let outcome = self.first_outcome(cx, step);
@@ -149,7 +146,7 @@ impl Steps {
     pub fn choose_plan(
         &mut self,
         id: SessionId,
-        choose: impl FnOnce(&Arc<Compiled>, &mut TouchedRows, &[Tensor], Oversize) -> Arc<Compiled>,
+        choose: impl FnOnce(&Arc<Compiled>, &mut TouchedRows, &Feeds, Oversize) -> Arc<Compiled>,
     ) -> Fingerprint {
         let next = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
         let Some(PendingRequest { kind: RequestKind::Step(step), .. }) = next else {
@@ -313,14 +310,11 @@ impl Steps {
             tenant: cx.tenancy(self.id),
             trace,
         };
-        if step.feeds.iter().map(|feed| feed.bytes().len()).sum::<usize>() >= BULK_BYTES {
-            cx.health.note_bulk(route.root);
-        }
-        cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
-        let (outcome, reserved_number, is_withdrawn, is_left_looping) = Default::default();
+        cx.command_at_once(route.root, Command::Launch(launch, step.fed(cx)));
+        let (outcome, parcel, reserved_number, is_withdrawn, is_left_looping) = Default::default();
         let launched = cx.now;
         (
-            Attempt { key, route, launched, outcome, reserved_number, is_withdrawn, is_left_looping },
+            Attempt { key, route, launched, outcome, parcel, reserved_number, is_withdrawn, is_left_looping },
             has_predecessor,
         )
     }

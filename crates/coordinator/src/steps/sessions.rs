@@ -7,12 +7,11 @@ use std::time::Duration;
 use stepwise_graph::{Step, Variable};
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_ledger::history;
-use stepwise_ledger::workspace::weight;
 use stepwise_protocol::Generation;
 use stepwise_protocol::client::{
     BegunLoop, Error, LoopState, Loss, Open, Reply, Request, SessionId, WorkspaceIdentity,
 };
-use stepwise_tensor::Tensor;
+use stepwise_protocol::parcel::Purpose;
 
 use super::Steps;
 use super::aborted_slots::RestartCosts;
@@ -24,7 +23,7 @@ use super::shortages::Retry;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
-use crate::plans::{Compiled, Oversize, TouchedRows};
+use crate::plans::{Compiled, Feeds, Oversize, TouchedRows};
 use crate::wait::Patience;
 
 /// A session on its newest connection.
@@ -35,7 +34,7 @@ pub struct Session {
     pub run: String,
     pub acknowledged: Generation,
     pub queue: VecDeque<PendingRequest>,
-    /// Whether replies are piling up for it. More steps would only add their fetches to the pile.
+    /// Whether replies are piling up on its connection.
     pub is_behind: bool,
     /// Whether anything has been queued on this connection.
     has_queued: bool,
@@ -75,7 +74,9 @@ pub struct SubmittedStep {
     /// The keys that rule it out.
     pub unless: Vec<KeyHash>,
     /// Kept until it commits, in case it has to be launched again.
-    pub feeds: Vec<Tensor>,
+    pub feeds: Feeds,
+    /// The last parcel that its client has been asked to fill with them.
+    pub parcel: Option<Purpose>,
     pub streak: u64,
     pub arrived: Duration,
     pub restart_costs: RestartCosts,
@@ -95,7 +96,7 @@ pub struct Barrier {
 impl SubmittedStep {
     /// The memory that it takes while it waits.
     pub fn weight(&self) -> usize {
-        weight(&self.feeds) + self.rows.weight() + size_of_val(&*self.unless)
+        self.feeds.weight() + self.rows.weight() + size_of_val(&*self.unless)
     }
 }
 

@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
+use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
+use stepwise_protocol::Rows;
 use stepwise_protocol::client::{CallId, Error, Request, SessionId};
 use stepwise_protocol::stalls::Waiter;
+use stepwise_tensor::DType;
 
 use super::Steps;
 use super::order::{Attempt, Slot};
@@ -28,6 +31,9 @@ const LEAST_OVERDUE: Duration = Duration::from_millis(100);
 const SHARE_OF_WORK: u32 = 3;
 /// What it costs to start the running steps again, apart from the work that they have done.
 const COST_OF_AN_EPOCH: Duration = Duration::from_millis(50);
+
+/// A read that waits for its turn is judged by its own shards only if it lists no more variables or rows than this.
+const MOST_CHECKED: usize = 1024;
 
 /// A running step that is getting nowhere, since when, and why.
 struct StalledAttempt<'a> {
@@ -168,11 +174,33 @@ impl Steps {
         idle.filter_map(|id| Some(self.sessions[id].queue.front()?.caller))
     }
 
-    /// Those who wait for their turn to save or to read the workspace, which takes all of its shards.
-    pub fn waiting_for_snapshots(&self) -> impl Iterator<Item = Caller> {
+    /// The saves and reads that wait for their turn, and will then need one of these shards. A save needs them all.
+    pub fn snapshots_out_of_reach(&self, absent: &BTreeMap<&str, Vec<AbsentShard>>) -> Vec<Stall> {
+        let earliest = absent.values().flatten().min_by_key(|shard| shard.since);
+        let holder = |name: &str, rows: &Range<usize>| {
+            let shards = absent.get(name)?;
+            let shard = shards.get(shards.partition_point(|shard| shard.rows.end <= rows.start))?;
+            (shard.rows.start < rows.end).then_some(shard)
+        };
+        let stall = |pending: &PendingRequest| {
+            let shard = match pending.barrier()? {
+                Request::PinRows(wanted) if wanted.len() <= MOST_CHECKED => {
+                    wanted.iter().find_map(|(name, rows)| holder(name, rows))
+                }
+                Request::Peek(name, _, Rows::Range(rows)) => holder(name, rows),
+                Request::Peek(name, _, Rows::Listed(ids))
+                    if ids.dtype() == DType::I64 && ids.len() <= MOST_CHECKED =>
+                {
+                    let mut rows = ids.values::<i64>().iter().filter_map(|&id| usize::try_from(id).ok());
+                    rows.find_map(|row| holder(name, &(row..row + 1)))
+                }
+                Request::Peek(name, ..) => holder(name, &(0..usize::MAX)),
+                _ => earliest.filter(|_| takes_snapshot(pending)),
+            }?;
+            Some((pending.caller, shard.since, shard.why.clone()))
+        };
         let queued = self.sessions.values().flat_map(|session| &session.queue);
-        let all = self.order.slots.iter().map(|slot| &slot.pending).chain(queued);
-        all.filter(|pending| takes_snapshot(pending)).map(|pending| pending.caller)
+        self.order.slots.iter().map(|slot| &slot.pending).chain(queued).filter_map(stall).collect()
     }
 
     /// The steps, saves and pins for which `verdict` gives an error, as far as each session's first such step. It asks about a step
@@ -244,5 +272,7 @@ impl Steps {
 }
 
 fn takes_snapshot(pending: &PendingRequest) -> bool {
-    pending.barrier().is_some_and(|request| *request == Request::Pin || request.is_save())
+    pending
+        .barrier()
+        .is_some_and(|request| request.is_pin() || matches!(request, Request::Peek(..)) || request.is_save())
 }

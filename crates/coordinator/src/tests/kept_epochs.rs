@@ -58,6 +58,7 @@ pub(super) fn scatterer(world: &mut World) -> Client {
 
 pub(super) fn set_first_row(world: &mut World, client: &mut Client, key: &str) -> CallId {
     let submit = Submit {
+        outline: None,
         resent: false,
         doomed: false,
         unless: Vec::new(),

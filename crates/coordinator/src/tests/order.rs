@@ -225,6 +225,7 @@ fn feeds_that_would_leave_no_room_for_their_launch_are_refused() {
     world.call(&mut client, Request::Compile(compiled, Box::new(echo), Placer::Cost)).unwrap();
     world.take_launches();
     let submit = Submit {
+        outline: None,
         compiled,
         key: "k".into(),
         feeds: vec![feed],

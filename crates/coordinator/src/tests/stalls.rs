@@ -169,6 +169,7 @@ fn a_step_or_a_save_whose_shard_is_gone_fails_in_time_however_far_back_it_is() {
     let ahead: Vec<_> = (0..20).map(|key| world.submit(&mut near, &key.to_string())).collect();
     let (compiled, feeds) = (CompiledId(1), vec![Tensor::scalar(1i64)]);
     let step = Submit {
+        outline: None,
         compiled,
         key: "far".into(),
         feeds,
@@ -746,6 +747,7 @@ fn a_commit_ahead_of_a_step_does_not_excuse_the_silence_of_its_own_shard() {
     world.submit(&mut near, "near");
     let (compiled, feeds) = (CompiledId(1), vec![Tensor::scalar(1i64)]);
     let step = Submit {
+        outline: None,
         compiled,
         key: "far".into(),
         feeds,
@@ -1242,18 +1244,17 @@ fn an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: call_behind_a_step_is_not_judged_by_its_own_shards")]
 fn a_read_behind_a_long_step_is_not_failed_by_another_variables_shard() {
     let (mut world, mut near, _) = apart();
     world.agents[1].stalled = Some(Vec::new());
     let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut near, Request::Pin) else { panic!() };
     world.call(&mut near, Request::Read(snapshot, "v".into(), Rows::Range(0..4))).unwrap();
     let step = world.submit(&mut near, "long");
-    let pin = world.send(&mut near, Request::Pin);
+    let [own, far] =
+        ["v", "far"].map(|name| world.send(&mut near, Request::PinRows(vec![(name.into(), 0..4)])));
     world.pass(seconds(26));
-    assert_eq!(world.reply(&near, step), None);
-    let is_waiting = world.reply(&near, pin).is_none();
-    assert!(is_waiting, "known issue: call_behind_a_step_is_not_judged_by_its_own_shards");
+    assert_eq!([step, own].map(|call| world.reply(&near, call)), [None, None]);
+    assert!(matches!(world.reply(&near, far), Some(Err(Error::Unavailable(_)))));
 }
 
 #[test]

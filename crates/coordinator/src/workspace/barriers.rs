@@ -126,7 +126,23 @@ impl Workspace {
             Request::Variables => Reply::Variables(describe_variables(cx, self.id)),
             Request::Pin => {
                 self.steps.check_losses(cx, session)?;
-                self.snapshots.pin(cx, caller, &self.steps.pins_of_present(cx))?
+                self.snapshots.pin(cx, caller, &self.steps.pins_of_present(cx), None)?
+            }
+            Request::PinRows(wanted) => {
+                self.steps.check_losses(cx, session)?;
+                self.snapshots.pin(cx, caller, &self.steps.pins_of_present(cx), Some(wanted))?
+            }
+            Request::Peek(name, layout, rows) => {
+                self.steps.check_losses(cx, session)?;
+                let present = self.steps.pins_of_present(cx);
+                return self.snapshots.peek(
+                    cx,
+                    self.budget(),
+                    (session, caller),
+                    present,
+                    (&name, &layout),
+                    rows,
+                );
             }
             Request::Save => return self.save(cx, session, caller, false, None),
             Request::SaveFull => return self.save(cx, session, caller, true, None),

@@ -337,14 +337,14 @@ impl Workspace {
         }
         self.accounts.queues_checked_at = cx.now;
         let absent = self.shards.out_of_reach(cx);
-        let Some(first) = absent.values().flatten().min_by_key(|shard| shard.since) else { return };
+        if absent.is_empty() {
+            return;
+        }
         for stall in self.steps.queued_out_of_reach(&absent) {
             self.accounts.note_silence_of_step(stall, cx.now);
         }
-        for caller in self.steps.waiting_for_snapshots() {
-            self.accounts
-                .stalls_of(caller.connection, &first.why)
-                .note_lone_silence(caller.call, first.since..cx.now);
+        for (caller, since, why) in self.steps.snapshots_out_of_reach(&absent) {
+            self.accounts.stalls_of(caller.connection, &why).note_lone_silence(caller.call, since..cx.now);
         }
     }
 

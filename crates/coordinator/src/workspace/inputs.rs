@@ -3,6 +3,7 @@
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Error, Open, Reply, Request, SaveProgress, SessionId};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
+use stepwise_protocol::parcel::{Item, ParcelId};
 use stepwise_protocol::step::Failure;
 use stepwise_protocol::{ChoreId, Epoch, Piece, PlanId, ShardId, StepKey, TraceId};
 use stepwise_tensor::Tensor;
@@ -222,6 +223,17 @@ impl Workspace {
 
     pub fn note_outcome(&mut self, attempt: StepKey, outcome: Result<Vec<Tensor>, Failure>) {
         self.steps.note_outcome(attempt, outcome);
+    }
+
+    /// Notes that an attempt is staged, and gives whoever is to collect its fetches.
+    pub fn note_fetches(
+        &mut self,
+        cx: &Context,
+        attempt: StepKey,
+        items: Vec<Item>,
+        parcel: ParcelId,
+    ) -> Option<Caller> {
+        self.steps.note_fetches(cx, attempt, items, parcel)
     }
 
     pub fn note_timeline(&mut self, cx: &Context, id: TraceId, machine: MachineId, timeline: Timeline) {

@@ -123,6 +123,7 @@ impl Workspace {
             self.settle_due_slots(cx);
         }
         self.steps.stop_filling();
+        self.steps.discard_spent_feeds(cx);
         if self.dropped_by.is_none() {
             self.advance_restore_check(cx);
             self.advance_moves(cx);

@@ -50,6 +50,10 @@ impl Workspace {
             return turn;
         }
         match self.prepare_step(cx, session) {
+            Ok((step, route)) if !self.steps.gather_feeds(cx, session, route.root) => {
+                self.note_silence_of_plan(cx, self.steps.next_caller(session), step);
+                Turn::Passed
+            }
             Ok(_) if self.shards.holds_steps_back() => Turn::Passed,
             Ok((step, route)) => self.launch_step(cx, session, step, &route),
             Err(wait) => {
@@ -105,6 +109,7 @@ impl Workspace {
 
     /// Settles every slot of the order that is due.
     pub(super) fn settle_due_slots(&mut self, cx: &mut Context) {
+        self.steps.note_collections(cx);
         while self.dropped_by.is_none() {
             self.drop_unwanted_variables(cx);
             let Some(due) = self.steps.next_due(|request| self.can_perform(cx, request)) else { break };
@@ -124,13 +129,27 @@ impl Workspace {
     }
 
     fn answer_commit(&mut self, cx: &mut Context, committed: CommittedStep) {
-        let CommittedStep { key, number, caller, request_key, planned, route, arrived, launched, fetches } =
-            committed;
+        let CommittedStep {
+            key,
+            number,
+            caller,
+            request_key,
+            planned,
+            route,
+            arrived,
+            launched,
+            fetches,
+            parcel,
+        } = committed;
         self.accounts.note_commit(caller, cx.now);
         self.plans.provisional_mut().keep_those_of(&planned.step);
         let times = StepTimes { number, root: route.root, arrived, launched, recorded: cx.now };
         self.monitor.note_traced_outcome(key, Ok(()));
-        self.monitor.note_commit(cx, times, &request_key, &planned.step, &fetches);
+        let fetch = |position: usize| match &parcel {
+            Some(parcel) => parcel.items.get(position)?.value(),
+            None => fetches.get(position),
+        };
+        self.monitor.note_commit(cx, times, &request_key, &planned.step, fetch);
         let (step, plan) = (planned.fingerprint, route.plan);
         let (can_trace, is_review_wanted) = (!self.monitor.is_tracing(), self.shards.wants_review(step));
         if let Some(instructions) =
@@ -138,7 +157,10 @@ impl Workspace {
         {
             self.monitor.trace_for_review(cx, step, plan, instructions);
         }
-        let reply = Reply::Committed(number, fetches);
+        let reply = match parcel {
+            Some(parcel) => Reply::CommittedWithParcel(number, parcel.items, parcel.id),
+            None => Reply::Committed(number, fetches),
+        };
         if cx.state(self.id).is_unpublished(number) {
             self.durability.reply_when_published(cx, caller, reply);
         } else {

@@ -58,7 +58,7 @@ impl Workspace {
             compiled_bytes: self.plans.compiled_bytes(),
             record_bytes,
             queued_steps,
-            queued_bytes,
+            queued_bytes: queued_bytes + cx.parcels.uncollected_in(self.id) as u64,
             snapshots: self.snapshots.count() as u64,
             kept_fetch_bytes: cx.state(self.id).fetches.weight() as u64,
             store_bytes: self.store_bytes.bytes,

@@ -14,6 +14,7 @@ use stepwise_client::{Client, Config, Pending};
 use stepwise_graph::Step;
 use stepwise_protocol::Rows;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SessionId, SnapshotId};
+use stepwise_protocol::parcel::Layout;
 use stepwise_protocol::upload::UploadId;
 use stepwise_transport::Security;
 
@@ -197,6 +198,20 @@ impl Connection {
         let rows = to_rows(rows)?;
         self.client.call_then(Request::Read(SnapshotId(snapshot), name, rows), reply);
         Ok(())
+    }
+
+    /// Reads a few rows of the variable that has this name and layout, or gives none if that takes a snapshot.
+    fn peek<'py>(
+        &self,
+        name: String,
+        dtype: &str,
+        shape: Vec<usize>,
+        rows: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let (py, layout) = (rows.py(), Layout { dtype: parse(&format!("{dtype:?}"))?, shape });
+        let (request, (reply, pending)) = (Request::Peek(name, layout, to_rows(rows)?), self.reply_here(py)?);
+        self.client.call_then(request, reply);
+        value(py, wait(py, pending)?)
     }
 
     /// A link to one of the agents that the leader has named for an upload.

@@ -3,6 +3,7 @@
 mod connection;
 mod feeds;
 mod outcome;
+mod rows;
 mod serial;
 mod upload;
 

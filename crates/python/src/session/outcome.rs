@@ -30,7 +30,7 @@ pub(super) fn value(py: Python<'_>, outcome: Outcome) -> PyResult<Bound<'_, PyAn
     match outcome.map_err(|error| exception(py, error))? {
         Reply::Committed(step, fetches) => (step.0, arrays(py, &fetches)?).into_bound_py_any(py),
         Reply::Losses(losses) => records_of(py, losses),
-        Reply::Rows(rows) => to_numpy(py, &rows),
+        Reply::Rows(rows) => super::rows::view(py, rows),
         Reply::Traced(mut trace) => {
             trace.align_clocks();
             py.detach(|| (trace.summary(), trace.to_perfetto())).into_bound_py_any(py)

@@ -1,6 +1,7 @@
 //! An agent's logic: whom it obeys, and where each command and message goes. What it does for a step is in `steps`.
 
 mod deferred_sends;
+mod depot;
 mod echoes;
 mod kept_plans;
 mod piggyback;
@@ -19,6 +20,7 @@ use stepwise_protocol::{ChangeCount, ClusterId, Incarnation, PlanId, StepKey, Te
 
 use self::deferred_sends::DeferredSends;
 pub use self::deferred_sends::LONGEST_DEFERRAL;
+pub use self::depot::Depot;
 use self::echoes::Echoes;
 pub(crate) use self::echoes::Stamp;
 use self::kept_plans::KeptPlans;
@@ -68,6 +70,7 @@ pub struct Agent {
     deferred: DeferredSends,
     piggyback: Piggyback,
     reassembly: Reassembly,
+    depot: Depot,
     outputs: Vec<AgentOutput>,
 }
 
@@ -89,6 +92,7 @@ impl Agent {
             deferred,
             piggyback,
             reassembly: Reassembly::default(),
+            depot: Depot::default(),
             outputs: Vec::new(),
         }
     }
@@ -114,6 +118,12 @@ impl Agent {
         self
     }
 
+    /// Gives it the depot that its machine serves to clients.
+    #[must_use]
+    pub fn with_depot(self, depot: Depot) -> Self {
+        Self { depot, ..self }
+    }
+
     /// Tells it which host it is on.
     #[must_use]
     pub fn on_host(mut self, host: Host) -> Self {
@@ -137,6 +147,11 @@ impl Agent {
         std::mem::take(&mut self.outputs)
     }
 
+    /// The parcels that it keeps for clients.
+    pub fn depot(&self) -> &Depot {
+        &self.depot
+    }
+
     /// The workspaces that it has entered.
     pub fn workspaces(&self) -> Vec<WorkspaceId> {
         self.executor.epochs().map(|(workspace, _)| workspace).collect()
@@ -147,6 +162,7 @@ impl Agent {
         self.parts.is_empty()
             && self.kept_plans.is_empty()
             && self.staging.is_empty()
+            && self.depot.is_empty()
             && self.piggyback.is_empty()
             && self.executor.is_empty()
     }
@@ -212,6 +228,7 @@ impl Agent {
         }
         self.relaying = Relaying::default();
         self.staging.clear();
+        self.depot.clear();
         self.deferred = Default::default();
         self.piggyback = Piggyback::default();
         self.reassembly = Reassembly::default();
@@ -246,13 +263,26 @@ impl Agent {
             }
             Command::Install(install) => self.install(*install),
             Command::Uninstall(_, plan) => self.uninstall(plan),
-            Command::Launch(launch, feeds) => self.launch(launch, feeds),
+            Command::Launch(launch, fed) => {
+                let feeds = self.depot.feeds(fed).expect("a parcel is discarded only after its launches");
+                self.launch(launch, feeds)
+            }
+            Command::Expect(_, number, layouts) => {
+                self.outputs.push(AgentOutput::Leader(self.depot.expect(number, layouts)))
+            }
+            Command::Discard(_, parcel) => self.depot.discard(parcel),
+            Command::Forward(_, request) => {
+                let (answer, report) = self.depot.serve(request);
+                self.outputs
+                    .extend(report.into_iter().chain([Report::Forwarded(answer)]).map(AgentOutput::Leader));
+            }
             Command::Advance(workspace, epoch, watermark) => {
                 if self.executor.commit(workspace, epoch, &watermark) {
                     self.tell_tasks(AgentOutput::TaskLater, &ToTask::Advance(workspace, epoch, watermark));
                 }
             }
             Command::Chore(order) => {
+                let order = self.depot.note_order(order);
                 self.outputs.push(AgentOutput::Task(order.task, ToTask::Chore(order.into())))
             }
             Command::SendTrace(workspace, trace) => self.send_trace(workspace, trace),
@@ -333,9 +363,9 @@ impl Agent {
             FromTask::Timeline(workspace, trace, timeline) => Report::Timeline(workspace, trace, timeline),
             FromTask::Loading(chore, thousandths) => Report::Loading(chore, thousandths),
             FromTask::Saving(chore, progress) => Report::Saving(chore, progress),
-            FromTask::Chore(chore, outcome) => Report::Chore(chore, outcome),
+            FromTask::Chore(chore, outcome) => self.depot.chore_ended(chore, outcome),
             FromTask::Rows(chore, mut rows) => {
-                Report::Chore(chore, rows.pop().map(ChoreOutput::Rows).ok_or(ChoreError::Gone))
+                self.depot.chore_ended(chore, rows.pop().map(ChoreOutput::Rows).ok_or(ChoreError::Gone))
             }
             FromTask::Holding(workspace, epoch, missing) => {
                 Report::Holding { task: index, incarnation: task.incarnation, workspace, epoch, missing }

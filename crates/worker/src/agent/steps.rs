@@ -205,7 +205,11 @@ impl Agent {
             let Staging { parent, fetches, .. } = self.staging.remove(&key).expect("found above");
             self.outputs.push(match parent {
                 Some(parent) => AgentOutput::Peer(parent, PeerMessage::Staged(key)),
-                None => AgentOutput::Leader(Report::Staged(key, fetches)),
+                None => AgentOutput::Leader(self.depot.staged(
+                    key,
+                    fetches,
+                    self.executor.thresholds().inline_bytes,
+                )),
             });
         }
     }

@@ -226,13 +226,16 @@ impl Chores {
         let ChoreOrder { id, workspace, tenant, priority, shard, version, chore, .. } = order;
         let key = (workspace, shard);
         let work = match chore {
-            Chore::Copy(_) | Chore::CloseStream(_) | Chore::ShareStore(_) | Chore::Read(_) => {
+            Chore::Copy(_)
+            | Chore::CloseStream(_)
+            | Chore::ShareStore(_)
+            | Chore::Read(_)
+            | Chore::Deposit(_) => {
                 unreachable!("it needs no queue")
             }
             Chore::Verify(part) => {
                 let request = PartId::Verification { chore: id, resets: self.resets };
-                let bytes = part.bytes as usize;
-                return outputs.push(TaskOutput::Bulk(bytes, Box::new(TaskOutput::ReadPart(request, part))));
+                return outputs.push(TaskOutput::Bulk(Box::new(TaskOutput::ReadPart(request, part))));
             }
             Chore::CancelSave => return self.drop_saves(|(owner, _)| owner == workspace),
             Chore::CancelImport(folder) => return self.cancel_imports(&folder),

@@ -52,8 +52,8 @@ pub enum TaskOutput {
     ReadFile(u64, TensorRead, String),
     /// Read a batch of data, and then call [`Task::batch_read`].
     ReadBatch(BatchRequest),
-    /// Do this when steps can spare the link for so many bytes. Later outputs may overtake it.
-    Bulk(usize, Box<Self>),
+    /// Do this when steps can spare the link. Later outputs may overtake it.
+    Bulk(Box<Self>),
 }
 
 impl From<Event> for TaskOutput {
@@ -198,7 +198,9 @@ impl Task {
             }
             ToTask::Chore(order) => self.begin_chore(*order),
             ToTask::Stream(from, message) => {
-                self.outputs.extend(self.streams.hear(from, message, &mut self.shards));
+                let now = std::time::Duration::from_nanos(self.executor.now() as u64);
+                let pace = (now, self.executor.thresholds().copied_bytes);
+                self.outputs.extend(self.streams.hear(from, message, &mut self.shards, pace));
             }
         }
     }
@@ -444,7 +446,9 @@ impl Task {
         let first = (workspace, ShardId { variable: VariableId(0), index: 0 });
         let mut own = self.shards.range_mut(first..).take_while(|((owner, _), _)| *owner == workspace);
         let mut budget = self.executor.thresholds().old_rows_budget;
-        let is_done = own.all(|(_, shard)| shard.fold_within(watermark, &mut budget));
+        let is_done = own.all(|((_, id), shard)| {
+            shard.fold_within(&watermark.for_shard(id.variable, shard.rows()), &mut budget)
+        });
         if is_done && watermark.pins.is_empty() && watermark.saving.is_empty() {
             self.chores.drop_paused_saves(workspace);
         }

@@ -1,12 +1,15 @@
 //! Both ends of the stream that makes a new copy of a shard.
 //!
-//! The receiver asks for one piece at a time, so a stream never queues more than that ahead of a step's transfers. The
+//! The sender keeps as many pieces in flight as the link carries in a moment, so little queues ahead of a step's transfers. The
 //! first pass also gives way to steps. Later ones do not, since each must be shorter than the last for the stream to end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use stepwise_program::TaskId;
 use stepwise_protocol::control::{ChoreError, ChoreOutput, Pass};
+use stepwise_protocol::window::Window;
 use stepwise_protocol::{ChoreId, ShardId, StreamId, Version, WorkspaceId};
 use stepwise_shard::{Marks, RowBatch, Shard};
 use stepwise_tensor::{Tensor, TensorError};
@@ -16,15 +19,30 @@ use super::chores::{SLICE_BYTES, invalid};
 use crate::executor::Shards;
 use crate::{FromTask, StreamMessage};
 
-/// A piece is this share of its shard, within limits, so that a large shard is not held up by round trips.
+/// A piece is at least this share of its shard, within limits, so that a large shard is not held up by long round trips.
 const PIECES_A_SHARD: usize = 2048;
 /// The largest piece in which a shard is streamed to a new copy.
-const MOST_PIECE_BYTES: usize = 2 << 20;
+const MOST_PIECE_BYTES: usize = 1 << 20;
+/// About how long a step's transfer waits behind the pieces of new copies, on a link that they fill.
+const QUEUE_DELAY: Duration = Duration::from_millis(20);
+/// The least and the most that a task keeps in flight toward new copies. Each stream may have one piece in any case.
+const WINDOW_BYTES: RangeInclusive<usize> = 512 << 10..=8 << 20;
 
-/// The copies that a task is receiving. None is a shard yet, so none can answer a read.
-#[derive(Default)]
+/// A task's streams.
 pub(super) struct Streams {
+    /// The copies that it is receiving. None is a shard yet, so none can answer a read.
     incoming: BTreeMap<StreamId, Incoming>,
+    /// The passes that it has yet to send the end of.
+    outgoing: BTreeMap<StreamId, Outgoing>,
+    window: Window,
+}
+
+#[derive(Default)]
+struct Outgoing {
+    next_row: usize,
+    sent: usize,
+    /// The size of each piece that is on its way.
+    in_flight: VecDeque<usize>,
 }
 
 struct Incoming {
@@ -34,19 +52,29 @@ struct Incoming {
     base: Option<Version>,
     /// The pass under way, its chore, and the version that it must end at if it is the last.
     pass: (Pass, ChoreId, Version),
+    /// How many of its pieces have come.
+    received: usize,
+}
+
+impl Default for Streams {
+    fn default() -> Self {
+        let window = Window::new(QUEUE_DELAY, WINDOW_BYTES);
+        Self { incoming: BTreeMap::new(), outgoing: BTreeMap::new(), window }
+    }
 }
 
 impl Streams {
     pub(super) fn is_empty(&self) -> bool {
-        self.incoming.is_empty()
+        self.incoming.is_empty() && self.outgoing.is_empty()
     }
 
     pub(super) fn clear(&mut self) {
-        self.incoming.clear();
+        *self = Self::default();
     }
 
     pub(super) fn abandon(&mut self, stream: StreamId) {
         self.incoming.remove(&stream);
+        self.stop_sending(stream);
     }
 
     pub(super) fn begin_pass(
@@ -64,50 +92,105 @@ impl Streams {
         };
         TaskOutput::Agent(match value {
             Ok(value) => {
-                let incoming = Incoming { shard, value, base, pass: (pass, chore, version) };
-                self.incoming.entry(stream).or_insert(incoming).ask(0, opens)
+                let incoming = Incoming { shard, value, base, pass: (pass, chore, version), received: 0 };
+                self.incoming.entry(stream).or_insert(incoming).ask(opens)
             }
             Err(error) => FromTask::Chore(chore, Err(invalid(error))),
         })
     }
 
-    /// Hears from the other end of a stream, and gives what there is to say.
+    /// Hears from the other end of a stream, and gives what there is to say. No piece is larger than `most_bytes`.
     pub(super) fn hear(
         &mut self,
         from: TaskId,
         message: StreamMessage,
         shards: &mut Shards,
-    ) -> Option<TaskOutput> {
-        match message {
-            StreamMessage::Ask { stream, shard, start, opens, base } => {
-                let piece = shards.get_mut(&shard).and_then(|shard| {
-                    if opens {
-                        shard.open_stream(stream, base);
-                    }
-                    next_piece(shard, stream, start, from)
-                });
-                Some(
-                    piece
-                        .unwrap_or(TaskOutput::Agent(FromTask::Stream(from, StreamMessage::Refusal(stream)))),
-                )
+        (now, most_bytes): (Duration, usize),
+    ) -> Vec<TaskOutput> {
+        let StreamMessage::Ask { stream, shard, begins_pass, opens, base } = message else {
+            return Vec::from_iter(self.receive(message, shards));
+        };
+        if begins_pass {
+            self.stop_sending(stream);
+            self.outgoing.insert(stream, Outgoing::default());
+        }
+        let Some(outgoing) = self.outgoing.get_mut(&stream) else { return Vec::new() };
+        outgoing.in_flight.pop_front().inspect(|&bytes| self.window.note_arrived(bytes, now));
+        let pieces = shards.get_mut(&shard).and_then(|shard| {
+            if opens {
+                shard.open_stream(stream, base);
             }
+            self.next_pieces(shard, (stream, from), now, most_bytes.min(MOST_PIECE_BYTES))
+        });
+        pieces.unwrap_or_else(|| {
+            self.stop_sending(stream);
+            vec![TaskOutput::Agent(FromTask::Stream(from, StreamMessage::Refusal(stream)))]
+        })
+    }
+
+    /// As many as there is room for, or none if the stream cannot go on.
+    fn next_pieces(
+        &mut self,
+        shard: &mut Shard,
+        (stream, to): (StreamId, TaskId),
+        now: Duration,
+        most_bytes: usize,
+    ) -> Option<Vec<TaskOutput>> {
+        let least_bytes = (shard.value().bytes().len() / PIECES_A_SHARD).max(SLICE_BYTES).min(most_bytes);
+        let mut pieces = Vec::new();
+        while let Some(outgoing) = self.outgoing.get_mut(&stream)
+            && let Some(room) =
+                self.window.room(now, most_bytes).or(outgoing.in_flight.is_empty().then_some(0))
+        {
+            let RowBatch { rows, values, next, exact, is_of_first_pass } =
+                shard.take_unsent(stream, outgoing.next_row, room.max(least_bytes))?.ok()?;
+            let (since, marks) = exact.map(|_| shard.marks().to_tensor()).transpose().ok()?.unzip();
+            let bytes = rows.bytes().len() + values.bytes().len();
+            let tensors = [rows, values].into_iter().chain(marks).collect();
+            let (number, ends_pass, exact) = (outgoing.sent, next.is_none(), exact.zip(since));
+            let piece = StreamMessage::Piece { stream, tensors, number, ends_pass, exact };
+            let send = TaskOutput::Agent(FromTask::Stream(to, piece));
+            pieces.push(if is_of_first_pass { TaskOutput::Bulk(Box::new(send)) } else { send });
+            outgoing.sent += 1;
+            outgoing.in_flight.push_back(bytes);
+            self.window.note_sent(bytes);
+            match next {
+                Some(next) => outgoing.next_row = next,
+                None => self.stop_sending(stream),
+            }
+        }
+        Some(pieces)
+    }
+
+    fn stop_sending(&mut self, stream: StreamId) {
+        self.outgoing.remove(&stream).inspect(|it| self.window.note_given_up(it.in_flight.iter().sum()));
+    }
+
+    fn receive(&mut self, message: StreamMessage, shards: &mut Shards) -> Option<TaskOutput> {
+        match message {
+            StreamMessage::Ask { .. } => unreachable!("it is for the sender"),
             StreamMessage::Refusal(stream) => {
                 let chore = self.incoming.remove(&stream)?.pass.1;
                 Some(TaskOutput::Agent(FromTask::Chore(chore, Err(ChoreError::Gone))))
             }
-            StreamMessage::Piece { stream, tensors, next, exact } => {
+            StreamMessage::Piece { stream, tensors, number, ends_pass, exact } => {
                 let incoming = self.incoming.get_mut(&stream)?;
+                // Rule: after a gap, which a broken link can leave, a copy is never made.
+                if number != incoming.received {
+                    return self.receive(StreamMessage::Refusal(stream), shards);
+                }
+                incoming.received += 1;
                 let (is_last, chore, version) = (incoming.pass.0.is_last, incoming.pass.1, incoming.pass.2);
-                let outcome = match (incoming.lay(&tensors), next) {
-                    (Ok(()), Some(next)) => return Some(TaskOutput::Agent(incoming.ask(next, false))),
-                    (Ok(()), None) if !is_last => {
+                let outcome = match (incoming.lay(&tensors), ends_pass) {
+                    (Ok(()), false) => return Some(TaskOutput::Agent(incoming.ask(false))),
+                    (Ok(()), true) if !is_last => {
                         return Some(TaskOutput::Agent(FromTask::Chore(chore, Ok(ChoreOutput::Copied))));
                     }
                     // Rule: a stale copy never answers. It becomes a shard only as the version that it equals.
-                    (Ok(()), None) if let Some((_, since)) = exact.filter(|exact| exact.0 == version) => {
+                    (Ok(()), true) if let Some((_, since)) = exact.filter(|exact| exact.0 == version) => {
                         incoming.marks(since, &tensors).map_err(invalid)
                     }
-                    (Ok(()), None) => Err(ChoreError::Gone),
+                    (Ok(()), true) => Err(ChoreError::Gone),
                     (Err(error), _) => Err(invalid(error)),
                 };
                 let Incoming { shard, value, pass: (pass, ..), .. } = self.incoming.remove(&stream)?;
@@ -122,11 +205,17 @@ impl Streams {
 }
 
 impl Incoming {
-    fn ask(&self, start: usize, opens: bool) -> FromTask {
+    fn ask(&self, opens: bool) -> FromTask {
         let Pass { stream, from, .. } = self.pass.0;
         FromTask::Stream(
             from,
-            StreamMessage::Ask { stream, shard: self.shard, start, opens, base: self.base },
+            StreamMessage::Ask {
+                stream,
+                shard: self.shard,
+                begins_pass: self.received == 0,
+                opens,
+                base: self.base,
+            },
         )
     }
 
@@ -138,9 +227,15 @@ impl Incoming {
 
     fn lay(&mut self, tensors: &[Tensor]) -> Result<(), TensorError> {
         let (size, width) = (self.value.rows(), self.value.row_bytes());
+        let misfit = || TensorError::Mismatch("a piece is not of this shard".into());
         let (rows, values) = match tensors {
+            [first, values, ..] if first.shape().is_empty() => {
+                let start = (first.values::<i64>()[0] as usize).saturating_mul(width);
+                let run = self.value.bytes_mut().get_mut(start..start.saturating_add(values.bytes().len()));
+                return run.map(|run| run.copy_from_slice(values.bytes())).ok_or_else(misfit);
+            }
             [rows, values, ..] if values.bytes().len() == rows.len() * width => (rows, values),
-            _ => return Err(TensorError::Mismatch("a piece is not of this shard".into())),
+            _ => return Err(misfit()),
         };
         let (to, mut from) = (self.value.bytes_mut(), values.bytes());
         rows.for_each_id(|index| {
@@ -153,14 +248,43 @@ impl Incoming {
     }
 }
 
-fn next_piece(shard: &mut Shard, stream: StreamId, start: usize, to: TaskId) -> Option<TaskOutput> {
-    let bytes = (shard.value().bytes().len() / PIECES_A_SHARD).clamp(SLICE_BYTES, MOST_PIECE_BYTES);
-    let RowBatch { rows, values, next, exact, is_of_first_pass } =
-        shard.take_unsent(stream, start, bytes)?.ok()?;
-    let (since, marks) = exact.map(|_| shard.marks().to_tensor()).transpose().ok()?.unzip();
-    let bytes = rows.bytes().len() + values.bytes().len();
-    let tensors = [rows, values].into_iter().chain(marks).collect();
-    let piece = StreamMessage::Piece { stream, tensors, next, exact: exact.zip(since) };
-    let send = TaskOutput::Agent(FromTask::Stream(to, piece));
-    Some(if is_of_first_pass { TaskOutput::Bulk(bytes, Box::new(send)) } else { send })
+#[cfg(test)]
+mod tests {
+    use stepwise_program::MachineId;
+    use stepwise_protocol::VariableId;
+
+    use super::*;
+
+    /// Copies a shard in one pass, over a link that may lose one piece.
+    fn copy(value: &Tensor, lost: Option<usize>) -> Option<Tensor> {
+        let (task, version) = (TaskId { machine: MachineId(0), index: 0 }, Version::default());
+        let shard = (WorkspaceId(0), ShardId { variable: VariableId(0), index: 0 });
+        let (mut ends, mut shards) = ([(); 2].map(|()| Streams::default()), [Shards::new(), Shards::new()]);
+        shards[0].insert(shard, Shard::new(0, value.clone(), version));
+        let (dtype, shape) = (value.dtype(), value.shape().into());
+        let pass = Pass { stream: StreamId(1), from: task, dtype, shape, first_row: 0, is_last: true };
+        let mut link = VecDeque::from([ends[1].begin_pass(shard, (pass, ChoreId(1), version), None)]);
+        while let Some(output) = link.pop_front() {
+            match output {
+                TaskOutput::Bulk(output) => link.push_front(*output),
+                TaskOutput::Agent(FromTask::Stream(_, message)) => {
+                    let end = match message {
+                        StreamMessage::Piece { number, .. } if Some(number) == lost => continue,
+                        StreamMessage::Ask { .. } => 0,
+                        _ => 1,
+                    };
+                    link.extend(ends[end].hear(task, message, &mut shards[end], (Duration::ZERO, 10_001)));
+                }
+                _ => {}
+            }
+        }
+        shards[1].remove(&shard).map(Shard::into_value)
+    }
+
+    #[test]
+    fn a_copy_is_made_only_if_every_piece_arrives() {
+        let narrow = Tensor::from_slice(&[100_003], &Vec::from_iter(0..100_003_i32)).unwrap();
+        assert_eq!(copy(&narrow, None), Some(narrow.clone()));
+        assert_eq!([0, 7].map(|lost| copy(&narrow, Some(lost))), [None, None]);
+    }
 }

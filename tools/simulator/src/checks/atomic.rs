@@ -14,6 +14,15 @@ pub fn check(evidence: &Evidence) -> Verdict {
     for call in &evidence.calls {
         if let (Ask::Read { pin, variable, rows }, Some(Reply::Rows(values))) = (&call.ask, call.reply()) {
             snapshots.entry(*pin).or_default().push((variable, rows, values));
+        } else if let (Ask::Peek { variable, rows, .. }, Some(Reply::Rows(values))) =
+            (&call.ask, call.reply())
+        {
+            let agrees = |state: &Interpreter| holds(state, variable, rows, values);
+            require!(
+                evidence.may_have_seen(call, agrees),
+                "atomic",
+                "{call} gave rows of no state that it could see"
+            );
         }
     }
     for (pin, reads) in snapshots {

@@ -109,8 +109,10 @@ fn stop_clocks(
     for (at, call) in
         history.iter_mut().enumerate().filter(|(_, it)| it.ended.is_none() && it.workspace == workspace)
     {
-        let is_ordered =
-            matches!(call.ask, Ask::Submit(_) | Ask::Pin | Ask::Save | Ask::SaveFull | Ask::SaveNamed(_));
+        let is_ordered = matches!(
+            call.ask,
+            Ask::Submit(_) | Ask::Pin | Ask::Peek { .. } | Ask::Save | Ask::SaveFull | Ask::SaveNamed(_)
+        );
         let was_ahead = |first: &StepKey| attempt.epoch == first.epoch && attempt.ticket < first.ticket;
         let is_behind = at >= step.call || call.attempts.first().is_some_and(was_ahead);
         if is_ordered && is_behind && is_within_reach(call) {
@@ -186,7 +188,7 @@ fn out_of_reach<'a>(
         let is_current =
             |key: &StepKey| ledger.workspaces.get(&key.workspace).is_some_and(|it| it.epoch == key.epoch);
         let least = match call.ask {
-            Ask::Pin | Ask::Save | Ask::SaveFull | Ask::SaveNamed(_) => Reach::Leader,
+            Ask::Pin | Ask::Peek { .. } | Ask::Save | Ask::SaveFull | Ask::SaveNamed(_) => Reach::Leader,
             _ if call.attempts.last().is_some_and(is_current) => Reach::Plans,
             _ => Reach::All,
         };

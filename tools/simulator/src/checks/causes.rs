@@ -338,7 +338,7 @@ fn spell_at<'a>(
 fn first_of_series<'a>(history: &'a [Call], call: &'a Call) -> &'a Call {
     match call.ask {
         // A read that is told to start again, and does so at once, keeps its account. That matters only if its client has given it up.
-        Ask::Pin | Ask::Read { .. } => {
+        Ask::Pin | Ask::Peek { .. } | Ask::Read { .. } => {
             let pin_of =
                 |call: &'a Call| if let Ask::Read { pin, .. } = call.ask { &history[pin] } else { call };
             let earlier_pin = |pin: &&'a Call| {

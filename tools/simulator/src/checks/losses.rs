@@ -126,6 +126,7 @@ fn check_freshness(evidence: &Evidence, call: &Call) -> Verdict {
         call.ask,
         Ask::Submit(_)
             | Ask::Pin
+            | Ask::Peek { .. }
             | Ask::Read { .. }
             | Ask::Save
             | Ask::SaveFull

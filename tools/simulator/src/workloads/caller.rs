@@ -47,6 +47,8 @@ pub struct Inbox {
     compiled: BTreeMap<usize, CompiledId>,
     /// As last listed. Steps declare the numbers of shards that these have.
     pub variables: Vec<VariableInfo>,
+    /// What its snapshots are of, unless that is the whole workspace.
+    pub pinned_rows: Option<Vec<(String, std::ops::Range<usize>)>>,
     pending: BTreeMap<CallId, CallIndex>,
     /// The steps that have failed without the workload's having looked yet.
     unnoticed: BTreeMap<CallIndex, CallId>,
@@ -88,7 +90,10 @@ impl Inbox {
                     .find(|(_, call_index)| *call_index == step)
                     .map_or(CallId(0), |(&id, _)| id),
             ),
-            Ask::Pin => Request::Pin,
+            Ask::Pin => self.pinned_rows.clone().map_or(Request::Pin, Request::PinRows),
+            Ask::Peek { variable, layout, rows } => {
+                Request::Peek(variable.clone(), layout.clone(), Rows::Listed(vector(rows)))
+            }
             Ask::Read { pin, variable, rows } => match self.history.borrow()[*pin].reply() {
                 Some(&Reply::Pinned(snapshot, _)) => {
                     let is_range = !rows.is_empty() && rows.iter().copied().eq(0..rows.len() as i64);
@@ -140,7 +145,7 @@ impl Inbox {
 impl Caller {
     pub fn new(
         script: Script,
-        masters: Vec<String>,
+        (masters, limits): (Vec<String>, Limits),
         history: Rc<RefCell<Vec<Call>>>,
         mut random: Random,
     ) -> Self {
@@ -148,7 +153,7 @@ impl Caller {
         let (workspace, run) = (script.workspace.name.clone(), script.run.clone());
         let identity = Identity { workspace, owner: None, run, is_named: false, session: SessionId(id) };
         let inbox = Inbox {
-            session: Session::new(masters, Some(identity), Limits::default()),
+            session: Session::new(masters, Some(identity), limits),
             history,
             now: Duration::ZERO,
             is_calm: false,
@@ -158,6 +163,7 @@ impl Caller {
             generation: None,
             compiled: BTreeMap::new(),
             variables: Vec::new(),
+            pinned_rows: None,
             pending: BTreeMap::new(),
             unnoticed: BTreeMap::new(),
         };

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use stepwise_client::session::{LinkId, Output, TICK};
+use stepwise_client::session::{Limits, LinkId, Output, TICK};
 
 use super::Env;
 use super::env::ProcessId;
@@ -28,7 +28,13 @@ pub struct Client {
 
 impl Client {
     pub fn start(me: ProcessId, script: &Script, history: &Rc<RefCell<Vec<Call>>>, env: &mut Env) -> Self {
-        let caller = Caller::new(script.clone(), env.master_addresses(), history.clone(), env.random.fork());
+        let mut limits = Limits::default();
+        if env.pace.has_parcels {
+            (limits.inline_bytes, limits.piece_bytes) =
+                (env.random.one_of([0, 0, 16, 1 << 16]), env.random.one_of([8, 64]));
+        }
+        let caller =
+            Caller::new(script.clone(), (env.master_addresses(), limits), history.clone(), env.random.fork());
         let job = Some((script.workload.start)(caller.clone()));
         env.post(me, Duration::ZERO, Signal::Turn);
         Self { me, caller, job, links: BTreeMap::new(), is_ticking: false, ended: Vec::new() }
@@ -79,6 +85,9 @@ impl Client {
             (Signal::Received(_, Message::Answer(call, outcome)), Some((&link, _))) => {
                 inbox.received(link, call, outcome)
             }
+            (Signal::Received(_, Message::DepotAnswer(answer)), Some((&link, _))) => {
+                inbox.session.depot_answered(now, link, answer)
+            }
             (Signal::Closed(_), Some((&link, _))) => inbox.session.link_failed(now, link, "it closed", false),
             _ => {}
         }
@@ -89,11 +98,14 @@ impl Client {
         let (mut inbox, mut has_news) = (self.caller.inbox(), false);
         while let Some(output) = inbox.session.poll() {
             match output {
-                Output::Connect(link, address) => {
+                Output::Connect(link, address) | Output::ConnectToDepot(link, address) => {
                     self.links.insert(link, env.connect(self.me.node, &address));
                 }
                 Output::Send(link, call, request) => {
                     env.send(self.links[&link], Message::Request(call, request))
+                }
+                Output::AskDepot(link, request) => {
+                    env.send(self.links[&link], Message::DepotRequest(request))
                 }
                 Output::Close(link) => {
                     self.links.remove(&link).into_iter().for_each(|socket| env.abort(socket))

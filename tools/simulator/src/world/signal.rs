@@ -6,6 +6,7 @@ use stepwise_ledger::Ledger;
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{CallId, Request};
 use stepwise_protocol::control::{Chore, ChoreError, Command, Liveness, Pass, Report};
+use stepwise_protocol::parcel::{DepotAnswer, DepotRequest};
 use stepwise_protocol::{ClusterId, Incarnation, Part, Piece};
 use stepwise_worker::{PartId, PeerMessage};
 
@@ -23,6 +24,8 @@ pub enum Message {
     Hello { cluster: ClusterId, from: MachineId, to: MachineId },
     Ping,
     Peer(PeerMessage),
+    DepotRequest(DepotRequest),
+    DepotAnswer(DepotAnswer),
 }
 
 impl Message {
@@ -87,7 +90,7 @@ impl Signal {
     pub fn cue(&self) -> Option<Cue> {
         match self {
             Self::Elected(..) => Some(Cue::Election),
-            Self::Received(_, Message::Report(Report::Staged(..))) => Some(Cue::Staged),
+            Self::Received(_, Message::Report(Report::Staged(..) | Report::Parcel(..))) => Some(Cue::Staged),
             Self::Received(_, Message::Command(command)) => match command {
                 Command::Launch(..) => Some(Cue::Launch),
                 Command::Install(_) => Some(Cue::Install),
@@ -99,7 +102,7 @@ impl Signal {
                     Chore::Save(_) | Chore::CancelSave | Chore::Verify(_) | Chore::ShareStore(_) => Cue::Save,
                     Chore::Copy(Pass { is_last: false, .. }) => Cue::Copy,
                     Chore::Copy(_) | Chore::CloseStream(_) => Cue::Seal,
-                    Chore::Read(_) => Cue::Read,
+                    Chore::Read(_) | Chore::Deposit(_) => Cue::Read,
                 }),
                 _ => None,
             },

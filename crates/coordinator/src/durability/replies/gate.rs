@@ -217,7 +217,7 @@ fn refuse(cx: &mut Context, awaited: &Awaited, is_chosen: impl Fn(&Unstored) -> 
 fn refusal(cx: &Context, awaited: &Awaited, reply: &Reply) -> Error {
     let trouble = cx.store_trouble();
     match (awaited, reply) {
-        (&Awaited::Workspace(id), &Reply::Committed(step, _)) => {
+        (&Awaited::Workspace(id), &Reply::Committed(step, _) | &Reply::CommittedWithParcel(step, ..)) => {
             let request = cx.state(id).history.get(step).expect("a committed step is in the history");
             Error::OutcomeUnknown(request.key.into())
         }

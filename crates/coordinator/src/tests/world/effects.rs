@@ -252,12 +252,12 @@ impl World {
             Chore::CancelImport(_) | Chore::CloseStream(_) | Chore::CancelSave | Chore::ShareStore(_) => {
                 return;
             }
-            Chore::Read(_) if self.crowded_reads > 0 => {
+            Chore::Read(_) | Chore::Deposit(_) if self.crowded_reads > 0 => {
                 self.crowded_reads -= 1;
                 Err(ChoreError::Crowded)
             }
             // Each row holds a hundred times the step that wrote it, plus its id.
-            Chore::Read(rows) => {
+            Chore::Read(rows) | Chore::Deposit(rows) => {
                 let ids = match rows {
                     Rows::Range(rows) => rows.map(|row| row as i64).collect(),
                     Rows::Listed(ids) => ids.values::<i64>().to_vec(),

@@ -615,6 +615,7 @@ impl World {
 
 pub fn step(key: &str, feed: i64, streak: u64) -> Request {
     Request::Submit(Submit {
+        outline: None,
         resent: false,
         doomed: false,
         unless: Vec::new(),

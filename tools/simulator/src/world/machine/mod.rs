@@ -19,7 +19,7 @@ use self::task::TaskProcess;
 use self::threads::Threads;
 use super::Env;
 use super::env::ProcessId;
-use super::signal::{Signal, TaskSignal};
+use super::signal::{Message, Signal, TaskSignal};
 use crate::scenario::MachineSpec;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -52,8 +52,13 @@ impl Machine {
         let join = Join {
             name: spec.name,
             incarnation: Incarnation(env.random.bits()),
+            // Clients can reach some only by way of the leader.
+            upload_address: if env.pace.has_parcels && env.random.chance(0.8) {
+                address.clone()
+            } else {
+                String::new()
+            },
             address,
-            upload_address: String::new(),
             host: Host { id: me.node.0 as u64 / 3, cores: 2 },
             spare: spec.spare,
             zone: spec.zone,
@@ -67,6 +72,7 @@ impl Machine {
         let mut agent = Agent::new(tasks.iter().map(|task| task.incarnation))
             .with_clock(super::env::clock)
             .on_host(join.host);
+        agent.depot().count_from(join.incarnation.0);
         let threads = Threads::default();
         if let Some(thresholds) = env.pace.thresholds {
             agent = agent.with_thresholds(thresholds).isolating_users(AGENT_MEMORY_BYTES, threads.spawner());
@@ -133,6 +139,11 @@ impl Machine {
                 if self.tasks[usize::from(index)].incarnation == incarnation {
                     self.hear_task(index, signal, env);
                 }
+            }
+            Signal::Received(socket, Message::DepotRequest(request)) => {
+                let (answer, report) = self.agent.depot().serve(request);
+                report.into_iter().for_each(|report| self.leader.report(report, env));
+                env.send(socket, Message::DepotAnswer(answer));
             }
             signal if signal.socket().is_some_and(|socket| self.leader.owns(socket)) => {
                 self.leader.hear(signal, env).into_iter().for_each(|event| self.hear_leader(event, env));

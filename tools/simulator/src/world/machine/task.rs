@@ -224,7 +224,7 @@ impl TaskProcess {
                 }
                 self.said.push(message);
             }
-            TaskOutput::Bulk(_, transfer) => self.perform(*transfer, env),
+            TaskOutput::Bulk(transfer) => self.perform(*transfer, env),
             TaskOutput::ExpectStore(identity) => self.store = Some(identity),
             TaskOutput::UseStore(_) | TaskOutput::ShareStore(_) => {}
             TaskOutput::ReadBatch(_) | TaskOutput::ReadFile(..) => {
