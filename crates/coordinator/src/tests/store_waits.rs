@@ -133,7 +133,6 @@ fn a_small_save_does_not_wait_for_one_write_that_straggles() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: small_saves_crawl_on_a_slow_store")]
 fn nor_for_a_part_of_the_save_ahead_of_it() {
     let (mut world, mut client) = busy();
     let mut other = world.client("other");
@@ -143,7 +142,7 @@ fn nor_for_a_part_of_the_save_ahead_of_it() {
     let call = world.send(&mut client, Request::Save);
     world.pass(seconds(10));
     let outcome = world.reply(&client, call);
-    assert!(matches!(outcome, Some(Ok(Reply::Saved(_)))), "known issue: small_saves_crawl_on_a_slow_store");
+    assert!(matches!(outcome, Some(Ok(Reply::Saved(_)))), "{outcome:?}");
 }
 
 /// A step ends a rest, on a store whose every request takes so long. Gives its outcome and how long that took.
