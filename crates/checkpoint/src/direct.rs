@@ -14,7 +14,7 @@ use crate::stride::Stride;
 use crate::watchdog::note_progress;
 
 /// What direct I/O needs of addresses, offsets and lengths.
-pub(crate) const BLOCK_BYTES: usize = 4096;
+pub const BLOCK_BYTES: usize = 4096;
 /// Bytes at an unsuitable address pass through a buffer of this size. Smaller files are not worth the trouble.
 const BOUNCE_BYTES: usize = 1 << 20;
 /// Long reads and buffered writes go in pieces of this size, and the watchdog hears of progress after each.
@@ -22,6 +22,7 @@ const TURN_BYTES: usize = 8 << 20;
 
 /// Writes `head` and then `body` to an empty file. The caller syncs it.
 pub(crate) fn write(mut file: &File, head: &[u8], body: &[u8], mut stride: Stride) -> io::Result<()> {
+    let (head, body) = if body.is_empty() { (body, head) } else { (head, body) };
     if body.len() >= BOUNCE_BYTES && head.len().is_multiple_of(BLOCK_BYTES) && set_direct(file, true).is_ok()
     {
         let (blocks, rest) = body.split_at(body.len() - body.len() % BLOCK_BYTES);
@@ -88,13 +89,8 @@ fn write_blocks(file: &File, bytes: &[u8], offset: usize, stride: &mut Stride) -
     Ok(())
 }
 
-#[cfg(target_os = "linux")]
-fn set_direct(file: &File, direct: bool) -> io::Result<()> {
+/// Has reads and writes of a file pass the page cache by, or use it again.
+pub fn set_direct(file: &File, direct: bool) -> io::Result<()> {
     use rustix::fs::{OFlags, fcntl_setfl};
     Ok(fcntl_setfl(file, if direct { OFlags::DIRECT } else { OFlags::empty() })?)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn set_direct(_: &File, _: bool) -> io::Result<()> {
-    Err(io::ErrorKind::Unsupported.into())
 }

@@ -44,7 +44,7 @@ struct Metadata {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Entry {
+struct Entry {
     dtype: String,
     shape: Vec<usize>,
     data_offsets: [usize; 2],

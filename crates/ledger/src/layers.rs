@@ -3,6 +3,8 @@
 //! Each save adds one layer, with the rows that changed since its parent. It also *rewrites* some ranges of rows, which
 //! means that it holds everything that is needed for them. An older part is dead once all of its span has been
 //! rewritten. Compaction, full saves and the repair of damaged parts are all done by choosing what to rewrite.
+//!
+//! Saves that change very little rewrite nothing. Every so often one holds all their rows again, and its layer takes the place of theirs.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::ranges::RangeSet;
-use stepwise_protocol::{Part, Rewrite};
+use stepwise_protocol::{Part, Rewrite, Version};
 
 use super::manifest::Serial;
 
@@ -23,6 +25,9 @@ pub struct Layer {
     pub rewritten: Vec<Rewrite>,
     /// Their spans ascend and do not overlap.
     pub parts: Vec<Part>,
+    /// It has every row that has changed since this version. Only the log knows that, and no manifest does.
+    #[serde(default)]
+    pub since: Option<Version>,
 }
 
 /// A variable's layers, oldest first. Checkpoints share the layers that they have in common.
@@ -40,6 +45,11 @@ pub struct Composition<'a> {
 }
 
 impl Layer {
+    /// The size of its parts.
+    pub fn bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.bytes).fold(0, u64::saturating_add)
+    }
+
     /// Whether its ranges and parts are in order, as they must be in anything that is read from the store.
     pub fn is_well_formed(&self) -> bool {
         fn ascend<'a>(mut ranges: impl Iterator<Item = &'a Range<usize>>) -> bool {
@@ -73,9 +83,17 @@ impl Layers {
         self.0.is_empty()
     }
 
-    /// These layers with `newer` on top, less the oldest ones if none of their parts is needed any more.
+    /// The layers above the last that rewrote anything, newest first. Without them, the rest are an older value.
+    pub fn increments(&self) -> impl Iterator<Item = &Arc<Layer>> {
+        self.0.iter().rev().take_while(|layer| layer.rewritten.is_empty())
+    }
+
+    /// These layers with `newer` on top, less those that it has merged, and less the oldest ones if none of their parts is needed any more.
     pub fn under(&self, newer: &Self, rows: usize) -> Self {
-        let mut stacked: Self = self.iter().chain(newer.iter()).cloned().collect();
+        let since = newer.0.first().and_then(|layer| layer.since);
+        let merged = self.increments().position(|layer| since.is_some() && layer.since == since);
+        let kept = &self.0[..self.len() - merged.map_or(0, |position| position + 1)];
+        let mut stacked: Self = kept.iter().chain(newer.iter()).cloned().collect();
         if !newer.is_empty() {
             let dead = stacked.composition(0..rows).oldest_layer;
             stacked.0.drain(..dead);
@@ -90,10 +108,10 @@ impl Layers {
 
     /// The needed parts of the layers that were laid over `older`, or `None` if these are not built on those.
     pub(super) fn parts_above(&self, older: &Self, rows: Range<usize>) -> Option<Vec<&Part>> {
-        let first = match older.0.last() {
-            Some(top) => self.0.iter().rposition(|layer| layer.serial == top.serial)? + 1,
-            None => 0,
-        };
+        // Its increments may have been merged since, and no part under them is needed any the less for them.
+        let mut tops = older.0.iter().rev().take(older.increments().count() + 1);
+        let shared = tops.find_map(|top| self.0.iter().rposition(|layer| layer.serial == top.serial));
+        let first = if older.is_empty() { 0 } else { shared? + 1 };
         Some(self.composition_from(first, rows).parts)
     }
 
@@ -171,6 +189,7 @@ mod tests {
             serial: Serial { count: count as u64, ..Serial::default() },
             rewritten,
             parts,
+            since: None,
         })])
     }
 

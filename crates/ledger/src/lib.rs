@@ -7,6 +7,7 @@ pub mod agents;
 pub mod catalog;
 pub mod change;
 mod checkpoints;
+pub mod compaction;
 pub mod drops;
 pub mod evaluations;
 pub mod fetches;

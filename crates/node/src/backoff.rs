@@ -16,7 +16,7 @@ const WINDOW_STEPS: u32 = 8;
 const TOLERATED_SLOWDOWN: f64 = 1.25;
 /// Saves give way only if steps also take this much longer than they do beside a save at the least rate.
 const TOLERATED_OVER_LEAST: f64 = 1.15;
-/// However much steps suffer, a large save goes this fast, so that it ends.
+/// However much steps suffer, a machine's tasks together save this fast, so that a large save ends.
 const LEAST_BYTES_A_SECOND: f64 = 24e6;
 /// Nor does it take more than this many times as long as planned, since the next checkpoint waits for it.
 const MOST_STRETCH: f64 = 6.0;
@@ -32,6 +32,8 @@ pub(super) struct Backoff {
     window: Option<Window>,
     /// The most bytes a second that saves may take, if steps have suffered from more.
     limit: Option<f64>,
+    /// The task's share of its machine's budget, if it has been told of one.
+    share: Option<f64>,
 }
 
 struct Window {
@@ -43,6 +45,10 @@ struct Window {
 }
 
 impl Backoff {
+    pub fn set_share(&mut self, share: f64) {
+        self.share = Some(share);
+    }
+
     /// The rate for a save that would otherwise go at `wanted`.
     pub fn limit(&self, wanted: f64) -> f64 {
         self.limit.map_or(wanted, |limit| limit.clamp(wanted / MOST_STRETCH, wanted))
@@ -74,12 +80,13 @@ impl Backoff {
 
     /// Follows a window in which a step took these seconds, beside a save at this rate.
     fn adjust_limit(&mut self, rate: f64, seconds: f64) {
-        if rate < 1.5 * LEAST_BYTES_A_SECOND {
+        let least = LEAST_BYTES_A_SECOND * self.share.unwrap_or(1.0);
+        if rate < 1.5 * least {
             self.least_rate_seconds = self.least_rate_seconds.midpoint(seconds);
         }
         let is_slow = self.calm_seconds.is_some_and(|calm| seconds > TOLERATED_SLOWDOWN * calm);
         self.limit = if is_slow && seconds > TOLERATED_OVER_LEAST * self.least_rate_seconds {
-            Some(LEAST_BYTES_A_SECOND.max(0.75 * rate))
+            Some(least.max(0.75 * rate))
         } else {
             self.limit.map(|limit| limit.max(1.15 * rate))
         };

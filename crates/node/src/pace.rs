@@ -13,10 +13,12 @@ use super::backoff::Backoff;
 
 /// How long saves are to take, unless even the least rate is quicker, or the store is slower, or steps suffer.
 const SPREAD_SECONDS: f64 = 8.0;
-/// The rate at which a task saves, if spreading its save over [`SPREAD_SECONDS`] would be slower.
+/// The rate at which a machine's tasks save together, if spreading the save over [`SPREAD_SECONDS`] would be slower.
 const LEAST_BYTES_A_SECOND: f64 = 12e6;
 /// Each task starts late by a random share of one part, so that their parts do not reach the store together.
 const STAGGER_BYTES: usize = 4 << 20;
+/// However slowly it saves, a task starts no later than this.
+const MOST_STAGGER_SECONDS: f64 = 2.0;
 /// A save that has been held up makes up for no more than this.
 const MOST_ARREARS: Duration = Duration::from_millis(100);
 /// With no step for this long there is nothing to give way to. A stall in commits must not pass for that.
@@ -59,8 +61,13 @@ impl Pace {
     }
 
     /// How long the next slice of a chore must still wait. `unsaved_bytes` is what saves have yet to copy, or 0 if
-    /// there is a chore that steps are waiting for.
-    pub(super) fn rest(&mut self, now: Instant, unsaved_bytes: usize, has_steps: bool) -> Duration {
+    /// there is a chore that steps are waiting for. They have that `share` of their machine's budget.
+    pub(super) fn rest(
+        &mut self,
+        now: Instant,
+        (unsaved_bytes, share): (usize, f32),
+        has_steps: bool,
+    ) -> Duration {
         if has_steps {
             self.stepped_at = Some(now);
         }
@@ -68,8 +75,11 @@ impl Pace {
             self.schedule = None;
             return Duration::ZERO;
         }
-        let schedule = self.schedule.get_or_insert_with(|| Schedule::new(now, unsaved_bytes));
-        schedule.follow(now, unsaved_bytes, &self.backoff);
+        let share = f64::from(share).min(1.0);
+        let rate = (unsaved_bytes as f64 / SPREAD_SECONDS).max(share * LEAST_BYTES_A_SECOND);
+        self.backoff.set_share(share);
+        let schedule = self.schedule.get_or_insert_with(|| Schedule::new(now, unsaved_bytes, rate));
+        schedule.follow(now, unsaved_bytes, rate, &self.backoff);
         let (due, latest) = (schedule.next_slice, schedule.next_slice + MOST_WAIT_FOR_IDLE_GAP);
         let start = match self.rhythm.map(|(ended, usual)| ended + usual.mul_f64(IDLE_GAP)) {
             Some(idle_gap) if due <= idle_gap => idle_gap.min(latest),
@@ -81,23 +91,19 @@ impl Pace {
 }
 
 impl Schedule {
-    fn new(now: Instant, unsaved_bytes: usize) -> Self {
-        let late = super::luck() * unsaved_bytes.min(STAGGER_BYTES) as f64 / rate_for(unsaved_bytes);
+    fn new(now: Instant, unsaved_bytes: usize, rate: f64) -> Self {
+        let late = super::luck() * MOST_STAGGER_SECONDS.min(unsaved_bytes.min(STAGGER_BYTES) as f64 / rate);
         Self { unsaved_bytes, bytes_a_second: 0.0, next_slice: now + Duration::from_secs_f64(late) }
     }
 
     /// Charges for what has been copied since the last call, and speeds up if another save has begun.
-    fn follow(&mut self, now: Instant, unsaved_bytes: usize, backoff: &Backoff) {
-        self.bytes_a_second = self.bytes_a_second.max(rate_for(unsaved_bytes));
+    fn follow(&mut self, now: Instant, unsaved_bytes: usize, rate: f64, backoff: &Backoff) {
+        self.bytes_a_second = self.bytes_a_second.max(rate);
         let copied = std::mem::replace(&mut self.unsaved_bytes, unsaved_bytes).saturating_sub(unsaved_bytes);
         let earliest = now.checked_sub(MOST_ARREARS).unwrap_or(now);
         self.next_slice = self.next_slice.max(earliest)
             + Duration::from_secs_f64(copied as f64 / backoff.limit(self.bytes_a_second));
     }
-}
-
-fn rate_for(bytes: usize) -> f64 {
-    (bytes as f64 / SPREAD_SECONDS).max(LEAST_BYTES_A_SECOND)
 }
 
 #[cfg(test)]
@@ -108,7 +114,7 @@ mod tests {
     fn seconds(mut bytes: usize, training: f64) -> f64 {
         let (mut pace, began, mut age) = (Pace::default(), Instant::now(), Duration::ZERO);
         while bytes > 0 {
-            match pace.rest(began + age, bytes, age.as_secs_f64() < training) {
+            match pace.rest(began + age, (bytes, 1.0), age.as_secs_f64() < training) {
                 Duration::ZERO => bytes = bytes.saturating_sub(256 << 10),
                 rest => age += rest,
             }
@@ -125,12 +131,28 @@ mod tests {
         assert_eq!(seconds(100_000_000, 0.0), 0.0);
     }
 
+    #[test]
+    fn a_machine_saves_no_faster_for_having_more_tasks() {
+        for tasks in [1, 8, 64] {
+            let (mut pace, began, all) = (Pace::default(), Instant::now(), 62_000_000 / tasks);
+            let (mut now, mut left) = (began, all);
+            while now - began < Duration::from_secs(3) {
+                match pace.rest(now, (left, 1.0 / tasks as f32), true) {
+                    Duration::ZERO => left = left.checked_sub(16 << 10).expect("it takes longer"),
+                    rest => now += rest,
+                }
+            }
+            let copied = (all - left) * tasks;
+            assert!((11_000_000..39_000_000).contains(&copied), "{tasks}: {copied}");
+        }
+    }
+
     /// The seconds that a save takes among steps that end evenly, and the share of its slices that fall in idle gaps.
     fn among_steps(mut bytes: usize, step: Duration) -> (f64, f64) {
         let (mut pace, began) = (Pace::default(), Instant::now());
         let (mut now, mut next_end, mut slices) = (began, began + step, Vec::new());
         while bytes > 0 {
-            match pace.rest(now, bytes, true) {
+            match pace.rest(now, (bytes, 1.0), true) {
                 Duration::ZERO => {
                     bytes = bytes.saturating_sub(256 << 10);
                     slices.push(next_end - now <= step.mul_f64(1.01 - IDLE_GAP));

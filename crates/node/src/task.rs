@@ -216,7 +216,8 @@ impl TaskProcess {
 
     /// How long chores must still give way to steps.
     fn rest(&mut self) -> Duration {
-        self.pace.rest(Instant::now(), self.task.unsaved_bytes().unwrap_or(0), self.task.has_steps())
+        let unsaved = (self.task.unsaved_bytes().unwrap_or(0), self.task.share_of_machine());
+        self.pace.rest(Instant::now(), unsaved, self.task.has_steps())
     }
 
     /// Takes whatever has come, and waits for it only if there is nothing else to do.

@@ -615,10 +615,28 @@ pub struct SaveOrder {
     pub required: Vec<Rewrite>,
     /// The rest of the shard's rows, in the order in which compaction should rewrite them.
     pub oldest_first: Vec<Rewrite>,
-    /// Whether to compact even if no row has changed.
-    pub compacts_if_unchanged: bool,
+    /// When to compact.
+    pub compaction: Compaction,
+    /// The version under the parent's newest small layers, or `since` if it has none. A later save may ask for all changes after it.
+    pub anchor: Version,
+    /// Whether this one does, so that its layer can take the place of those. A shard that does not know them goes by `since`.
+    pub merges: bool,
+    /// The shard's share of all that its machine holds of the variables being saved, and so of the machine's budget for saves.
+    pub share_of_machine: f32,
     /// Compaction rewrites at least this much, so that a small shard is not spread over many tiny parts.
     pub least_compaction_bytes: u64,
+}
+
+/// When a save rewrites some of a shard's rows that have not changed, so that older parts can go.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Compaction {
+    /// Not this time, since too little of the variable is changing.
+    Deferred,
+    /// If any row of the shard has changed.
+    #[default]
+    IfChanged,
+    /// Even if none has.
+    Always,
 }
 
 /// One sweep over a shard, toward a new copy of it.
@@ -699,6 +717,8 @@ pub enum ChoreOutput {
         parts: Vec<Part>,
         /// The ranges for which they hold everything that is needed.
         rewritten: Vec<Rewrite>,
+        /// The parts hold every row that has changed since this version.
+        since: Version,
     },
     /// An import's parts are durable.
     Imported {

@@ -62,6 +62,8 @@ pub enum Probe {
     SaveResumed,
     /// Saves that had waited long were all given the latest of their cuts.
     SavesCaughtUp,
+    /// A shard wrote the changes of several small saves again, to take their place.
+    LayersMerged,
     /// A shard followed a rollback by putting back the rows that had changed.
     ShardRewound,
     /// Several threads laid down a stretch of a shard.

@@ -88,7 +88,7 @@ pub fn export(order: &Order, progress: &Progress) -> Result<Summary> {
         let folder = order.destination.strip_prefix("file://").unwrap_or(&order.destination);
         std::fs::create_dir_all(folder).map_err(|error| Error::File(folder.into(), error))?;
     }
-    let reader = Reader { store: &store, runtime: &runtime };
+    let reader = Reader::new(&store, &runtime);
     let writer = Writer { reader, destination: &destination, precision: order.precision, progress };
     if let Some(written) = writer.prepare(&new.export, old.as_ref().map(|old| &old.export))? {
         return Ok(written.summary());
@@ -330,7 +330,7 @@ impl Writer<'_> {
     fn append_rows(&self, stack: &Stack, bytes: &mut Vec<u8>) -> Result<()> {
         let start = bytes.len();
         bytes.resize(start + stack.rows.len() * stack.row_bytes(), 0);
-        self.reader.fill(stack, &mut bytes[start..])?;
+        self.reader.fill(stack, 0, &mut bytes[start..])?;
         self.round(stack, bytes, start)
     }
 

@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stepwise_checkpoint::{Outline, Store};
@@ -13,8 +13,9 @@ use stepwise_graph::Variable;
 use stepwise_ledger::catalog::SavedVariable;
 use stepwise_protocol::control::Recipe;
 use stepwise_protocol::{Part, Piece, Rows};
+use stepwise_tensor::Tensor;
 use tokio::runtime::Runtime;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use crate::{Error, Result};
 
@@ -24,12 +25,15 @@ const PARTS_IN_FLIGHT: usize = 4;
 const INITIALIZED_BYTES: usize = 1 << 20;
 /// Two such rows are made together if no more than this lies between them.
 const INITIALIZED_GAP_BYTES: usize = 512;
+/// The changed rows of a save span a whole shard, so an export holds them for long. Beyond this much it keeps them in temporary files.
+const MOST_HELD_BYTES: usize = 512 << 20;
 
 /// A part, and what has been read of it. The files that need it share it, and it goes with the last of them.
 struct Shared {
     part: Part,
     piece: OnceCell<Piece>,
     outline: OnceCell<Outline>,
+    room: OnceLock<OwnedSemaphorePermit>,
 }
 
 /// Hands out the parts of an export's slices.
@@ -57,6 +61,8 @@ pub(crate) enum Use {
 pub(crate) struct Reader<'a> {
     pub store: &'a Store,
     pub runtime: &'a Runtime,
+    /// What is left of [`MOST_HELD_BYTES`].
+    room: Arc<Semaphore>,
 }
 
 impl Parts {
@@ -65,7 +71,12 @@ impl Parts {
             saved.declaration.recipe_for_rows(Some(saved), rows.clone());
         let share = |part: Part| {
             let new = |_: &String| {
-                Arc::new(Shared { part: part.clone(), piece: OnceCell::new(), outline: OnceCell::new() })
+                Arc::new(Shared {
+                    part: part.clone(),
+                    piece: OnceCell::new(),
+                    outline: OnceCell::new(),
+                    room: OnceLock::new(),
+                })
             };
             self.0.entry(part.path.clone()).or_insert_with_key(new).clone()
         };
@@ -79,19 +90,25 @@ impl Stack<'_> {
         self.variable.row_shape().iter().product::<usize>() * self.variable.dtype.size()
     }
 
-    fn initialized(&self, rows: Range<usize>) -> Result<stepwise_tensor::Tensor> {
+    fn initialized(&self, rows: Range<usize>) -> Result<Tensor> {
         let Variable { name, dtype, shape, init, .. } = self.variable;
         init.rows(*dtype, shape, rows)
             .map_err(|error| Error::Damaged(format!("cannot make the rows of '{name}': {error}")))
     }
 }
 
-impl Reader<'_> {
-    /// Writes all of a stack's rows over `zeros`.
-    pub fn fill(&self, stack: &Stack, zeros: &mut [u8]) -> Result<()> {
+impl<'a> Reader<'a> {
+    pub fn new(store: &'a Store, runtime: &'a Runtime) -> Self {
+        Self { store, runtime, room: Arc::new(Semaphore::new(MOST_HELD_BYTES)) }
+    }
+
+    /// Writes a stack's rows over `zeros`, but for the first bytes, which are `skipped`, and any that do not fit.
+    pub fn fill(&self, stack: &Stack, skipped: usize, zeros: &mut [u8]) -> Result<()> {
         let (width, first) = (stack.row_bytes(), stack.rows.start);
         let mut lay = |row: usize, values: &[u8]| {
-            zeros[(row - first) * width..][..values.len()].copy_from_slice(values)
+            let place = (row - first) * width;
+            let (start, end) = (place.max(skipped), (place + values.len()).min(skipped + zeros.len()));
+            zeros[start - skipped..end - skipped].copy_from_slice(&values[start - place..end - place])
         };
         let stride = INITIALIZED_BYTES.div_ceil(width.max(1));
         for rows in stack.implicit.iter().filter(|_| !stack.variable.init.is_zero()) {
@@ -204,8 +221,19 @@ impl Reader<'_> {
         self.runtime.block_on(reads.buffered(PARTS_IN_FLIGHT).try_collect())
     }
 
+    async fn read(&self, shared: &Shared) -> Result<Piece> {
+        let mut piece = self.store.read_part(&shared.part).await?;
+        if let Rows::Listed(ids) = &mut piece.rows {
+            match self.room.clone().try_acquire_many_owned(shared.part.bytes.try_into().unwrap_or(u32::MAX)) {
+                Ok(room) => _ = shared.room.set(room),
+                Err(_) => [ids, &mut piece.values].into_iter().try_for_each(spill)?,
+            }
+        }
+        Ok(piece)
+    }
+
     async fn piece<'p>(&self, stack: &Stack<'_>, shared: &'p Shared) -> Result<&'p Piece> {
-        let piece = shared.piece.get_or_try_init(|| self.store.read_part(&shared.part)).await?;
+        let piece = shared.piece.get_or_try_init(|| self.read(shared)).await?;
         if (piece.values.dtype(), piece.values.row_shape())
             != (stack.variable.dtype, stack.variable.row_shape())
         {
@@ -216,6 +244,14 @@ impl Reader<'_> {
         }
         Ok(piece)
     }
+}
+
+fn spill(tensor: &mut Tensor) -> Result<()> {
+    let failure = |error| Error::File("cannot use a temporary file".into(), std::io::Error::other(error));
+    let mut spilled = Tensor::spilled(tensor.dtype(), tensor.shape()).map_err(failure)?;
+    spilled.bytes_mut().copy_from_slice(tensor.bytes());
+    *tensor = spilled;
+    Ok(())
 }
 
 /// The positions among ascending `ids` of those in a range.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use stepwise_protocol::Version;
+use stepwise_protocol::control::SaveOrder;
 use stepwise_tensor::prefetch_end;
 
 /// In a large shard, a mark stands for at least this many bytes. A shard has up to eight bitmaps, so they take an eighth of it at most.
@@ -177,16 +178,18 @@ pub(super) struct Changes {
     stretches: VecDeque<(Version, Bitmap)>,
     /// The rows that may have differed from the variable's first value when the first stretch began.
     inherited: Bitmap,
+    /// The stretch that this version is in is not merged with the one before.
+    anchor: Option<Version>,
 }
 
 impl Changes {
     pub(super) fn new(loaded: Version, inherited: Bitmap) -> Self {
-        Self { stretches: [(loaded, inherited.cleared())].into(), inherited }
+        Self { stretches: [(loaded, inherited.cleared())].into(), inherited, anchor: None }
     }
 
     /// Goes on from another shard's record, which began at `start`.
     pub(super) fn resumed(start: Version, changed: Bitmap, inherited: Bitmap) -> Self {
-        Self { stretches: [(start, changed)].into(), inherited }
+        Self { stretches: [(start, changed)].into(), inherited, anchor: None }
     }
 
     /// A version that is no later than the last checkpoint's unless two saves in a row have failed, and at least the rows
@@ -226,16 +229,29 @@ impl Changes {
             return;
         }
         self.stretches.push_back((version, later()));
-        if self.stretches.len() > SAVES_REMEMBERED {
+        let anchored = self.anchor.and_then(|anchor| self.stretch_of(anchor)) == Some(1);
+        let oldest = usize::from(anchored);
+        while self.stretches.len() > SAVES_REMEMBERED + oldest {
             // Merged and not dropped, so that any number of failed saves forgets no row.
-            let (_, second) = self.stretches.remove(1).expect("there are several");
-            self.stretches[0].1.include(&second);
+            let (_, second) = self.stretches.remove(oldest + 1).expect("there are several");
+            self.stretches[oldest].1.include(&second);
         }
+    }
+
+    fn stretch_of(&self, version: Version) -> Option<usize> {
+        self.stretches.iter().rposition(|(start, _)| *start <= version)
+    }
+
+    /// Keeps an order's anchor, and gives the version whose changes its save is to hold.
+    pub(super) fn follow(&mut self, order: &SaveOrder) -> Version {
+        self.anchor =
+            Some(order.anchor).filter(|&anchor| anchor == order.since || Some(anchor) == self.anchor);
+        self.anchor.filter(|_| order.merges).unwrap_or(order.since)
     }
 
     /// At least the rows written after `version`, or `None` if that could be any of them.
     pub(super) fn since(&self, version: Version) -> Option<Bitmap> {
-        let first = self.stretches.iter().rposition(|(start, _)| *start <= version)?;
+        let first = self.stretch_of(version)?;
         let mut changed = self.inherited.cleared();
         self.stretches.range(first..).for_each(|(_, rows)| changed.include(rows));
         (!changed.all).then_some(changed)

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proptest::prelude::*;
+use stepwise_ledger::compaction::Upkeep;
 use stepwise_ledger::layers::{Layer, Layers};
 use stepwise_ledger::manifest::Serial;
+use stepwise_protocol::control::Compaction;
 use stepwise_protocol::{Epoch, Part, Ticket};
 
 use super::*;
@@ -39,7 +41,17 @@ impl Saved {
 
         let oldest_first =
             self.layers.composition(0..self.rows).ranges.into_iter().map(|(_, range)| range).collect();
-        let order = SaveOrder { since, oldest_first, compacts_if_unchanged: true, ..SaveOrder::default() };
+        let stored = self
+            .layers
+            .iter()
+            .map(|layer| layer.bytes())
+            .sum::<u64>()
+            .min(self.shard.value().bytes().len() as u64);
+        let Upkeep { compacts, anchor, merges } = self.layers.upkeep(stored / 256, Version::default());
+        let compaction = if compacts { Compaction::Always } else { Compaction::Deferred };
+        let (folder, anchor) = (version.ticket.to_string(), anchor.unwrap_or(since));
+        let order =
+            SaveOrder { folder, since, oldest_first, compaction, anchor, merges, ..SaveOrder::default() };
         let selection = self.shard.begin_save(version, &order).unwrap();
         let mut parts = Vec::new();
         for run in selection.runs() {
@@ -58,7 +70,12 @@ impl Saved {
             self.store.insert(path, rows.into_iter().map(|row| (row, self.live(row))).collect());
         }
         let bytes = parts.iter().map(|part| part.bytes).sum();
-        let layer = Layer { serial: Serial::default(), rewritten: selection.rewritten().to_vec(), parts };
+        let layer = Layer {
+            serial: Serial::default(),
+            rewritten: selection.rewritten().to_vec(),
+            parts,
+            since: Some(selection.since()),
+        };
         assert!(layer.is_well_formed());
         self.layers = self.layers.under(&[Arc::new(layer)].into_iter().collect(), self.rows);
         bytes
@@ -96,6 +113,18 @@ fn saves_are_even_and_restores_and_layers_are_bounded_however_much_each_save_cha
             assert!(read <= size * 9 / 4, "{width}, {changed}: read {read} of {size}");
             assert!(saved.layers.len() <= 2 * COMPACTION_CYCLE && parts <= 4 * COMPACTION_CYCLE);
         }
+    }
+}
+
+#[test]
+fn what_small_saves_write_follows_their_changes_and_not_the_shard() {
+    for rows in [20_000, 200_000] {
+        let mut saved = Saved::new(rows, 8);
+        saved.step_and_save(&Vec::from_iter(0..rows as i64));
+        saved.step_and_save(&[0]);
+        let written: u64 = (0..100).map(|turn| saved.step_and_save(&[turn * 199])).sum();
+        assert!(written < 6 * 100 * 9 * 8, "{rows}: {written}");
+        assert!(saved.restore().1 < 25);
     }
 }
 

@@ -34,7 +34,7 @@ pub use self::changes::Bitmap;
 use self::changes::Changes;
 pub use self::marks::Marks;
 use self::past::{Overwritten, Wanted};
-pub use self::selection::{COMPACTION_CYCLE, Run, Selection};
+pub use self::selection::{COMPACTION_CYCLE, COMPACTION_SLICES, Run, Selection};
 use self::snapshot::Snapshot;
 pub use self::spill::SpilledWrite;
 pub use self::unsent::RowBatch;
@@ -436,10 +436,11 @@ impl Shard {
         let mut later = self.changes.blank();
         self.overwritten_since(newer).for_each(|overwritten| overwritten.mark(&mut later));
         snapshot.inspect(|snapshot| snapshot.mark(&mut later));
+        let since = self.changes.follow(order);
         self.changes.cut(version, || later);
         self.saved = Some((version, 0));
-        let (changed, written) = (self.changes.since(order.since), self.changes.written());
-        Some(Selection::new(self.rows(), self.value.row_bytes(), changed, &written, order))
+        let (changed, written) = (self.changes.since(since), self.changes.written());
+        Some(Selection::new(self.rows(), self.value.row_bytes(), (since, changed), &written, order))
     }
 
     /// Notes that the save of `version` needs no row with an id below `end`.

@@ -3,15 +3,18 @@
 //! The share is about the part of the shard that changed. So by the time that compaction has been once round the shard, the
 //! changes written meanwhile add up to about the shard's size, and a restore reads about twice that at most.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 
-use stepwise_protocol::Rewrite;
-use stepwise_protocol::control::SaveOrder;
+use stepwise_protocol::control::{Compaction, SaveOrder};
+use stepwise_protocol::{Rewrite, Version};
 
 use super::changes::Bitmap;
 
-/// However little changes, compaction goes round a shard in this many saves. That bounds a checkpoint's parts.
-pub const COMPACTION_CYCLE: usize = 128;
+/// Compaction goes round a shard in at most about this many of the saves that compact at all. That bounds a checkpoint's layers.
+pub const COMPACTION_CYCLE: usize = 512;
+/// It rewrites at least one part in this many of a shard at a time, and skips some saves if that is more than is due.
+pub const COMPACTION_SLICES: usize = 128;
 /// Rows rewritten for each row changed, when few have. At 1 a save would be a little over twice its changes. The ratio
 /// grows with the share that changed, since so much of what is rewritten has then changed anyway.
 const COMPACTION_RATIO: f64 = 0.85;
@@ -21,6 +24,7 @@ const ID_BYTES: usize = size_of::<i64>();
 /// The rows that one save writes of one shard. Row ids are those of the whole variable.
 pub struct Selection {
     first_row: usize,
+    since: Version,
     rewritten: Vec<Rewrite>,
     /// The rows to write with their ids, counted from the shard's first. Bits in a dense range mean nothing.
     listed: Bitmap,
@@ -43,7 +47,7 @@ impl Selection {
     pub(super) fn new(
         rows: Range<usize>,
         width: usize,
-        changed: Option<Bitmap>,
+        (since, changed): (Version, Option<Bitmap>),
         written: &Bitmap,
         order: &SaveOrder,
     ) -> Self {
@@ -87,7 +91,12 @@ impl Selection {
             runs.push(Run { count: dense.len(), rows: dense, is_dense: true });
         }
         runs.retain(|run| run.count > 0);
-        Self { first_row: rows.start, rewritten, listed, runs }
+        Self { first_row: rows.start, since, rewritten, listed, runs }
+    }
+
+    /// It has every row that has changed since this version.
+    pub fn since(&self) -> Version {
+        self.since
     }
 
     /// The ranges for which the save holds everything that is needed. They ascend.
@@ -114,7 +123,7 @@ fn compaction_budget(
     width: usize,
     order: &SaveOrder,
 ) -> Option<usize> {
-    if changed == 0 && !order.compacts_if_unchanged {
+    if order.compaction == Compaction::Deferred || changed == 0 && order.compaction != Compaction::Always {
         return None;
     }
     let share = (changed * (width + ID_BYTES)) as f64 / (rows * width).max(1) as f64;
@@ -123,11 +132,12 @@ fn compaction_budget(
         return Some(stored);
     }
     let least = order.least_compaction_bytes as usize / width.max(1);
-    Some(
-        ((stored as f64 * share * (COMPACTION_RATIO + share)).ceil() as usize)
-            .max(stored.div_ceil(COMPACTION_CYCLE))
-            .max(least),
-    )
+    let due = (stored as f64 * share * (COMPACTION_RATIO + share)).ceil() as usize;
+    let (due, slice) =
+        (due.max(stored.div_ceil(COMPACTION_CYCLE)).max(least), stored.div_ceil(COMPACTION_SLICES));
+    // Shards draw lots, so that each save rewrites about as much as the next.
+    let lot = BuildHasherDefault::<DefaultHasher>::new().hash_one((&order.folder, &order.prefix)) as usize;
+    (due >= slice || lot % slice < due).then_some(due.max(slice))
 }
 
 fn merge_neighbours(ranges: &mut Vec<Rewrite>) {

@@ -1,6 +1,5 @@
 //! `stepwise export` and `stepwise apply`.
 
-use std::cell::Cell;
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -9,7 +8,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
-use stepwise_checkpoint::{Export, Selection, Store};
+use stepwise_checkpoint::{Selection, Store};
 use stepwise_protocol::keeps::check_checkpoint_name;
 use stepwise_serving::{FILE_BYTES, Order, Precision, Progress, Summary};
 
@@ -82,10 +81,7 @@ impl ExportCheckpoint {
         );
         let selection = Selection { patterns: self.variables.clone(), weights_only: self.weights_only };
         if self.is_one_file() {
-            return tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build()?
-                .block_on(self.write_file(&store, &selection));
+            return self.write_file(&store, &selection);
         }
         let Self { workspace, destination, checkpoint, since, dtype: precision, json, .. } = self;
         let file_bytes = self.file_bytes.map_or(FILE_BYTES, |size| size.0 as usize);
@@ -120,23 +116,16 @@ impl ExportCheckpoint {
         self.since.is_some() || self.dtype != Precision::Float32 || self.file_bytes.is_some()
     }
 
-    async fn write_file(self, store: &str, selection: &Selection) -> anyhow::Result<()> {
+    fn write_file(self, store: &str, selection: &Selection) -> anyhow::Result<()> {
         anyhow::ensure!(
             !self.needs_folder() && !self.destination.contains("://"),
             "--since, --dtype, --file-bytes and a bucket are for a folder of several files, and the destination is one file"
         );
-        let export =
-            Export::find(Store::open(store)?, &self.workspace, self.checkpoint.as_deref(), selection).await?;
-        let (done, total, is_watched) =
-            (Cell::new(0), ByteSize(export.bytes()), std::io::stderr().is_terminal());
-        let progress = |bytes| {
-            done.set(done.get() + bytes);
-            if is_watched {
-                eprint!("{} of {total}\x1b[K\r", ByteSize(done.get()));
-            }
-        };
-        export.write(Path::new(&self.destination), progress).await?;
-        let checkpoint = export.checkpoint();
+        let (source, path) = ((store, self.workspace.as_str()), Path::new(&self.destination));
+        let (checkpoint, bytes) = watch(|progress| {
+            stepwise_serving::export_file(source, self.checkpoint.as_deref(), selection, path, progress)
+        })?;
+        let total = ByteSize(bytes);
         show(match self.json {
             true => format!(
                 "{}\n",
@@ -167,7 +156,7 @@ fn watch<T>(work: impl FnOnce(&Progress) -> T) -> T {
                 && ended.recv_timeout(REDRAW) == Err(RecvTimeoutError::Timeout)
             {
                 let (done, total) = progress.counts();
-                eprint!("{done} of {total} files\x1b[K\r");
+                eprint!("{done} of {total} pieces\x1b[K\r");
             }
         });
         let _running = running;

@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stepwise_ledger::catalog::{Entry, SavedState, SavedVariable};
+use stepwise_ledger::compaction::Upkeep;
 use stepwise_ledger::layers::{Composition, Layer, Layers};
 use stepwise_ledger::manifest::{Serial, parts_of};
 use stepwise_ledger::saving::Cut;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::DamagedPart;
-use stepwise_protocol::control::{Chore, ChoreOutput, SaveOrder};
+use stepwise_protocol::control::{Chore, ChoreOutput, Compaction, SaveOrder};
 use stepwise_protocol::ranges::RangeSet;
 use stepwise_protocol::{Rewrite, ShardId, VariableId};
-use stepwise_shard::COMPACTION_CYCLE;
+use stepwise_shard::COMPACTION_SLICES;
 
 use super::chore_batches::ShardChore;
+use crate::settings::Settings;
 
 /// Which rows a save must rewrite, besides those of damaged parts.
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +35,7 @@ pub struct Orders<'a> {
     pub damaged: &'a BTreeMap<String, DamagedPart>,
     pub serial: Serial,
     pub demand: Demand,
-    pub least_compaction_bytes: u64,
+    pub settings: &'a Settings,
 }
 
 impl Orders<'_> {
@@ -41,15 +43,25 @@ impl Orders<'_> {
     /// whose drop has been undone, since it may never find room.
     pub fn shard_chores(&self, cut: &Cut) -> Vec<ShardChore> {
         let heaviest = heaviest_task_bytes(self.metadata);
-        let mut shard_chores = Vec::new();
+        let (mut shard_chores, mut machine_bytes) = (Vec::new(), BTreeMap::new());
+        for (variable, &version) in &cut.versions {
+            let entry = &self.metadata.catalog[variable];
+            for (index, home) in entry.shards().filter(|_| version != entry.saved || self.may_rewrite()) {
+                *machine_bytes.entry(home.machine).or_insert(0) += entry.declaration.shard_bytes(index);
+            }
+        }
         for (&variable, &version) in &cut.versions {
             let entry = &self.metadata.catalog[&variable];
             let has_changed = version != entry.saved;
-            let may_write =
-                has_changed || !self.damaged.is_empty() || !matches!(self.demand, Demand::Nothing);
-            for (index, _) in entry.shards() {
+            let upkeep =
+                (has_changed || self.may_rewrite()).then(|| self.upkeep(variable, entry, has_changed));
+            for (index, home) in entry.shards() {
                 let shard = ShardId { variable, index };
-                let order = may_write.then(|| self.order(shard, entry, heaviest));
+                let order = upkeep.map(|upkeep| SaveOrder {
+                    share_of_machine: entry.declaration.shard_bytes(index) as f32
+                        / machine_bytes[&home.machine].max(1) as f32,
+                    ..self.order(shard, entry, upkeep, heaviest)
+                });
                 let chore = order.filter(|order| has_changed || !order.required.is_empty()).map(Chore::Save);
                 if chore.is_some() || !entry.is_returning() {
                     shard_chores.push(ShardChore {
@@ -64,7 +76,23 @@ impl Orders<'_> {
         shard_chores
     }
 
-    fn order(&self, shard: ShardId, entry: &Entry, heaviest_task_bytes: u64) -> SaveOrder {
+    fn may_rewrite(&self) -> bool {
+        !self.damaged.is_empty() || !matches!(self.demand, Demand::Nothing)
+    }
+
+    /// Rule: layers are merged only by a save that every shard of the variable takes part in.
+    fn upkeep(&self, variable: VariableId, entry: &Entry, has_changed: bool) -> Upkeep {
+        let none = Layers::default();
+        let layers = saved(self.metadata, variable).map_or(&none, |saved| &saved.layers);
+        let stored = entry.declaration.bytes().min(layers.iter().map(|layer| layer.bytes()).sum());
+        let always_rewritten = self.settings.least_compaction_bytes * entry.homes.len() as u64;
+        let small_bytes =
+            Some(stored / self.settings.small_layer_divisor).filter(|&bytes| bytes > always_rewritten);
+        let upkeep = layers.upkeep(small_bytes.unwrap_or(0), entry.loaded);
+        Upkeep { merges: upkeep.merges && has_changed, ..upkeep }
+    }
+
+    fn order(&self, shard: ShardId, entry: &Entry, upkeep: Upkeep, heaviest_task_bytes: u64) -> SaveOrder {
         let (none, rows) = (Layers::default(), entry.sharding().range(shard.index));
         let layers = saved(self.metadata, shard.variable).map_or(&none, |saved| &saved.layers);
         let composition = layers.composition(rows.clone());
@@ -113,9 +141,16 @@ impl Orders<'_> {
             since: entry.saved,
             required,
             oldest_first,
-            // A shard that never changes would otherwise keep old layers alive, and so all those above them.
-            compacts_if_unchanged: layers.len() >= COMPACTION_CYCLE,
-            least_compaction_bytes: self.least_compaction_bytes,
+            compaction: match upkeep.compacts {
+                // A shard that never changes would otherwise keep old layers alive, and so all those above them.
+                true if layers.len() >= COMPACTION_SLICES => Compaction::Always,
+                true => Compaction::IfChanged,
+                false => Compaction::Deferred,
+            },
+            anchor: upkeep.anchor.unwrap_or(entry.saved),
+            merges: upkeep.merges,
+            least_compaction_bytes: self.settings.least_compaction_bytes,
+            share_of_machine: 1.0,
         }
     }
 }
@@ -134,16 +169,16 @@ pub fn checkpoint(
 ) -> SavedState {
     let mut layers = BTreeMap::new();
     for ShardChore { shard, output, .. } in shard_chores {
-        if let Some(ChoreOutput::Saved { parts, rewritten }) = output
-            && !(parts.is_empty() && rewritten.is_empty())
-        {
-            let empty = || Layer { serial, rewritten: Vec::new(), parts: Vec::new() };
+        if let Some(ChoreOutput::Saved { parts, rewritten, since }) = output {
+            let empty = || Layer { serial, rewritten: Vec::new(), parts: Vec::new(), since: None };
             let layer = layers.entry(shard.variable).or_insert_with(empty);
             layer.rewritten.extend(rewritten);
             layer.parts.extend(parts);
+            layer.since = layer.since.max(Some(since));
         }
     }
-    let bytes = layers.values().flat_map(|layer| &layer.parts).map(|part| part.bytes).sum();
+    layers.retain(|_, layer| !(layer.parts.is_empty() && layer.rewritten.is_empty()));
+    let bytes = layers.values().map(Layer::bytes).sum();
     let variables = cut.versions.iter().map(|(&id, &version)| {
         let Entry { declaration, homes, .. } = &metadata.catalog[&id];
         let layers = layers.remove(&id).map(Arc::new).into_iter().collect();

@@ -366,13 +366,13 @@ impl Snapshots {
         if inherited.is_none() && !matches!(save.purpose, Purpose::Reshard(_)) {
             cx.edit(self.id, Edit::Saving(SavingEdit::Begun(serial, Arc::new(save.cut.clone()))));
         }
-        let (state, least_compaction_bytes) = (cx.state(self.id), cx.settings.least_compaction_bytes);
+        let state = cx.state(self.id);
         let orders = Orders {
             metadata: &state.metadata,
             damaged: state.saving.damaged(),
             serial,
             demand,
-            least_compaction_bytes,
+            settings: &cx.settings,
         };
         let shard_chores = orders.shard_chores(&save.cut);
         Stage::Writing(serial, self.chore_batches.start(cx, self.id, shard_chores, save.patience))

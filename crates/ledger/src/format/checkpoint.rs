@@ -160,7 +160,7 @@ impl LayerTable {
 }
 
 impl StoredLayer {
-    fn new(Layer { serial, rewritten, parts }: &Layer) -> Self {
+    fn new(Layer { serial, rewritten, parts, .. }: &Layer) -> Self {
         let folder = parts.first().and_then(|part| Some(&part.path[..=part.path.rfind('/')?]));
         let prefix =
             folder.filter(|folder| parts.iter().all(|part| part.path.starts_with(folder))).unwrap_or("");
@@ -187,6 +187,7 @@ impl StoredLayer {
             serial: self.serial.parse()?,
             rewritten: self.rewritten.into_iter().map(load_range).collect(),
             parts: self.parts.into_iter().map(load_part).collect(),
+            since: None,
         };
         layer.is_well_formed().then(|| Arc::new(layer)).ok_or("the ranges of a layer overlap".into())
     }

@@ -105,7 +105,7 @@ fn checkpoint(catalog: &BTreeMap<VariableId, Entry>) -> SavedState {
     let Entry { declaration, homes, .. } = catalog[&VariableId(0)].clone();
     let layer = |count, rows, is_dense, part| {
         let rewritten = vec![stepwise_protocol::Rewrite { rows, is_dense }];
-        Arc::new(Layer { serial: serial(2, count), rewritten, parts: vec![part] })
+        Arc::new(Layer { serial: serial(2, count), rewritten, parts: vec![part], since: None })
     };
     let layers = [layer(3, 0..4, true, part("dense", 0..4)), layer(5, 4..6, false, part("listed", 2..5))];
     let layers = layers.into_iter().collect();

@@ -480,6 +480,12 @@ impl Chores {
         self.jobs.iter().filter(|job| job.is_wanted()).map(Job::unsaved_bytes).sum()
     }
 
+    /// That of the saves that have rows left to copy.
+    pub(super) fn share_of_machine(&self) -> f32 {
+        let share = |job: &Job| if let Work::Save(save) = &job.work { save.share_of_machine() } else { 0.0 };
+        self.jobs.iter().filter(|job| job.is_wanted() && job.unsaved_bytes() > Some(0)).map(share).sum()
+    }
+
     fn first_ready(&self) -> Option<usize> {
         // For each user, the saves so far and the size of their pieces.
         let mut ahead = BTreeMap::<u32, (usize, usize)>::new();

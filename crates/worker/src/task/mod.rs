@@ -293,6 +293,11 @@ impl Task {
         self.chores.unsaved_bytes().filter(|_| self.entering.is_empty())
     }
 
+    /// How much of their machine's budget its saves have.
+    pub fn share_of_machine(&self) -> f32 {
+        self.chores.share_of_machine()
+    }
+
     /// Whether any step is in flight here.
     pub fn has_steps(&self) -> bool {
         !self.executor.is_empty()

@@ -9,6 +9,7 @@ use std::task::Poll;
 
 use stepwise_protocol::client::SaveProgress;
 use stepwise_protocol::control::{ChoreError, ChoreOutput, SaveOrder};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Part, Piece, Rows, Version};
 use stepwise_shard::{Run, Selection, Shard};
 use stepwise_tensor::Tensor;
@@ -31,6 +32,7 @@ const MOST_REPEATED_BYTES: usize = 256 << 10;
 pub(super) struct Save {
     folder: String,
     prefix: String,
+    share_of_machine: f32,
     selection: Selection,
     /// What is left to copy of the selection's runs, last first.
     runs: Vec<Run>,
@@ -58,6 +60,7 @@ impl Save {
     /// `None` if the shard does not hold that version.
     pub(super) fn new(shard: &mut Shard, version: Version, order: SaveOrder) -> Option<Self> {
         let selection = shard.begin_save(version, &order)?;
+        Probe::LayersMerged.hit_if(selection.since() != order.since);
         let runs: Vec<_> = selection.runs().iter().rev().cloned().collect();
         let (bytes, row_bytes) = (shard.value().bytes().len(), shard.value().row_bytes());
         let piece_bytes = (bytes / 128).clamp(LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
@@ -69,6 +72,7 @@ impl Save {
         Some(Self {
             folder: order.folder,
             prefix: order.prefix,
+            share_of_machine: order.share_of_machine,
             selection,
             rows_left: runs.iter().map(|run| run.count).sum(),
             runs,
@@ -90,6 +94,10 @@ impl Save {
     /// Tells it from any other save of the same version.
     pub(super) fn folder(&self) -> &str {
         &self.folder
+    }
+
+    pub(super) fn share_of_machine(&self) -> f32 {
+        self.share_of_machine
     }
 
     pub(super) fn piece_bytes(&self) -> usize {
@@ -179,7 +187,11 @@ impl Save {
         }
         shard.into_iter().for_each(|shard| shard.advance_save(version, shard.rows().end));
         let parts = self.parts.drain(..).map(|part| part.expect("no piece is pending")).collect();
-        Poll::Ready(Ok(ChoreOutput::Saved { parts, rewritten: self.selection.rewritten().to_vec() }))
+        Poll::Ready(Ok(ChoreOutput::Saved {
+            parts,
+            rewritten: self.selection.rewritten().to_vec(),
+            since: self.selection.since(),
+        }))
     }
 
     fn can_copy(&self) -> bool {

@@ -220,7 +220,9 @@ impl World {
             }
             Chore::Save { .. } if self.store_is_down => Err(ChoreError::Store("it is down".into())),
             // Every row has changed, and one more than is required is compacted.
-            Chore::Save(SaveOrder { folder, prefix, required: mut rewritten, oldest_first, .. }) => {
+            Chore::Save(SaveOrder {
+                folder, prefix, required: mut rewritten, oldest_first, since, ..
+            }) => {
                 let ranges = || rewritten.iter().chain(&oldest_first).map(|range| &range.rows);
                 let span =
                     ranges().map(|it| it.start).min().unwrap()..ranges().map(|it| it.end).max().unwrap();
@@ -235,6 +237,7 @@ impl World {
                 Ok(ChoreOutput::Saved {
                     parts: vec![self.write_part(folder + &prefix, span, 1000)],
                     rewritten,
+                    since,
                 })
             }
             Chore::Copy(pass) => {
