@@ -13,11 +13,11 @@ use stepwise_ledger::workspace::Metadata;
 use crate::io::{StoreCall, StoreCallId};
 
 /// A small call to the store is made again each time that it has gone unanswered for this long.
-pub(crate) const CALL_AGAIN_AFTER: Duration = Duration::from_secs(2);
+const CALL_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// The most times that one call is made again.
-pub(crate) const MOST_REPEATS: u32 = 3;
+const MOST_REPEATS: u32 = 3;
 /// No call is made again while this many repeats are unanswered, so that they add little to an overload.
-pub(crate) const REPEATS_IN_FLIGHT: usize = 16;
+const REPEATS_IN_FLIGHT: usize = 16;
 /// A listing is small, and is made again if it is late, if it should have no more names than this.
 pub(crate) const SMALL_LISTING_NAMES: usize = 1000;
 /// A manifest or a file of history is written again if it is late, and is no larger than this.

@@ -12,7 +12,6 @@ use stepwise_protocol::{ChoreId, ShardId, Version, WorkspaceId};
 use super::store_watch::StoreWatch;
 use crate::cluster::faults::Fault;
 use crate::context::Context;
-use crate::late_calls::{CALL_AGAIN_AFTER, MOST_REPEATS, REPEATS_IN_FLIGHT};
 use crate::shards::Shards;
 use crate::wait::{Patience, Wait};
 
@@ -23,9 +22,6 @@ stepwise_tensor::id! {
 
 /// How soon a task that lacked its shard, or room for a read, is asked again. By then the leader has usually learnt why it lacked a shard.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-
-/// A shard of up to this size whose save is late is asked again, and then writes its parts again.
-const SMALL_SHARD_BYTES: u64 = 1 << 20;
 
 /// A chore batch's business with one shard.
 #[derive(Debug)]
@@ -49,9 +45,6 @@ struct ChoreBatch {
     patience: Patience,
     /// When all the unsent shard chores' shards were last looked for.
     looked_at: Duration,
-    /// When a chore was last sent, and how often those that were late have been sent again.
-    sent_at: Duration,
-    repeats: u32,
     /// The last chore that failed, and when.
     failure: Option<(ChoreError, Duration)>,
     /// The shard chores that the store has failed. They are sent again when [`ChoreBatches::pass_news_of_store`] says so.
@@ -85,19 +78,6 @@ fn machine_by_machine(metadata: &Metadata, shard_chores: &[ShardChore]) -> Vec<u
     let mut positions = Vec::from_iter(0..shard_chores.len());
     positions.sort_by_key(|&position| turns[position]);
     positions
-}
-
-impl ShardChore {
-    fn give(&self, cx: &mut Context, shards: &mut Shards, task: TaskId) -> ChoreId {
-        let (mut chore, term) = (self.chore.clone().expect("it has a chore"), cx.leadership.term);
-        shards.give_chore(cx, task, (self.shard, self.version), |id| {
-            // An earlier try that was given up may still be writing, so each has names of its own.
-            if let Chore::Save(order) = &mut chore {
-                order.prefix = format!("{}{term}.{id}-", order.prefix);
-            }
-            chore
-        })
-    }
 }
 
 impl ChoreBatch {
@@ -140,8 +120,6 @@ impl ChoreBatches {
             outstanding: 0,
             patience,
             looked_at,
-            sent_at: cx.now,
-            repeats: 0,
             failure,
             stalled,
             store_news,
@@ -323,37 +301,8 @@ impl ChoreBatches {
         {
             Some(Ok(chore_batch.shard_chores))
         } else {
-            self.repeat_late_saves(cx, shards, id, &mut chore_batch);
             self.chore_batches.insert(id, chore_batch);
             None
-        }
-    }
-
-    /// A save waits for its slowest part, and so does every save behind it. So the last few small ones are asked for again.
-    fn repeat_late_saves(
-        &mut self,
-        cx: &mut Context,
-        shards: &mut Shards,
-        id: ChoreBatchId,
-        batch: &mut ChoreBatch,
-    ) {
-        let is_late = cx.now - batch.sent_at >= CALL_AGAIN_AFTER && batch.repeats < MOST_REPEATS;
-        let Some(workspace) =
-            batch.saver.filter(|_| is_late && (1..=REPEATS_IN_FLIGHT).contains(&batch.outstanding))
-        else {
-            return;
-        };
-        (batch.sent_at, batch.repeats) = (cx.now, batch.repeats + 1);
-        let is_small = |ShardId { variable, index }| {
-            let entry = cx.metadata(workspace).catalog.get(&variable);
-            entry.is_some_and(|entry| entry.declaration.shard_bytes(index) <= SMALL_SHARD_BYTES)
-        };
-        let late = self
-            .chores
-            .extract_if(.., |_, &mut (_, of, at)| of == id && is_small(batch.shard_chores[at].shard));
-        for (chore, sent @ (task, _, at)) in Vec::from_iter(late) {
-            cx.chores.remove(&chore);
-            self.chores.insert(batch.shard_chores[at].give(cx, shards, task), sent);
         }
     }
 
@@ -396,9 +345,16 @@ impl ChoreBatches {
             .inspect_err(|_| chore_batch.unsent.push(index))?;
         if shard_chore.chore.is_some() && chore_batch.is_full() {
             chore_batch.unsent.push(index);
-        } else if shard_chore.chore.is_some() {
-            self.chores.insert(shard_chore.give(cx, shards, home), (home, id, index));
-            chore_batch.sent_at = cx.now;
+        } else if let Some(mut chore) = shard_chore.chore.clone() {
+            let term = cx.leadership.term;
+            let chore = shards.give_chore(cx, home, (shard_chore.shard, shard_chore.version), |id| {
+                // An earlier try that was given up may still be writing, so each has names of its own.
+                if let Chore::Save(order) = &mut chore {
+                    order.prefix = format!("{}{term}.{id}-", order.prefix);
+                }
+                chore
+            });
+            self.chores.insert(chore, (home, id, index));
             chore_batch.outstanding += 1;
         }
         Ok(())

@@ -26,8 +26,6 @@ const BUFFERS_SHARE: usize = 20;
 const LEAST_PIECE_BYTES: usize = 4 << 20;
 /// The largest piece in which a save writes a shard.
 const MOST_PIECE_BYTES: usize = 32 << 20;
-/// The largest piece that is written again while its first write is still on its way.
-const MOST_REPEATED_BYTES: usize = 256 << 10;
 
 pub(super) struct Save {
     folder: String,
@@ -48,7 +46,7 @@ pub(super) struct Save {
     buffers: Vec<Tensor>,
     /// One for each piece handed over, filled in when it is durable.
     parts: Vec<Option<Part>>,
-    /// The pieces that are not durable yet, by position, and the positions of those that are to be sent again.
+    /// The pieces that are not durable yet, by position, and the positions of those that the store has failed.
     pending: BTreeMap<usize, Piece>,
     failed: Vec<usize>,
     /// What the leader has yet to hear.
@@ -115,10 +113,7 @@ impl Save {
     }
 
     pub(super) fn written(&mut self, position: usize, outcome: Result<Part, ChoreError>) {
-        self.failed.retain(|&failed| failed != position);
         match outcome {
-            // Another copy of the write has ended first.
-            _ if !self.pending.contains_key(&position) => {}
             Ok(part) => {
                 self.pending.remove(&position);
                 self.parts[position] = Some(part);
@@ -131,14 +126,9 @@ impl Save {
         }
     }
 
-    /// It is asked for again, so what failed before is no news, and small pieces that are late are sent again.
+    /// It is asked for again, so what failed before is no news.
     pub(super) fn resume(&mut self) {
         self.error = None;
-        for (&position, piece) in &self.pending {
-            if piece.values.bytes().len() <= MOST_REPEATED_BYTES && !self.failed.contains(&position) {
-                self.failed.push(position);
-            }
-        }
     }
 
     /// What it has yet to copy.
