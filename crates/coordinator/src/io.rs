@@ -1,7 +1,9 @@
 //! What goes into a [`Coordinator`](crate::Coordinator), and what comes out.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use stepwise_ledger::format::{Decoded, Flaw, Manifest};
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::{Applied, Record};
 use stepwise_protocol::client::{CallId, Error, Reply, Request, Subject};
@@ -10,6 +12,7 @@ use stepwise_protocol::{Part, Piece, StoreId, StoreIdentity};
 use stepwise_tensor::id;
 
 use crate::planner::job::{PlanJob, Planned};
+use crate::store_jobs::{Comparison, StoreJob};
 
 id! {
     /// A client's or an agent's connection. The driver never uses one twice, and numbers them in the order in which they were
@@ -112,10 +115,12 @@ pub enum StoreCall {
     ListAllLives(String),
     /// Removes objects. One that is absent is no error.
     Delete(Vec<String>),
+    /// Other calls, with work before and after them that takes too long for the coordinator's thread.
+    Job(StoreJob),
 }
 
 /// What a [`StoreCall`] gave.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum StoreOutput {
     /// The identity that the store has, if it has one.
     Identified(Option<StoreIdentity>),
@@ -133,9 +138,22 @@ pub enum StoreOutput {
     Listed(Vec<String>),
     /// They are gone.
     Deleted,
+    /// A manifest, with what its indexes hold.
+    Manifest(Box<Decoded>),
+    /// A listing that has been compared with a workspace.
+    Compared(Arc<Comparison>),
 }
 
 impl StoreOutput {
+    /// What the read of a manifest has found.
+    pub(crate) fn manifest(&self) -> Result<Decoded, Flaw> {
+        match self {
+            Self::Manifest(decoded) => Ok(Decoded::clone(decoded)),
+            Self::Got(Some(file)) => Manifest::parse(file)?.decode(Default::default()),
+            _ => Err("it is missing".into()),
+        }
+    }
+
     /// Turns the answer to a [`StoreCall::Get`] into that to a [`StoreCall::GetHistory`].
     #[must_use]
     pub fn into_history(self) -> Self {

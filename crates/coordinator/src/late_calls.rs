@@ -11,6 +11,7 @@ use stepwise_ledger::manifest::FENCES;
 use stepwise_ledger::workspace::Metadata;
 
 use crate::io::{StoreCall, StoreCallId};
+use crate::store_jobs::StoreJob;
 
 /// A small call to the store is made again each time that it has gone unanswered for this long.
 const CALL_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -27,7 +28,8 @@ pub(crate) const SMALL_WRITE_BYTES: usize = 256 << 10;
 pub(crate) fn is_small_folder(metadata: &Metadata, unnamed: usize) -> bool {
     let mut parts = metadata.needed_parts().chain(metadata.unsaved_parts());
     let room = SMALL_LISTING_NAMES.checked_sub(metadata.archives.len() + unnamed);
-    room.is_some_and(|room| parts.nth(room).is_none())
+    // Most of the parts that it names are needed, and counting those takes far longer.
+    metadata.part_count() <= 10 * SMALL_LISTING_NAMES && room.is_some_and(|room| parts.nth(room).is_none())
 }
 
 #[derive(Debug, Default)]
@@ -48,7 +50,11 @@ impl LateCalls {
     pub fn watch(&mut self, id: StoreCallId, call: StoreCall, now: Duration) {
         let is_write = matches!(&call, StoreCall::Create(path, _) if !path.starts_with(FENCES));
         assert!(
-            is_write || matches!(call, StoreCall::Get(_) | StoreCall::List(_)),
+            is_write
+                || matches!(
+                    call,
+                    StoreCall::Get(_) | StoreCall::List(_) | StoreCall::Job(StoreJob::Compare(..))
+                ),
             "this call cannot be repeated"
         );
         self.watched

@@ -38,6 +38,7 @@ mod shards;
 mod sharing;
 mod snapshots;
 mod steps;
+mod store_jobs;
 #[cfg(test)]
 mod tests;
 mod wait;
@@ -54,6 +55,7 @@ use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
 use stepwise_protocol::client::Subject;
 use stepwise_protocol::{ClusterId, StoreIdentity, WorkspaceId, without_file_names};
+pub use store_jobs::{Comparison, StoreJob};
 
 use self::cluster::members::Machine;
 use self::connections::clients::{Binding, Client};
@@ -272,6 +274,12 @@ impl Coordinator {
 
     fn stored(&mut self, call: StoreCallId, outcome: Result<StoreOutput, String>) {
         let Some(call) = self.cx.late_calls.take_answer(call, outcome.is_ok()) else { return };
+        let outcome = match outcome {
+            Ok(StoreOutput::Got(Some(file))) if StoreJob::must_decode(&file) => {
+                return self.cx.out.at_once(Effect::Store(call, StoreCall::Job(StoreJob::Decode(file))));
+            }
+            outcome => outcome,
+        };
         // A store that can be listed may still refuse every write, so an audit says nothing of how it is.
         let is_audit = self.durability.is_check(&self.cx, call);
         if !is_audit {

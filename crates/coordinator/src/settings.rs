@@ -58,6 +58,10 @@ pub struct Settings {
     pub loops_kept: usize,
     /// A save is refused if the workspace's manifest would then take more than about this much. It is half of what can be read back.
     pub manifest_bytes: u64,
+    /// A manifest lists at most this many parts itself, and refers to indexes for any others.
+    pub most_inline_parts: usize,
+    /// Each save of a workspace with up to this many parts looks for them all in the store. That of a larger one looks only for its own.
+    pub most_listed_parts: usize,
     /// How many tombstones of dropped workspaces the store may have, before one range tombstone takes their place.
     pub most_tombstones: usize,
     /// The most shards that work on one save or read at once, and the most tasks that load a workspace's shards from the
@@ -96,6 +100,8 @@ impl Default for Settings {
             checkpoints_kept: 5,
             loops_kept: 7,
             manifest_bytes: 512 << 20,
+            most_inline_parts: 4096,
+            most_listed_parts: 32_768,
             most_tombstones: 128,
             chores_at_once: 192,
             least_compaction_bytes: 16 << 10,

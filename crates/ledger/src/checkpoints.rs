@@ -31,7 +31,7 @@ impl SavedVariable {
 
     /// Parts that it needs, among them all that `older` does not. If it builds on that, only its newer layers are walked,
     /// since a part that is dead under some layers stays dead under more.
-    fn parts_beyond(&self, older: Option<&Self>) -> Vec<&Part> {
+    pub(super) fn parts_beyond(&self, older: Option<&Self>) -> Vec<&Part> {
         let newer = older.and_then(|older| self.layers.parts_above(&older.layers, self.rows()));
         newer.unwrap_or_else(|| self.parts_for(self.rows()))
     }
@@ -98,12 +98,7 @@ impl Metadata {
     pub fn store_bytes(&self, without: &[Serial]) -> u64 {
         let checkpoints =
             self.checkpoints.iter().filter(|it| !without.contains(&it.serial)).cloned().collect();
-        let kept = Self { checkpoints, ..Self::default() };
-        let first_values = self.catalog.values().filter_map(|entry| entry.declaration.first_value.as_deref());
-        let parts = kept.needed_parts().map(|(_, part)| part);
-        let mut seen = FxHashSet::default();
-        let distinct = parts.chain(first_values.flatten()).filter(|part| seen.insert(part.path.as_str()));
-        distinct.map(|part| part.bytes).fold(0, u64::saturating_add)
+        Self { checkpoints, catalog: self.catalog.clone(), ..Self::default() }.part_set(|_| true).bytes()
     }
 
     /// The variable's declaration, if a kept checkpoint needs this part of it or it is among the [`Self::unsaved_parts`].

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::coverage::count_work;
-use stepwise_protocol::ranges::RangeSet;
+use stepwise_protocol::ranges::overlap;
 use stepwise_protocol::{Part, Rewrite, Version};
 
 use super::manifest::Serial;
@@ -118,33 +118,46 @@ impl Layers {
     /// As if the layers before the `first` were not there.
     fn composition_from(&self, first: usize, rows: Range<usize>) -> Composition<'_> {
         let mut composition = Composition { parts: Vec::new(), ranges: Vec::new(), oldest_layer: self.len() };
-        let mut unresolved = RangeSet::of(rows.clone());
+        // These ascend, so each layer takes one pass over them, its parts and its rewrites.
+        let (mut unresolved, mut rest) =
+            (Vec::from_iter(Some(rows.clone()).filter(|rows| !rows.is_empty())), Vec::new());
         // Everything is gathered newest first and in descending order, and reversed at the end.
         for (position, layer) in self.0.iter().enumerate().skip(first).rev() {
             if unresolved.is_empty() {
                 break;
             }
-            let parts = overlapping(&layer.parts, |part| &part.span, &rows);
+            let (parts, mut below) = (overlapping(&layer.parts, |part| &part.span, &rows), &unresolved[..]);
             count_work(1 + parts.len());
             for part in parts.iter().rev() {
-                if unresolved.overlaps(&part.span) {
+                while let [lower @ .., last] = below
+                    && last.start >= part.span.end
+                {
+                    below = lower;
+                }
+                if below.last().is_some_and(|last| overlap(last, &part.span)) {
                     composition.parts.push(part);
                     composition.oldest_layer = position;
                 }
             }
-            for rewrite in overlapping(&layer.rewritten, |rewrite| &rewrite.rows, &rows).iter().rev() {
-                for rows in unresolved.remove(&rewrite.rows).into_iter().rev() {
-                    composition
-                        .ranges
-                        .push((Some(layer.serial), Rewrite { rows, is_dense: rewrite.is_dense }));
+            let rewrites = overlapping(&layer.rewritten, |rewrite| &rewrite.rows, &rows).iter().rev();
+            for &Rewrite { rows: Range { start, end }, is_dense } in rewrites.filter(|it| !it.rows.is_empty())
+            {
+                while let Some(held) = unresolved.pop_if(|held| held.end > start) {
+                    rest.extend((held.end > end).then(|| held.start.max(end)..held.end));
+                    unresolved.extend((held.start < start).then_some(held.start..start));
+                    let rows = held.start.max(start)..held.end.min(end);
+                    if !rows.is_empty() {
+                        composition.ranges.push((Some(layer.serial), Rewrite { rows, is_dense }));
+                    }
                 }
             }
+            unresolved.extend(rest.drain(..).rev());
         }
         composition.parts.reverse();
         composition.ranges.reverse();
         composition
             .ranges
-            .splice(..0, unresolved.ranges().map(|rows| (None, Rewrite { rows, is_dense: false })));
+            .splice(..0, unresolved.into_iter().map(|rows| (None, Rewrite { rows, is_dense: false })));
         composition
     }
 }

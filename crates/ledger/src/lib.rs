@@ -23,6 +23,7 @@ pub mod lives;
 pub mod loops;
 pub mod manifest;
 pub mod packed;
+pub mod part_lists;
 mod precedents;
 pub mod saved;
 pub mod saving;

@@ -8,6 +8,7 @@
 //! manifests/tombstones/SERIAL                    the newest drops every older workspace that it does not name
 //! manifests/allowances/SERIAL                    the newest has every quota and priority
 //! workspaces/FOLDER/history/SERIAL.FIRST-LAST    steps and their keys
+//! workspaces/FOLDER/history/SERIAL.index         lists of parts that manifests refer to
 //! workspaces/FOLDER/initializers/SERIAL/...      first values too large for the log
 //! workspaces/FOLDER/parts/SERIAL/...             what one save wrote
 //! ```
@@ -214,6 +215,11 @@ pub fn history_of(folder: &str) -> String {
 /// The path of the file of history that starts just after this step.
 pub fn history_path(folder: &str, after: StepNumber, Archive { serial, last }: Archive) -> String {
     format!("{}{serial}.{:012}-{:012}", history_of(folder), after.0.saturating_add(1), last.0)
+}
+
+/// The path of an index. It is beside the history, and is checked and swept with that.
+pub fn index_path(folder: &str, serial: Serial) -> String {
+    format!("{}{serial}.index", history_of(folder))
 }
 
 impl Metadata {

@@ -3,12 +3,16 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures_util::future::BoxFuture;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use stepwise_checkpoint::{Created, Store, StoreError};
-use stepwise_coordinator::{StoreCall, StoreOutput};
+use stepwise_coordinator::{StoreCall, StoreJob, StoreOutput};
 
 /// A last resort, for a store that keeps a call for one object barely alive. It gives up on a silent one sooner by itself.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
+/// How many of a manifest's indexes the leader reads at once.
+const CALLS_A_JOB: usize = 16;
 /// What an earlier release has left in the store is measured at most this often.
 const MEASURE_EVERY: Duration = Duration::from_secs(30);
 /// After such a measurement, the leader also waits for this many times as long as it took.
@@ -47,7 +51,11 @@ pub(crate) async fn call(store: &Store, call: StoreCall) -> Result<StoreOutput, 
     // These take a request for each page or object, and the store bounds each of those.
     let has_many_requests = matches!(
         call,
-        StoreCall::List(_) | StoreCall::ListFolders(_) | StoreCall::ListAllLives(_) | StoreCall::Delete(_)
+        StoreCall::List(_)
+            | StoreCall::ListFolders(_)
+            | StoreCall::ListAllLives(_)
+            | StoreCall::Delete(_)
+            | StoreCall::Job(_)
     );
     let outcome = tokio::select! {
         biased;
@@ -77,6 +85,17 @@ async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreErr
         StoreCall::ListFolders(folder) => StoreOutput::Listed(store.list_folders(&folder).await?),
         StoreCall::ListAllLives(prefix) => StoreOutput::Listed(store.list_files(&prefix).await?),
         StoreCall::Delete(paths) => store.delete(paths).await.map(|()| StoreOutput::Deleted)?,
+        StoreCall::Job(job) => run_job(store, job).await?,
+    })
+}
+
+fn run_job(store: &Store, job: StoreJob) -> BoxFuture<'_, Result<StoreOutput, StoreError>> {
+    Box::pin(async move {
+        let (calls, job) =
+            tokio::task::spawn_blocking(|| (job.calls(), job)).await.expect("a job does not panic");
+        let answers =
+            stream::iter(calls).map(|call| perform(store, call)).buffered(CALLS_A_JOB).try_collect().await?;
+        Ok(tokio::task::spawn_blocking(|| job.finish(answers)).await.expect("a job does not panic"))
     })
 }
 

@@ -64,6 +64,8 @@ pub enum Probe {
     SavesCaughtUp,
     /// A shard wrote the changes of several small saves again, to take their place.
     LayersMerged,
+    /// Lists of parts went into an index, for manifests to refer to.
+    IndexWritten,
     /// A shard followed a rollback by putting back the rows that had changed.
     ShardRewound,
     /// Several threads laid down a stretch of a shard.

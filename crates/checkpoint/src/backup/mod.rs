@@ -5,7 +5,7 @@ mod put_back;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use stepwise_ledger::format::{self, Flaw};
+use stepwise_ledger::format::{self, Decoded, Flaw};
 use stepwise_ledger::manifest::{
     self, ALLOWANCES, FENCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, WORKSPACES,
 };
@@ -13,7 +13,7 @@ use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::{Part, StoreIdentity};
 
 use crate::identity::Shown;
-use crate::{Result, Store, StoreError};
+use crate::{Result, Store, StoreError, manifests};
 
 /// How many files of a backup are copied at once.
 const COPIES_AT_ONCE: usize = 8;
@@ -158,34 +158,42 @@ impl Backup {
         for name in names.iter().rev().take_while(|name| !name.is_tombstone) {
             let bytes = if name == newest { Some(newest_bytes.clone()) } else { self.read(name).await? };
             let Some(bytes) = bytes else { return Ok(()) };
-            let metadata = match format::decode_manifest(&bytes) {
-                Ok(it) if range_tombstone.is_some_and(|range| range.drops(&it.folder, newest.serial)) => {
+            let (Decoded { metadata, lack }, indexes) = match manifests::decode(&self.source, &bytes).await? {
+                Ok((it, _))
+                    if range_tombstone
+                        .is_some_and(|range| range.drops(&it.metadata.folder, newest.serial)) =>
+                {
                     return Ok(());
                 }
-                Ok(metadata) => metadata,
+                Ok(decoded) => decoded,
                 Err(flaw) => {
                     self.findings.flaws.extend((name == newest).then(|| self.describe_damage(name, &flaw)));
                     continue;
                 }
             };
-            let lacking = metadata.vital_paths().find(|path| !self.files.contains_key(path));
-            if let Some(path) = lacking.as_ref().filter(|_| name == newest) {
+            // In a store that is in use, a manifest's indexes go along with it.
+            if lack.is_some() && self.read(name).await?.is_none() {
+                return Ok(());
+            }
+            let missing = || metadata.vital_paths().find(|path| !self.files.contains_key(path));
+            let lacking = lack.or_else(|| Some((missing()?, "it is missing".into())));
+            if let Some((path, flaw)) = lacking.as_ref().filter(|_| name == newest) {
                 self.findings.flaws.push(format!(
-                    "'{}' needs {}, and it is missing",
+                    "'{}' needs {}, and {flaw}",
                     metadata.name,
                     self.source.place(path)
                 ));
             }
             if usable.is_empty() || lacking.is_none() {
-                usable.push((name.clone(), bytes, metadata));
+                usable.push((name.clone(), bytes, (metadata, indexes)));
             }
             if lacking.is_none() {
                 break;
             }
         }
         match usable.last() {
-            Some((name, _, metadata)) => {
-                self.note_needs(metadata);
+            Some((name, _, (metadata, indexes))) => {
+                self.note_needs(metadata, indexes);
                 self.marked.push(name.clone());
             }
             // The cluster then refuses the workspace, and says why, in place of starting it afresh.
@@ -199,8 +207,9 @@ impl Backup {
         format!("{} is damaged: {flaw}", self.source.place(&name.path()))
     }
 
-    fn note_needs(&mut self, metadata: &Metadata) {
-        let (workspace, mut vital) = (&metadata.name, BTreeSet::from_iter(metadata.vital_paths()));
+    fn note_needs(&mut self, metadata: &Metadata, indexes: &[String]) {
+        let (workspace, mut vital) =
+            (&metadata.name, BTreeSet::from_iter(metadata.vital_paths().chain(indexes.to_vec())));
         for state in &metadata.checkpoints {
             let Some(name) = metadata.keeps.names_of(state.serial).next() else { continue };
             let paths: Vec<_> = state.needed_parts().map(|(_, part)| part.path.clone()).collect();
@@ -214,7 +223,8 @@ impl Backup {
         }
         let parts = metadata.needed_parts().chain(metadata.unsaved_parts());
         let parts = parts.map(|(_, part)| (part.path.clone(), Some(part.clone())));
-        let history = manifest::history_paths(metadata).into_iter().map(|path| (path, None));
+        let history =
+            manifest::history_paths(metadata).into_iter().chain(indexes.to_vec()).map(|path| (path, None));
         let mut missing = BTreeSet::new();
         for (path, part) in parts.chain(history) {
             match self.files.get_mut(&path) {
@@ -264,7 +274,9 @@ impl Backup {
         let ranges = target.list(&manifest::manifests_of(RANGE_TOMBSTONES)).await?;
         let serials = ranges.iter().filter_map(|path| Some(ManifestName::parse(path)?.serial));
         let name = ManifestName { serial: serials.fold(newest.serial, Ord::max), ..newest.clone() };
-        let metadata = format::decode_manifest(bytes).expect("the backup is whole");
+        let metadata = manifests::decode(&target, bytes).await?.and_then(|(decoded, _)| decoded.whole());
+        let metadata =
+            metadata.map_err(|reason| StoreError::Damaged { place: target.place(&name.path()), reason })?;
         let metadata = Metadata { serial: name.serial, ..metadata };
         let bytes = format::encode_manifest(&metadata, metadata.committed);
         target.replace(&name.path(), bytes, None).await.map(|()| findings)

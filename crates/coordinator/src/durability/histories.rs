@@ -9,9 +9,7 @@ use std::time::Duration;
 
 use stepwise_ledger::catalog::disown;
 use stepwise_ledger::change::{Change, Edit, RollBack};
-use stepwise_ledger::format::{
-    Flaw, {self},
-};
+use stepwise_ledger::format::{Decoded, Flaw};
 use stepwise_ledger::manifest::{
     ManifestName, {self},
 };
@@ -55,11 +53,23 @@ struct Reading {
 }
 
 impl Histories {
-    /// Begins on a workspace. If the store lacks some of its history, the `backup` is tried.
-    pub fn begin(&mut self, cx: &mut Context, metadata: Metadata, backup: Option<ManifestName>) {
+    /// Begins on a workspace. If the store lacks some of its history or an index, the `backup` is tried.
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        Decoded { metadata, lack }: Decoded,
+        backup: Option<ManifestName>,
+    ) {
         let (unread, due_at) = Default::default();
         cx.members.room_owed_since = Some(cx.now);
-        self.read_from_start(cx, Reading { metadata, unread, due_at, backup, flaw: None });
+        let reading = Reading { metadata, unread, due_at, backup, flaw: None };
+        match lack {
+            Some((path, flaw)) => {
+                cx.record(Change::Recovering(reading.stem()));
+                self.try_backup(cx, reading, &path, &flaw);
+            }
+            None => self.read_from_start(cx, reading),
+        }
     }
 
     /// The workspaces that have yet to be taken in, with no shard at home.
@@ -97,16 +107,18 @@ impl Histories {
                 record_stretches(cx, &stem, stretches);
                 self.go_on(cx, reading);
             }
-            Ok(StoreOutput::Got(Some(bytes))) => match decode_predecessor(bytes, &reading.metadata) {
-                Ok(mut metadata) => {
-                    carry_over(reading.metadata, &mut metadata);
-                    self.read_from_start(cx, Reading { metadata, ..reading });
+            Ok(file @ (StoreOutput::Got(Some(_)) | StoreOutput::Manifest(_))) => {
+                match decode_predecessor(file, &reading.metadata) {
+                    Ok(mut metadata) => {
+                        carry_over(reading.metadata, &mut metadata);
+                        self.read_from_start(cx, Reading { metadata, ..reading });
+                    }
+                    Err(flaw) => self.give_up(cx, reading, &path, &flaw),
                 }
-                Err(flaw) => self.give_up(cx, reading, &path, &flaw),
-            },
+            }
             // Only a later leader deletes a manifest, so the next coordinator starts by reading the fences.
             Ok(StoreOutput::Got(None)) if ManifestName::parse(&path).is_some() => resign(cx),
-            Ok(StoreOutput::Got(None)) => self.try_backup(cx, reading, &path),
+            Ok(StoreOutput::Got(None)) => self.try_backup(cx, reading, &path, "it is missing"),
             Ok(StoreOutput::Unreadable(flaw)) => self.give_up(cx, reading, &path, flaw),
             _ => {
                 reading.unread.push(path);
@@ -139,12 +151,11 @@ impl Histories {
         self.readings.insert(stem, reading);
     }
 
-    /// Follows a manifest whose history is missing. If a backup's is still beside it, it has never been whole in this life of the store.
-    fn try_backup(&mut self, cx: &mut Context, mut reading: Reading, path: &str) {
-        const FLAW: &str = "it is missing";
-        let Some(older) = reading.backup.take() else { return self.give_up(cx, reading, path, FLAW) };
+    /// Follows a manifest that lacks history or an index. If a backup's is still beside it, it has never been whole in this life of the store.
+    fn try_backup(&mut self, cx: &mut Context, mut reading: Reading, path: &str, flaw: &str) {
+        let Some(older) = reading.backup.take() else { return self.give_up(cx, reading, path, flaw) };
         self.forget_reads(&reading.stem());
-        reading.flaw.get_or_insert_with(|| describe_damage(cx, path, FLAW));
+        reading.flaw.get_or_insert_with(|| describe_damage(cx, path, flaw));
         reading.unread = vec![older.path()];
         self.go_on(cx, reading);
     }
@@ -182,8 +193,8 @@ fn record_stretches(cx: &mut Context, stem: &str, stretches: &[Packed]) {
     }
 }
 
-fn decode_predecessor(bytes: &[u8], newer: &Metadata) -> Result<Metadata, Flaw> {
-    let older = format::decode_manifest(bytes)?;
+fn decode_predecessor(file: &StoreOutput, newer: &Metadata) -> Result<Metadata, Flaw> {
+    let older = file.manifest()?.whole()?;
     let is_predecessor = older.folder == newer.folder && older.serial < newer.serial;
     if is_predecessor { Ok(older) } else { Err("it is of another workspace".into()) }
 }

@@ -1,14 +1,16 @@
-//! Keeps the store able to stand in for one workspace's log: writes its history and its manifests.
+//! Keeps the store able to stand in for one workspace's log: writes its history, its indexes and its manifests.
 
 use std::time::Duration;
 
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::format::{encode_history, encode_manifest};
+use stepwise_ledger::format::{Indexes, encode_history, encode_manifest_with};
 use stepwise_ledger::manifest::{
     ManifestName, RESERVED_STEPS, Serial, {self},
 };
+use stepwise_ledger::part_lists::PartList;
 use stepwise_ledger::saving::Repair;
 use stepwise_ledger::workspace::{Activity, Archive, WorkspaceState};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{StepNumber, WorkspaceId};
 
 use super::fence::FencedWrite;
@@ -19,7 +21,8 @@ use super::replies::gate::{
 };
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
-use crate::io::{StoreCallId, StoreOutput};
+use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::store_jobs::StoreJob;
 use crate::wait::{BULK_BYTES, UNREPORTED};
 
 /// Changes that no one waits for are gathered for this long.
@@ -49,6 +52,10 @@ pub(super) struct Publisher {
     is_sweep_owed: bool,
     /// Whether there may be files of history that nothing needs.
     has_old_history: bool,
+    /// Only those of this term are used, so they are all of the store's present life, and the log need not know of them.
+    indexes: Indexes,
+    /// Whether one has been written since the last manifest was begun. A second must not put the next off.
+    has_indexed: bool,
     writing: Option<Writing>,
     inspector: Inspector,
     begun_at: Duration,
@@ -80,6 +87,7 @@ enum Writing {
         /// Whether the file is large enough for its write to count as work.
         is_long: bool,
     },
+    Index(StoreCallId, Serial, Vec<PartList>),
     Manifest {
         write: FencedWrite,
         /// What to record once it counts.
@@ -99,6 +107,8 @@ impl Publisher {
             sweep_at: Duration::ZERO,
             is_sweep_owed: false,
             has_old_history: true,
+            indexes: Indexes::default(),
+            has_indexed: false,
             writing,
             inspector: Inspector::new(id),
             begun_at,
@@ -161,8 +171,22 @@ impl Publisher {
         }
     }
 
-    /// Writes the history again from this file on, before any further manifest. False if the file is no longer needed.
+    pub fn index_paths(&self, cx: &Context) -> Vec<String> {
+        self.indexes
+            .serials()
+            .into_iter()
+            .map(|serial| manifest::index_path(&cx.metadata(self.id).folder, serial))
+            .collect()
+    }
+
+    /// Writes the indexes again, or the history from this file on, before any further manifest. False if the file is no longer needed.
     pub fn rewrite_history(&mut self, cx: &mut Context, path: &str) -> bool {
+        if self.index_paths(cx).iter().any(|it| it == path) {
+            tracing::warn!(path, "an index is missing or damaged, and will be written again");
+            (self.indexes, self.has_changed, self.has_old_history) = (Indexes::default(), true, true);
+            self.has_indexed = false;
+            return true;
+        }
         let Some(intact) = manifest::history_paths(cx.metadata(self.id)).iter().position(|it| it == path)
         else {
             return false;
@@ -189,7 +213,11 @@ impl Publisher {
         }
         if is_wanted || self.is_due(cx) {
             let history = self.write_history(cx, cx.metadata(self.id).last_named_step());
-            self.writing = Some(history.unwrap_or_else(|| self.write_manifest(cx, unrecorded)));
+            self.writing = Some(
+                history
+                    .or_else(|| self.write_index(cx))
+                    .unwrap_or_else(|| self.write_manifest(cx, unrecorded)),
+            );
         } else if let Some((_, cut)) = cx.state(self.id).saving.under_way() {
             // The save's manifest will need this, and it can be written beside the parts.
             self.writing = self.write_history(cx, cut.head);
@@ -202,7 +230,9 @@ impl Publisher {
         }
         let progress = match &mut self.writing {
             // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
-            Some(Writing::History { call: awaited, .. }) if *awaited == call => {
+            Some(Writing::History { call: awaited, .. } | Writing::Index(awaited, ..))
+                if *awaited == call =>
+            {
                 if answer.is_ok() {
                     Progress::Done
                 } else {
@@ -212,7 +242,7 @@ impl Publisher {
             Some(Writing::Manifest { write, candidate, .. }) if write.awaits(call) => {
                 let progress = write.on_answer(cx, answer);
                 if let Ok(StoreOutput::Created(_)) = answer {
-                    self.inspector.list_ahead(cx, &candidate.metadata);
+                    self.inspector.list_ahead(cx, candidate);
                 }
                 progress
             }
@@ -228,6 +258,10 @@ impl Publisher {
                 }
                 self.has_old_history |= kept < cx.metadata(self.id).archives.len();
                 cx.edit(self.id, Edit::Archived(kept, archive));
+            }
+            (Progress::Done, Some(Writing::Index(_, serial, lists))) => {
+                self.indexes.add(serial, &lists);
+                self.has_indexed = true;
             }
             (Progress::Done, Some(Writing::Manifest { write, published, candidate })) => {
                 cx.edit(self.id, *published);
@@ -284,6 +318,23 @@ impl Publisher {
         Some(Writing::History { call, kept, archive, is_long })
     }
 
+    /// Writes an index, if the manifest would otherwise have to list too many parts.
+    fn write_index(&mut self, cx: &mut Context) -> Option<Writing> {
+        let before = self.indexes.serials();
+        let lists = self.indexes.follow(cx.metadata(self.id));
+        self.has_old_history |= before != self.indexes.serials();
+        let count: usize = lists.iter().map(|list| list.parts().len()).sum();
+        Probe::IndexWritten.hit_if(count > cx.settings.most_inline_parts && !self.has_indexed).then(|| {
+            cx.edit(self.id, Edit::Serial);
+            let serial = cx.metadata(self.id).serial;
+            let job = StoreJob::WriteIndex(
+                manifest::index_path(&cx.metadata(self.id).folder, serial),
+                lists.clone(),
+            );
+            Writing::Index(cx.store(Some(self.id), StoreCall::Job(job)), serial, lists)
+        })
+    }
+
     fn write_manifest(&mut self, cx: &mut Context, unrecorded: impl FnOnce() -> Unrecorded) -> Writing {
         cx.edit(self.id, Edit::Serial);
         let WorkspaceState { metadata, change_count, uploads, published, .. } = cx.state(self.id);
@@ -294,24 +345,34 @@ impl Publisher {
         if !self.is_sweep_owed && std::mem::take(&mut self.has_garbage) {
             let Unrecorded { save, inline, imports } = unrecorded();
             let being_written = uploads.values().map(|upload| upload.serial).chain(imports).collect();
-            let unneeded =
-                [Garbage::parts(metadata, save), Garbage::first_values(metadata, inline, being_written)];
+            let unneeded = [
+                Garbage::parts(metadata, save, &cx.settings),
+                Garbage::first_values(metadata, inline, being_written),
+            ];
             self.sweep_at = cx.now + SWEEP_PAUSE * (unneeded.iter().map(Garbage::spared).sum::<u32>() / 1000);
             garbage.extend(unneeded.map(|garbage| garbage.sparing(cx.leases.paths_in(&metadata.folder))));
         }
-        garbage.extend(std::mem::take(&mut self.has_old_history).then(|| Garbage::history(metadata)));
-        self.has_changed = false;
+        garbage.extend(
+            std::mem::take(&mut self.has_old_history)
+                .then(|| Garbage::history(metadata).sparing(self.index_paths(cx).iter())),
+        );
+        (self.has_changed, self.has_indexed) = (false, false);
         self.begun_at = cx.now;
         // After a start from the disks there is none, since a record that they forgot may have had the last one deleted.
         let replaced = published.filter(|&serial| cx.ledger.lives.must_have(serial));
-        let candidate = Box::new(Candidate { metadata: metadata.clone(), replaced, garbage });
+        let candidate = Box::new(Candidate {
+            metadata: metadata.clone(),
+            indexes: self.indexes.serials(),
+            replaced,
+            garbage,
+        });
         let published = Edit::Published {
             serial,
             generation: metadata.generation(),
             reserved,
             change_count: *change_count,
         };
-        let bytes = encode_manifest(metadata, reserved);
+        let bytes = encode_manifest_with(metadata, reserved, &self.indexes);
         let write = FencedWrite::start(cx, Some(self.id), name, bytes);
         Writing::Manifest { write, published: Box::new(published), candidate }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::{
-    Flaw, {self},
+    Decoded, Flaw, {self},
 };
 use stepwise_ledger::fragments::Fragment;
 use stepwise_ledger::lineage::Lineage;
@@ -125,12 +125,15 @@ impl Recovery {
                 self.gaps = audit::find_gaps(&cx.ledger, &Expected::of(&cx.ledger), paths);
                 self.compare(cx, lineage, paths)
             }
-            (Stage::ReadManifests(mut rest), Ok(StoreOutput::Got(Some(bytes)))) => {
+            (
+                Stage::ReadManifests(mut rest),
+                Ok(file @ (StoreOutput::Got(Some(_)) | StoreOutput::Manifest(_))),
+            ) => {
                 let name = rest.pop().expect("one is being read");
-                match take_in(cx, &name, bytes, &mut self.range_tombstone) {
-                    Ok(Some(metadata)) => {
+                match take_in(cx, &name, file, &mut self.range_tombstone) {
+                    Ok(Some(decoded)) => {
                         let backup = self.backups.remove(&name.stem).filter(|backup| *backup != name);
-                        self.histories.begin(cx, metadata, backup)
+                        self.histories.begin(cx, decoded, backup)
                     }
                     Ok(None) => {}
                     // An older manifest could bring back less than the store holds, and so is not tried.
@@ -263,10 +266,11 @@ pub(super) fn distrust_log(cx: &mut Context, witness: &str) {
 fn take_in(
     cx: &mut Context,
     name: &ManifestName,
-    bytes: &[u8],
+    file: &StoreOutput,
     range_tombstone: &mut Option<RangeTombstone>,
-) -> Result<Option<Metadata>, Flaw> {
+) -> Result<Option<Decoded>, Flaw> {
     const MISPLACED: &str = "it belongs under another name";
+    let bytes = if let StoreOutput::Got(Some(bytes)) = file { &bytes[..] } else { &[] };
     if name.stem == ALLOWANCES {
         adopt_allowances(cx, name, bytes);
         return Ok(None);
@@ -286,7 +290,7 @@ fn take_in(
         cx.record(if has_counted { Change::RepeatDrop(folder) } else { Change::ResumeDrop(folder) });
         return Ok(None);
     }
-    let metadata = format::decode_manifest(bytes)?;
+    let Decoded { metadata, lack } = file.manifest()?;
     let stems = [&manifest::stem_of_name(&metadata.name), manifest::stem_of_folder(&metadata.folder)];
     if metadata.serial != name.serial || stems != [&name.stem; 2] {
         return Err(MISPLACED.into());
@@ -303,7 +307,7 @@ fn take_in(
         );
         return Ok(None);
     }
-    Ok(Some(metadata))
+    Ok(Some(Decoded { metadata, lack }))
 }
 
 pub(super) fn record_damage(cx: &mut Context, stem: String, reason: String) {

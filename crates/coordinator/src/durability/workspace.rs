@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stepwise_ledger::change::Edit;
+use stepwise_ledger::manifest::history_paths;
 use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
 use stepwise_program::MachineId;
 use stepwise_protocol::Generation;
@@ -80,6 +81,11 @@ impl WorkspaceDurability {
     /// Follows the loss of a file of history. Says whether that file was still needed.
     pub fn rewrite_history(&mut self, cx: &mut Context, path: &str) -> bool {
         self.publisher.rewrite_history(cx, path)
+    }
+
+    /// The files of history and the indexes that its manifests name.
+    pub fn record_paths(&self, cx: &Context) -> Vec<String> {
+        [self.publisher.index_paths(cx), history_paths(cx.metadata(self.id))].concat()
     }
 
     /// Follows a store that has been put back from a backup.

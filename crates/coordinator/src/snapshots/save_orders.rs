@@ -122,8 +122,13 @@ impl Orders<'_> {
             may_be_sparse.remove(rows);
         }
         let (mut required, mut oldest_first) = (Vec::new(), Vec::new());
+        let spares_all = spared == RangeSet::of(rows);
         // Rule: rows that were once written densely always are, since their first value may no longer be there.
         for (_, Rewrite { rows, is_dense }) in composition.ranges {
+            if spares_all {
+                oldest_first.push(Rewrite { rows, is_dense });
+                continue;
+            }
             let mut rest = RangeSet::of(rows.clone());
             for rows in spared.remove(&rows) {
                 rest.remove(&rows);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::manifest::{Serial, data_of, history_paths};
+use stepwise_ledger::manifest::{Serial, data_of};
 use stepwise_ledger::saving::{Cut, SavingEdit};
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{Checkpoint, DamagedPart, Error, Reply, SaveProgress, SessionId};
@@ -286,9 +286,15 @@ impl Snapshots {
                     }
                 }
                 Stage::Checking(written, listing @ Listing::Due) if self.saves.store.may_retry(cx.now) => {
-                    save.history = history_paths(cx.metadata(self.id));
+                    save.history = durability.record_paths(cx);
                     save.audit = cx.audit.request();
-                    let folder = data_of(&cx.metadata(self.id).folder);
+                    let folder = match cx.metadata(self.id) {
+                        large if large.part_count() > cx.settings.most_listed_parts => {
+                            save_orders::folder_of(large, written.serial)
+                        }
+                        metadata => data_of(&metadata.folder),
+                    };
+                    save.listed.clone_from(&folder);
                     let layers = written.variables.values().flat_map(|saved| saved.layers.iter());
                     let is_small =
                         is_small_folder(cx.metadata(self.id), layers.map(|it| it.parts.len()).sum());
@@ -391,19 +397,20 @@ impl Snapshots {
     ) -> Option<String> {
         let present: FxHashSet<_> = paths.iter().map(String::as_str).collect();
         let history = std::mem::take(&mut self.saves.queue[0].history);
-        for path in history.iter().filter(|path| !present.contains(path.as_str())) {
-            if durability.rewrite_history(cx, path) {
-                break;
-            }
+        let is_missing =
+            |path: &str| path.starts_with(&self.saves.queue[0].listed) && !present.contains(path);
+        for path in history.iter().filter(|path| is_missing(path)) {
+            durability.rewrite_history(cx, path);
         }
         let state = cx.state(self.id);
-        let whole = written.stacked_on(state.metadata.base());
         let own_folder = save_orders::folder_of(&state.metadata, written.serial);
+        let may_find_older = self.saves.queue[0].listed != own_folder || !state.saving.damaged().is_empty();
+        let whole = written.stacked_on(state.metadata.base().filter(|_| may_find_older));
         let (mut flaw, mut missing) = (None, Vec::new());
         for (id, part) in whole.needed_parts() {
             if let Some(damaged) = state.saving.damaged().get(&part.path) {
                 flaw = Some(damaged.reason.clone());
-            } else if !present.contains(part.path.as_str()) {
+            } else if is_missing(&part.path) {
                 let reason = format!(
                     "the part {} is not in the checkpoint store. Every machine must see the same store",
                     cx.ledger.file_of(&part.path)

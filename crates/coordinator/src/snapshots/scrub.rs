@@ -1,15 +1,14 @@
 //! Reads back all that the kept checkpoints and unsaved variables need, so that damage is found while the shards and the log can still replace
 //! what is lost. It goes on slowly in the background, and at full speed while a client waits for it.
 //!
-//! Tasks read the parts, and the leader reads the files of history.
+//! Tasks read the parts, and the leader reads the files of history and the indexes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::format::verify_history;
-use stepwise_ledger::manifest::history_paths;
+use stepwise_ledger::part_lists::PartSet;
 use stepwise_ledger::saving::SavingEdit;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_program::TaskId;
@@ -66,7 +65,9 @@ struct Waiting {
 #[derive(Debug)]
 struct Pass {
     callers: Vec<Waiting>,
-    /// The last of each is next.
+    /// The newest are read first: they have never been read, and later saves will build on them.
+    later_parts: PartSet,
+    /// The last of each is next. There is a part here while there are later ones.
     unread_parts: Vec<(VariableId, Part)>,
     unread_history: Vec<String>,
     reading_parts: BTreeMap<ChoreId, (TaskId, VariableId, Part)>,
@@ -123,7 +124,7 @@ impl Scrubber {
     ) {
         let is_awaited = self.pass.as_ref().is_some_and(|pass| !pass.callers.is_empty());
         if !is_awaited && !self.callers.is_empty() || self.pass.is_none() && cx.now >= self.due_at {
-            self.begin_pass(cx);
+            self.begin_pass(cx, durability);
         }
         self.read_more(cx);
         self.report_outage(cx);
@@ -206,19 +207,17 @@ impl Scrubber {
         }
     }
 
-    fn begin_pass(&mut self, cx: &mut Context) {
+    fn begin_pass(&mut self, cx: &mut Context, durability: &WorkspaceDurability) {
         for chore in self.pass.take().iter().flat_map(|pass| pass.reading_parts.keys()) {
             cx.chores.remove(chore);
         }
-        let metadata = cx.metadata(self.workspace);
-        // The newest come last, and so are read first: they have never been read, and later saves will build on them.
-        let mut unread_parts: Vec<_> = parts_to_read(metadata).map(|(id, part)| (id, part.clone())).collect();
-        unread_parts.sort_unstable_by(|(_, one), (_, other)| one.path.cmp(&other.path));
-        let bytes: u64 = unread_parts.iter().map(|(_, part)| part.bytes).sum();
+        let mut later_parts = parts_to_read(cx.metadata(self.workspace));
+        let bytes = later_parts.bytes();
         self.pass = Some(Pass {
             callers: std::mem::take(&mut self.callers),
-            unread_parts,
-            unread_history: history_paths(metadata),
+            unread_parts: Vec::from_iter(later_parts.pop()),
+            later_parts,
+            unread_history: durability.record_paths(cx),
             reading_parts: BTreeMap::new(),
             reading_history: BTreeMap::new(),
             bytes_a_second: LEAST_BYTES_A_SECOND.max(bytes as f64 / LONGEST_PASS.as_secs_f64()),
@@ -297,8 +296,9 @@ impl Pass {
             .last()
             .is_some_and(|(variable, part)| metadata.user_of(*variable, part).is_none())
         {
-            let needed: FxHashSet<_> = parts_to_read(metadata).map(|(_, part)| part.path.as_str()).collect();
-            self.unread_parts.retain(|(_, part)| needed.contains(part.path.as_str()));
+            self.later_parts.keep_only(&parts_to_read(metadata));
+            self.unread_parts.retain(|(variable, part)| metadata.user_of(*variable, part).is_some());
+            self.unread_parts.extend(self.later_parts.pop());
         }
         let Some((variable, part)) = self.unread_parts.last() else {
             let path = self.unread_history.pop()?;
@@ -310,6 +310,9 @@ impl Pass {
             return None;
         };
         let (variable, part) = self.unread_parts.pop()?;
+        if self.unread_parts.is_empty() {
+            self.unread_parts.extend(self.later_parts.pop());
+        }
         let (id, bytes) = (cx.send_workspace_chore(workspace, task, Chore::Verify(part.clone())), part.bytes);
         cx.chores.insert(id, workspace);
         self.reading_parts.insert(id, (task, variable, part));
@@ -317,8 +320,8 @@ impl Pass {
     }
 }
 
-fn parts_to_read(metadata: &Metadata) -> impl Iterator<Item = (VariableId, &Part)> {
-    metadata.needed_parts().chain(metadata.unsaved_parts())
+fn parts_to_read(metadata: &Metadata) -> PartSet {
+    metadata.part_set(|id| !metadata.is_saved(id))
 }
 
 /// A task that holds the part's rows, since that is the one that would load it. Otherwise any that holds a shard of the

@@ -18,7 +18,7 @@ use super::world::{Client, PARAMETER, World, seconds};
 use crate::{Effect, Input, StoreCall, TICK};
 
 /// A step that adds its feed to so many variables.
-fn adding_to_all(variables: usize, shards: u32, rows: usize) -> Step {
+pub(super) fn adding_to_all(variables: usize, shards: u32, rows: usize) -> Step {
     let mut graph = Graph::default();
     let input = Op::Input { name: "x".into(), ty: TensorType::fixed(DType::I64, &[]) };
     let x = graph.add(input, &[], Default::default()).unwrap().into();
@@ -44,12 +44,12 @@ fn adding_to_all(variables: usize, shards: u32, rows: usize) -> Step {
     Step::prune(&graph, &[], &[x], &updates).unwrap()
 }
 
-fn open_with(world: &mut World, client: &mut Client, step: &Step) {
+pub(super) fn open_with(world: &mut World, client: &mut Client, step: &Step) {
     world.open(client).unwrap();
     world.call(client, Request::Compile(CompiledId(0), step.clone().into(), Placer::Cost)).unwrap();
 }
 
-fn state(world: &mut World) -> &mut WorkspaceState {
+pub(super) fn state(world: &mut World) -> &mut WorkspaceState {
     world.ledger.workspaces.values_mut().next().unwrap()
 }
 
@@ -77,7 +77,7 @@ pub(super) fn add_workspaces(world: &mut World, count: u32) {
 }
 
 /// A table whose first value has a part for each row, under a leader that keeps so many checkpoints.
-fn warm_started(shards: u32, rows: usize, kept: usize) -> (World, Client) {
+pub(super) fn warm_started(shards: u32, rows: usize, kept: usize) -> (World, Client) {
     let (mut world, step) = (World::new(), adding_to_all(1, shards, rows));
     let mut client = world.stranger("run", None);
     open_with(&mut world, &mut client, &step);
@@ -99,7 +99,7 @@ fn save(world: &mut World, client: &mut Client) -> String {
     checkpoint.id
 }
 
-fn train_and_save(world: &mut World, client: &mut Client, saves: usize) {
+pub(super) fn train_and_save(world: &mut World, client: &mut Client, saves: usize) {
     for _ in 0..saves {
         world.run(client, &format!("batch-{}", client.open.seen)).unwrap();
         save(world, client);

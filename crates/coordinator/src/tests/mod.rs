@@ -16,6 +16,7 @@ mod health;
 mod histories;
 mod interleavings;
 mod kept_epochs;
+mod large_catalogs;
 mod large_requests;
 mod large_workspaces;
 mod loads;

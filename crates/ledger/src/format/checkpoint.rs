@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_protocol::keeps::Fork;
 use stepwise_protocol::{Part, Rewrite, StepNumber, VariableId, Version};
 
+use super::index::{Indexes, Resolver, StoredPlace};
 use super::variable::{Declarations, StoredVariable};
 use super::{Flaw, decode_all};
 use crate::catalog::{Declaration, SavedState, SavedVariable};
@@ -46,13 +47,16 @@ pub(super) struct StoredLayer {
     prefix: String,
     /// The rest of each part's path, the start and end of its span, its bytes and its checksum.
     parts: Vec<(String, usize, usize, u64, u64)>,
+    /// Where its ranges and parts are, if they are not here. Since version 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    index: Option<StoredPlace>,
 }
 
 /// The layers of all a manifest's checkpoints. They share most of them, so each is stored once.
 #[derive(Default)]
 pub(super) struct LayerTable {
     positions: BTreeMap<(VariableId, Serial), usize>,
-    layers: Vec<StoredLayer>,
+    layers: Vec<Arc<Layer>>,
 }
 
 /// A safetensors file of rows.
@@ -147,20 +151,24 @@ impl StoredCheckpoint {
 }
 
 impl LayerTable {
-    fn store(&mut self, variable: VariableId, layer: &Layer) -> usize {
+    fn store(&mut self, variable: VariableId, layer: &Arc<Layer>) -> usize {
         *self.positions.entry((variable, layer.serial)).or_insert_with(|| {
-            self.layers.push(StoredLayer::new(layer));
+            self.layers.push(layer.clone());
             self.layers.len() - 1
         })
     }
 
-    pub fn finish(self) -> Vec<StoredLayer> {
-        self.layers
+    pub fn finish(self, indexes: &Indexes) -> Vec<StoredLayer> {
+        let store = |layer: Arc<Layer>| match indexes.place_of(&layer.parts) {
+            None => StoredLayer::new(layer.serial, &layer.rewritten, &layer.parts),
+            index => StoredLayer { index, ..StoredLayer::new(layer.serial, &[], &[]) },
+        };
+        self.layers.into_iter().map(store).collect()
     }
 }
 
 impl StoredLayer {
-    fn new(Layer { serial, rewritten, parts, .. }: &Layer) -> Self {
+    pub fn new(serial: Serial, rewritten: &[Rewrite], parts: &[Part]) -> Self {
         let folder = parts.first().and_then(|part| Some(&part.path[..=part.path.rfind('/')?]));
         let prefix =
             folder.filter(|folder| parts.iter().all(|part| part.path.starts_with(folder))).unwrap_or("");
@@ -171,25 +179,30 @@ impl StoredLayer {
             serial: serial.to_string(),
             rewritten: rewritten.iter().map(|it| (it.rows.start, it.rows.end, it.is_dense)).collect(),
             prefix: prefix.into(),
+            index: None,
             parts: parts.iter().map(store).collect(),
         }
     }
 
-    pub fn load(self) -> Result<Arc<Layer>, Flaw> {
-        let load_range = |(start, end, is_dense)| Rewrite { rows: start..end, is_dense };
-        let load_part = |(name, start, end, bytes, checksum): (String, _, _, _, _)| Part {
-            path: format!("{}{name}", self.prefix),
+    pub fn resolve(&self, resolver: &mut Resolver) -> Result<Arc<Layer>, Flaw> {
+        self.index.as_ref().map_or_else(|| self.load(), |place| resolver.resolve(place)).map(Arc::new)
+    }
+
+    pub fn load(&self) -> Result<Layer, Flaw> {
+        let load_range = |&(start, end, is_dense)| Rewrite { rows: start..end, is_dense };
+        let load_part = |&(ref name, start, end, bytes, checksum): &(String, _, _, _, _)| Part {
+            path: [self.prefix.as_str(), name].concat(),
             span: start..end,
             bytes,
             checksum,
         };
         let layer = Layer {
             serial: self.serial.parse()?,
-            rewritten: self.rewritten.into_iter().map(load_range).collect(),
-            parts: self.parts.into_iter().map(load_part).collect(),
+            rewritten: self.rewritten.iter().map(load_range).collect(),
+            parts: self.parts.iter().map(load_part).collect(),
             since: None,
         };
-        layer.is_well_formed().then(|| Arc::new(layer)).ok_or("the ranges of a layer overlap".into())
+        layer.is_well_formed().then_some(layer).ok_or("the ranges of a layer overlap".into())
     }
 }
 

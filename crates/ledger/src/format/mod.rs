@@ -1,4 +1,4 @@
-//! The stored form of manifests, tombstones, fences, history and allowances.
+//! The stored form of manifests, indexes, tombstones, fences, history and allowances.
 //!
 //! An object is one line of header and then one JSON value:
 //!
@@ -15,6 +15,7 @@ mod allowances;
 mod checkpoint;
 mod fence;
 mod history;
+mod index;
 #[cfg(test)]
 mod tests;
 mod variable;
@@ -29,7 +30,8 @@ use twox_hash::XxHash3_64;
 pub use self::allowances::{decode_allowances, encode_allowances};
 pub use self::fence::{decode_fence, encode_fence};
 pub use self::history::{decode_history, encode_history};
-pub use self::workspace::{decode_manifest, encode_manifest};
+pub use self::index::{Indexes, encode_index};
+pub use self::workspace::{Decoded, Manifest, decode_manifest, encode_manifest, encode_manifest_with};
 
 /// The version of the stored format that this build writes.
 const VERSION: u32 = 6;
@@ -87,9 +89,14 @@ fn decode<T: DeserializeOwned>(kind: &str, bytes: &[u8]) -> Result<T, Flaw> {
         .map_err(|error| format!("it cannot be decoded: {error}"))
 }
 
-/// Checks that a file of history is what was written, which is far quicker than decoding it.
+/// Checks that a file of history or an index is what was written, which is far quicker than decoding it.
 pub fn verify_history(bytes: &[u8]) -> Result<(), Flaw> {
-    checked_body("history", bytes).map(drop)
+    checked_body(if bytes.starts_with(b"stepwise index ") { "index" } else { "history" }, bytes).map(drop)
+}
+
+/// Whether these bytes claim to be a workspace's manifest.
+pub fn is_manifest(bytes: &[u8]) -> bool {
+    bytes.starts_with(b"stepwise manifest ")
 }
 
 /// The end of a message from where it says that a file is in a version of the format that cannot be read, if it says so.

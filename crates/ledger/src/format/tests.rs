@@ -270,7 +270,7 @@ fn an_initializers_zero_row_is_stored() {
         let declaration = Arc::new(Declaration::new(variable("table", DType::F32, init)));
         let mut all = super::variable::Declarations::default();
         all.store(VariableId(0), &declaration, &std::iter::empty().collect());
-        let text = serde_json::to_string(&all.finish()[0]).unwrap();
+        let text = serde_json::to_string(&all.finish(&Default::default())[0]).unwrap();
         let stored: super::variable::StoredDeclaration = serde_json::from_str(&text).unwrap();
         assert_eq!(stored.load(), Ok(declaration));
     }

@@ -14,12 +14,13 @@ use stepwise_tensor::{DType, Tensor};
 
 use super::Flaw;
 use super::checkpoint::StoredPart;
+use super::index::{Indexes, Resolver, StoredPlace};
 use crate::catalog::Declaration;
 
 /// Gathers the declarations of a manifest, so that each is stored once however many checkpoints have it.
 #[derive(Default)]
 pub(super) struct Declarations {
-    stored: Vec<StoredDeclaration>,
+    stored: Vec<Arc<Declaration>>,
     positions: BTreeMap<VariableId, Vec<(Arc<Declaration>, usize)>>,
 }
 
@@ -47,6 +48,9 @@ pub(super) struct StoredDeclaration {
     init: StoredInitializer,
     /// Parts that are laid over the initializer's values to give its first value.
     first_value: Option<Vec<StoredPart>>,
+    /// Where those are listed, if not here. Since version 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first_value_index: Option<StoredPlace>,
     /// Where those came from. Since version 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     provenance: Option<StoredProvenance>,
@@ -122,15 +126,15 @@ impl Declarations {
         let found = known.iter().find(|(other, _)| Arc::ptr_eq(other, declaration) || other == declaration);
         let position = found.map(|&(_, position)| position).unwrap_or_else(|| {
             known.push((declaration.clone(), self.stored.len()));
-            self.stored.push(StoredDeclaration::new(declaration));
+            self.stored.push(declaration.clone());
             self.stored.len() - 1
         });
         let homes = homes.iter().map(|task| (task.machine.0, task.index)).collect();
         StoredVariable { id: id.0, declaration: position, homes }
     }
 
-    pub fn finish(self) -> Vec<StoredDeclaration> {
-        self.stored
+    pub fn finish(self, indexes: &Indexes) -> Vec<StoredDeclaration> {
+        self.stored.iter().map(|declaration| StoredDeclaration::new(declaration, indexes)).collect()
     }
 }
 
@@ -146,7 +150,9 @@ impl StoredVariable {
 }
 
 impl StoredDeclaration {
-    fn new(Declaration { variable, first_value, provenance }: &Declaration) -> Self {
+    fn new(Declaration { variable, first_value, provenance }: &Declaration, indexes: &Indexes) -> Self {
+        let first_value_index = first_value.as_ref().and_then(|parts| indexes.place_of(parts));
+        let first_value = if first_value_index.is_some() { &None } else { first_value };
         let Variable { name, dtype, shape, shards, cuts, copies, init, constraint, origin, role } = variable;
         Self {
             name: name.clone(),
@@ -162,6 +168,7 @@ impl StoredDeclaration {
             cuts: cuts.to_vec(),
             copies: *copies,
             init: StoredInitializer::new(init),
+            first_value_index,
             first_value: first_value.as_ref().map(|parts| parts.iter().map(StoredPart::new).collect()),
             provenance: match provenance.clone() {
                 Provenance::Unknown => None,
@@ -183,6 +190,13 @@ impl StoredDeclaration {
                 Role::State => Some(StoredRole::State),
             },
         }
+    }
+
+    pub fn resolve(mut self, resolver: &mut Resolver) -> Result<Arc<Declaration>, Flaw> {
+        if let Some(place) = &self.first_value_index {
+            self.first_value = Some(resolver.resolve(place)?.parts.iter().map(StoredPart::new).collect());
+        }
+        self.load()
     }
 
     pub fn load(self) -> Result<Arc<Declaration>, Flaw> {

@@ -8,12 +8,13 @@ use stepwise_protocol::client::BegunLoop;
 use stepwise_protocol::{Generation, StepNumber, VariableId, Version};
 
 use super::checkpoint::{LayerTable, StoredCheckpoint, StoredFork, StoredKeeps, StoredLayer};
+use super::index::{Indexes, Resolver};
 use super::variable::{Declarations, StoredDeclaration, StoredVariable};
 use super::{Flaw, decode, decode_all, encode};
 use crate::catalog::Entry;
 use crate::history::RunId;
 use crate::loops::{Loop, Loops};
-use crate::manifest::Serial;
+use crate::manifest::{Serial, index_path};
 use crate::variable_drops::{VariableDrop, VariableDrops};
 use crate::workspace::{Archive, LossEntry, Metadata, Run};
 
@@ -42,6 +43,9 @@ struct StoredManifest {
     declarations: Vec<StoredDeclaration>,
     catalog: Vec<StoredEntry>,
     layers: Vec<StoredLayer>,
+    /// The serial numbers of the indexes that it refers to. Since version 6.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    indexes: Vec<String>,
     /// Oldest first.
     checkpoints: Vec<StoredCheckpoint>,
     /// The serial number of the checkpoint that was last saved or restored.
@@ -154,8 +158,59 @@ struct StoredEntry {
     copies: u32,
 }
 
-/// A workspace's manifest. A workspace that is recovered from it numbers its steps from above `reserved`.
+/// A manifest that has been parsed, and may refer to indexes that have yet to be read.
+pub struct Manifest(StoredManifest);
+
+/// A workspace as its manifest and its indexes describe it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Decoded {
+    /// If there is a `lack`, its lists of parts are incomplete and must not be used.
+    pub metadata: Metadata,
+    /// The path of an index that is missing or damaged, and what is wrong with it.
+    pub lack: Option<(String, Flaw)>,
+}
+
+impl Decoded {
+    /// The workspace, unless it lacks an index.
+    pub fn whole(self) -> Result<Metadata, Flaw> {
+        self.lack.map_or(Ok(self.metadata), |(path, flaw)| Err(format!("it needs '{path}', and {flaw}")))
+    }
+}
+
+impl Manifest {
+    /// Checks and parses a manifest's bytes.
+    pub fn parse(bytes: &[u8]) -> Result<Self, Flaw> {
+        decode("manifest", bytes).map(Self)
+    }
+
+    /// The paths of its indexes.
+    pub fn index_paths(&self) -> Vec<String> {
+        self.0
+            .indexes
+            .iter()
+            .filter_map(|serial| Some(index_path(&self.0.folder, serial.parse().ok()?)))
+            .collect()
+    }
+
+    /// Takes those of its indexes that the store has, by path.
+    pub fn decode(self, indexes: BTreeMap<String, Vec<u8>>) -> Result<Decoded, Flaw> {
+        let mut resolver = Resolver::new(&self.0.folder, indexes);
+        Ok(Decoded { metadata: load(self.0, &mut resolver)?, lack: resolver.lack })
+    }
+}
+
+/// A manifest that lists all its parts itself.
 pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
+    encode_manifest_with(metadata, reserved, &Indexes::default())
+}
+
+/// Reads such a manifest.
+pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
+    Manifest::parse(bytes)?.decode(BTreeMap::new())?.whole()
+}
+
+/// A workspace's manifest. A workspace that is recovered from it numbers its steps from above `reserved`.
+pub fn encode_manifest_with(metadata: &Metadata, reserved: StepNumber, indexes: &Indexes) -> Vec<u8> {
     let mut declarations = Declarations::default();
     let store_entry = |(&id, entry): (&VariableId, &Entry)| StoredEntry {
         variable: declarations.store(id, &entry.declaration, &entry.homes),
@@ -214,9 +269,10 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
         runs: metadata.runs.iter().map(store_run).collect(),
         losses: metadata.losses.iter().map(store_loss).collect(),
         next_variable: metadata.next_variable.0,
-        declarations: declarations.finish(),
+        declarations: declarations.finish(indexes),
         catalog,
-        layers: layers.finish(),
+        layers: layers.finish(indexes),
+        indexes: indexes.serials().iter().map(Serial::to_string).collect(),
         checkpoints,
         base: metadata.base.map(|serial| serial.to_string()),
         loops: (metadata.loops != Loops::default()).then(|| StoredLoops {
@@ -233,10 +289,9 @@ pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
 }
 
 /// Every reserved step number counts as used, since a client may have seen it. Shards have no versions or standbys.
-pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
-    let stored: StoredManifest = decode("manifest", bytes)?;
-    let declarations: Vec<_> = decode_all(stored.declarations, StoredDeclaration::load)?;
-    let layers: Vec<_> = decode_all(stored.layers, StoredLayer::load)?;
+fn load(stored: StoredManifest, resolver: &mut Resolver) -> Result<Metadata, Flaw> {
+    let declarations: Vec<_> = decode_all(stored.declarations, |it| it.resolve(resolver))?;
+    let layers: Vec<_> = decode_all(stored.layers, |it| it.resolve(resolver))?;
     let load_entry = |StoredEntry { variable, copies }| {
         let (id, declaration, homes) = variable.load(&declarations)?;
         Ok((id, Entry { copies, ..Entry::new(declaration, homes, Version::default()) }))

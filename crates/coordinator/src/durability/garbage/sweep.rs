@@ -15,6 +15,8 @@ use stepwise_protocol::coverage::count_work;
 use crate::context::Context;
 use crate::durability::{Progress, StoreResult};
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::settings::Settings;
+use crate::store_jobs::StoreJob;
 
 /// What may go from a folder, once a manifest counts and has been shown to be whole.
 ///
@@ -28,6 +30,8 @@ pub(in crate::durability) struct Garbage {
     /// These paths stay, and so does all that is under these serial numbers.
     needed: FxHashSet<String>,
     being_written: BTreeSet<Serial>,
+    /// So do the parts that this large workspace needs, which the listing itself leaves out.
+    large: Option<Box<Metadata>>,
 }
 
 /// Lists a folder, and deletes its garbage.
@@ -56,12 +60,16 @@ impl Garbage {
     }
 
     /// Spares all that the save which is under way has written.
-    pub fn parts(metadata: &Metadata, saving: Option<Serial>) -> Self {
-        let needed = metadata.needed_parts().map(|(_, part)| part.path.clone()).collect();
+    pub fn parts(metadata: &Metadata, saving: Option<Serial>, settings: &Settings) -> Self {
+        let (needed, large) = match metadata.part_count() > settings.most_inline_parts {
+            true => (FxHashSet::default(), Some(metadata.clone().into())),
+            false => (metadata.needed_parts().map(|(_, part)| part.path.clone()).collect(), None),
+        };
         Self {
             folder: manifest::parts_of(&metadata.folder),
             before: saving.unwrap_or(metadata.serial),
             needed,
+            large,
             ..Self::default()
         }
     }
@@ -83,6 +91,7 @@ impl Garbage {
             before: metadata.serial,
             needed,
             being_written,
+            large: None,
         }
     }
 
@@ -99,7 +108,9 @@ impl Garbage {
 
     /// How many files it spares by name.
     pub fn spared(&self) -> u32 {
-        self.needed.len().try_into().unwrap_or(u32::MAX)
+        (self.needed.len() + self.large.as_ref().map_or(0, |it| it.part_count()))
+            .try_into()
+            .unwrap_or(u32::MAX)
     }
 
     pub fn has_folder_of(&self, other: &Self) -> bool {
@@ -119,7 +130,11 @@ impl Garbage {
 
 impl Sweep {
     pub fn start(cx: &mut Context, listener: Option<WorkspaceId>, garbage: Garbage) -> Self {
-        let call = cx.store(listener, StoreCall::List(garbage.folder.clone()));
+        let call = match garbage.large.clone() {
+            Some(metadata) => StoreCall::Job(StoreJob::Compare(garbage.folder.clone(), metadata)),
+            None => StoreCall::List(garbage.folder.clone()),
+        };
+        let call = cx.store(listener, call);
         Self { garbage, listener, call }
     }
 
@@ -128,18 +143,17 @@ impl Sweep {
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, answer: &StoreResult) -> Progress {
-        match answer {
-            Ok(StoreOutput::Listed(paths)) => {
-                let paths = self.garbage.among(paths);
-                if paths.is_empty() {
-                    return Progress::Done;
-                }
-                self.call = super::delete(cx, self.listener, paths);
-                Progress::Pending
-            }
-            Ok(_) => Progress::Done,
-            Err(_) => Progress::Failed,
+        let paths = match answer {
+            Ok(StoreOutput::Listed(paths)) => self.garbage.among(paths),
+            Ok(StoreOutput::Compared(comparison)) => self.garbage.among(&comparison.unneeded),
+            Ok(_) => return Progress::Done,
+            Err(_) => return Progress::Failed,
+        };
+        if paths.is_empty() {
+            return Progress::Done;
         }
+        self.call = super::delete(cx, self.listener, paths);
+        Progress::Pending
     }
 }
 

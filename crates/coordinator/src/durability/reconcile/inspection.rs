@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::format::decode_manifest;
+use stepwise_ledger::format::Decoded;
 use stepwise_ledger::lives::Regression;
 use stepwise_ledger::manifest::{self, ManifestName, Serial};
 use stepwise_ledger::saving::{Repair, SavingEdit};
@@ -57,6 +57,8 @@ pub(in crate::durability) struct Inspector {
 #[derive(Debug)]
 pub(in crate::durability) struct Candidate {
     pub metadata: Metadata,
+    /// The indexes that it refers to.
+    pub indexes: BTreeSet<Serial>,
     /// The manifest before it in this life of the store. Only a store that has gone back has this one without that.
     pub replaced: Option<Serial>,
     /// What may go once it is proven, beside the older manifests.
@@ -66,6 +68,7 @@ pub(in crate::durability) struct Candidate {
 /// What the publisher must do about a manifest that has not been proven.
 #[derive(Debug, Default)]
 pub(in crate::durability) struct Setback {
+    /// Indexes too.
     pub missing_history: Vec<String>,
     pub needs_manifest: bool,
 }
@@ -149,7 +152,7 @@ impl Inspector {
             return;
         }
         let Some(candidate) = self.waiting.take() else { return };
-        let new_files = self.new_files(&candidate.metadata);
+        let new_files = self.new_files(&candidate);
         let folders = match &new_files {
             Some(paths) => folders_of(paths),
             None => [manifest::data_of(&candidate.metadata.folder)].into(),
@@ -157,7 +160,7 @@ impl Inspector {
         let head_start = self.head_start.take_if(|it| it.manifest == candidate.metadata.serial);
         let (listing, calls) = match head_start.filter(|it| it.folders.is_superset(&folders)) {
             Some(HeadStart { listing, calls, .. }) => (listing, calls),
-            None => (Listing::default(), self.list(cx, &folders, new_files.as_deref())),
+            None => (Listing::default(), self.list(cx, &candidate.metadata, new_files.as_deref())),
         };
         let stage = Stage::ListFiles;
         self.list_manifests_after_files(cx, Inspection { candidate, new_files, listing, stage, calls });
@@ -167,34 +170,34 @@ impl Inspector {
     ///
     /// If the next fence is then found absent, it was absent all along, and so the manifest has counted since it was written. A backup
     /// that took the fence away took the manifest too, and the manifests are listed only after both answers.
-    pub fn list_ahead(&mut self, cx: &mut Context, written: &Metadata) {
+    pub fn list_ahead(&mut self, cx: &mut Context, written: &Candidate) {
         self.head_start = self.new_files(written).map(|paths| {
             let (folders, listing) = (folders_of(&paths), Listing::default());
-            let calls = self.list(cx, &folders, Some(&paths));
-            HeadStart { manifest: written.serial, calls, folders, listing }
+            let calls = self.list(cx, &written.metadata, Some(&paths));
+            HeadStart { manifest: written.metadata.serial, calls, folders, listing }
         });
     }
 
     /// The files of a manifest that are not known to be in the store, unless its whole folder must be listed.
-    fn new_files(&self, metadata: &Metadata) -> Option<Vec<String>> {
-        let new_files = self.proven.as_ref().map(|proven| proven.new_files(metadata));
+    fn new_files(&self, candidate: &Candidate) -> Option<Vec<String>> {
+        let new_files = self.proven.as_ref().map(|proven| proven.new_files(candidate));
         new_files.filter(|paths| folders_of(paths).len() <= MOST_LISTINGS)
     }
 
     fn list(
         &self,
         cx: &mut Context,
-        folders: &BTreeSet<String>,
+        metadata: &Metadata,
         new_files: Option<&[String]>,
     ) -> BTreeSet<StoreCallId> {
-        let is_small = match new_files {
-            Some(paths) => paths.len() <= SMALL_LISTING_NAMES,
-            None => is_small_folder(cx.metadata(self.id), 0),
+        let Some(paths) = new_files else {
+            let is_small = is_small_folder(cx.metadata(self.id), 0);
+            return [cx.read_store(Some(self.id), Listing::call_for(cx, metadata), is_small)].into();
         };
-        folders
-            .iter()
-            .map(|folder| cx.read_store(Some(self.id), StoreCall::List(folder.clone()), is_small))
-            .collect()
+        let list = |folder| {
+            cx.read_store(Some(self.id), StoreCall::List(folder), paths.len() <= SMALL_LISTING_NAMES)
+        };
+        folders_of(paths).into_iter().map(list).collect()
     }
 
     /// Takes any answer of the store's.
@@ -207,18 +210,28 @@ impl Inspector {
         if let (Some((_, serial)), Ok(_)) = (self.deletion.take_if(|(awaited, _)| *awaited == call), answer) {
             self.cleared = Some(serial);
         }
+        // A large workspace's saves do not look for its older parts, so its sweeps do.
+        if matches!(answer, Ok(StoreOutput::Compared(it)) if !it.has_base)
+            && self.sweeps.iter().any(|it| it.awaits(call))
+        {
+            if let Some(inspection) = self.inspection.take() {
+                self.put_back(inspection.candidate);
+            }
+            self.forget_proof();
+            return Some(Setback { needs_manifest: true, ..Setback::default() });
+        }
         advance_sweeps(cx, &mut self.sweeps, call, answer);
         // After a failure, the inspection makes its own listings.
         if let Some(mut head_start) = self.head_start.take_if(|it| it.calls.remove(&call))
-            && let Ok(StoreOutput::Listed(paths)) = answer
+            && let Ok(listed) = answer
         {
-            head_start.listing.extend(paths);
+            head_start.listing.extend(listed);
             self.head_start = Some(head_start);
         }
         let mut inspection = self.inspection.take_if(|inspection| inspection.calls.remove(&call))?;
         match (std::mem::replace(&mut inspection.stage, Stage::ListFiles), answer) {
-            (Stage::ListFiles, Ok(StoreOutput::Listed(paths))) => {
-                inspection.listing.extend(paths);
+            (Stage::ListFiles, Ok(listed)) => {
+                inspection.listing.extend(listed);
                 self.list_manifests_after_files(cx, inspection);
                 None
             }
@@ -226,8 +239,8 @@ impl Inspector {
             (Stage::ReadBackup(mut salvage, needs_manifest), _)
                 if answer.is_ok() || self.failed_reads >= MOST_FAILED_READS =>
             {
-                if let Ok(StoreOutput::Got(Some(bytes))) = answer
-                    && let Ok(backup) = decode_manifest(bytes)
+                if let Ok(file) = answer
+                    && let Ok(backup) = file.manifest().and_then(Decoded::whole)
                 {
                     salvage.consider(
                         cx.state(self.id),
@@ -425,7 +438,7 @@ impl Candidate {
 
 impl Proven {
     /// The files that a later manifest names and this one did not.
-    fn new_files(&self, later: &Metadata) -> Vec<String> {
+    fn new_files(&self, Candidate { metadata: later, indexes, .. }: &Candidate) -> Vec<String> {
         let is_new = |serial: Serial| Some(serial) > self.newest_checkpoint;
         let saved = later.checkpoints.iter().filter(|state| is_new(state.serial));
         let own_layers =
@@ -434,13 +447,17 @@ impl Proven {
         let first_values = missing::first_values(later).filter(|(id, _)| *id >= self.next_variable);
         let archives = later.archives.iter().zip(manifest::history_paths(later));
         let history = archives.filter(|(archive, _)| archive.serial > self.name.serial).map(|(_, path)| path);
+        let history = history
+            .chain(indexes.range(self.name.serial..).map(|&it| manifest::index_path(&later.folder, it)));
         parts.chain(first_values.map(|(_, part)| part)).map(|part| part.path.clone()).chain(history).collect()
     }
 }
 
 impl Inspection {
     fn missing_history(&self) -> Vec<String> {
-        let mut paths = manifest::history_paths(&self.candidate.metadata);
+        let Candidate { metadata, indexes, .. } = &self.candidate;
+        let mut paths = manifest::history_paths(metadata);
+        paths.extend(indexes.iter().map(|&serial| manifest::index_path(&metadata.folder, serial)));
         paths.retain(|path| !self.listing.has(path));
         paths
     }

@@ -1,31 +1,56 @@
 //! Compares what a workspace needs with a listing of its folder, and records the difference.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::change::Edit;
+use stepwise_ledger::manifest::data_of;
 use stepwise_ledger::saving::SavingEdit;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::DamagedPart;
 use stepwise_protocol::{Part, VariableId, WorkspaceId};
 
 use crate::context::Context;
+use crate::io::{StoreCall, StoreOutput};
+use crate::store_jobs::{Comparison, StoreJob};
 
 /// The most missing parts that one record of the log names.
 const PARTS_A_RECORD: usize = 16_384;
 
 /// The paths that the store has been seen to hold.
 #[derive(Debug, Default)]
-pub(in crate::durability) struct Listing(FxHashSet<String>);
+pub(in crate::durability) struct Listing {
+    paths: FxHashSet<String>,
+    /// Stands in for those of a large workspace.
+    compared: Option<Arc<Comparison>>,
+}
 
 impl Listing {
-    pub fn extend(&mut self, paths: &[String]) {
-        self.0.extend(paths.iter().cloned());
+    /// The call that lists a workspace's whole folder.
+    pub fn call_for(cx: &Context, metadata: &Metadata) -> StoreCall {
+        match metadata.part_count() > cx.settings.most_inline_parts {
+            true => StoreCall::Job(StoreJob::Compare(data_of(&metadata.folder), metadata.clone().into())),
+            false => StoreCall::List(data_of(&metadata.folder)),
+        }
+    }
+
+    pub fn extend(&mut self, answer: &StoreOutput) {
+        match answer {
+            StoreOutput::Listed(paths) => self.paths.extend(paths.iter().cloned()),
+            StoreOutput::Compared(comparison) => self.compared = Some(comparison.clone()),
+            other => unreachable!("a listing gave {other:?}"),
+        }
+    }
+
+    /// Whether it is known to have every part of the workspace that it was made for.
+    fn has_all(&self) -> bool {
+        self.compared.as_ref().is_some_and(|comparison| comparison.has_all)
     }
 
     pub fn has(&self, path: &str) -> bool {
-        self.0.contains(path)
+        self.paths.contains(path) || self.compared.as_ref().is_some_and(|comparison| comparison.has(path))
     }
 
     pub fn holds(&self, state: &SavedState) -> bool {
@@ -34,6 +59,9 @@ impl Listing {
 
     /// A missing part that a rollback would need: of the base checkpoint, or of the first value of a variable which that lacks.
     pub fn first_missing<'a>(&self, metadata: &'a Metadata) -> Option<&'a Part> {
+        if self.has_all() {
+            return None;
+        }
         let saved = metadata.base().into_iter().flat_map(|base| base.needed_parts());
         let needed = saved.chain(metadata.unsaved_parts());
         needed.map(|(_, part)| part).find(|part| !self.has(&part.path))
@@ -47,6 +75,7 @@ impl Listing {
         let is_back = |part: &&DamagedPart| self.has(&part.path) && was_only_missing(part);
         let intact: Vec<_> = damaged.values().filter(is_back).map(|part| part.path.clone()).collect();
         let mut missing: BTreeMap<_, _> = (metadata.needed_parts().chain(first_values(metadata)))
+            .take(if self.has_all() { 0 } else { usize::MAX })
             .filter(|(_, part)| !self.has(&part.path) && !damaged.contains_key(&part.path))
             .map(|(variable, part)| (part.path.as_str(), (variable, part)))
             .collect();

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use stepwise_ledger::manifest::data_of;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::Error;
@@ -10,7 +9,7 @@ use stepwise_protocol::client::Error;
 use super::missing::Listing;
 use crate::context::Context;
 use crate::durability::{STORE_RETRY, StoreResult};
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
 
 #[derive(Debug, Default)]
 pub(in crate::durability) struct RestoreCheck {
@@ -47,9 +46,9 @@ impl RestoreCheck {
     pub fn on_answer(&mut self, cx: &mut Context, id: WorkspaceId, call: StoreCallId, answer: &StoreResult) {
         self.stage = match (&self.stage, answer) {
             (Stage::Listing(awaited, _), _) if *awaited != call => return,
-            (Stage::Listing(_, metadata), Ok(StoreOutput::Listed(paths))) => {
+            (Stage::Listing(_, metadata), Ok(listed)) => {
                 let mut listing = Listing::default();
-                listing.extend(paths);
+                listing.extend(listed);
                 listing.record(cx, id, metadata);
                 Stage::Ended(Ok(()))
             }
@@ -78,6 +77,6 @@ impl RestoreCheck {
 
     fn list(&mut self, cx: &mut Context, id: WorkspaceId) {
         let metadata = Box::new(cx.metadata(id).clone());
-        self.stage = Stage::Listing(cx.store(Some(id), StoreCall::List(data_of(&metadata.folder))), metadata);
+        self.stage = Stage::Listing(cx.store(Some(id), Listing::call_for(cx, &metadata)), metadata);
     }
 }

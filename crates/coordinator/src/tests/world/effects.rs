@@ -94,15 +94,29 @@ impl World {
                 history
             }
             StoreCall::List(folder) | StoreCall::ListAllLives(folder) => StoreOutput::Listed(
-                self.store.keys().filter(|path| path.starts_with(&folder)).cloned().collect(),
+                self.store
+                    .range(folder.clone()..)
+                    .map(|(path, _)| path)
+                    .take_while(|path| path.starts_with(&folder))
+                    .cloned()
+                    .collect(),
             ),
             StoreCall::ListFolders(folder) => {
                 let names = self.store.keys().filter_map(|path| path.strip_prefix(&folder)?.split_once('/'));
                 let folders: BTreeSet<_> = names.map(|(name, _)| format!("{folder}{name}/")).collect();
                 StoreOutput::Listed(folders.into_iter().collect())
             }
+            StoreCall::Job(job) => {
+                let before = take_work();
+                let answers: Result<_, _> =
+                    job.calls().into_iter().map(|call| self.call_store(call)).collect();
+                let answer = job.finish(answers?);
+                take_work();
+                count_work(before as usize);
+                answer
+            }
             StoreCall::Delete(paths) => {
-                self.store.retain(|path, _| !paths.contains(path));
+                paths.iter().for_each(|path| drop(self.store.remove(path)));
                 StoreOutput::Deleted
             }
         })

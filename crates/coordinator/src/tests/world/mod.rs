@@ -130,6 +130,8 @@ pub struct World {
     /// The connections that the leader has hung up on, which ends their calls.
     pub closed: Vec<ConnectionId>,
     pub largest_reply_bytes: usize,
+    /// By the real clock, for benchmarks.
+    pub longest_turn: Duration,
     replies: BTreeMap<(ConnectionId, CallId), Outcome>,
     inputs: VecDeque<Input>,
 }
@@ -217,6 +219,7 @@ impl World {
             records: Vec::new(),
             closed: Vec::new(),
             largest_reply_bytes: 0,
+            longest_turn: Duration::ZERO,
             replies: BTreeMap::new(),
             inputs: VecDeque::new(),
         };
@@ -598,10 +601,12 @@ impl World {
 
     fn settle(&mut self) {
         loop {
+            let began = std::time::Instant::now();
             while let Some(input) = self.inputs.pop_front() {
                 self.coordinator.handle(self.now, input);
             }
             let effects = self.coordinator.effects();
+            self.longest_turn = self.longest_turn.max(began.elapsed());
             if effects.is_empty() {
                 return;
             }

@@ -1,0 +1,102 @@
+//! Calls to the store that go through all of a large workspace's parts. The driver does that on other threads than the coordinator's.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashSet;
+use stepwise_ledger::format::{Manifest, encode_index, is_manifest};
+use stepwise_ledger::part_lists::PartList;
+use stepwise_ledger::workspace::Metadata;
+use stepwise_protocol::Part;
+use twox_hash::XxHash3_128;
+
+use crate::io::{StoreCall, StoreOutput};
+
+/// The coordinator's own thread decodes a manifest of up to this size, if that has no indexes.
+const SMALL_MANIFEST_BYTES: usize = 1 << 20;
+
+/// The driver makes its [`Self::calls`], and answers with [`Self::finish`] or with the first failure.
+#[derive(Clone, Debug, PartialEq)]
+pub enum StoreJob {
+    /// Creates an index at this path.
+    WriteIndex(String, Vec<PartList>),
+    /// Reads this manifest's indexes, and gives a [`StoreOutput::Manifest`].
+    Decode(Vec<u8>),
+    /// Lists a folder, and gives a [`StoreOutput::Compared`].
+    Compare(String, Box<Metadata>),
+}
+
+/// How a folder's listing stands to a workspace's parts.
+#[derive(Debug, PartialEq)]
+pub struct Comparison {
+    /// Hashes of the paths, which take no time to drop.
+    listed: FxHashSet<u128>,
+    /// The listed paths that no kept checkpoint needs.
+    pub(crate) unneeded: Vec<String>,
+    /// Whether none is missing of the parts in that folder which checkpoints need, or of the variables' first values.
+    pub(crate) has_all: bool,
+    /// The same for the base checkpoint alone.
+    pub(crate) has_base: bool,
+}
+
+impl StoreJob {
+    /// Whether this file is a manifest that takes a [`Self::Decode`].
+    pub(crate) fn must_decode(file: &[u8]) -> bool {
+        let has_indexes = || Manifest::parse(file).is_ok_and(|manifest| !manifest.index_paths().is_empty());
+        is_manifest(file) && (file.len() > SMALL_MANIFEST_BYTES || has_indexes())
+    }
+
+    /// They may be made at the same time.
+    pub fn calls(&self) -> Vec<StoreCall> {
+        match self {
+            Self::WriteIndex(path, lists) => vec![StoreCall::Create(path.clone(), encode_index(lists))],
+            Self::Decode(file) => {
+                Manifest::parse(file).iter().flat_map(Manifest::index_paths).map(StoreCall::Get).collect()
+            }
+            Self::Compare(folder, _) => vec![StoreCall::List(folder.clone())],
+        }
+    }
+
+    /// Takes their answers, in order.
+    pub fn finish(self, mut answers: Vec<StoreOutput>) -> StoreOutput {
+        match (self, &mut answers[..]) {
+            (Self::Decode(file), _) => {
+                let found = |(path, answer)| {
+                    if let StoreOutput::Got(Some(bytes)) = answer { Some((path, bytes)) } else { None }
+                };
+                let decoded = Manifest::parse(&file).and_then(|manifest| {
+                    let indexes = manifest.index_paths().into_iter().zip(answers).filter_map(found);
+                    manifest.decode(indexes.collect())
+                });
+                decoded.map_or_else(StoreOutput::Unreadable, |decoded| StoreOutput::Manifest(decoded.into()))
+            }
+            (Self::Compare(folder, metadata), [StoreOutput::Listed(paths)]) => {
+                StoreOutput::Compared(Arc::new(Comparison::new(&folder, std::mem::take(paths), &metadata)))
+            }
+            _ => answers.pop().expect("it has made one call"),
+        }
+    }
+}
+
+impl Comparison {
+    fn new(folder: &str, mut paths: Vec<String>, metadata: &Metadata) -> Self {
+        let listed: FxHashSet<_> = paths.iter().map(|path| hash(path)).collect();
+        let has = |part: &Part| !part.path.starts_with(folder) || listed.contains(&hash(&part.path));
+        let needed: Vec<_> = metadata.needed_parts().map(|(_, part)| part).collect();
+        let first_values =
+            metadata.catalog.values().flat_map(|entry| &entry.declaration.first_value).flatten();
+        let has_all = needed.iter().copied().chain(first_values).all(has);
+        let has_base =
+            has_all || metadata.base().is_none_or(|base| base.needed_parts().all(|(_, part)| has(part)));
+        let needed: FxHashSet<_> = needed.into_iter().map(|part| part.path.as_str()).collect();
+        paths.retain(|path| !needed.contains(path.as_str()));
+        Self { listed, unneeded: paths, has_all, has_base }
+    }
+
+    pub(crate) fn has(&self, path: &str) -> bool {
+        self.listed.contains(&hash(path))
+    }
+}
+
+fn hash(path: &str) -> u128 {
+    XxHash3_128::oneshot(path.as_bytes())
+}
