@@ -45,7 +45,10 @@ def main() -> None:
     flags = parser.parse_args()
     size, random = int(flags.gb * 1e9), np.random.default_rng()
     rows = size // (4 * WIDTH)
-    with sw.local(SHARDS, 1, parameter_memory=size + 2**30) as cluster, tempfile.TemporaryDirectory() as scratch:
+    with (
+        sw.local(SHARDS, 1, parameter_memory=size + 2**30) as cluster,
+        tempfile.TemporaryDirectory() as scratch,
+    ):
         session, graph, out = cluster.session("model"), sw.Graph(), Path(scratch)
         table = graph.variable("table", (rows, WIDTH), "float32", sw.init.normal(0.01), shards=SHARDS)
         ids = graph.input("ids", (ROWS_A_STEP,), "int64")
@@ -67,14 +70,25 @@ def main() -> None:
                 load(forked)
 
         def export(name: str, *more: str) -> None:
-            words = ["export", "model", f"{out}/{name}", "--store", cluster.store, "--checkpoint", "new", *more]
+            words = [
+                "export",
+                "model",
+                f"{out}/{name}",
+                "--store",
+                cluster.store,
+                "--checkpoint",
+                "new",
+                *more,
+            ]
             subprocess.run([executable(), *words], check=True, stdout=subprocess.DEVNULL)
 
         session.compile([], [table.add(1.0)]).run()
         session.save(keep="old")
         parts = sorted(Path(cluster.store).glob("workspaces/*/parts/*/*"))
         written = sum(train_and_save() for _ in range(flags.saves))
-        print(json.dumps({"written_over_changed": round(written / (flags.saves * ROWS_A_STEP * 4 * WIDTH), 2)}))
+        print(
+            json.dumps({"written_over_changed": round(written / (flags.saves * ROWS_A_STEP * 4 * WIDTH), 2)})
+        )
         session.save(keep="new")
         reads = [round(size / disk.read_speed(parts, 2 * SHARDS), 2) for _ in range(RUNS)]
         writes = [round(size / disk.write_speed(scratch, size, 2 * SHARDS), 2) for _ in range(RUNS)]

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::task::Poll;
 
 use stepwise_data::{TensorRead, TensorRows};
+use stepwise_graph::Fit;
 use stepwise_protocol::control::{ChoreError, ChoreOutput, ImportFrom, ImportOrder, Recipe, Source};
 use stepwise_protocol::{Part, Piece, Rows, Version};
 use stepwise_tensor::Tensor;
@@ -351,12 +352,27 @@ impl Import {
         };
         let count = held.rows().min(self.rows_in(SLICE_BYTES));
         let ImportOrder { dtype, shape, init, fit, .. } = &self.order;
-        let base = init.rows(*dtype, shape, self.next_row..self.next_row + count).map_err(invalid)?;
-        let (source, mut wanted) = (held.slice_rows(0..count), base.clone());
-        wanted.make_exclusive().map_err(invalid)?;
-        fit.overlay_rows(&source, wanted.bytes_mut(), self.row_shape());
-        let most_rows = self.rows_in(self.part_bytes) + self.rows_in(SLICE_BYTES);
-        self.draft.add(self.next_row..self.order.rows.end.min(self.next_row + most_rows), &base, &wanted)?;
+        let source = held.slice_rows(0..count);
+        let keeps_rows = held.row_shape() == self.row_shape() && !matches!(fit, Fit::Moved { axis: 1.., .. });
+        if keeps_rows
+            && let Draft { is_dense: true, values: Some(values), count: drafted, .. } = &mut self.draft
+        {
+            // The rest of a dense part owes nothing to the initializer.
+            values.bytes_mut()[*drafted * source.row_bytes()..][..source.bytes().len()]
+                .copy_from_slice(source.bytes());
+            *drafted += count;
+        } else {
+            let base = init.rows(*dtype, shape, self.next_row..self.next_row + count).map_err(invalid)?;
+            let mut wanted = base.clone();
+            wanted.make_exclusive().map_err(invalid)?;
+            fit.overlay_rows(&source, wanted.bytes_mut(), self.row_shape());
+            let most_rows = self.rows_in(self.part_bytes) + self.rows_in(SLICE_BYTES);
+            self.draft.add(
+                self.next_row..self.order.rows.end.min(self.next_row + most_rows),
+                &base,
+                &wanted,
+            )?;
+        }
         // Rows that need no writing are progress too.
         self.has_news |= self.next_row % self.rows_in(self.part_bytes) < count;
         self.next_row += count;

@@ -37,7 +37,7 @@ const NEWS_BYTES_OF_PARTS: usize = 4 << 20;
 pub(super) struct Load {
     recipe: Recipe,
     value: Tensor,
-    /// The ranges that the initializer has yet to fill, last first. It goes before any part is laid down.
+    /// The ranges that the initializer has yet to fill, last first. It goes before the parts that are laid over it, and skips the first value's dense ones.
     unfilled: Vec<Range<usize>>,
     /// The ranges of rows that have been given values.
     covered: Vec<Range<usize>>,
@@ -103,7 +103,7 @@ impl Load {
     }
 
     pub(super) fn is_ready(&self) -> bool {
-        !self.unfilled.is_empty()
+        self.next_fill().is_some()
             || self.asked == self.laid
             || !self.failed.is_empty()
             || self.arrived.contains_key(&self.laid)
@@ -129,14 +129,16 @@ impl Load {
             outputs.push(TaskOutput::ReadPart(PartId::Job { job, position }, self.part(position).clone()));
         }
         self.asked = until;
-        if !self.unfilled.is_empty() {
-            self.fill_slice()?;
+        if let Some(rows) = self.next_fill() {
+            self.fill_slice(rows)?;
         } else if let Some(piece) = self.arrived.remove(&self.laid) {
             let piece = piece.inspect_err(|_| self.failed.push(self.laid))?;
             let Part { path, bytes, .. } = self.part(self.laid).clone();
             self.lay(&piece).map_err(|why| ChoreError::Damaged(format!("the part {path} {why}")))?;
             if self.laid >= self.recipe.source.parts.len() {
                 self.mark_written(&piece.rows);
+            } else if let Rows::Range(rows) = piece.rows {
+                self.skip_filling_before(rows.end);
             }
             self.laid += 1;
             self.done_bytes += bytes;
@@ -167,13 +169,26 @@ impl Load {
         first.get(position).unwrap_or_else(|| &self.recipe.saved[position - first.len()])
     }
 
-    fn fill_slice(&mut self) -> Result<(), ChoreError> {
-        let Some(left) = self.unfilled.last_mut() else { return Ok(()) };
+    /// The next rows that the initializer must fill before another part is laid down.
+    fn next_fill(&self) -> Option<Range<usize>> {
+        let end = match (self.recipe.source.parts.get(self.laid), self.arrived.get(&self.laid)) {
+            (None, _) => usize::MAX,
+            (Some(part), Some(Ok(Piece { rows: Rows::Listed(_), .. }))) => part.span.end,
+            (Some(part), _) => part.span.start,
+        };
+        self.unfilled.last().map(|rows| rows.start..rows.end.min(end)).filter(|rows| rows.start < end)
+    }
+
+    fn skip_filling_before(&mut self, row: usize) {
+        while self.unfilled.pop_if(|left| left.end <= row).is_some() {}
+        self.unfilled.last_mut().into_iter().for_each(|left| left.start = left.start.max(row));
+    }
+
+    fn fill_slice(&mut self, left: Range<usize>) -> Result<(), ChoreError> {
         let width = self.value.row_bytes().max(1);
         let bytes = (self.value.bytes().len() / FILLS_A_SHARD).clamp(SLICE_BYTES, MOST_FILL_BYTES);
         let rows = left.start..left.end.min(left.start + bytes.div_ceil(width));
-        left.start = rows.end;
-        self.unfilled.pop_if(|left| left.start == left.end);
+        self.skip_filling_before(rows.end);
         let Recipe { source, dtype, shape, rows: own, .. } = &self.recipe;
         let row_bytes = self.value.row_bytes();
         let to =
