@@ -45,6 +45,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Saving 8 GB every 30 s without anyone noticing](saving-under-training.md)
 - [Restoring from a small store](restoring-from-a-small-store.md)
 - [Checkpoints as layers, and a store that has to prove itself](checkpoints-as-layers.md)
+- [Saves that follow the changes, and not the model](saves-that-follow-the-changes.md)
 - [Warm starts, and arrays that are too large for the leader](warm-starts.md)
 - [Saving at the true size: giving way, recovery, and writes with no room](the-true-size.md)
 - [Resharding, and export](resharding-and-export.md)

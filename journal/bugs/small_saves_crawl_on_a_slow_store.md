@@ -22,6 +22,9 @@ that the rules need. Writes and deletions are not repeated. The slower copy of a
 `flaky-stores` failed (73003257 and 73003608), where 13 of 10,000 had. In both the save was queued behind several others, each of which waits for its slowest part. Only S3's driver sends a part again,
 and the simulator does not. `nor_for_a_part_of_the_save_ahead_of_it`, in the coordinator's `tests/store_waits.rs`, is expected to fail.
 
+The commit "Write a small save's late parts again" had the leader ask again after 2 s for the last few small shards, which then wrote their parts again. That test passed, but 4 of 15,000 seeds from 73000000 still failed
+(73007675, 73008383, 73012599 and 73012745), which is the same rate. The next commit but one undid it. The seed that was traced allowed two chores at once, so each save's parts went in several rounds.
+
 What follows is from before that. A save ended unconfirmed with no fault in 4 of 800 seeds of `flaky-stores` before, and in about 6 of 10,000 after. A save still waits in full for
 its parts, its manifest, one deletion and, as a seventh round since those figures, [a mark](late_manifest_passes_for_a_backup.md). One that is queued is also charged with the time of those ahead of it, though they are acknowledged. Promise 5 has always
 allowed that, since a store that needs 25 s for so small a workspace counts as silent. A step that needs a manifest [now has as long](step_gives_up_on_a_store_that_answers.md), unless one request takes 12 s, as in 520001616.
