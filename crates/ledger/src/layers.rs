@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use stepwise_graph::Sharding;
 use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::ranges::overlap;
 use stepwise_protocol::{Part, Rewrite, Version};
@@ -163,6 +164,31 @@ impl Layers {
 }
 
 impl Composition<'_> {
+    /// Divides that of a whole variable among its shards, which is far quicker than composing each. They get only the chosen parts.
+    pub fn by_shard(self, sharding: &Sharding, is_chosen: impl Fn(&Part) -> bool) -> Vec<Self> {
+        let shards: Vec<_> = (0..sharding.shards).map(|shard| sharding.range(shard)).collect();
+        let blank = |_| Self { parts: Vec::new(), ranges: Vec::new(), oldest_layer: self.oldest_layer };
+        let (mut divided, mut first) = (Vec::from_iter(shards.iter().map(blank)), 0);
+        for part in self.parts.into_iter().filter(|part| is_chosen(part)) {
+            let start = shards.partition_point(|own| own.end <= part.span.start);
+            let count = overlapping(&shards, |own| own, &part.span).len();
+            divided[start..][..count].iter_mut().for_each(|shard| shard.parts.push(part));
+        }
+        for (serial, Rewrite { rows, is_dense }) in self.ranges {
+            if !shards.get(first).is_some_and(|own| own.contains(&rows.start)) {
+                first = shards.partition_point(|own| own.end <= rows.start);
+            }
+            while let Some(own) = shards.get(first).filter(|own| own.start < rows.end) {
+                let rows = own.start.max(rows.start)..own.end.min(rows.end);
+                divided[first]
+                    .ranges
+                    .extend((!rows.is_empty()).then_some((serial, Rewrite { rows, is_dense })));
+                first += 1;
+            }
+        }
+        divided
+    }
+
     /// The ranges in which a row that no part holds has the variable's first value. They ascend.
     pub fn implicit(&self) -> Vec<Range<usize>> {
         let sparse = self.ranges.iter().filter(|(_, range)| !range.is_dense);

@@ -28,6 +28,8 @@ const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(5);
 const SILENCE_COUNTED: Duration = Duration::from_secs(4);
 /// A task's queue of chores, and its pipe, are shared with other workspaces, so the rest of its loads wait in the leader.
 pub(super) const LOADS_A_TASK: usize = 512;
+/// The leader begins no more loads in one turn once their recipes name this many parts.
+const PARTS_A_TURN: usize = 65_536;
 
 /// A shard whose home is out of reach or silent.
 #[derive(Debug)]
@@ -161,14 +163,15 @@ impl Shards {
         });
         // A task paces its own reads, however many shards they are for, but always has one in flight.
         let (mut loading, slots) = (self.loads_by_task(), cx.store_slots(self.id));
+        let mut parts = 0;
         for (copy @ (shard, task), is_due) in wanted.collect::<Vec<_>>() {
             let has_turn = match loading.get(&task) {
                 Some(&loads) => loads < LOADS_A_TASK,
                 None => loading.len() < slots || !is_in_store(cx.metadata(self.id), shard.variable),
             };
-            if is_due && has_turn && cx.outage(task).is_none() {
+            if is_due && has_turn && parts < PARTS_A_TURN && cx.outage(task).is_none() {
                 *loading.entry(task).or_default() += 1;
-                self.load(cx, copy);
+                parts += self.load(cx, copy);
             } else {
                 self.states.load_at = Some(cx.now + TICK);
             }
@@ -332,18 +335,21 @@ impl Shards {
         id
     }
 
-    fn load(&mut self, cx: &mut Context, (shard, task): Holding) {
+    /// Says how many parts it is made from.
+    fn load(&mut self, cx: &mut Context, (shard, task): Holding) -> usize {
         let metadata = cx.metadata(self.id);
         let entry = &metadata.catalog[&shard.variable];
         assert!(entry.is_pristine(), "loading a variable that has been written would undo steps in silence");
         let saved = metadata.base().and_then(|base| base.variables.get(&shard.variable));
-        let load = Chore::Load(entry.declaration.recipe(saved, shard.index));
+        let recipe = entry.declaration.recipe(saved, shard.index);
+        let (parts, load) = (recipe.source.parts.len() + recipe.saved.len(), Chore::Load(recipe));
         let chore = self.give_chore(cx, task, (shard, entry.version), |_| load);
         if !self.has_unfinished_loads() {
             self.states.progress_at = cx.now;
         }
         self.states.loads.insert(chore, (shard, task));
         self.states.by_copy.insert((shard, task), State::Loading(0));
+        parts
     }
 }
 

@@ -12,7 +12,7 @@ use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::DamagedPart;
 use stepwise_protocol::control::{Chore, ChoreOutput, Compaction, SaveOrder};
 use stepwise_protocol::ranges::RangeSet;
-use stepwise_protocol::{Rewrite, ShardId, VariableId};
+use stepwise_protocol::{Part, Rewrite, ShardId, VariableId};
 use stepwise_shard::COMPACTION_SLICES;
 
 use super::chore_batches::ShardChore;
@@ -53,14 +53,26 @@ impl Orders<'_> {
         for (&variable, &version) in &cut.versions {
             let entry = &self.metadata.catalog[&variable];
             let has_changed = version != entry.saved;
-            let upkeep =
-                (has_changed || self.may_rewrite()).then(|| self.upkeep(variable, entry, has_changed));
+            let none = Layers::default();
+            let layers = saved(self.metadata, variable).map_or(&none, |saved| &saved.layers);
+            let mut basis = (has_changed || self.may_rewrite()).then(|| {
+                let (sharding, is_damaged) =
+                    (entry.sharding(), |part: &Part| self.damaged.contains_key(&part.path));
+                let compositions = layers.composition(0..sharding.rows).by_shard(&sharding, is_damaged);
+                (self.upkeep(layers, entry, has_changed), compositions.into_iter())
+            });
             for (index, home) in entry.shards() {
                 let shard = ShardId { variable, index };
-                let order = upkeep.map(|upkeep| SaveOrder {
+                let order = basis.as_mut().map(|(upkeep, compositions)| SaveOrder {
                     share_of_machine: entry.declaration.shard_bytes(index) as f32
                         / machine_bytes[&home.machine].max(1) as f32,
-                    ..self.order(shard, entry, upkeep, heaviest)
+                    ..self.order(
+                        shard,
+                        entry,
+                        *upkeep,
+                        compositions.next().expect("each shard has one"),
+                        heaviest,
+                    )
                 });
                 let chore = order.filter(|order| has_changed || !order.required.is_empty()).map(Chore::Save);
                 if chore.is_some() || !entry.is_returning() {
@@ -81,9 +93,7 @@ impl Orders<'_> {
     }
 
     /// Rule: layers are merged only by a save that every shard of the variable takes part in.
-    fn upkeep(&self, variable: VariableId, entry: &Entry, has_changed: bool) -> Upkeep {
-        let none = Layers::default();
-        let layers = saved(self.metadata, variable).map_or(&none, |saved| &saved.layers);
+    fn upkeep(&self, layers: &Layers, entry: &Entry, has_changed: bool) -> Upkeep {
         let stored = entry.declaration.bytes().min(layers.iter().map(|layer| layer.bytes()).sum());
         let always_rewritten = self.settings.least_compaction_bytes * entry.homes.len() as u64;
         let small_bytes =
@@ -92,13 +102,20 @@ impl Orders<'_> {
         Upkeep { merges: upkeep.merges && has_changed, ..upkeep }
     }
 
-    fn order(&self, shard: ShardId, entry: &Entry, upkeep: Upkeep, heaviest_task_bytes: u64) -> SaveOrder {
-        let (none, rows) = (Layers::default(), entry.sharding().range(shard.index));
-        let layers = saved(self.metadata, shard.variable).map_or(&none, |saved| &saved.layers);
-        let composition = layers.composition(rows.clone());
+    /// The shard's `composition` has only its damaged parts.
+    fn order(
+        &self,
+        shard: ShardId,
+        entry: &Entry,
+        upkeep: Upkeep,
+        composition: Composition,
+        heaviest_task_bytes: u64,
+    ) -> SaveOrder {
+        let rows = entry.sharding().range(shard.index);
+        let layer_count = saved(self.metadata, shard.variable).map_or(0, |saved| saved.layers.len());
         // Rows leave these sets as they are found to need rewriting, and to need it densely.
         let (mut spared, mut may_be_sparse) = (RangeSet::of(rows.clone()), RangeSet::of(rows.clone()));
-        for part in composition.parts.iter().filter(|part| self.damaged.contains_key(&part.path)) {
+        for part in &composition.parts {
             spared.remove(&part.span);
         }
         let first_parts = entry.declaration.first_parts_for(&composition.implicit());
@@ -148,7 +165,7 @@ impl Orders<'_> {
             oldest_first,
             compaction: match upkeep.compacts {
                 // A shard that never changes would otherwise keep old layers alive, and so all those above them.
-                true if layers.len() >= COMPACTION_SLICES => Compaction::Always,
+                true if layer_count >= COMPACTION_SLICES => Compaction::Always,
                 true => Compaction::IfChanged,
                 false => Compaction::Deferred,
             },

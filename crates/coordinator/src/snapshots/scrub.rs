@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::format::verify_history;
+use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::part_lists::PartSet;
 use stepwise_ledger::saving::SavingEdit;
 use stepwise_ledger::workspace::Metadata;
@@ -67,6 +68,8 @@ struct Pass {
     callers: Vec<Waiting>,
     /// The newest are read first: they have never been read, and later saves will build on them.
     later_parts: PartSet,
+    /// What the workspace had when the parts that it no longer needs were last dropped.
+    contents: Contents,
     /// The last of each is next. There is a part here while there are later ones.
     unread_parts: Vec<(VariableId, Part)>,
     unread_history: Vec<String>,
@@ -217,6 +220,7 @@ impl Scrubber {
             callers: std::mem::take(&mut self.callers),
             unread_parts: Vec::from_iter(later_parts.pop()),
             later_parts,
+            contents: contents_of(cx.metadata(self.workspace)),
             unread_history: durability.record_paths(cx),
             reading_parts: BTreeMap::new(),
             reading_history: BTreeMap::new(),
@@ -290,12 +294,7 @@ impl Pass {
     /// Sends the next read, and gives its size if that is known.
     fn read_next(&mut self, cx: &mut Context, workspace: WorkspaceId) -> Option<u64> {
         let metadata = cx.metadata(workspace);
-        // Saves replace parts by the thousand, so one that is dead is seldom alone.
-        if self
-            .unread_parts
-            .last()
-            .is_some_and(|(variable, part)| metadata.user_of(*variable, part).is_none())
-        {
+        if std::mem::replace(&mut self.contents, contents_of(metadata)) != self.contents {
             self.later_parts.keep_only(&parts_to_read(metadata));
             self.unread_parts.retain(|(variable, part)| metadata.user_of(*variable, part).is_some());
             self.unread_parts.extend(self.later_parts.pop());
@@ -318,6 +317,18 @@ impl Pass {
         self.reading_parts.insert(id, (task, variable, part));
         Some(bytes)
     }
+}
+
+/// A workspace's checkpoints, its base, how many variables it has, and the id of the next.
+type Contents = (Vec<Serial>, Option<Serial>, usize, VariableId);
+
+fn contents_of(metadata: &Metadata) -> Contents {
+    (
+        metadata.checkpoints.iter().map(|state| state.serial).collect(),
+        metadata.base,
+        metadata.catalog.len(),
+        metadata.next_variable,
+    )
 }
 
 fn parts_to_read(metadata: &Metadata) -> PartSet {
