@@ -31,4 +31,40 @@ The floor of 1/128 was there to bound a checkpoint's layers. Without it, a table
 Once the small layers come to 1/256 of the variable, a save merges them and compacts in proportion. A shard that has moved does not know the older changes, and says so by the version in its answer. The layers then stay, and the next save compacts.
 A save that compacts does at least 1/512, so that a shard which never changes does not keep old layers alive. It rewrites 1/128 at a time, and draws lots for whether to, since each rewritten range cuts a shard's changes into three parts.
 
-FIGURES
+## What reads a checkpoint
+
+`scripts/measure_store.py` has a dense table in 4 shards, and 130 saves of 300 rows each. Old and new took turns at each size, with three runs in each turn. These are seconds.
+
+| | 0.25 GB, old | New | 2.5 GB, old | New |
+|---|---|---|---|---|
+| Bytes written for each byte changed | 27 | 3.5 | 256 | 7.7, and 10.1 in another run |
+| The bare disk: a read, and a write | 0.07, 0.07 | 0.07, 0.06 | 0.53, 0.63 | 0.57, 0.61 |
+| Restore | 0.09, 0.10, 0.11 | 0.13, 0.13, 0.13 | 1.75, 1.00, 0.95 | 1.60, 0.93, 0.97 |
+| Export to one file | 1.43, 1.41, 1.24 | 0.36, 0.26, 0.34 | 4.69, 5.97, 5.05 | 2.03, 1.71, 1.43 |
+| Export to a folder | 1.29, 1.00, 1.10 | 0.56, 0.61, 0.49 | 2.03, 2.39, 2.93 | 2.52, 2.43, 2.30 |
+| Delta over the 130 saves | 0.71, 0.76, 0.68 | 0.35, 0.21, 0.25 | 1.94, 2.00, 1.78 | 0.46, 0.27, 0.29 |
+| Fork | 0.82, 0.64, 0.54 | 0.44, 0.37, 0.36 | 2.99, 3.21, 3.40 | 3.66, 3.59, 3.73 |
+
+In an earlier, quieter run the old small exports and delta took 0.34 to 0.62 s, so the gains at that size are in doubt. The old large fork took 4.3 to 4.6 s then.
+
+- **The delta** gained only from the compaction. Its own code is as it was.
+- **The export to one file** laid each part on the file through the page cache, on one thread. Now it shares the serving export's reader: eight threads each make 16 MiB in memory and write it once, directly.
+- **A fork still costs three to four loads.** The guess was that it was bound by making the initializer's rows, twice, under parts that overwrite them. It no longer makes them, and is not measurably quicker.
+  It reads, writes and reads again, which is three loads of the disk's time alone. Only linking or copying the parts in the store removes that, and that needs first values that are layers, where today their parts may not overlap.
+
+## A catalog of 12 TB
+
+| What grew with the model | Now |
+|---|---|
+| Each manifest named every part | Beyond 4,096 parts, lists go into an index, once, and manifests refer to it |
+| Each save listed the whole folder | Beyond 32,768 parts it lists its own, and sweeps look for the others. That is a weaker check, and `docs/promises.md` says so |
+| Inspections, sweeps and the decoding of manifests hashed or copied every path on the leader's thread | The driver does that on other threads |
+| Scrubs and quotas did too | They keep a mark for each part, beside the shared lists |
+| Layers were composed through a tree of ranges, once for each shard | One pass over sorted ranges, once for each variable |
+
+The log knows nothing of indexes. Each leader writes its own, so an index is always of the same life as its manifest, and one that is damaged is mended by forgetting it. The price is one large write in each term.
+They lie beside the history, whose inspection, sweep, scrub and backup then cover them with no further request. A third of the simulator's seeds write an index at 12 parts. None of them lists only its own parts.
+
+`the_longest_turns_with_twelve_terabytes` has 753,600 parts in 1,600 shards. It times the coordinator alone, and not the encoding of its records and messages. The old code was not timed with it.
+
+Its longest turns were 33 to 44 ms in saves and 18 to 21 ms in a scrub. Those of a recovery were 107 to 407 ms, nearly all for recipes, so a turn now stops at 65,536 parts of those.
