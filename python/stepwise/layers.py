@@ -14,6 +14,7 @@ from typing import Any, Literal
 import numpy as np
 
 import stepwise as sw
+from stepwise._ops.base import promoted, pure
 
 __all__ = [
     "Dropout", "Embedding", "EmbeddingBag", "Layer", "LayerNorm", "Linear", "MultiHeadAttention", "attention",
@@ -71,11 +72,14 @@ def layer_norm(x: sw.Tensor, scale: Any = None, bias: Any = None, epsilon: float
 
     A row whose variance overflows is NaN.
     """
-    centred = x - x.mean(-1, keepdims=True)
-    variance = sw.square(centred).mean(-1, keepdims=True)
-    y = centred * _inverse_deviation(_nan_if_infinite(variance), epsilon)
-    y = y if scale is None else y * scale
-    return y if bias is None else y + bias
+    x, small = promoted("layer_norm", x, epsilon, floating=True)
+    _, factor, shift = promoted(
+        "layer_norm", x, 1 if scale is None else scale, -0.0 if bias is None else bias
+    )
+    if factor.dtype != x.dtype or not {factor.shape, shift.shape} <= {(), x.shape[-1:]}:
+        return layer_norm(x, epsilon=epsilon) * factor + shift
+    mean = x.mean(-1, keepdims=True)
+    return pure("layer_norm", x, mean, factor, shift, small, overflows_to_nan=True, squares_by_product=False)
 
 
 def dropout(x: sw.Tensor, rate: float, *, seed: int, counter: Any) -> sw.Tensor:
@@ -105,16 +109,31 @@ def attention(
     `mask` broadcasts to (..., queries, keys), and is true where a query may look. With `causal`, none looks
     past its own position. A query that may look nowhere gives zeroes.
     """
-    factor = sw.rsqrt(sw.asarray(sw.size(query, -1), query.dtype)) if scale is None else scale
-    scores = (query * factor) @ key.mT
+    return _attention(query, key, value, mask, causal, scale, is_interleaved=False)
+
+
+def _attention(
+    query: sw.Tensor,
+    key: sw.Tensor,
+    value: sw.Tensor,
+    mask: Any,
+    causal: bool,
+    scale: Any,
+    *,
+    is_interleaved: bool,
+) -> sw.Tensor:
+    """Tensors that are interleaved have the shape (..., positions, heads, features)."""
+    scale = sw.rsqrt(sw.asarray(sw.size(query, -1), query.dtype)) if scale is None else scale
+    if getattr(scale, "ndim", 0):
+        query, scale = query * scale, 1
+    inputs = promoted("attention", value, key, query, scale, floating=True)
     if causal:
-        earlier = sw.arange(sw.size(key, -2)) <= sw.arange(sw.size(query, -2))[:, None]
+        positions = -3 if is_interleaved else -2
+        earlier = sw.arange(sw.size(key, positions)) <= sw.arange(sw.size(query, positions))[:, None]
         mask = earlier if mask is None else sw.logical_and(earlier, mask)
-    if mask is None:
-        return sw.nn.softmax(scores) @ value
-    # With minus infinity, a row that is all masked would be NaN.
-    shares = sw.nn.softmax(sw.where(mask, scores, np.finfo(scores.dtype).min))
-    return sw.where(mask, shares, 0) @ value
+    if mask is not None:
+        inputs.append(sw.asarray(mask, "bool"))
+    return pure("attention", *inputs, is_interleaved=is_interleaved)
 
 
 def _chosen(init: Any, name: str, default: sw.init.Initializer) -> Any:
@@ -264,9 +283,9 @@ class MultiHeadAttention(Layer):
         """`x` attends to `memory`, or to itself. `mask` broadcasts to (..., heads, queries, keys)."""
 
         def by_head(y: sw.Tensor) -> sw.Tensor:
-            return y.reshape(*sw.shape(y)[:-1], self.heads, self.width // self.heads).swapaxes(-2, -3)
+            return y.reshape(*sw.shape(y)[:-1], self.heads, self.width // self.heads)
 
         memory = x if memory is None else memory
         query, key, value = map(by_head, (self.query(x), self.key(memory), self.value(memory)))
-        attended = attention(query, key, value, mask, causal=causal).swapaxes(-2, -3)
+        attended = _attention(query, key, value, mask, causal, None, is_interleaved=True)
         return self.output(attended.reshape(*sw.shape(attended)[:-2], self.width))

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import math
-
 from stepwise._graph.arguments import as_axis
 from stepwise._graph.habits import explain_foreign_keywords
 from stepwise._graph.origin import graph_error
@@ -76,7 +74,7 @@ def elu(x: Like, alpha: float = 1.0) -> Tensor:
 
 def gelu(x: Like) -> Tensor:
     """`x` times the normal distribution function at `x`."""
-    return 0.5 * (1 + each.erf(each.divide(x, math.sqrt(2)))) * x
+    return pure("gelu", *promoted("gelu", x, floating=True), form="divided")
 
 
 def silu(x: Like) -> Tensor:

@@ -117,8 +117,12 @@ impl PyGraph {
                 Err(_) => Pure::Constant(to_tensor(op)?),
             }),
         };
-        let id = self.graph.add(parsed, &values(inputs), context(scope, origin)?).map_err(graph_error)?;
-        self.describe(op.py(), id.0)
+        let (inputs, context) = (values(inputs), context(scope, origin)?);
+        let id = match parsed {
+            Op::Pure(op) if op.is_fused() => self.graph.add_fused(op, &inputs, context).map(|it| it.node),
+            other => self.graph.add(other, &inputs, context),
+        };
+        self.describe(op.py(), id.map_err(graph_error)?.0)
     }
 
     /// Declares a variable and gives its index. Its initializer is JSON or an array, with the JSON of a source to lay

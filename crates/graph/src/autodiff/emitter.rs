@@ -1,8 +1,10 @@
+use std::collections::HashSet;
+
 use stepwise_tensor::Tensor;
 
 use super::Result;
 use crate::ops::{BinaryOp, Builder, Select};
-use crate::{Context, Graph, Op, Pure, TensorType, Value};
+use crate::{Context, Dim, Graph, Op, Pure, TensorType, Value};
 
 /// Adds nodes to a graph, all in one context.
 pub(super) struct Emitter<'a> {
@@ -36,10 +38,48 @@ impl Emitter<'_> {
 
 impl Builder for Emitter<'_> {
     fn emit(&mut self, op: Pure, inputs: &[Value]) -> Result<Value> {
+        // Of the fused gradients, only these come from ordinary operations. The rest come from ones that were left fused.
+        if matches!(op, Pure::SoftmaxGradient(_) | Pure::SumOverStack(_)) {
+            return self.graph.add_fused(op, inputs, self.context.clone());
+        }
         self.pure(op, inputs)
     }
 
     fn type_of(&self, value: Value) -> &TensorType {
         self.graph.type_of(value)
+    }
+}
+
+impl Graph {
+    /// Adds a fused operation of one output. Over a whole sharded variable it adds the definition instead, which the planner can divide
+    /// among the shards.
+    pub fn add_fused(&mut self, op: Pure, inputs: &[Value], context: Context) -> Result<Value> {
+        let fused = self.add(Op::Pure(op.clone()), inputs, context.clone())?;
+        if !self.may_span_shards(inputs) {
+            return Ok(fused.into());
+        }
+        Ok(op.define(&mut Emitter { graph: self, context }, inputs)?[0])
+    }
+
+    /// Whether one of the values comes from the read of a sharded variable, by way of values that all have an axis for its rows.
+    fn may_span_shards(&self, values: &[Value]) -> bool {
+        let lengths =
+            |value: Value| self.type_of(value).dims.iter().filter_map(move |dim| Some((value, dim.known()?)));
+        let is_sharded = |rows: usize| self.variables().iter().any(|it| it.shards > 1 && it.shape[0] == rows);
+        let mut pending =
+            Vec::from_iter(values.iter().flat_map(|&it| lengths(it)).filter(|it| is_sharded(it.1)));
+        let mut seen = HashSet::new();
+        while let Some((value, rows)) = pending.pop() {
+            if !self.type_of(value).dims.contains(&Dim::Known(rows)) || !seen.insert((value, rows)) {
+                continue;
+            }
+            let node = self.node(value.node);
+            if matches!(node.op, Op::Read(it) if self.variable(it).shards > 1 && self.variable(it).shape[0] == rows)
+            {
+                return true;
+            }
+            pending.extend(node.inputs.iter().map(|&input| (input, rows)));
+        }
+        false
     }
 }

@@ -134,9 +134,9 @@ impl Backpropagation<'_> {
         }
         let node = self.emitter.graph.node(id).clone();
         if let Op::Pure(pure) = &node.op
-            && pure.bodies().next().is_some()
+            && (pure.bodies().next().is_some() || pure.is_fused())
         {
-            return self.visit_control(id, &node, pure);
+            return self.visit_compound(id, &node, pure);
         }
         // No other operation has more than one float output.
         let output = Value { node: id, output: matches!(node.op, Op::SumRows { .. }).into() };
@@ -173,8 +173,8 @@ impl Backpropagation<'_> {
         self.reached[input.node.index()] && self.emitter.graph.type_of(input).dtype.is_float()
     }
 
-    /// A branch or a loop passes the gradients of all its outputs back at once.
-    fn visit_control(&mut self, id: NodeId, node: &Node, op: &Pure) -> Result<()> {
+    /// A branch, a loop or a fused operation passes the gradients of all its outputs back at once.
+    fn visit_compound(&mut self, id: NodeId, node: &Node, op: &Pure) -> Result<()> {
         let mut grads = Vec::new();
         for output in 0..node.outputs.len() {
             let grad = self.complete(Value { node: id, output: output as u16 }, node)?;
@@ -184,6 +184,14 @@ impl Backpropagation<'_> {
         let call = ControlCall { inputs: &node.inputs, grads: &grads, wanted: &wanted };
         let terms = match op {
             _ if grads.is_empty() || wanted.is_empty() => return Ok(()),
+            _ if op.is_fused() => {
+                let terms = op.fused_gradients(&mut self.emitter, &node.inputs, &grads, &wanted);
+                let terms = terms.map_err(|error| self.emitter.graph.blame(id, error.message))?;
+                let replicas = grads.iter().find_map(|&(_, grad)| self.emitter.graph.replicas_of(grad));
+                let mut owed =
+                    wanted.into_iter().zip(terms).filter_map(|(at, term)| Some((node.inputs[at], term?)));
+                return owed.try_for_each(|(input, term)| self.owe(input, term, replicas));
+            }
             Pure::Cond(cond) => control::cond(&mut self.emitter, cond, &call)?,
             Pure::Scan(scan) => control::scan(&mut self.emitter, scan, &call)?,
             _ => return Err(self.emitter.graph.blame(id, "it has no gradient: use scan, or stop_gradient")),

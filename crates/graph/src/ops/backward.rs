@@ -50,6 +50,10 @@ impl<'a> Backward<'a> {
         self.builder.borrow_mut().emit(op.into(), inputs)
     }
 
+    pub fn with_builder<R>(&self, act: impl FnOnce(&mut dyn Builder) -> R) -> R {
+        act(*self.builder.borrow_mut())
+    }
+
     pub fn dims(&self, value: Value) -> Vec<Dim> {
         self.builder.borrow().type_of(value).dims.clone()
     }

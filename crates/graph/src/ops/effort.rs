@@ -42,6 +42,7 @@ impl Pure {
     #[inline]
     pub fn effort(&self, inputs: &[Tensor]) -> f64 {
         let read = || inputs.iter().map(Tensor::len).sum::<usize>() as f64;
+        let shapes = || Vec::from_iter(inputs.iter().map(Tensor::shape));
         let elements = match (self, inputs) {
             (
                 Self::Constant(_)
@@ -54,6 +55,12 @@ impl Pure {
             (Self::Reshape(_) | Self::ExpandDims(_) | Self::Squeeze(_), _) => 0.0,
             (Self::Argsort(_) | Self::Unique(_) | Self::TopK(_), _) => return read() * SORTED_ELEMENT_NS,
             (Self::AdmitKeys(_), [keys, ..]) => return keys.len() as f64 * SORTED_ELEMENT_NS + read(),
+            (Self::Attention(op), _) => return read() * ELEMENT_NS + op.arithmetic_ns(&shapes()),
+            (Self::AttentionGradient(op), _) => return read() * ELEMENT_NS + op.arithmetic_ns(&shapes()),
+            (Self::SumOverStack(_), [a, b]) => {
+                let output = elements([a, b].into_iter().filter_map(|it| it.shape().last()));
+                return (read() + output) * ELEMENT_NS + product_ns(a, true, b, false);
+            }
             (Self::Matmul(op), [a, b]) => {
                 return read() * ELEMENT_NS + product_ns(a, op.transpose_a, b, op.transpose_b);
             }
@@ -124,7 +131,7 @@ fn total(counts: &Tensor) -> f64 {
     }
 }
 
-fn broadcast_elements<'a>(shapes: impl Iterator<Item = &'a [usize]> + Clone) -> f64 {
+pub(super) fn broadcast_elements<'a>(shapes: impl Iterator<Item = &'a [usize]> + Clone) -> f64 {
     let rank = shapes.clone().map(<[usize]>::len).max().unwrap_or(0);
     let longest = |from_end| shapes.clone().filter_map(|shape| shape.iter().rev().nth(from_end)).max();
     elements((0..rank).filter_map(longest))

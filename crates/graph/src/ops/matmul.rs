@@ -3,15 +3,15 @@
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::{Result, Tensor, ensure, kernels};
 
-use super::Outputs;
 use super::backward::{Backward, Gradient};
 use super::operation::{Inputs, Operation, Sizes, exactly, one, typed};
 use super::rules::{broadcast, show, unify};
+use super::{Outputs, SumOverStack};
 use crate::{Dim, TensorType};
 
 /// The nanoseconds that the planner expects each multiply-add of a matrix product to take. This is for factors that are not in
 /// the nearest caches, on a host whose other cores are busy too.
-const MULTIPLY_ADD_NS: f64 = 0.04;
+pub(super) const MULTIPLY_ADD_NS: f64 = 0.04;
 
 /// `(a, b)`: `numpy.matmul`, for vectors, matrices and stacks of matrices.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,6 +66,12 @@ impl Operation for Matmul {
         let is_vector = [0, 1].map(|input| back.dims(back.inputs[input]).len() == 1);
         let output = back.dims(back.output);
         let stack = &output[..output.len() - is_vector.iter().filter(|&&vector| !vector).count()];
+
+        if input == 1 && !stack.is_empty() && !self.transpose_a && back.dims(back.inputs[1]).len() == 2 {
+            let factors =
+                if self.transpose_b { [back.grad, back.inputs[0]] } else { [back.inputs[0], back.grad] };
+            return back.emit(SumOverStack {}, &factors).map(Some);
+        }
 
         // A vector is a matrix of one row on the left and of one column on the right.
         let (other, dropped) = (1 - input, (0..2).filter(|&side| is_vector[side]));

@@ -14,6 +14,7 @@ pub(crate) mod control;
 mod data;
 mod effort;
 mod finite;
+mod fused;
 mod index;
 mod keys;
 mod layout;
@@ -43,6 +44,10 @@ pub use self::data::{
     BatchAddress, Cell, Column, DataFile, Dataset, IdForm, Padding, ReadBatch, Reading, Sequence,
 };
 pub use self::finite::CheckFinite;
+pub use self::fused::{
+    Attention, AttentionGradient, Gelu, GeluGradient, LayerNorm, LayerNormGradient, SoftmaxGradient,
+    SumOverStack,
+};
 pub use self::index::{Gather, OneHot, Scatter, TakeAlongAxis};
 pub use self::keys::{AdmitKeys, FindKeys};
 pub use self::layout::{Concat, Pad, Slice, Transpose, Unslice};
@@ -158,6 +163,14 @@ operations! {
     NoGradient = "no_gradient",
     FindKeys = "find_keys",
     AdmitKeys = "admit_keys",
+    Attention = "attention",
+    AttentionGradient = "attention_gradient",
+    Gelu = "gelu",
+    GeluGradient = "gelu_gradient",
+    LayerNorm = "layer_norm",
+    LayerNormGradient = "layer_norm_gradient",
+    SoftmaxGradient = "softmax_gradient",
+    SumOverStack = "sum_over_stack",
 }
 
 impl Pure {
@@ -196,6 +209,14 @@ impl Pure {
         (operation::CALL_NS + self.with(|operation| operation.cost_ns(sizes))) * 1e-9
     }
 
+    /// Whether it multiplies matrices, which takes far longer than usual if they hold subnormal numbers.
+    pub fn is_product(&self) -> bool {
+        matches!(
+            self,
+            Self::Matmul(_) | Self::SumOverStack(_) | Self::Attention(_) | Self::AttentionGradient(_)
+        )
+    }
+
     /// Whether some values make it fail. Any operation fails on lengths that turn out not to match.
     pub fn can_fail(&self) -> bool {
         self.with(|operation| operation.can_fail())
@@ -224,6 +245,9 @@ impl Pure {
         let flows = |value| DType::is_float(builder.type_of(value).dtype);
         if !flows(call.inputs[input]) || !flows(call.output) {
             return Ok(None);
+        }
+        if self.is_fused() {
+            return Ok(self.fused_gradients(builder, call.inputs, &[(0, call.grad)], &[input])?[0]);
         }
         self.with(|operation| operation.gradient(&Backward::new(builder, call), input))
     }

@@ -6,7 +6,7 @@ use stepwise_tensor::{Result, Tensor, ensure, kernels};
 use super::backward::{Backward, Gradient};
 use super::operation::{Inputs, Operation, Sizes, exactly, one, typed};
 use super::rules::{dim_at, unify_all};
-use super::{Outputs, UnaryOp};
+use super::{Outputs, SoftmaxGradient, UnaryOp};
 use crate::TensorType;
 
 /// `(x)`: `exp(x)`, scaled to sum to 1 along an axis.
@@ -38,8 +38,7 @@ impl Operation for Softmax {
     }
 
     fn gradient(&self, back: &Backward<'_>, _: usize) -> Gradient {
-        let expected = back.sum(back.mul(back.grad, back.output)?, &[self.axis], true)?;
-        back.mul(back.sub(back.grad, expected)?, back.output).map(Some)
+        back.emit(SoftmaxGradient { axis: self.axis }, &[back.output, back.grad]).map(Some)
     }
 }
 

@@ -127,8 +127,13 @@ impl Sampler {
         let dtype = if self.values == Values::Smooth { DType::F64 } else { self.pick(&DType::ALL) };
         let (shape, mut inputs) = (self.shape(), Vec::new());
         inputs.push(self.tensor(dtype, &shape));
-        let family =
-            self.pick(&[Self::elementwise, Self::along_axes, Self::reshaping, Self::indexing, Self::matmul]);
+        let family = self.pick(&[
+            Self::elementwise,
+            Self::along_axes,
+            Self::reshaping,
+            Self::indexing,
+            Self::products_and_fused,
+        ]);
         let op = family(self, dtype, &shape, &mut inputs);
         if self.values == Values::Hostile && self.one_in(5) {
             self.spoil(&mut inputs);
@@ -323,6 +328,70 @@ impl Sampler {
         inputs.push(self.tensor(DType::I64, &[]));
         let [buckets, halve_every] = [buckets, 2].map(|sensible| self.usually(sensible) as i64);
         AdmitKeys { buckets, admit_after: self.below(3) as u32, evict_idle: 1, halve_every }.into()
+    }
+
+    fn products_and_fused(&mut self, dtype: DType, shape: &[usize], inputs: &mut Vec<Tensor>) -> Pure {
+        let (rows, last) = shape.split_at(shape.len().saturating_sub(1));
+        let (forward, backward): (Pure, Pure) = match self.below(10) {
+            0 => {
+                let op = Gelu { form: self.pick(kernels::GeluForm::ALL) };
+                (op.clone().into(), GeluGradient(op).into())
+            }
+            1 => {
+                for shape in [[rows, &[1]].concat(), self.within(last), self.within(last)] {
+                    inputs.push(self.tensor(dtype, &shape));
+                }
+                inputs.push(kernels::cast(&Tensor::scalar(0.1), dtype).unwrap());
+                let op = LayerNorm(kernels::NormRules {
+                    overflows_to_nan: self.one_in(2),
+                    squares_by_product: self.one_in(2),
+                });
+                (op.clone().into(), LayerNormGradient(op).into())
+            }
+            2 | 3 => {
+                let op = self.attention(dtype, rows, inputs);
+                (op.clone().into(), AttentionGradient(op).into())
+            }
+            4 if shape.len() == 3 && self.one_in(2) => {
+                let shape = [rows, &[self.length()]].concat();
+                inputs.push(self.tensor(dtype, &shape));
+                return SumOverStack {}.into();
+            }
+            4 => {
+                inputs.push(self.tensor(dtype, shape));
+                return SoftmaxGradient { axis: self.below(shape.len()) }.into();
+            }
+            _ => return self.matmul(dtype, shape, inputs),
+        };
+        let Some(Ok(outputs)) = self.one_in(2).then(|| forward.eval(&mut inputs.clone())) else {
+            return forward;
+        };
+        inputs.push(self.tensor(dtype, outputs[0].shape()));
+        backward
+    }
+
+    fn attention(&mut self, dtype: DType, stack: &[usize], inputs: &mut Vec<Tensor>) -> Attention {
+        let stack = Vec::from_iter(stack.iter().map(|&length| if length > 7 { 2 } else { length }));
+        let ([queries, keys, features, width], is_interleaved) =
+            ([(); 4].map(|()| self.length()), self.one_in(3));
+        inputs.clear();
+        for [positions, features] in [[keys, width], [keys, features], [queries, features]] {
+            let mut shape = if self.one_in(4) { self.within(&stack) } else { stack.clone() };
+            shape.insert(shape.len().saturating_sub(is_interleaved.into()), positions);
+            shape.push(features);
+            inputs.push(self.tensor(dtype, &shape));
+        }
+        inputs.push(self.tensor(dtype, &[]));
+        if let Some(dtype) = self.pick(&[None, Some(DType::Bool), Some(dtype)]) {
+            let shape = self.within(&[&stack[..], &[queries, keys]].concat());
+            let flags = Vec::from_iter((0..shape.iter().product()).map(|_| u8::from(!self.one_in(3))));
+            inputs.push(if dtype == DType::Bool {
+                Tensor::from_slice(&shape, &flags).unwrap()
+            } else {
+                self.tensor(dtype, &shape)
+            });
+        }
+        Attention { is_interleaved }
     }
 
     fn matmul(&mut self, dtype: DType, shape: &[usize], inputs: &mut Vec<Tensor>) -> Pure {

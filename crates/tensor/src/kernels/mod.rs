@@ -16,14 +16,17 @@ mod number;
 #[macro_use]
 mod loops;
 
+mod attention;
 mod binary;
 mod checks;
 mod elementwise;
 mod finite;
 mod functions;
+mod gelu;
 mod index;
 mod isa;
 mod keys;
+mod layer_norm;
 mod layout;
 mod math;
 mod matmul;
@@ -34,24 +37,28 @@ pub mod prepared;
 pub mod random;
 mod real;
 mod reduce;
+mod softmax;
 mod sort;
 mod unary;
 mod walk;
 
+pub use attention::{Attention, masked_score};
 pub use binary::{BinaryOp, accumulate, binary};
 pub use checks::{
     AxisSet, check_axis, check_condition, check_float, check_ids, check_permutation, integer_scalar,
 };
 pub use elementwise::{cast, select};
 pub use finite::all_finite;
+pub use gelu::{GeluForm, gelu, gelu_gradient};
 pub use index::{
     add_to_segments, arange, gather, one_hot, repeat, scatter, segment_max, segment_sum, take_along_axis,
 };
 pub use isa::{Isa, vectorized};
 pub use keys::{Admission, Buckets, admit_keys, find_keys};
+pub use layer_norm::{NormRules, large_variance, layer_norm, layer_norm_gradient};
 pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};
 pub use matmul::{check_factors, matmul, sum_of_products, sum_over_stack};
-pub use nn::{log_softmax, sigmoid_cross_entropy, softmax};
+pub use nn::{log_softmax, sigmoid_cross_entropy, softmax, softmax_gradient};
 pub use number::Number;
 pub use order::{argmax, argmin, top_k, unique};
 pub use pairwise::Pairwise;

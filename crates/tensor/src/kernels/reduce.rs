@@ -116,6 +116,12 @@ pub(super) fn reduce_group(
     })
 }
 
+/// The sum of each of `x`'s lines.
+pub(super) fn sum_lines<T: Number>(sums: &mut [T], x: &[T]) -> Result<()> {
+    let around = Around { outer: sums.len(), length: x.len() / sums.len(), inner: 1 };
+    reduce_group(ReduceOp::Sum, T::DTYPE, bytemuck::cast_slice_mut(sums), bytemuck::cast_slice(x), around)
+}
+
 fn fold<T: Number>(
     results: &mut [T],
     x: &[T],

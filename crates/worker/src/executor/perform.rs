@@ -211,7 +211,7 @@ pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs>
 /// Whether an action multiplies matrices. Only those can take seconds longer than their effort says.
 pub(super) fn is_product(action: &Action) -> bool {
     match action {
-        Action::Compute(pure) => matches!(pure, Pure::Matmul(_)),
+        Action::Compute(pure) => pure.is_product(),
         Action::Part(sharded, _) => matches!(sharded.op, Pure::Matmul(_)),
         Action::SumOf { .. } => true,
         _ => false,

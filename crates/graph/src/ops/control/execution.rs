@@ -33,7 +33,7 @@ pub enum Progress {
 
 impl Budget {
     fn sets_deadline(&self, op: &Pure, effort: f64) -> bool {
-        matches!(op, Pure::Matmul(_)) && needs_deadline(effort, self.longest_kernel)
+        op.is_product() && needs_deadline(effort, self.longest_kernel)
     }
 
     fn spend(&mut self, nanoseconds: usize) {

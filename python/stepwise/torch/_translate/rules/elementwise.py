@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 import stepwise as sw
+from stepwise._ops.base import pure
 from stepwise._ops.truncation import fmod, truncated_quotient
 from stepwise.torch._translate.rules.table import Call, Tensor, as_tensor, is_number, rule, with_gradient_of
 
@@ -258,11 +259,7 @@ def celu(x: Tensor, alpha: float) -> Tensor:
 
 @rule("gelu")
 def gelu(x: Tensor, approximate: str) -> Tensor:
-    if approximate == "tanh":
-        # This is 0.5 * (1 + tanh(y)), as sigmoid(2 * y).
-        factor = 2 * math.sqrt(2 / math.pi)
-        return x * sw.sigmoid(x * (factor + (factor * 0.044715) * sw.square(x)))
-    return x * (0.5 + 0.5 * sw.erf(x * math.sqrt(0.5)))
+    return pure("gelu", x, form="tanh" if approximate == "tanh" else "multiplied")
 
 
 @rule("softplus")

@@ -84,16 +84,20 @@ def attention(
     if is_grouped:
         key, value = (sw.repeat(x, sw.size(query, -3) // sw.size(x, -3), -3) for x in (key, value))
     factor = sw.size(query, -1) ** -0.5 if scale is None else scale
-    scores = multiply(scaled(query, factor), key, transpose_b=True)
     if is_causal:
         mask = sw.arange(sw.size(key, -2)) <= sw.arange(sw.size(query, -2))[:, None]
     is_blind = None
     if mask is not None:
-        mask = sw.where(mask, 0, as_tensor(-math.inf, scores.dtype)) if mask.dtype.kind == "b" else mask
+        mask = sw.where(mask, 0, as_tensor(-math.inf, query.dtype)) if mask.dtype.kind == "b" else mask
         # A query that may look nowhere gives zeroes, where a softmax would give NaN.
         is_blind = (mask == -math.inf).all(-1, keepdims=True)
-        scores += sw.where(is_blind, 0, mask).astype(scores.dtype)
-    attended = dropped(sw.nn.softmax(scores), dropout, call)[0] @ value
+        mask = sw.where(is_blind, 0, mask).astype(query.dtype)
+    if is_number(dropout, 0):
+        inputs = [value, key, query, as_tensor(factor, query.dtype), *([] if mask is None else [mask])]
+        attended = pure("attention", *inputs, is_interleaved=False)
+    else:
+        scores = multiply(scaled(query, factor), key, transpose_b=True)
+        attended = dropped(sw.nn.softmax(scores if mask is None else scores + mask), dropout, call)[0] @ value
     return attended if is_blind is None or is_causal else sw.where(is_blind, 0, attended)
 
 
@@ -123,8 +127,15 @@ def layer_norm(
 ) -> list[Tensor]:
     axes = list(range(x.ndim - len(shape), x.ndim))
     # PyTorch gives zeroes for some rows that overflow, and an example that has one is no reason to refuse.
-    y, mean, variance = _standardized(x, axes, epsilon, overflows_to_nan=not call.context.is_steady)
-    return [_affine(y, weight, bias), sw.stop_gradient(mean), sw.stop_gradient(sw.rsqrt(variance + epsilon))]
+    to_nan = not call.context.is_steady
+    y, mean, variance = _standardized(x, axes, epsilon, overflows_to_nan=to_nan)
+    if len(axes) == 1:
+        numbers = (1 if weight is None else weight, -0.0 if bias is None else bias, epsilon)
+        inputs = [x, mean, *(as_tensor(it, x.dtype) for it in numbers)]
+        y = pure("layer_norm", *inputs, overflows_to_nan=to_nan, squares_by_product=True)
+    else:
+        y = _affine(y, weight, bias)
+    return [y, sw.stop_gradient(mean), sw.stop_gradient(sw.rsqrt(variance + epsilon))]
 
 
 @rule("native_group_norm")
