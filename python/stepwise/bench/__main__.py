@@ -38,7 +38,7 @@ def parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         "stepwise bench",
         description="Runs a benchmark, by default at full size on a cluster that it starts on this box.",
-        epilog="benchmarks:\n" + "\n".join(f"  {name:13}{job.__doc__}" for name, job in benchmarks.items()),
+        epilog="benchmarks:\n" + "\n".join(f"  {name:15}{job.__doc__}" for name, job in benchmarks.items()),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("name", choices=benchmarks)

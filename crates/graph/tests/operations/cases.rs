@@ -337,7 +337,8 @@ impl Sampler {
                 let op = Gelu { form: self.pick(kernels::GeluForm::ALL) };
                 (op.clone().into(), GeluGradient(op).into())
             }
-            1 => {
+            // An empty row has a variance of NaN, and so has the gradient of epsilon.
+            1 if self.values == Values::Hostile || last != [0] => {
                 for shape in [[rows, &[1]].concat(), self.within(last), self.within(last)] {
                     inputs.push(self.tensor(dtype, &shape));
                 }
