@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 import stepwise as sw
+from stepwise._ops.base import pure
 from stepwise.layers import _inverse_deviation, _nan_if_infinite
 from stepwise.onnx._rules.layout import flatten
 from stepwise.onnx._rules.table import Number, Scalar, Tensor, rule
@@ -58,6 +59,10 @@ def layer_norm(
     mean = stashed.mean(axes, keepdims=True)
     centred = stashed - mean
     inverse = _inverse_deviation(sw.square(centred).mean(axes, keepdims=True), epsilon)
+    shift = sw.asarray(-0.0, x.dtype) if bias is None else bias
+    if len(axes) == 1 and stashed.dtype == x.dtype and {scale.shape, shift.shape} <= {(), x.shape[-1:]}:
+        inputs = [x, mean, scale, shift, sw.asarray(epsilon, x.dtype)]
+        return [pure("layer_norm", *inputs, overflows_to_nan=False, squares_by_product=False), mean, inverse]
     y = (centred * inverse).astype(x.dtype) * scale
     return [y if bias is None else y + bias, mean, inverse]
 
