@@ -153,6 +153,8 @@ pub struct Bags {
     pub is_ragged: bool,
     /// Whether it has a weight for each id, by which that id's row is multiplied.
     pub is_weighted: bool,
+    /// Whether values that turn out to have more rows than there are ids are summed to the ids' shape, or else fail the step.
+    pub undoes_broadcast: bool,
 }
 
 /// See [`Action::Pool`].

@@ -17,11 +17,17 @@ pub(crate) struct Bagging {
     /// The bag of each id. With none, the bags lie along the ids' last axis.
     pub segments: Option<Value>,
     pub weights: Option<Value>,
+    /// See [`Bags::undoes_broadcast`].
+    undoes_broadcast: bool,
 }
 
 impl Bagging {
     pub fn kind(&self) -> Bags {
-        Bags { is_ragged: self.segments.is_some(), is_weighted: self.weights.is_some() }
+        Bags {
+            is_ragged: self.segments.is_some(),
+            is_weighted: self.weights.is_some(),
+            undoes_broadcast: self.undoes_broadcast,
+        }
     }
 }
 
@@ -89,13 +95,20 @@ impl Finder<'_> {
         };
         (node.constraint == Default::default()).then_some(Bagging {
             pooled: reader.into(),
+            undoes_broadcast: false,
             segments,
             weights,
         })
     }
 
     fn spreading(&self, ids: Value, mut values: Value, skipped: &mut Vec<NodeId>) -> Option<Bagging> {
-        let mut weights = None;
+        let (mut weights, summed) = (None, self.flow.node(values.node));
+        let undoes_broadcast =
+            matches!(summed.op, Op::Pure(Pure::SumTo(_))) && self.row_after(ids, values).is_some();
+        if undoes_broadcast {
+            skipped.push(values.node);
+            values = summed.inputs[0];
+        }
         if let Some(factors) = self.factors(values.node, ids) {
             skipped.push(values.node);
             (values, weights) = (factors.0, Some(factors.1));
@@ -106,18 +119,15 @@ impl Finder<'_> {
             (Op::Pure(Pure::Gather(Gather { axis: 0 })), &[pooled, segments]) => {
                 (pooled, Some(self.vector_beside(segments, ids)?))
             }
-            (Op::Pure(Pure::BroadcastTo(_)), &[pooled, ..])
-                if !id_dims.is_empty() && !id_dims.contains(&Dim::Unknown) =>
-            {
-                let row = self.dims(values).strip_prefix(id_dims)?;
-                let along_bag = self.dims(pooled).iter().rev().nth(row.len());
-                let is_known = row.iter().all(|dim| dim.known().is_some());
-                (is_known && along_bag.is_none_or(|&dim| dim == Dim::Known(1))).then_some((pooled, None))?
+            (Op::Pure(Pure::BroadcastTo(_)), &[pooled, ..]) if !id_dims.is_empty() => {
+                let along_bag = self.dims(pooled).iter().rev().nth(self.row_after(ids, values)?);
+                along_bag.is_none_or(|&dim| dim == Dim::Known(1)).then_some((pooled, None))?
             }
             _ => return None,
         };
         skipped.iter().all(|&id| self.only_reader(id).is_some()).then_some(Bagging {
             pooled,
+            undoes_broadcast,
             segments,
             weights,
         })
@@ -135,6 +145,13 @@ impl Finder<'_> {
             self.dims(weights).len() == self.dims(rows).len()
                 && within_row.iter().all(|&dim| dim == Dim::Known(1))
         })
+    }
+
+    /// The rank of a row, if `values` is sure to have a row of one known shape for each id.
+    fn row_after(&self, ids: Value, values: Value) -> Option<usize> {
+        let row = self.dims(values).strip_prefix(self.dims(ids))?;
+        (!self.dims(ids).contains(&Dim::Unknown) && row.iter().all(|dim| dim.known().is_some()))
+            .then_some(row.len())
     }
 
     fn vector_beside(&self, segments: Value, ids: Value) -> Option<Value> {

@@ -285,10 +285,12 @@ pub(crate) fn combine_bags(sums: &BagSums, map: &Tensor, inputs: &[Tensor]) -> R
         spread_and_sum(&map, map.ids_of(targets.clone()), leaves, row, sources)?
     } else {
         let spread = |(source, ids): (Source, Shape)| {
-            source.weigh(match source.runs {
+            let shape = [&ids, &row[..]].concat();
+            let values = source.weigh(match source.runs {
                 Some(runs) => kernels::gather(&source.rest[0], &segments(runs)?, 0)?,
-                None => kernels::broadcast_to(&source.rest[0], &[&ids, &row[..]].concat())?,
-            })
+                None => kernels::broadcast_to(&source.rest[0], &shape)?,
+            })?;
+            if bags.undoes_broadcast { kernels::sum_to(&values, &shape) } else { Ok(values) }
         };
         sums_for(targets.clone(), leaves, row, &map, &sources.map(spread).collect::<Result<Vec<_>>>()?)?
     };
