@@ -3,11 +3,12 @@
 use std::io::{self, Error};
 use std::ops::Range;
 
-use parquet::basic::{ConvertedType, LogicalType};
+use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
-use parquet::data_type::DataType;
+use parquet::data_type::{DataType, SliceAsBytes};
 use parquet::schema::types::ColumnDescriptor;
-use stepwise_graph::ops::{Cell, Column, Padding};
+use stepwise_graph::ops::{Cell, Column, Padding, Reading};
+use stepwise_tensor::DType;
 use stepwise_tensor::account::Reservation;
 
 use crate::source::time_unit;
@@ -35,6 +36,26 @@ struct Stretch<'a> {
     descriptor: &'a ColumnDescriptor,
     skipped: usize,
     rows: Range<u64>,
+}
+
+/// The levels of some rows' values.
+struct Levels<'a> {
+    definitions: &'a [i16],
+    repetitions: &'a [i16],
+    /// The definition of a value that is there.
+    present: i16,
+}
+
+/// Whether a column's tensor has the very bytes that its file has for each value.
+fn is_stored_as_read(column: &Column, descriptor: &ColumnDescriptor) -> bool {
+    use ConvertedType::{INT_32, INT_64, NONE};
+    matches!(
+        (descriptor.physical_type(), column.dtype),
+        (Physical::INT32, DType::I32) | (Physical::INT64, DType::I64)
+    ) && matches!(descriptor.converted_type(), NONE | INT_32 | INT_64)
+        && matches!(column.reading, Reading::Number | Reading::Key)
+        && !matches!(column.cell, Cell::Padded(_))
+        && time_unit(descriptor).is_none()
 }
 
 /// Checks that values which lie in so many lists suit the column.
@@ -169,16 +190,25 @@ impl Values {
         let (listed, present) = (descriptor.repeated_ancestor_def_level(), descriptor.max_def_level());
         let (mut definitions, mut repetitions, mut decoded) = (Vec::new(), Vec::new(), Vec::new());
         let mut row = rows.start;
+        let is_stored_as_read = is_stored_as_read(column, descriptor);
         while row < rows.end {
             stepwise_tensor::cancel::check();
             definitions.clear();
             repetitions.clear();
             decoded.clear();
             let wanted = ROWS_AT_ONCE.min((rows.end - row) as usize);
-            let (found, _, levels) =
+            let (found, _, mut levels_left) =
                 reader.read_records(wanted, Some(&mut definitions), Some(&mut repetitions), &mut decoded)?;
             let (mut values, mut start, last) = (decoded.iter(), self.bytes.len(), row + found as u64);
-            for level in 0..levels {
+            if is_stored_as_read
+                && definitions.iter().fold(true, |all, &it| all & ((it >= present) | (it + 1 == listed)))
+            {
+                let levels = Levels { definitions: &definitions, repetitions: &repetitions, present };
+                self.copy_rows(column, T::T::slice_as_bytes(&decoded), levels, &mut row)
+                    .map_err(|why| Error::other(format!("row {row} {why}")))?;
+                levels_left = 0;
+            }
+            for level in 0..levels_left {
                 if (level + 1).is_multiple_of(VALUES_A_CHARGE) {
                     self.reserve(self.bytes.len()).map_err(|why| Error::other(format!("row {row} {why}")))?;
                 }
@@ -199,6 +229,31 @@ impl Values {
             if found == 0 || row != last {
                 return Err(too_few());
             }
+        }
+        Ok(())
+    }
+
+    /// Appends rows that have no nulls, and whose values need no conversion. `row` counts them.
+    fn copy_rows(
+        &mut self,
+        column: &Column,
+        mut values: &[u8],
+        levels: Levels,
+        row: &mut u64,
+    ) -> Result<(), String> {
+        let size = column.dtype.size();
+        self.reserve(self.bytes.len() + values.len())?;
+        if column.cell == Cell::Scalar {
+            self.bytes.extend(values);
+            return self.end_row(column, 0).map(|()| *row += (values.len() / size) as u64);
+        }
+        let mut first = 0;
+        for own in levels.repetitions.chunk_by(|_, &next| next != 0) {
+            let is_empty = levels.definitions.get(first).is_some_and(|&it| it < levels.present);
+            let (start, count) = (self.bytes.len(), if is_empty { 0 } else { own.len() });
+            self.bytes.extend(values.split_off(..count * size).ok_or("lacks some of its values")?);
+            self.end_row(column, start)?;
+            (first, *row) = (first + own.len(), *row + 1);
         }
         Ok(())
     }

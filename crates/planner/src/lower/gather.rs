@@ -62,6 +62,19 @@ impl Lowering<'_> {
         if let Some(sum) = self.sum_through_owners(partials.iter().map(|partial| partial.wire)) {
             return sum;
         }
+        // A sum that has been finished where it is used need not go by the agent.
+        let is_user = |place| {
+            self.flow
+                .readers(self.node)
+                .iter()
+                .any(|it| self.placement.tasks[it.index()].map(Place::Task) == Some(place))
+        };
+        if let [only] = partials[..]
+            && self.spread().len() > 1
+            && is_user(self.net.wire(only.wire).place)
+        {
+            return only.wire;
+        }
         let (fan, together_bytes) = self.fan(&partials);
         let size = self.size(self.input(0));
         if !fan.divides(size.bytes, size.rows, together_bytes) {

@@ -10,6 +10,8 @@ use crate::place::Placement;
 
 /// A task may have this share of a core's step in one piece, while other cores wait for it.
 const SERIAL_SHARE: f64 = 1.0 / 32.0;
+/// The same while the replicas have other work.
+const OVERLAPPED_SHARE: f64 = 1.0 / 16.0;
 /// Routing runs steps ahead, so one task may spend this share of a step on it.
 const ROUTING_SHARE: f64 = 0.5;
 
@@ -34,6 +36,11 @@ impl Load {
             load.core_seconds += seconds;
         }
         load
+    }
+
+    /// Among how many tasks to divide some work that they do while the replicas go on.
+    pub fn parts_beside_replicas(&self, seconds: f64) -> usize {
+        ((seconds / (OVERLAPPED_SHARE * self.core_seconds)).ceil() as usize).max(1)
     }
 
     pub fn suits_one_task(&self, seconds: f64) -> bool {

@@ -6,10 +6,11 @@
 //! 2. If that task is on another machine, one of the source machine's tasks merges the machine's ids for it.
 //! 3. The task that holds the shards merges what comes from all sources.
 //!
-//! A large dense sum is cut into stripes of rows, and each task sums one stripe of all the machine's terms. Every sum follows
-//! the same tree over the replicas as it does in an agent, so no bit changes.
+//! A large dense sum is cut into stripes of rows, and each task sums one stripe of all the machine's terms. Tasks that hold
+//! variables are preferred, since they can sum one layer while the replicas work on the next. Every sum follows the
+//! same tree over the replicas as it does in an agent, so no bit changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_program::{Action, MachineId, Place, TaskId};
 
@@ -84,7 +85,7 @@ impl Builder<'_, '_> {
 }
 
 impl Lowering<'_> {
-    /// Sums the terms of one aligned subtree of replicas on their own tasks, which share a machine. It gives `None` if the
+    /// Sums the terms of one aligned subtree of replicas on the tasks of their machine. It gives `None` if the
     /// agent had better do that.
     pub(super) fn sum_on_tasks(&mut self, terms: &[WireId], first_replica: u32) -> Option<WireId> {
         let (costs, spread, size) = (self.flow.costs, self.spread(), self.net.wire(terms[0]).size);
@@ -102,6 +103,16 @@ impl Lowering<'_> {
             return None;
         }
         tasks.truncate(stripes);
+        let machine = tasks[0].machine;
+        let user =
+            self.flow.readers(self.node).iter().find_map(|reader| self.placement.tasks[reader.index()]);
+        let user = user.filter(|task| task.machine == machine && terms.len() == spread.len());
+        let wanted = stripes.min(self.load.parts_beside_replicas(costs.touch(bytes)));
+        let tasks = user.and_then(|user| self.holders_beside(user, wanted)).unwrap_or(tasks);
+        let action = Action::TreeSum { leaves: (first_replica..).take(terms.len()).collect() };
+        if let [only] = tasks[..] {
+            return Some(self.emit_pass(action, Place::Task(only), terms.into(), &[size], 0)[0]);
+        }
         let divide = |&term: &WireId| {
             let (action, sizes) = stripes_of(size, tasks.len());
             self.emit(action, self.net.wire(term).place, [term], sizes)
@@ -109,19 +120,23 @@ impl Lowering<'_> {
         let divided: Vec<Wires> = terms.iter().map(divide).collect();
         let sum = |(stripe, &task): (usize, &TaskId)| {
             let inputs: Wires = divided.iter().map(|stripes| stripes[stripe]).collect();
-            let (leaves, size) =
-                ((first_replica..).take(terms.len()).collect(), self.net.wire(inputs[0]).size);
-            self.emit_pass(Action::TreeSum { leaves }, Place::Task(task), inputs, &[size], 0)[0]
+            let size = self.net.wire(inputs[0]).size;
+            self.emit_pass(action.clone(), Place::Task(task), inputs, &[size], 0)[0]
         };
         let sums = tasks.iter().enumerate().map(sum).collect();
-        let machine = spread[first_replica as usize].machine;
-        let user =
-            self.flow.readers(self.node).iter().find_map(|reader| self.placement.tasks[reader.index()]);
-        let user = user.filter(|task| task.machine == machine && terms.len() == spread.len());
         Some(
             self.emit_pass(Action::Concat, user.map_or(Place::Agent(machine), Place::Task), sums, &[size], 0)
                 [0],
         )
+    }
+
+    /// `user` and other tasks of its machine that hold variables and have none of the current node's replicas, if there are so many.
+    fn holders_beside(&self, user: TaskId, count: usize) -> Option<Vec<TaskId>> {
+        let (spread, homes) = (self.spread(), self.placement.homes.iter().flatten().copied());
+        let mut holders = BTreeSet::from_iter(homes.filter(|task| task.machine == user.machine));
+        holders.retain(|task| !spread.contains(task));
+        (holders.contains(&user) && holders.len() >= count)
+            .then(|| holders.range(user..).chain(&holders).take(count).copied().collect())
     }
 }
 

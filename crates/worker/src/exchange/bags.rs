@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use stepwise_graph::Pure;
 use stepwise_graph::ops::{Reduce, SegmentSum};
 use stepwise_program::{BagSums, Bags, Pooling};
-use stepwise_tensor::cancel::{self, Cancellable, Counter};
+use stepwise_tensor::cancel::{Cancellable, Counter, stretches};
 use stepwise_tensor::kernels::{self, BinaryOp, Number, Pairwise, ReduceOp};
 use stepwise_tensor::{DType, Result, Shape, Tensor, prefetch, rows_ahead, vectorized};
 
@@ -21,17 +21,21 @@ use super::{alike_rows, cut, mismatch, stitch_one};
 /// See [`stepwise_program::Action::Runs`].
 pub(crate) fn runs(segments: &Tensor) -> Result<Tensor> {
     let segments = kernels::cast(segments, DType::I64)?;
-    let runs = || {
-        segments
-            .values::<i64>()
-            .chunks(cancel::STRETCH)
-            .inspect(|_| cancel::check())
-            .flat_map(|it| it.chunk_by(i64::eq))
+    let ids = segments.values::<i64>();
+    let changes = |span: Range<usize>| {
+        ids[span.clone()].iter().zip(&ids[span.start + 1..]).filter(|(a, b)| a != b).count()
     };
-    let (mut coded, mut end) = (Tensor::scratch(DType::I64, &[runs().count(), 2])?, 0);
-    for (pair, run) in coded.values_mut::<i64>().as_chunks_mut().0.iter_mut().zip(runs()) {
-        end += run.len() as i64;
-        *pair = [run[0], end];
+    let count = ids.len().min(1)
+        + stretches(ids.len().saturating_sub(1)).filter(|span| !span.is_empty()).map(changes).sum::<usize>();
+    let mut coded = Tensor::scratch(DType::I64, &[count, 2])?;
+    let (pairs, mut run, mut last) =
+        (coded.values_mut::<i64>().as_chunks_mut().0, 0, ids.first().copied().unwrap_or(0));
+    for span in stretches(ids.len()) {
+        for (&id, end) in ids[span.clone()].iter().zip(span.start as i64 + 1..) {
+            // Where a run ends is a toss-up, so nothing here branches on it.
+            run += usize::from(std::mem::replace(&mut last, id) != id);
+            pairs[run] = [id, end];
+        }
     }
     Ok(coded)
 }

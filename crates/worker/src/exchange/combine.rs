@@ -78,7 +78,9 @@ pub(super) fn sum_mentions<'a, T: Addend>(
     vectorized(
         #[inline(always)]
         || match (T::DTYPE, width) {
+            (DType::F32, 16) => sum_rows::<T, 16>(starts, mentions, leaves, 16, term, sums),
             (DType::F32, 32) => sum_rows::<T, 32>(starts, mentions, leaves, 32, term, sums),
+            (DType::F32, 64) => sum_rows::<T, 64>(starts, mentions, leaves, 64, term, sums),
             (DType::F32, 128) => sum_rows::<T, 128>(starts, mentions, leaves, 128, term, sums),
             _ => sum_rows::<T, 32>(starts, mentions, leaves, width, term, sums),
         },
