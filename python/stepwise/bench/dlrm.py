@@ -14,14 +14,14 @@ import numpy as np
 import stepwise as sw
 from stepwise.bench import files
 from stepwise.bench.job import Client, Tasks
-from stepwise.bench.options import Options
+from stepwise.bench.options import TASKS_PER_MACHINE, Options
 
 NUMBERS = 13
 RATE = 0.01
 INITIAL_ACCUMULATOR = 0.1
 ZIPF = 1.1
-SHARD_BYTES = 64 << 20
-"""A table has a shard for each so many bytes, but no more than one for each parameter task."""
+LEAST_SHARD_BYTES, MOST_SHARD_BYTES = 64 << 20, 1 << 30
+"""A table is divided among one machine's tasks as long as its shards are of about these sizes."""
 FILES = 16
 FEWEST_BATCHES, MOST_BATCHES, STORED_IDS = 16, 128, 2**25
 """The files hold about so many ids, within those bounds, and are read over and over, shuffled each time."""
@@ -37,7 +37,10 @@ class Table(NamedTuple):
     is_ragged: bool = False
 
     def shards(self, tasks: Tasks) -> int:
-        return min(len(tasks.parameter), math.ceil(4 * self.rows * self.width / SHARD_BYTES))
+        most, fewest = (
+            math.ceil(4 * self.rows * self.width / it) for it in (LEAST_SHARD_BYTES, MOST_SHARD_BYTES)
+        )
+        return min(max(TASKS_PER_MACHINE, fewest), most, len(tasks.parameter))
 
 
 class Shape(NamedTuple):

@@ -139,11 +139,9 @@ impl<'a> Flow<'a> {
         self.seconds[id.index()]
     }
 
-    /// The work that one replica's lookup makes for an exchange, with that on its gradient.
-    pub fn exchange_seconds(&self, lookup: NodeId) -> f64 {
-        let ids = self.node(lookup).inputs[0];
-        let count = self.bytes(ids) / self.type_of(ids).dtype.size() as u64;
-        self.costs.exchange(count, self.bytes(lookup.into()) / count.max(1))
+    /// The elements of [`Self::shape`].
+    pub fn elements(&self, value: Value) -> u64 {
+        self.bytes(value) / self.type_of(value).dtype.size() as u64
     }
 
     /// The replicas that a node runs in, or that it gathers from. Its inputs no longer tell, since those that

@@ -6,7 +6,7 @@ use stepwise_program::{Place, TaskId};
 use super::exchange::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Lane, count};
 use crate::flow::{Flow, Layout};
 use crate::net::Dispatch;
-use crate::place::Placement;
+use crate::place::{Placement, row_bytes};
 
 /// A task may have this share of a core's step in one piece, while other cores wait for it.
 const SERIAL_SHARE: f64 = 1.0 / 32.0;
@@ -28,8 +28,10 @@ impl Load {
         let mut load = Self { core_seconds: 0.0, row_seconds: 0.0 };
         for (id, node) in flow.nodes().filter(|&(id, _)| flow.layout(id) == Layout::Replicated) {
             let mut seconds = flow.seconds(id);
-            if let Op::Lookup(_) = node.op {
-                seconds = flow.exchange_seconds(id);
+            if let Op::Lookup(variable) = node.op {
+                seconds = flow
+                    .costs
+                    .exchange(flow.elements(node.inputs[0]), row_bytes(flow.graph.variable(variable)));
                 load.row_seconds +=
                     seconds * placement.spreads[id.index()].as_ref().map_or(0, |it| it.len()) as f64;
             }

@@ -5,13 +5,18 @@ use std::collections::BTreeMap;
 use stepwise_graph::{Op, VariableRef};
 use stepwise_program::{Homes, MachineId, TaskId};
 
-use super::Room;
+use super::{Room, row_bytes};
 use crate::flow::Flow;
 
 /// A task that would be fuller than this gets shards by their bytes alone, and the leader would level them.
 const MOST_FULLNESS: f64 = 0.5;
 /// A table's shards share a machine, which can then sum its bags, if the bags' rows are this many times the bytes of their sums.
 const LEAST_POOLING: u64 = 3;
+
+/// The guess for how often a step names each row that it touches, when tables are weighed against each other.
+const IDS_A_ROW: u64 = 3;
+/// Reading and updating a row takes about so many times as long as exchanging it.
+const UPDATE_PASSES: f64 = 3.0;
 
 /// What the replicas' lookups ask of one table in a step.
 #[derive(Clone, Copy, Default)]
@@ -24,6 +29,8 @@ struct Demand {
 
 pub(super) struct Tables {
     demands: Vec<Demand>,
+    /// For each variable that replicas read whole, the time to sum their gradients.
+    dense_seconds: Vec<f64>,
     /// The work that each task has been given so far.
     seconds: BTreeMap<TaskId, f64>,
     /// The same for each machine's traffic.
@@ -33,21 +40,32 @@ pub(super) struct Tables {
 impl Tables {
     pub fn new(flow: &Flow) -> Self {
         let mut demands = vec![Demand::default(); flow.graph.variables().len()];
+        let mut dense_seconds = vec![0.0; demands.len()];
         for (id, node) in flow.nodes() {
+            if let Op::Read(variable) = node.op {
+                let replicas = flow.readers(id).iter().find_map(|&reader| flow.node(reader).replicas);
+                dense_seconds[variable.index()] +=
+                    flow.costs.touch(flow.bytes(id.into())) * f64::from(replicas.unwrap_or(0));
+            }
             let (Op::Lookup(variable), Some(replicas)) = (&node.op, node.replicas) else { continue };
             let (demand, pooled) =
                 (&mut demands[variable.index()], flow.bags.of.get(&id).map_or(id.into(), |it| it.pooled));
             let add = |sum: &mut u64, value| {
                 *sum = sum.saturating_add(flow.bytes(value).saturating_mul(replicas.into()))
             };
-            demand.seconds += flow.exchange_seconds(id) * f64::from(replicas);
+            let (declared, costs) = (flow.graph.variable(*variable), flow.costs);
+            let (width, ids) =
+                (row_bytes(declared), flow.elements(node.inputs[0]).saturating_mul(replicas.into()));
+            let distinct = ids.min(declared.sharding().rows as u64) / IDS_A_ROW;
+            demand.seconds += 3.0 * costs.pool(ids, width) + UPDATE_PASSES * costs.exchange(distinct, width);
             add(&mut demand.row_bytes, id.into());
             add(&mut demand.pooled_bytes, pooled);
         }
-        // Less work than a message takes is best packed with others.
-        let slight = demands.iter_mut().filter(|it| it.seconds < flow.costs.local_hop());
-        slight.for_each(|demand| *demand = Demand::default());
-        Self { demands, seconds: BTreeMap::new(), bytes: BTreeMap::new() }
+        // Less work than a few messages take is best packed together.
+        if demands.iter().map(|it| it.seconds).sum::<f64>() < 4.0 * flow.costs.local_hop() {
+            demands.fill(Demand::default());
+        }
+        Self { demands, dense_seconds, seconds: BTreeMap::new(), bytes: BTreeMap::new() }
     }
 
     fn demand(&self, family: &[VariableRef]) -> Option<Demand> {
@@ -95,7 +113,11 @@ impl Tables {
 
     /// Counts a family against the tasks that hold it.
     pub fn note(&mut self, family: &[VariableRef], homes: &[TaskId]) {
-        let Some(demand) = self.demand(family) else { return };
+        let dense = || Demand {
+            seconds: family.iter().map(|member| self.dense_seconds[member.index()]).sum(),
+            ..Demand::default()
+        };
+        let demand = self.demand(family).unwrap_or_else(dense);
         let is_together = homes.iter().all(|home| home.machine == homes[0].machine);
         for &home in homes {
             let bytes = self.bytes.entry(home.machine).or_default();

@@ -8,6 +8,8 @@ use stepwise_program::{Action, MachineId, Place, Placer};
 use stepwise_tensor::{DType, Tensor, kernels};
 
 use crate::equivalence::{odd_costs, random_cluster, seeds};
+use crate::patch::Planned;
+use crate::pipeline::Pipeline;
 use crate::random_graph::Rng;
 use crate::runner::Runner;
 use crate::sketch::Sketch;
@@ -27,6 +29,7 @@ struct Model {
     /// With none, each id is given a segment.
     reduce: Option<ReduceOp>,
     is_weighted: bool,
+    is_copied: bool,
 }
 
 impl Model {
@@ -39,6 +42,7 @@ impl Model {
         bags: [32, 100],
         reduce: Some(ReduceOp::Sum),
         is_weighted: false,
+        is_copied: false,
     };
 
     fn random(rng: &mut Rng) -> Self {
@@ -51,6 +55,7 @@ impl Model {
             bags: [1 + rng.below(5), rng.pick(&[0, 1, 2, 9, 65, 150])],
             reduce: rng.pick(&[None, None, Some(ReduceOp::Sum), Some(ReduceOp::Mean)]),
             is_weighted: rng.below(3) == 0,
+            is_copied: false,
         }
     }
 
@@ -63,6 +68,7 @@ impl Model {
 
     fn step(self) -> Step {
         let (mut s, [ids, weights], mut fetches) = (Sketch::default(), self.fed_shapes(), Vec::new());
+        s.is_copied = self.is_copied;
         for seed in 0..self.tables as u64 {
             let fed = [
                 ("ids", DType::I64, &ids),
@@ -159,6 +165,27 @@ fn no_replica_makes_a_row_for_each_id_and_no_bit_changes() {
 }
 
 #[test]
+fn nor_once_the_plan_has_been_patched_around_a_machine_that_pooled() {
+    let mut patches = 0;
+    for seed in seeds(40) {
+        let mut rng = Rng(seed);
+        let model = Model { is_copied: true, ..Model::random(&mut rng) };
+        let mut planned = Planned::new(model.step(), cluster(6, 12, 2), Placer::Cost, &odd_costs(&mut rng));
+        let lost = planned.homes[0][0].machine;
+        let has_pooled = places_of(&planned.plan, "pool rows").iter().any(|place| place.machine() == lost);
+        patches += usize::from(planned.lose(&[lost.0]).is_some() && has_pooled);
+        let requests = Vec::from_iter((0..6).map(|_| (0, model.feeds(&planned.step, &mut rng))));
+        Pipeline::new(&planned.step, &[planned.plan], &planned.homes).run(
+            &requests,
+            16,
+            Vec::new(),
+            &mut rng,
+        );
+    }
+    assert!(patches > 5, "only {patches} patches");
+}
+
+#[test]
 fn a_bad_id_or_segment_fails_the_step() {
     let model = Model { reduce: None, shape: [50, 4], ..Model::LONG_BAGS };
     let step = model.step();
@@ -184,6 +211,13 @@ fn sums_or_distinct_rows_cross_between_machines_whichever_are_fewer_bytes() {
         let bytes = runner.sent_bytes[&holder] + runner.received_bytes[&holder];
         assert!(bytes as f64 <= 1.05 * pooled.min(distinct) as f64, "{bytes} bytes for {model:?}");
     }
+}
+
+#[test]
+fn the_shards_of_a_table_with_long_bags_share_a_machine_and_tables_do_not() {
+    let (_, homes) = plan(&Model { tables: 3, shards: 3, ..Model::LONG_BAGS }.step(), &cluster(12, 8, 4));
+    let machines = homes.iter().map(|homes| Vec::from_iter(homes.iter().map(|home| home.machine.0)));
+    assert_eq!(Vec::from_iter(machines), [[0; 3], [1; 3], [2; 3]]);
 }
 
 #[test]

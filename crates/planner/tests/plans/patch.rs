@@ -25,7 +25,7 @@ pub struct Planned {
 }
 
 impl Planned {
-    fn new(step: Step, cluster: Cluster, placer: Placer, costs: &Costs) -> Self {
+    pub fn new(step: Step, cluster: Cluster, placer: Placer, costs: &Costs) -> Self {
         let (plan, homes) = plan_with(&step, &cluster, placer, costs).unwrap();
         Self { step, cluster, plan, homes }
     }
@@ -50,7 +50,7 @@ impl Planned {
     }
 
     /// Loses some machines, with their copies.
-    fn lose(&mut self, lost: &[u32]) -> Option<Patch> {
+    pub fn lose(&mut self, lost: &[u32]) -> Option<Patch> {
         self.patch(lost, |holders| holders.retain(|task| !lost.contains(&task.machine.0)))
     }
 
