@@ -1,6 +1,6 @@
 # Matrix products
 
-*Partly overtaken: a summed axis of more than 1,024 is now [cut into a tree](whole-sharded-variables.md).*
+*Partly overtaken: a summed axis of more than 1,024 is now [cut into a tree](whole-sharded-variables.md), and large products are [packed](packed-products-and-fused-layers.md).*
 
 ## The problem
 

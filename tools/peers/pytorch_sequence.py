@@ -6,6 +6,7 @@ Its batches are made beforehand. Try each option, and compare with the fastest.
 from __future__ import annotations
 
 import argparse
+import itertools
 import json
 import math
 import os
@@ -95,7 +96,13 @@ def main() -> None:
     options = parser.parse_args()
     size, replicas = SIZES[options.name], options.replicas
     torch.set_num_threads(1)
-    pool = ThreadPoolExecutor(replicas, initializer=torch.set_num_threads, initargs=(1,))
+    cores = itertools.cycle(os.sched_getaffinity(0))
+
+    def take_a_core() -> None:
+        torch.set_num_threads(1)
+        os.sched_setaffinity(0, [next(cores)])
+
+    pool = ThreadPoolExecutor(replicas, initializer=take_a_core)
     tower = Tower(size, nn.Linear if options.mkl else OneDnnLinear)
     forward, weights = torch.compile(tower) if options.compile else tower, list(tower.parameters())
     table = torch.randn(ITEMS, size.width) / math.sqrt(size.width)

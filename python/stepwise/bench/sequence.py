@@ -11,7 +11,7 @@ from stepwise.bench.job import Client, Tasks
 from stepwise.bench.options import Options
 
 ITEMS = 200_000
-RATE = 0.001
+RATE = 0.0001
 INITIAL_ACCUMULATOR = 0.1
 
 
