@@ -11,6 +11,7 @@ mod compaction_tests;
 mod invariants;
 mod marks;
 mod past;
+mod row_write;
 mod selection;
 mod snapshot;
 mod spill;
@@ -33,7 +34,8 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError};
 pub use self::changes::Bitmap;
 use self::changes::Changes;
 pub use self::marks::Marks;
-use self::past::{Overwritten, Wanted};
+use self::past::{Overwritten, SpareRoom, Wanted};
+pub use self::row_write::RowWrite;
 pub use self::selection::{COMPACTION_CYCLE, COMPACTION_SLICES, Run, Selection};
 use self::snapshot::Snapshot;
 pub use self::spill::SpilledWrite;
@@ -66,6 +68,8 @@ pub struct Shard {
     unsent: Option<Unsent>,
     /// The room that snapshots will need for each unfolded write, and for the one that is about to be staged.
     snapshot_room: VecDeque<(Version, Reservation)>,
+    /// Empty unless there are `writes`.
+    spare_room: SpareRoom,
 }
 
 struct Write {
@@ -112,6 +116,7 @@ impl Shard {
             changes,
             unsent: None,
             snapshot_room: VecDeque::new(),
+            spare_room: SpareRoom::default(),
         }
     }
 
@@ -368,12 +373,16 @@ impl Shard {
             while let Some(overwritten) = self.writes[0].overwritten.pop_front_if(|_| *budget > 0) {
                 *budget = budget.saturating_sub(overwritten.cost());
                 self.snapshots.iter_mut().for_each(|snapshot| snapshot.keep(&overwritten));
+                self.spare_room.keep(overwritten);
             }
             if self.writes.pop_front_if(|write| write.overwritten.is_empty()).is_none() {
                 Probe::WriteFoldedInSlices.hit();
                 return false;
             }
             self.is_partly_folded = false;
+        }
+        if self.writes.is_empty() {
+            self.spare_room.clear();
         }
         let waiting = self.writes.front().filter(|_| self.is_partly_folded).map(|write| write.after);
         self.snapshot_room.retain(|(version, _)| {
@@ -514,6 +523,7 @@ impl Shard {
             }
             Probe::WriteUndoneInSlices.hit_if(self.is_partly_written && *budget == 0);
         }
+        self.spare_room.clear();
         self.snapshot_room.retain(|(version, _)| *version <= self.head);
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use stepwise_tensor::{Tensor, prefetch, vectorized};
+use stepwise_tensor::{DType, Result, Tensor, prefetch, rows_ahead, with_row_bytes};
 
 use super::changes::Bitmap;
 use super::snapshot::Snapshot;
@@ -11,7 +11,7 @@ use super::snapshot::Snapshot;
 /// What one update replaced.
 pub(super) enum Overwritten {
     Whole(Tensor),
-    /// A row that is listed twice has its value from before the update both times.
+    /// A row that is listed twice has its value from before the update the first time.
     Rows {
         rows: Vec<usize>,
         bytes: Bytes,
@@ -24,15 +24,51 @@ pub(super) enum Overwritten {
     },
 }
 
-/// In a tensor's memory, which need not be cleared first and is on huge pages.
-pub(super) struct Bytes(pub(super) Tensor);
+/// The start of a tensor's memory, which need not be cleared first and is on huge pages.
+pub(super) struct Bytes {
+    pub room: Tensor,
+    pub length: usize,
+}
 
 impl std::ops::Deref for Bytes {
     type Target = [u8];
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        self.0.bytes()
+        &self.room.bytes()[..self.length]
+    }
+}
+
+/// The room of folded writes, for the next ones. It is in no cache, so it would only slow any other tensor that got it.
+#[derive(Default)]
+pub(super) struct SpareRoom(Vec<Tensor>);
+
+/// The sizes of the pieces of room that a shard keeps for its next writes' old rows, while steps are in flight.
+const SPARE_BYTES: Range<usize> = 8 << 10..1 << 20;
+/// The most pieces that it keeps.
+const MOST_SPARE_PIECES: usize = 4;
+
+impl SpareRoom {
+    pub(super) fn take(&mut self, length: usize) -> Result<Tensor> {
+        let fresh = |bytes| Tensor::scratch(DType::Bool, &[bytes]);
+        Ok(match SPARE_BYTES.contains(&length).then(|| self.0.pop()) {
+            Some(Some(room)) if (length..2 * length).contains(&room.len()) => room,
+            Some(_) => fresh(length + length / 8)?,
+            None => fresh(length)?,
+        })
+    }
+
+    pub(super) fn keep(&mut self, folded: Overwritten) {
+        if let Overwritten::Rows { bytes, .. } = folded
+            && SPARE_BYTES.contains(&bytes.length)
+            && self.0.len() < MOST_SPARE_PIECES
+        {
+            self.0.push(bytes.room);
+        }
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.0.clear();
     }
 }
 
@@ -62,7 +98,7 @@ impl Overwritten {
             Self::Rows { rows, bytes } => {
                 let width = value.row_bytes();
                 let held = value.bytes_mut();
-                rows.iter().enumerate().for_each(|(from, &to)| copy_row(held, to, bytes, from, width));
+                rows.iter().enumerate().rev().for_each(|(from, &to)| copy_row(held, to, bytes, from, width));
             }
         }
     }
@@ -79,7 +115,7 @@ impl Overwritten {
                 let span = wanted.span();
                 // One comparison, which nearly always fails, in place of two that are hard to predict.
                 let is_near = |row: usize| row.wrapping_sub(span.start) < span.len();
-                for (from, &row) in rows.iter().enumerate().filter(|(_, row)| is_near(**row)) {
+                for (from, &row) in rows.iter().enumerate().rev().filter(|(_, row)| is_near(**row)) {
                     wanted.position(row).inspect(|&to| copy_row(out, to, bytes, from, width));
                 }
             }
@@ -144,18 +180,23 @@ impl Wanted<'_> {
 
 /// Copies `rows` of `value` into `out`.
 pub(super) fn gather(value: &Tensor, rows: &[usize], out: &mut [u8]) {
-    /// Enough misses in flight to hide the memory's latency.
-    const AHEAD: usize = 32;
-    let (held, width) = (value.bytes(), value.row_bytes());
-    vectorized(
+    gather_fetched(value, rows, out, rows_ahead(value.row_bytes()));
+}
+
+/// Fills `out` from the first of `rows`, and fetches so many `ahead`.
+pub(super) fn gather_fetched(value: &Tensor, rows: &[usize], out: &mut [u8], ahead: usize) {
+    let held = value.bytes();
+    with_row_bytes(
+        value.row_bytes(),
         #[inline(always)]
-        || {
-            for (position, &row) in rows.iter().enumerate() {
-                if let Some(&coming) = rows.get(position + AHEAD) {
-                    prefetch(&held[coming * width..][..width]);
-                    prefetch(&out[(position + AHEAD) * width..][..width]);
+        |width| {
+            let row = |row: usize| &held[row * width..][..width];
+            rows.iter().take(ahead).for_each(|&first| prefetch(row(first)));
+            for (at, (out, &own)) in out.chunks_exact_mut(width.max(1)).zip(rows).enumerate() {
+                if let Some(&coming) = rows.get(at + ahead).filter(|_| ahead > 0) {
+                    prefetch(row(coming));
                 }
-                copy_row(out, position, held, row, width);
+                stepwise_tensor::copy_row(out, row(own));
             }
         },
     );
@@ -184,7 +225,7 @@ pub(super) fn rewind_rows<'a>(
             Overwritten::Rows { rows: written, bytes } => {
                 // The map must not grow with the writes, which may be far larger than the read.
                 let wanted = wanted.get_or_insert_with(|| FxHashSet::from_iter(rows.iter().copied()));
-                let shared = written.iter().enumerate().filter(|(_, row)| wanted.contains(*row));
+                let shared = written.iter().enumerate().rev().filter(|(_, row)| wanted.contains(*row));
                 older.extend(shared.map(|(at, &row)| (row, &bytes[at * width..][..width])));
             }
         }

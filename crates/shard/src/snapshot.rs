@@ -53,17 +53,18 @@ struct Layout {
     chunk_bits: u32,
 }
 
-/// The old values of some of [`BLOCK_ROWS`] consecutive rows.
+/// The old values of some of [`BLOCK_ROWS`] consecutive rows. What a step touches beside the bits is in the one line after them.
 #[derive(Default)]
+#[repr(C, align(64))]
 struct Block {
     /// A bit for each of its rows.
     is_kept: [u64; BLOCK_ROWS / 64],
     /// Counted from the block's first, in the order of their values.
     rows: Vec<u16>,
+    last_chunk: Vec<u8>,
     /// The first chunks, each as a file and where it starts in that. The full chunks follow them, and then the last.
     spilled_chunks: Vec<(Arc<Tensor>, usize)>,
     full_chunks: Vec<Vec<u8>>,
-    last_chunk: Vec<u8>,
 }
 
 impl Snapshot {
@@ -185,6 +186,12 @@ impl Snapshot {
     fn claim(&mut self, rows: &[usize]) -> Vec<usize> {
         let blocks = rows.iter().max().map_or(0, |last| last / BLOCK_ROWS + 1).max(self.blocks.len());
         self.blocks.resize_with(blocks, || None);
+        for &row in rows {
+            if let Some(block) = &self.blocks[row / BLOCK_ROWS] {
+                prefetch_end(&block.is_kept[..row % BLOCK_ROWS / 64], 1);
+                prefetch_end(&block.is_kept, 1);
+            }
+        }
         let (mut positions, mut count) = (vec![0; rows.len()], 0);
         for (position, &row) in rows.iter().enumerate().filter(|&(_, &row)| row >= self.first_row) {
             let block = self.blocks[row / BLOCK_ROWS].get_or_insert_with(|| {

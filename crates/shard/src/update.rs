@@ -1,14 +1,10 @@
 //! Applying one update in place.
 
 use stepwise_graph::UpdateKind;
-use stepwise_tensor::sum::{
-    Addend, {self},
-};
-use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, vectorized, with_addend};
+use stepwise_tensor::{DType, Result, Tensor, TensorError, sum};
 
-use super::past::{
-    Bytes, Overwritten, {self},
-};
+use super::past::Overwritten;
+use super::row_write::Scatter;
 use super::{Shard, SpilledWrite};
 
 impl Shard {
@@ -64,25 +60,8 @@ impl Shard {
     }
 
     fn scatter(&mut self, ids: &Tensor, x: &Tensor, add: bool) -> Result<Overwritten> {
-        let (dtype, width) = (self.value.dtype(), self.value.row_bytes());
-        expect(x, dtype, &[ids.shape(), self.value.row_shape()].concat())?;
-        let rows = self.local_rows(ids)?;
-        self.value.make_exclusive()?;
-        let mut old = Tensor::scratch(DType::Bool, &[rows.len(), width])?;
-        past::gather(&self.value, &rows, old.bytes_mut());
-        let held = &mut self.value;
-        with_addend!(dtype, T => vectorized(#[inline(always)] || write_rows::<T>(held, &rows, x, add)));
-        Ok(Overwritten::Rows { rows, bytes: Bytes(old) })
-    }
-}
-
-#[inline(always)]
-fn write_rows<T: Addend>(held: &mut Tensor, rows: &[usize], given: &Tensor, add: bool) {
-    let width = held.row_shape().iter().product::<usize>().max(1);
-    let held = held.values_mut::<T>();
-    for (&row, from) in rows.iter().zip(given.values().chunks_exact(width)) {
-        let to = &mut held[row * width..][..width];
-        if add { sum::add_row(to, from) } else { copy_row(to, from) }
+        expect(x, self.value.dtype(), &[ids.shape(), self.value.row_shape()].concat())?;
+        Ok(Scatter::new(self, ids)?.write_all(&mut self.value, x.bytes(), add))
     }
 }
 

@@ -85,6 +85,71 @@ pub fn copy_row<T: bytemuck::Pod>(to: &mut [T], from: &[T]) {
     }
 }
 
+/// Memory that is filled from its start, and will not be read soon. Its rows bypass the caches, so what they replace is never fetched.
+pub struct ColdBuffer {
+    /// Dropped before the memory is.
+    fence: StoreFence,
+    room: Tensor,
+    length: usize,
+}
+
+/// Fills the next bytes of a [`ColdBuffer`].
+pub struct ColdWriter<'a>(&'a mut [u8]);
+
+/// When dropped, orders the stores of its thread that bypassed the caches.
+struct StoreFence(std::marker::PhantomData<*const ()>);
+
+impl ColdBuffer {
+    /// With nothing written yet.
+    pub fn new(room: Tensor) -> Self {
+        Self { fence: StoreFence(Default::default()), room, length: 0 }
+    }
+
+    /// A writer for so many more bytes.
+    #[inline]
+    pub fn extend(&mut self, bytes: usize) -> ColdWriter<'_> {
+        self.length += bytes;
+        ColdWriter(&mut self.room.bytes_mut()[self.length - bytes..self.length])
+    }
+
+    /// The memory, and how much of it has been written.
+    pub fn finish(self) -> (Tensor, usize) {
+        drop(self.fence);
+        (self.room, self.length)
+    }
+}
+
+impl ColdWriter<'_> {
+    /// Appends a row.
+    #[inline(always)]
+    #[allow(unsafe_code)]
+    pub fn push(&mut self, row: &[u8]) {
+        let to = self.0.split_off_mut(..row.len()).expect("there is room for the row");
+        #[cfg(target_arch = "x86_64")]
+        if (to.as_ptr().addr() | row.len()).is_multiple_of(64) {
+            use std::arch::x86_64::{_mm_loadu_si128, _mm_stream_si128};
+            for (to, from) in to.as_chunks_mut::<16>().0.iter_mut().zip(row.as_chunks::<16>().0) {
+                // SAFETY: both are 16 bytes and `to` is aligned. Nothing reads it until its buffer has fenced the stores.
+                unsafe { _mm_stream_si128(to.as_mut_ptr().cast(), _mm_loadu_si128(from.as_ptr().cast())) };
+            }
+            return;
+        }
+        copy_row(to, row);
+    }
+}
+
+impl Drop for StoreFence {
+    #[inline(always)]
+    #[allow(unsafe_code)]
+    fn drop(&mut self) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: every x86-64 processor has the instruction.
+        unsafe {
+            std::arch::x86_64::_mm_sfence();
+        }
+    }
+}
+
 /// In two parts, or the compiler would fold the cases above back into one call.
 #[inline(always)]
 fn halves<const HALF: usize>(to: &mut [u8], from: &[u8]) {
