@@ -18,7 +18,7 @@ import stepwise as sw
 from stepwise._graph import conditions, dtypes, replicas
 from stepwise._graph.arguments import as_int
 from stepwise._graph.graph import Implied
-from stepwise._graph.nodes import Scope, watchers
+from stepwise._graph.nodes import Scope, encode, watchers
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit_all
 from stepwise._graph.variable import Change
@@ -59,7 +59,8 @@ class KeyCounts(NamedTuple):
 
 class _Lookup(NamedTuple):
     slots: Tensor
-    absent: Tensor
+    """That of an absent key is `NO_KEY`, which as an id reads zeroes and writes nothing."""
+    keys: Tensor
 
 
 class KeyedEmbedding:
@@ -150,13 +151,11 @@ class KeyedEmbedding:
         keys = keys if isinstance(keys, sw.Tensor) else self.graph.constant(_as_keys(keys, self._operation))
         if keys.dtype.kind != "i":
             raise graph_error(self._operation, f"keys are integers, not {keys!r}. For text, use sw.data.key")
-        flat = keys.astype("int64").ravel()
-        flat = flat if self.padding is None else sw.where(flat == self.padding, NO_KEY, flat)
-        homes = sw.hash(flat) % self._buckets
-        slots, positions, absent = emit_all(spec("find_keys"), [flat, homes, self.keys[homes]])
-        self._lookups.append(_Lookup(slots, absent))
-        rows = sw.segment_sum(self.weight._lookup(slots), positions, sw.size(flat, 0))
-        return rows.reshape(*sw.shape(keys), self.width)
+        keys = keys.astype("int64")
+        keys = keys if self.padding is None else sw.where(keys == self.padding, NO_KEY, keys)
+        [slots] = emit_all(encode({"FindKeys": self.keys._index}), [keys])
+        self._lookups.append(_Lookup(slots, keys))
+        return self.weight._lookup(slots)
 
     __getitem__ = __call__
 
@@ -197,9 +196,10 @@ class KeyedEmbedding:
 
     def _upkeep(self, lookups: list[_Lookup], changes: list[Change]) -> list[sw.Update]:
         """The updates that follow an optimizer's `changes`, so that none reaches a row's next key."""
-        absent = sw.concatenate([_joined(it.absent) for it in lookups])
-        homes, rows = sw.unique(sw.hash(absent) % self._buckets, return_inverse=True)
-        none = sw.zeros((sw.size(homes, 0), 0), "int32")
+        keys = _together([it.keys for it in lookups])
+        ones = (keys == keys).astype("int32")
+        absent, times, homes = emit_all(encode({"AbsentKeys": self.keys._index}), [keys, ones])
+        none = self.graph.constant(np.zeros((0, 0), "int32"))
         used = none if self.evict_idle is None else self._used[homes[:, None] * WAYS + np.arange(WAYS)]
         sightings = none if self.admit_after == 1 else self._sightings[homes]
         rule = spec(
@@ -209,8 +209,8 @@ class KeyedEmbedding:
             evict_idle=self.evict_idle or 0,
             halve_every=self.halve_every,
         )
-        changed, keys, sightings, taken, reused, counts = emit_all(
-            rule, [absent, rows, homes, self.keys[homes], used, sightings, self._step]
+        changed, keys, sightings, taken, reused, evicted, refused = emit_all(
+            rule, [absent, times, homes, self.keys[homes], used, sightings, self._step]
         )
         now = self._step.astype("int32")
         # A sparse update's ids are at the shards already. A dense one may have changed rows that had no key.
@@ -225,7 +225,7 @@ class KeyedEmbedding:
             self.keys.scatter_assign(changed, keys),
             *([] if self.admit_after == 1 else [self._sightings.scatter_assign(homes, sightings)]),
             *(self._used.scatter_assign(ids, sw.where(ids < 0, now, now)) for ids in (*trained, taken)),
-            *(variable.add(counts[at]) for at, variable in enumerate(self._counts)),
+            *(it.add(sw.size(x, 0)) for it, x in zip(self._counts, (taken, evicted, refused), strict=True)),
             *(it.scatter_assign(stale, self._fresh_rows(it, sw.size(stale, 0))) for it in self._trained()),
         ]
 
@@ -311,7 +311,15 @@ class _Strays(Implied):
 
 
 def _joined(x: sw.Tensor) -> sw.Tensor:
-    return x if x.replicas is None else replicas.join(x)
+    return x.ravel() if x.replicas is None else replicas.join(x.ravel())
+
+
+def _together(keys: list[sw.Tensor]) -> sw.Tensor:
+    """A lone lookup keeps its very keys, so that they travel to their shards only once."""
+    if len(keys) == 1:
+        return keys[0]
+    are_alike = len({it.replicas for it in keys}) == 1
+    return sw.concatenate([it.ravel() if are_alike else _joined(it) for it in keys])
 
 
 def _as_keys(keys: Any, operation: str) -> np.ndarray:

@@ -31,7 +31,7 @@ impl Graph {
         let replicated =
             |position: usize| inputs.get(position).is_some_and(|&x| self.replicas_of(x).is_some());
         match *op {
-            Op::Pure(_) | Op::Input { .. } | Op::Read(_) | Op::Lookup(_) => Ok(common),
+            Op::Pure(_) | Op::Input { .. } | Op::Read(_) | Op::Lookup(_) | Op::FindKeys(_) => Ok(common),
             Op::Update(..) if common.is_some() => Err("each replica would give it a different value".into()),
             Op::Split { .. } | Op::SplitBy if replicated(0) => {
                 Err("the tensor is already inside a replica".into())
@@ -44,10 +44,10 @@ impl Graph {
                 Err("it needs a replicated tensor".into())
             }
             Op::SplitBy => Ok(common),
-            Op::SumRows { .. } if replicated(0) != replicated(1) => {
+            Op::SumRows { .. } | Op::AbsentKeys(_) if replicated(0) != replicated(1) => {
                 Err("ids and values must both be replicated, or neither".into())
             }
-            Op::Update(..) | Op::Join | Op::ReplicaSum | Op::SumRows { .. } => Ok(None),
+            Op::Update(..) | Op::Join | Op::ReplicaSum | Op::SumRows { .. } | Op::AbsentKeys(_) => Ok(None),
         }
     }
 
@@ -75,6 +75,14 @@ impl Graph {
                 with_rows(&self.outside_replicas(x), self.total(first_dim(x)?, replicas)?)
             }
             (Op::ReplicaSum, [x]) => check_summable(x.dtype).map(|()| self.outside_replicas(x))?,
+            (Op::FindKeys(variable), [keys]) => {
+                check_keys(self.variable(*variable), keys).map(|()| (*keys).clone())?
+            }
+            (Op::AbsentKeys(variable), [keys, counts]) => {
+                check_keys(self.variable(*variable), keys)?;
+                return check_rows((DType::I32, &[1]), keys, counts)
+                    .map(|()| crate::ops::ListAbsent::outputs());
+            }
             (Op::SumRows { variable }, [ids, values]) => {
                 return sum_rows_types(self.variable(*variable), ids, values);
             }
@@ -209,6 +217,16 @@ fn check_update(variable: &Variable, kind: UpdateKind, types: &[&TensorType]) ->
         }
         (UpdateKind::AssignUpload | UpdateKind::ScatterUpload, []) if variable.upload().is_some() => Ok(()),
         _ => Err(format!("it cannot take {} inputs", types.len())),
+    }
+}
+
+fn check_keys(buckets: &Variable, keys: &TensorType) -> Result<()> {
+    match (buckets.dtype, &buckets.shape[..], keys.dtype) {
+        (DType::I64, [(1..), 1..=64], DType::I64) => Ok(()),
+        _ => Err(format!(
+            "it needs int64 keys and buckets of up to 64 of them, not {keys} and {}",
+            buckets.ty()
+        )),
     }
 }
 

@@ -47,6 +47,12 @@ pub enum Op {
         /// The variable whose rows these are.
         variable: VariableRef,
     },
+    /// `(keys)`: the slot of each int64 key in a table by key, or [`stepwise_tensor::NO_ROW`] if it has none. The variable has a row
+    /// of keys for each bucket, and is read as it was before the step.
+    FindKeys(VariableRef),
+    /// `(keys, int32 counts)`, both replicated or neither, to `(keys, counts, buckets)`, unreplicated: the distinct keys that
+    /// [`Op::FindKeys`] would not find, in order of bucket and then of key; the sum of each one's counts; and their distinct buckets.
+    AbsentKeys(VariableRef),
 }
 
 /// How an update changes a variable.
@@ -73,6 +79,8 @@ impl Op {
         match self {
             Self::Read(variable)
             | Self::Lookup(variable)
+            | Self::FindKeys(variable)
+            | Self::AbsentKeys(variable)
             | Self::Update(variable, _)
             | Self::SumRows { variable } => Some(*variable),
             _ => None,
@@ -84,6 +92,8 @@ impl Op {
         match self {
             Self::Read(_) => Self::Read(variable),
             Self::Lookup(_) => Self::Lookup(variable),
+            Self::FindKeys(_) => Self::FindKeys(variable),
+            Self::AbsentKeys(_) => Self::AbsentKeys(variable),
             Self::Update(_, kind) => Self::Update(variable, *kind),
             Self::SumRows { .. } => Self::SumRows { variable },
             other => other.clone(),
@@ -109,6 +119,8 @@ impl Op {
                 on("write to", variable)
             }
             Self::SumRows { variable } => on("sum_rows of", variable),
+            Self::FindKeys(variable) => on("find_keys in", variable),
+            Self::AbsentKeys(variable) => on("absent_keys of", variable),
             Self::ReplicaIndex { .. } => "replica_index".into(),
             Self::Split { .. } | Self::SplitBy => "split into replicas".into(),
             Self::Join => "join of replicas".into(),

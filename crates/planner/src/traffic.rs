@@ -146,6 +146,7 @@ impl Traffic {
 fn is_guessed(flow: &Flow, id: NodeId) -> bool {
     match flow.node(id).op {
         Op::Lookup(_)
+        | Op::FindKeys(_)
         | Op::SumRows { .. }
         | Op::Update(_, UpdateKind::ScatterAdd | UpdateKind::ScatterAssign) => true,
         _ if flow.distribution(id).is_some() && flow.layout(id) == crate::flow::Layout::Single => true,

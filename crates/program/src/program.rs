@@ -108,6 +108,9 @@ pub struct Routing {
     pub target_of_shard: Vec<u32>,
     /// How many outputs there are.
     pub targets: u32,
+    /// Whether the ids are keys, each of which goes where the row of its bucket does.
+    #[serde(default)]
+    pub by_key: bool,
 }
 
 /// One shard's rows of an upload.
@@ -319,6 +322,17 @@ pub enum Action {
     /// `(map, for each of k sources its bags and a value for each) -> (sums of some targets)`: a [`Action::Combine`] in which each
     /// id has its bag's value.
     CombineBags(Box<BagSums>),
+    /// `(x..., the inputs of the sum) -> (x..., sums)`: updates some shards' rows in one pass, and gives the rows that it has left.
+    /// No plan has this. A worker puts it in front of an optimizer's instructions.
+    #[serde(skip)]
+    UpdateRows {
+        /// Its position among the worker's fused updates for the program.
+        index: u32,
+        /// How many `x` there are.
+        passed: u32,
+        /// An [`Action::CombineOne`] that it has taken in.
+        sum: Option<Box<Action>>,
+    },
 }
 
 impl Action {
@@ -370,6 +384,7 @@ impl Action {
             Self::Runs => "find bags",
             Self::Pool(_) => "pool rows",
             Self::CombineBags(_) => "combine bags",
+            Self::UpdateRows { .. } => "update rows",
         }
     }
 }

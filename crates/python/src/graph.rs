@@ -186,7 +186,10 @@ impl PyGraph {
             }
             match &node.op {
                 op if is_named(op, "hash") => has_hash = true,
-                Op::Pure(Pure::Dim { .. } | Pure::ReadBatch(_)) | Op::Lookup(_) => {}
+                Op::Pure(Pure::Dim { .. } | Pure::ReadBatch(_))
+                | Op::Lookup(_)
+                | Op::FindKeys(_)
+                | Op::AbsentKeys(_) => {}
                 _ => pending.extend(&node.inputs),
             }
         }
@@ -434,7 +437,9 @@ impl PyStep {
 
     /// The variables that it reads, whole or by rows.
     fn read_variables(&self) -> Vec<&str> {
-        self.variables_of(|op| matches!(op, Op::Read(_) | Op::Lookup(_)))
+        self.variables_of(|op| {
+            matches!(op, Op::Read(_) | Op::Lookup(_) | Op::FindKeys(_) | Op::AbsentKeys(_))
+        })
     }
 
     /// Each variable's name and shards, and each node's name and line.

@@ -221,7 +221,13 @@ impl Backpropagation<'_> {
             Op::Join => Self::undo_join(emitter, call)?,
             Op::ReplicaSum => call.grad,
             Op::SumRows { variable } => sparse::undo_sum_rows(emitter, *variable, call)?,
-            Op::Input { .. } | Op::Read(_) | Op::Lookup(_) | Op::Update(..) | Op::ReplicaIndex { .. } => {
+            Op::Input { .. }
+            | Op::Read(_)
+            | Op::Lookup(_)
+            | Op::FindKeys(_)
+            | Op::AbsentKeys(_)
+            | Op::Update(..)
+            | Op::ReplicaIndex { .. } => {
                 return Ok(());
             }
         };

@@ -1,10 +1,13 @@
 //! Gradients through lookups, which stay as rows and never take the variable's whole shape.
 
-use stepwise_tensor::{DType, Tensor};
+use stepwise_tensor::kernels::BinaryOp;
+use stepwise_tensor::{DType, NO_ROW, Tensor};
 
 use super::emitter::Emitter;
 use super::{Result, by_replicas};
-use crate::ops::{BroadcastTo, Call, Cast, Concat, Gather, Reshape, Scatter, SegmentSum, Unique};
+use crate::ops::{
+    Binary, BroadcastTo, Call, Cast, Concat, Gather, Repeat, Reshape, Scatter, SegmentSum, Unique,
+};
 use crate::{Op, Pure, Value, VariableRef};
 
 /// Ids of any shape, and a row for each.
@@ -40,7 +43,23 @@ pub(super) fn sum_within_replica(
     let all = concatenate(emitter, variable, &lookups)?;
     let ids = emitter.pure(Unique {}, &[all.ids])?;
     let (inverse, count) = (Value { output: 1, ..ids }, emitter.pure(Pure::Dim { axis: 0 }, &[ids])?);
-    Ok(Rows { ids, values: emitter.pure(SegmentSum { segments: None }, &[all.values, inverse, count])? })
+    let values = emitter.pure(SegmentSum { segments: None }, &[all.values, inverse, count])?;
+    if !is_by_key(emitter, variable) {
+        return Ok(Rows { ids, values });
+    }
+    let none = emitter.pure(Pure::Constant(Tensor::scalar(NO_ROW)), &[])?;
+    let is_row = emitter.pure(Binary { op: BinaryOp::Ne }, &[ids, none])?;
+    let times = emitter.pure(Cast { dtype: DType::I64 }, &[is_row])?;
+    Ok(Rows {
+        ids: emitter.pure(Repeat {}, &[ids, times])?,
+        values: emitter.pure(Repeat {}, &[values, times])?,
+    })
+}
+
+/// Whether a variable is looked up by the slots of keys, of which some may be [`NO_ROW`].
+fn is_by_key(emitter: &Emitter<'_>, variable: VariableRef) -> bool {
+    let mut lookups = emitter.graph.nodes().iter().filter(|node| node.op == Op::Lookup(variable));
+    lookups.any(|node| matches!(emitter.graph.node(node.inputs[0].node).op, Op::FindKeys(_)))
 }
 
 /// One int64 vector of all the ids, and their rows.
@@ -76,11 +95,19 @@ pub(super) fn undo_sum_rows(
     variable: VariableRef,
     call: Call<'_>,
 ) -> Result<Value> {
+    let (is_by_key, mut ids) = (is_by_key(emitter, variable), call.inputs[0]);
     let variable = emitter.graph.variable(variable);
     let zero = Tensor::zeros(variable.dtype, &[]).expect("a scalar is stored inline");
-    let shape = variable.shape.iter().copied().map(Some).collect();
+    // Absent keys take a last row that stays zero.
+    let rows = [variable.shape[0] + usize::from(is_by_key)];
+    let shape = rows.iter().chain(variable.row_shape()).copied().map(Some).collect();
+    if is_by_key {
+        let last = emitter.pure(Pure::Constant(Tensor::scalar(-1i64)), &[])?;
+        ids = emitter.pure(Cast { dtype: DType::I64 }, &[ids])?;
+        ids = emitter.pure(Binary { op: BinaryOp::Max }, &[ids, last])?;
+    }
     let zero = emitter.pure(Pure::Constant(zero), &[])?;
     let zeroes = emitter.pure(BroadcastTo { shape }, &[zero])?;
     let whole = add_to(emitter, zeroes, Rows { ids: call.output.node.into(), values: call.grad })?;
-    emitter.pure(Gather { axis: 0 }, &[whole, call.inputs[0]])
+    emitter.pure(Gather { axis: 0 }, &[whole, ids])
 }

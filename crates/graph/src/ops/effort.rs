@@ -54,7 +54,9 @@ impl Pure {
             ) => 0.0,
             (Self::Reshape(_) | Self::ExpandDims(_) | Self::Squeeze(_), _) => 0.0,
             (Self::Argsort(_) | Self::Unique(_) | Self::TopK(_), _) => return read() * SORTED_ELEMENT_NS,
-            (Self::AdmitKeys(_), [keys, ..]) => return keys.len() as f64 * SORTED_ELEMENT_NS + read(),
+            (Self::AdmitKeys(_) | Self::ListAbsent(_), [keys, ..]) => {
+                return keys.len() as f64 * SORTED_ELEMENT_NS + read();
+            }
             (Self::Attention(op), _) => return read() * ELEMENT_NS + op.arithmetic_ns(&shapes()),
             (Self::AttentionGradient(op), _) => return read() * ELEMENT_NS + op.arithmetic_ns(&shapes()),
             (Self::SumOverStack(_), [a, b]) => {

@@ -1,11 +1,11 @@
-//! Operations for tables by key. [`kernels::find_keys`] and [`kernels::admit_keys`] say what they do.
+//! Operations for tables by key. Their kernels say what they do.
 
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::kernels::{self, Admission, Buckets};
 use stepwise_tensor::{DType, Result, Tensor, ensure};
 
 use super::Outputs;
-use super::operation::{Inputs, Operation, Sizes, exactly};
+use super::operation::{Inputs, Operation, Sizes, exactly, one};
 use super::rules::unify_all;
 use crate::{Dim, TensorType};
 
@@ -30,7 +30,7 @@ fn expect_same_rows(inputs: &[&TensorType]) -> Result<()> {
     inputs.iter().try_fold(first, |rows, input| unify_all(&rows, &input.dims[..1])).map(drop)
 }
 
-/// `(keys, homes, held)` to `(slots, positions, absent keys)`.
+/// `(keys, homes, held)` to `(slots)`: a shard's part in [`crate::Op::FindKeys`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FindKeys {}
 
@@ -38,21 +38,50 @@ impl Operation for FindKeys {
     fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
         expect(inputs.exactly()?, [(DType::I64, 1), (DType::I64, 1), (DType::I64, 2)])?;
         expect_same_rows(inputs.types)?;
-        Ok(vec![int64(&[Dim::Unknown]); 3])
+        ensure!(inputs.types[2].dims[1].known() <= Some(64), "a bucket has at most 64 ways");
+        Ok(vec![inputs.types[0].clone()])
     }
 
     fn eval(&self, inputs: &mut [Tensor]) -> Result<Outputs> {
         let [keys, homes, held] = exactly(inputs)?;
-        Ok(kernels::find_keys(keys, homes, held)?.into_iter().collect())
+        one(kernels::find_keys(keys, homes, held)?)
     }
 
     fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
-        10.0 * sizes.input(0)
+        3.0 * sizes.input(0)
     }
 }
 
-/// `(keys, rows, homes, held, used, sightings, step)` to `(changed buckets, their keys, sightings, slots taken, slots
-/// reused, counts)`.
+/// `(keys, counts, homes, slots)` to `(keys, counts, homes)`: a shard's part in [`crate::Op::AbsentKeys`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ListAbsent {}
+
+impl Operation for ListAbsent {
+    fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
+        expect(inputs.exactly()?, [DType::I64, DType::I32, DType::I64, DType::I64].map(|dtype| (dtype, 1)))?;
+        expect_same_rows(inputs.types).map(|()| Self::outputs())
+    }
+
+    fn eval(&self, inputs: &mut [Tensor]) -> Result<Outputs> {
+        let [keys, counts, homes, slots] = exactly(inputs)?;
+        Ok(kernels::list_absent(keys, counts, homes, slots)?.into_iter().collect())
+    }
+
+    fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
+        15.0 * sizes.input(0)
+    }
+}
+
+impl ListAbsent {
+    pub(crate) fn outputs() -> Vec<TensorType> {
+        [DType::I64, DType::I32, DType::I64]
+            .map(|dtype| TensorType { dtype, dims: vec![Dim::Unknown] })
+            .into()
+    }
+}
+
+/// `(keys, counts, homes, held, used, sightings, step)` to `(changed buckets, their keys, sightings, slots taken, slots
+/// reused, slots evicted, keys refused)`. Buckets have no effect on each other.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AdmitKeys {
     /// How many buckets the table has.
@@ -69,29 +98,31 @@ impl Operation for AdmitKeys {
     fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
         let inputs @ [_, _, _, held, used, sightings, _] = inputs.exactly()?;
         let (ids, words) = ((DType::I64, 1), (DType::I32, 2));
-        expect(inputs, [ids, ids, ids, (DType::I64, 2), words, words, (DType::I64, 0)])?;
+        expect(inputs, [ids, (DType::I32, 1), ids, (DType::I64, 2), words, words, (DType::I64, 0)])?;
         expect_same_rows(&inputs[..2])?;
-        expect_same_rows(&inputs[2..6])?;
+        let has_columns = |it: &&TensorType| it.dims.get(1).is_none_or(|width| width.known() > Some(0));
+        expect_same_rows(&Vec::from_iter(inputs[2..6].iter().copied().filter(has_columns)))?;
         if used.dims[1].known().is_some_and(|ages| ages > 0) {
             unify_all(&held.dims[1..], &used.dims[1..])?;
         }
         ensure!(self.buckets > 0 && self.halve_every > 0, "its buckets and its period must be positive");
         let (some, keys) = (int64(&[Dim::Unknown]), int64(&[Dim::Unknown, held.dims[1]]));
-        Ok(vec![some.clone(), keys, sightings.clone(), some.clone(), some, int64(&[Dim::Known(3)])])
+        let sightings = TensorType { dtype: DType::I32, dims: vec![inputs[2].dims[0], sightings.dims[1]] };
+        Ok([some.clone(), keys, sightings].into_iter().chain(std::iter::repeat_n(some, 4)).collect())
     }
 
     fn eval(&self, inputs: &mut [Tensor]) -> Result<Outputs> {
-        let [keys, rows, homes, held, used, sightings, step] = exactly(inputs)?;
+        let [keys, counts, homes, held, used, sightings, step] = exactly(inputs)?;
         ensure!(step.dtype() == DType::I64, "the step must be int64");
         let Self { buckets, admit_after, evict_idle, halve_every } = *self;
         let (rule, step) =
             (Admission { buckets, admit_after, evict_idle, halve_every }, kernels::integer_scalar(step)?);
         let buckets = Buckets { homes, held, used, sightings };
-        Ok(kernels::admit_keys(keys, rows, buckets, step, rule)?.into_iter().collect())
+        Ok(kernels::admit_keys(keys, counts, buckets, step, rule)?.into_iter().collect())
     }
 
     fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
-        60.0 * sizes.input(0)
+        30.0 * sizes.input(0)
     }
 
     fn can_fail(&self) -> bool {

@@ -49,7 +49,7 @@ pub use self::fused::{
     SumOverStack,
 };
 pub use self::index::{Gather, OneHot, Scatter, TakeAlongAxis};
-pub use self::keys::{AdmitKeys, FindKeys};
+pub use self::keys::{AdmitKeys, FindKeys, ListAbsent};
 pub use self::layout::{Concat, Pad, Slice, Transpose, Unslice};
 pub use self::matmul::Matmul;
 pub use self::nn::{LogSoftmax, SigmoidCrossEntropy, Softmax};
@@ -171,6 +171,7 @@ operations! {
     LayerNormGradient = "layer_norm_gradient",
     SoftmaxGradient = "softmax_gradient",
     SumOverStack = "sum_over_stack",
+    ListAbsent = "list_absent",
 }
 
 impl Pure {

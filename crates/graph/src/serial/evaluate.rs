@@ -8,7 +8,7 @@ use stepwise_tensor::{Result, Tensor, TensorError};
 
 use super::update::Update;
 use super::value::VariableValue;
-use super::{BatchReader, rows, sums};
+use super::{BatchReader, keys, rows, sums};
 use crate::ops::{Execution, Outputs};
 use crate::{GraphError, Node, Op, Pure, Step, UpdateKind, Value, VariableRef};
 
@@ -82,6 +82,12 @@ fn run(
         }
         Op::Join => vec![vec![rows::join(&inputs[0])?]],
         Op::ReplicaSum => vec![vec![sums::sum_replicas(inputs.remove(0))?]],
+        Op::FindKeys(variable) => in_each_replica(node, inputs, |given| {
+            Ok(smallvec![keys::find(variables[variable.index()], &given[0])?.1])
+        })?,
+        Op::AbsentKeys(variable) => {
+            keys::absent(variables[variable.index()], &inputs[0], &inputs[1])?.map(|it| vec![it]).into()
+        }
         Op::SumRows { variable } => {
             let (ids, sums) =
                 sums::sum_rows(variables[variable.index()].table_type(), &inputs[0], &inputs[1])?;

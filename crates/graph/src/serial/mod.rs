@@ -3,6 +3,7 @@
 //! tasks or routes. It uses threads only where the result cannot depend on them.
 
 mod evaluate;
+mod keys;
 mod rows;
 mod sums;
 mod update;

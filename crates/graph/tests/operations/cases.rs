@@ -319,9 +319,16 @@ impl Sampler {
             (self.length(), self.length().max(3), self.length(), self.length());
         let rows = Vec::from_iter((0..keys).map(|_| self.below(buckets) as i64));
         *inputs = vec![self.tensor(DType::I64, &[keys]), Tensor::from_slice(&[keys], &rows).unwrap()];
-        if self.one_in(2) {
+        if self.one_in(3) {
             inputs.push(self.tensor(DType::I64, &[keys, ways]));
             return FindKeys {}.into();
+        }
+        inputs[1] = self.tensor(DType::I32, &[keys]);
+        if self.one_in(2) {
+            let slots =
+                Vec::from_iter(rows.iter().map(|&row| if row > 0 { stepwise_tensor::NO_ROW } else { row }));
+            inputs.extend([rows, slots].map(|ids| Tensor::from_slice(&[keys], &ids).unwrap()));
+            return ListAbsent {}.into();
         }
         inputs.extend([self.tensor(DType::I64, &[buckets]), self.tensor(DType::I64, &[buckets, ways])]);
         inputs.extend([ways, words].map(|width| self.tensor(DType::I32, &[buckets, width])));

@@ -21,11 +21,22 @@ impl Flow<'_> {
             let sources = node.inputs.iter().map(|input| input.node).chain(node.after.iter().copied());
             let mut since = sources.filter_map(|source| since_read[source.index()]).reduce(f64::max);
             match node.op {
-                Op::Read(variable) | Op::Lookup(variable) if updated[variable.index()] => {
+                // Keys are known early, and what follows from them stays with their buckets.
+                Op::AbsentKeys(_) => since = Some(0.0),
+                Op::Read(variable) | Op::Lookup(variable) | Op::FindKeys(variable)
+                    if updated[variable.index()] =>
+                {
                     since = since.or(Some(0.0))
                 }
                 Op::Update(variable, _) => late[variable.index()] |= since.is_some_and(|since| since >= far),
                 _ => {}
+            }
+            if let Layout::ByShard(key) = self.layout(id)
+                && self.is_in_buckets(key)
+                && !matches!(node.op, Op::Lookup(variable) if self.shard_key(node.inputs[0], variable).is_none())
+            {
+                since_read[id.index()] = since;
+                continue;
             }
             let stays = match node.op {
                 Op::Read(variable) => self.graph.variables()[variable.index()].shards == 1,

@@ -1,6 +1,6 @@
 //! In how many pieces each node runs.
 
-use stepwise_graph::{NodeId, Op, Value, VariableRef};
+use stepwise_graph::{NodeId, Op, Pure, Value, VariableRef};
 
 use super::Flow;
 
@@ -15,6 +15,8 @@ pub(crate) enum Layout {
     Replicated,
     /// One row for each distinct id of this `SumRows`, kept with the shard that the id belongs to. A shard's
     /// rows are in no particular order, but in the same one for all values.
+    ///
+    /// Or, for an `AbsentKeys`, rows in order of bucket, each kept with its bucket's shard.
     ByShard(NodeId),
     /// Divided along one axis as this variable's rows are, with each piece kept with its shard.
     Sharded { variable: VariableRef, axis: usize },
@@ -38,7 +40,7 @@ impl Flow<'_> {
         match node.op {
             _ if node.replicas.is_some() => Layout::Replicated,
             Op::Read(variable) => self.layout_of_read(variable),
-            Op::SumRows { .. } => Layout::ByShard(id),
+            Op::SumRows { .. } | Op::AbsentKeys(_) => Layout::ByShard(id),
             // Each shard of the ids looks up its own, as a replica would.
             Op::Lookup(_)
                 if let layout @ Layout::Sharded { .. } = self.layout(node.inputs[0].node)
@@ -46,6 +48,13 @@ impl Flow<'_> {
             {
                 layout
             }
+            Op::Lookup(_)
+                if let layout @ Layout::ByShard(key) = self.layout(node.inputs[0].node)
+                    && self.is_in_buckets(key) =>
+            {
+                layout
+            }
+            Op::Pure(Pure::AdmitKeys(_)) => self.admission_key(id).map_or(Layout::Single, Layout::ByShard),
             Op::Lookup(variable) => {
                 self.shard_key(node.inputs[0], variable).map_or(Layout::Single, Layout::ByShard)
             }
@@ -67,16 +76,39 @@ impl Flow<'_> {
         from_nothing && self.is_free(id) && (is_constant || is_quick)
     }
 
-    /// The `SumRows` whose distinct ids these are, if each shard's share of them is that shard's in `variable` too.
+    /// The `SumRows` whose distinct ids these are, or the `AbsentKeys` whose buckets, if each shard's share of them is that shard's in
+    /// `variable` too.
     pub fn shard_key(&self, ids: Value, variable: VariableRef) -> Option<NodeId> {
-        let Op::SumRows { variable: summed } = self.node(ids.node).op else { return None };
+        let key = match (&self.node(ids.node).op, ids.output) {
+            (Op::SumRows { .. }, 0) | (Op::AbsentKeys(_), 2) => ids.node,
+            (Op::Pure(Pure::AdmitKeys(_)), 0) => self.admission_key(ids.node)?,
+            _ => return None,
+        };
         let sharding = |variable: VariableRef| self.graph.variables()[variable.index()].sharding();
-        (ids.output == 0 && sharding(summed) == sharding(variable)).then_some(ids.node)
+        (sharding(self.keyed_variable(key)) == sharding(variable)).then_some(key)
+    }
+
+    /// Whether the key of a [`Layout::ByShard`] is an `AbsentKeys`.
+    pub fn is_in_buckets(&self, key: NodeId) -> bool {
+        matches!(self.node(key).op, Op::AbsentKeys(_))
+    }
+
+    /// The `AbsentKeys` whose keys an `AdmitKeys` takes, if each shard can admit its own.
+    fn admission_key(&self, id: NodeId) -> Option<NodeId> {
+        let (absent, rest) = self.node(id).inputs.split_at(3);
+        let key = absent[0].node;
+        let is_divided = |&rows: &Value| {
+            self.layout(rows.node) == Layout::ByShard(key) || self.type_of(rows).dims[1].known() == Some(0)
+        };
+        (self.is_in_buckets(key)
+            && self.outputs(key).eq(absent.iter().copied())
+            && rest[..3].iter().all(is_divided))
+        .then_some(key)
     }
 
     /// The variable with whose shards a [`Layout::ByShard`] value lives.
     pub fn keyed_variable(&self, key: NodeId) -> VariableRef {
-        self.node(key).op.variable().expect("a key is a SumRows")
+        self.node(key).op.variable().expect("a key names a variable")
     }
 
     /// The `SumRows` by whose shards an operation can be divided.

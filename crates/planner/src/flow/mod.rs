@@ -148,7 +148,7 @@ impl<'a> Flow<'a> {
     /// are the same in every replica may have been folded.
     pub fn width(&self, id: NodeId) -> Option<u32> {
         match self.node(id).op {
-            Op::Join | Op::ReplicaSum | Op::SumRows { .. } => {
+            Op::Join | Op::ReplicaSum | Op::SumRows { .. } | Op::AbsentKeys(_) => {
                 self.graph.node(self.graph.node(id).inputs[0].node).replicas
             }
             _ => self.node(id).replicas,

@@ -155,7 +155,11 @@ impl Flow<'_> {
             // Lengths that vary can turn out not to match.
             Op::Pure(pure) => pure.can_fail() || node.inputs.iter().any(varies),
             Op::Join | Op::ReplicaSum => node.inputs.iter().any(varies),
-            Op::Read(_) | Op::ReplicaIndex { .. } | Op::Split { .. } => false,
+            Op::Read(_)
+            | Op::FindKeys(_)
+            | Op::AbsentKeys(_)
+            | Op::ReplicaIndex { .. }
+            | Op::Split { .. } => false,
             Op::Input { .. } | Op::Lookup(_) | Op::Update(..) | Op::SplitBy | Op::SumRows { .. } => true,
         }
     }

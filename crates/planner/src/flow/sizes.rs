@@ -86,6 +86,11 @@ impl Sizes {
                 let ids = self.shape(node.inputs[0]).iter().fold(gathered(), |ids, &n| ids.saturating_mul(n));
                 (ids / 2).min(graph.variables()[variable.index()].sharding().rows)
             }
+            Op::AbsentKeys(_) => {
+                self.shape(node.inputs[0]).iter().fold(gathered(), |keys, &n| keys.saturating_mul(n)) / 4
+            }
+            // Few of the absent keys are admitted in any one step.
+            Op::Pure(Pure::AdmitKeys(_)) if axis == 0 => inherited / 16,
             // Several masks of one length usually divide it among them, as those that route examples to experts do.
             _ if axis == 0
                 && let Some(length) = mask_length(graph, node) =>

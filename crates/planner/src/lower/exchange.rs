@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use stepwise_graph::{Sharding, Value, VariableRef};
+use stepwise_graph::{Op, Sharding, Value, VariableRef};
 use stepwise_program::{Action, Homes, MachineId, Place, Routing};
 
 use super::Lowering;
@@ -22,8 +22,8 @@ pub(super) const DISTINCT_SHARE: f64 = 0.65;
 /// Beyond this there are relays whatever a hop costs, so that no machine's connections grow with the cluster.
 pub(super) const MOST_PEERS: usize = 128;
 
-/// The exchanges built so far, by their ids, who has those, and the shards at the other end.
-pub(super) type Exchanges = FxHashMap<(Value, Sources, Sharding, Homes), Rc<Exchange>>;
+/// The exchanges built so far, by their ids, whether those are keys, who has them, and the shards at the other end.
+pub(super) type Exchanges = FxHashMap<(Value, bool, Sources, Sharding, Homes), Rc<Exchange>>;
 
 /// Who has the ids of an exchange.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -131,7 +131,7 @@ impl Lowering<'_> {
     pub(super) fn combine_forward(&mut self, exchange: &Exchange, variable: VariableRef) -> Vec<WireId> {
         let pooled = self.flow.bags.of.get(&self.node).map(|&bagging| self.pooled_values(bagging));
         let mut sums = if pooled.is_some() { Vec::new() } else { self.exchanged(self.input(1)) };
-        let row_bytes = self.row_bytes(variable);
+        let row_bytes = self.exchanged_bytes(variable);
         sums.resize(exchange.lanes, WireId(0));
         for junction @ Junction { place, map, sources, targets } in &exchange.junctions {
             if let Some(pooled) = pooled.as_ref().filter(|_| sources[0].is_replica) {
@@ -151,7 +151,17 @@ impl Lowering<'_> {
     }
 
     fn combine(&self, variable: VariableRef, leaves: Vec<u32>) -> Action {
-        Action::Combine { leaves, row: self.flow.graph.variable(variable).row_shape().into() }
+        let row = if self.is_by_key() { &[] } else { self.flow.graph.variable(variable).row_shape() };
+        Action::Combine { leaves, row: row.into() }
+    }
+
+    /// Whether the current node has keys for ids. One number then travels for each, and not a row.
+    fn is_by_key(&self) -> bool {
+        matches!(self.flow.node(self.node).op, Op::FindKeys(_) | Op::AbsentKeys(_))
+    }
+
+    fn exchanged_bytes(&self, variable: VariableRef) -> u64 {
+        if self.is_by_key() { ID_BYTES } else { self.row_bytes(variable) }
     }
 
     fn fill_lanes(&mut self, lanes: &[Lane], wires: Wires, by_lane: &mut [WireId]) {
@@ -165,6 +175,9 @@ impl Lowering<'_> {
         match (self.flow.width(self.node), self.flow.layout(self.node)) {
             (Some(replicas), _) => Sources::Replicas(replicas),
             (None, Layout::Sharded { variable, .. }) => Sources::Shards(variable),
+            (None, Layout::ByShard(key)) if key != self.node => {
+                Sources::Shards(self.flow.keyed_variable(key))
+            }
             (None, _) => Sources::One,
         }
     }
@@ -181,10 +194,10 @@ impl Lowering<'_> {
     }
 
     /// The exchange for the current node's ids.
-    fn exchange(&mut self, variable: VariableRef) -> Rc<Exchange> {
+    pub(super) fn exchange(&mut self, variable: VariableRef) -> Rc<Exchange> {
         let (ids, homes) = (self.input(0), &self.placement.homes[variable.index()]);
         let sharding = self.flow.graph.variables()[variable.index()].sharding();
-        let key = (ids, self.sources(), sharding, homes.clone());
+        let key = (ids, self.is_by_key(), self.sources(), sharding, homes.clone());
         if let Some(exchange) = self.exchanges.get(&key) {
             return exchange.clone();
         }
@@ -245,7 +258,7 @@ impl<'l, 'a> Builder<'l, 'a> {
             dispatch: Dispatch::Early,
             variable,
             sharding: lowering.flow.graph.variable(variable).sharding(),
-            row_bytes: lowering.row_bytes(variable),
+            row_bytes: lowering.exchanged_bytes(variable),
             exchange: Exchange::default(),
             arrived: BTreeMap::new(),
             lowering,
@@ -372,7 +385,12 @@ impl<'l, 'a> Builder<'l, 'a> {
         for (shards, target) in targets.iter().zip(0..) {
             shards.iter().for_each(|&shard| target_of_shard[shard as usize] = target);
         }
-        Routing { sharding: self.sharding.clone(), target_of_shard, targets: targets.len() as u32 }
+        Routing {
+            sharding: self.sharding.clone(),
+            target_of_shard,
+            targets: targets.len() as u32,
+            by_key: self.lowering.is_by_key(),
+        }
     }
 
     /// How many of some distinct ids are expected to go to each set of shards, and how their rows are dispatched.

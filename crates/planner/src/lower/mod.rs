@@ -5,6 +5,7 @@ mod bags;
 mod delegate;
 mod exchange;
 mod gather;
+mod keys;
 mod owners;
 mod routers;
 mod sharded;
@@ -60,6 +61,7 @@ pub(crate) fn lower(
         exchanges: Exchanges::default(),
         pools: Pools::default(),
         load: Load::of(flow, placement),
+        found_keys: FxHashMap::default(),
         writes: Writes::new(flow),
         owners: Owners::default(),
     };
@@ -106,6 +108,8 @@ struct Lowering<'a> {
     exchanges: Exchanges,
     pools: Pools,
     load: Load,
+    /// By the variable of the buckets, and a shard's keys.
+    found_keys: FxHashMap<(stepwise_graph::VariableRef, WireId), keys::Found>,
     writes: Writes,
     owners: Owners,
 }
@@ -134,6 +138,8 @@ impl Lowering<'_> {
             Op::Lookup(variable) => {
                 self.lookup_through_owners(*variable).unwrap_or_else(|| self.lookup(*variable))
             }
+            Op::FindKeys(variable) => self.find_keys(*variable),
+            Op::AbsentKeys(variable) => self.absent_keys(*variable),
             Op::Update(variable, kind) => self.update(*variable, *kind),
             Op::ReplicaIndex { .. } => self.constants(|replica| Tensor::scalar(replica as i64)),
             Op::Split { .. } => self.split(),
@@ -256,9 +262,17 @@ impl Lowering<'_> {
             return whole;
         }
         let (ids, shards) = (Value { node: key, output: 0 }, 0..self.pieces[key.index()].len());
-        let inputs: Wires = shards.flat_map(|shard| [ids, value].map(|x| self.piece(x, shard))).collect();
-        let work = Work::new(Action::Collect, Place::Agent(machine), inputs, value.node);
-        let work = Work { seconds: self.flow.shape(ids)[0] as f64 * self.flow.costs.row_seconds, ..work };
+        let (action, parts) = match self.flow.is_in_buckets(key) {
+            true => (Action::Concat, &[value][..]),
+            false => (Action::Collect, &[ids, value][..]),
+        };
+        let inputs: Wires = shards
+            .flat_map(|shard| parts.iter().map(move |&x| (x, shard)))
+            .map(|(x, shard)| self.piece(x, shard))
+            .collect();
+        let work = Work::new(action, Place::Agent(machine), inputs, value.node);
+        let work =
+            Work { seconds: self.flow.shape(parts[0])[0] as f64 * self.flow.costs.row_seconds, ..work };
         let whole = self.push(work, [self.size(value)], true)[0];
         self.collected.insert(value, whole);
         whole

@@ -63,7 +63,9 @@ impl<'a> Lowering<'a> {
     }
 
     pub(super) fn lookup(&mut self, variable: VariableRef) -> Vec<Wires> {
-        if !matches!(self.flow.layout(self.node), Layout::ByShard(_)) {
+        if self.flow.shard_key(self.input(0), variable).map(Layout::ByShard)
+            != Some(self.flow.layout(self.node))
+        {
             return self.pull_rows(variable);
         }
         let (ids, shards) = (self.input(0), self.homes(variable).len());
@@ -194,8 +196,12 @@ impl<'a> Lowering<'a> {
     /// Divides some ids and their values into a share for each of a variable's shards.
     fn deal(&mut self, variable: VariableRef, inputs: [WireId; 2], place: Place) -> Vec<Wires> {
         let (sharding, shards) = (self.flow.graph.variable(variable).sharding(), self.homes(variable).len());
-        let routing =
-            Routing { sharding, target_of_shard: (0..shards as u32).collect(), targets: shards as u32 };
+        let routing = Routing {
+            sharding,
+            target_of_shard: (0..shards as u32).collect(),
+            targets: shards as u32,
+            by_key: false,
+        };
         let bytes = inputs.map(|input| self.net.bytes([input]));
         let sizes = bytes.map(|bytes| Size::of(bytes / shards as u64)).repeat(shards);
         let dealt = self.emit_pass(Action::Deal(routing), place, inputs[..].into(), &sizes, bytes[0] / 8);

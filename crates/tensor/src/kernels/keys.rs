@@ -4,11 +4,11 @@
 //! free, so repeating the buckets a whole number of times changes no lookup. Stored tables rely on all of this file's formats.
 
 use super::random::hash;
-use crate::cancel::Cancellable;
-use crate::{DType, Result, Tensor, ensure};
+use crate::cancel::{self, Cancellable, Counter, stretches};
+use crate::{DType, NO_ROW, Result, Tensor, ensure};
 
 /// What a way holds until it is first taken. It is never found or admitted, and is no number that anyone would choose for an id.
-const NO_KEY: i64 = -0x6b1d_53c7_90ae_24f9;
+const NO_KEY: i64 = NO_ROW;
 /// The low bits of a counter of sightings that hold its count. The others are part of its key's hash.
 const COUNT_BITS: u32 = 12;
 /// The most sightings that a key's counter holds.
@@ -30,13 +30,13 @@ pub struct Admission {
 /// The buckets that some absent keys belong to, a row for each.
 #[derive(Clone, Copy)]
 pub struct Buckets<'a> {
-    /// Their numbers, as int64.
+    /// Their numbers, as ascending int64.
     pub homes: &'a Tensor,
     /// The int64 key in each way.
     pub held: &'a Tensor,
-    /// The low half of the step that last trained each way, as int32. With no columns, nothing is evicted.
+    /// The low half of the step that last trained each way, as int32. If it is empty, nothing is evicted.
     pub used: &'a Tensor,
-    /// An int32 count of halvings, and then counters of sightings. With no columns, nothing is remembered.
+    /// An int32 count of halvings, and then counters of sightings. If it is empty, nothing is remembered.
     pub sightings: &'a Tensor,
 }
 
@@ -44,11 +44,11 @@ fn vector(values: &[i64]) -> Result<Tensor> {
     Tensor::from_slice(&[values.len()], values)
 }
 
-/// The width of a matrix that must have this type and so many rows.
+/// The width of a matrix that must have this type and so many rows, unless it has no columns.
 fn width(matrix: &Tensor, dtype: DType, rows: usize) -> Result<usize> {
     let shape = matrix.shape();
     ensure!(
-        matrix.dtype() == dtype && shape.len() == 2 && shape[0] == rows,
+        matrix.dtype() == dtype && shape.len() == 2 && (shape[0] == rows || shape[1] == 0),
         "it needs {rows} rows of {dtype}"
     );
     Ok(shape[1])
@@ -63,67 +63,117 @@ fn slot(home: i64, ways: usize, way: usize) -> i64 {
     home.wrapping_mul(ways as i64).wrapping_add(way as i64)
 }
 
-/// Looks for each key in its home bucket, whose ways are its row of `held`.
-///
-/// Gives the slots of those that are there, their positions among the keys, and the absent keys.
-pub fn find_keys(keys: &Tensor, homes: &Tensor, held: &Tensor) -> Result<[Tensor; 3]> {
-    let (keys, homes) = (ids(keys)?, ids(homes)?);
-    let (ways, held) = (width(held, DType::I64, keys.len())?, held.values::<i64>());
-    ensure!(homes.len() == keys.len(), "it needs a bucket for each key");
-    let [mut slots, mut positions, mut absent] = [(); 3].map(|()| Vec::with_capacity(keys.len()));
-    for (at, &key) in keys.iter().enumerate().cancellable().filter(|(_, key)| **key != NO_KEY) {
-        match held[at * ways..][..ways].iter().position(|&other| other == key) {
-            Some(way) => {
-                slots.push(slot(homes[at], ways, way));
-                positions.push(at as i64);
-            }
-            None => absent.push(key),
-        }
-    }
-    Ok([vector(&slots)?, vector(&positions)?, vector(&absent)?])
+/// The bucket that a key belongs to.
+#[inline]
+pub fn home_of(key: i64, buckets: i64) -> i64 {
+    (hash(key as u64) as i64).rem_euclid(buckets)
 }
 
-/// Counts absent keys, each in the row of `buckets` that `rows` gives, and admits all that are due and have room.
+/// The slot of each key, or [`NO_ROW`] if it is not in its home bucket, whose ways are its row of `held`.
+pub fn find_keys(keys: &Tensor, homes: &Tensor, held: &Tensor) -> Result<Tensor> {
+    ensure!([keys, homes, held].iter().all(|it| it.dtype() == DType::I64), "it needs int64");
+    let fits =
+        homes.shape() == keys.shape() && matches!(held.shape().strip_prefix(keys.shape()), Some([..=64]));
+    ensure!(fits, "it needs a bucket of up to 64 ways for each key");
+    let (mut slots, ways) = (Tensor::scratch(DType::I64, keys.shape())?, held.shape()[keys.shape().len()]);
+    let (out, [keys, homes, held]) = (slots.values_mut(), [keys, homes, held].map(Tensor::values::<i64>));
+    crate::with_row_bytes(
+        ways * size_of::<i64>(),
+        #[inline(always)]
+        |bytes| {
+            let ways = bytes / size_of::<i64>();
+            for at in stretches(keys.len()).flatten() {
+                // Whether a key is there is a toss-up, so nothing branches on it.
+                let mut hits = 0u64;
+                for (way, &other) in held[at * ways..][..ways].iter().enumerate() {
+                    hits |= u64::from(other == keys[at]) << way;
+                }
+                let found = slot(homes[at], ways, hits.trailing_zeros() as usize);
+                out[at] = std::hint::select_unpredictable((hits != 0) & (keys[at] != NO_KEY), found, NO_ROW);
+            }
+        },
+    );
+    Ok(slots)
+}
+
+/// Of some distinct keys, those that have no slot, in order of bucket and then of key; their int32 counts; and their distinct buckets.
+pub fn list_absent(keys: &Tensor, counts: &Tensor, homes: &Tensor, slots: &Tensor) -> Result<[Tensor; 3]> {
+    let (counts, keys, homes, slots) = (counts_of(keys, counts)?, ids(keys)?, ids(homes)?, ids(slots)?);
+    ensure!(homes.len() == keys.len() && slots.len() == keys.len(), "its inputs' lengths do not match");
+    let (mut room, mut count) = (Tensor::scratch(DType::I64, &[keys.len(), 3])?, 0);
+    let absent = room.values_mut::<i64>().as_chunks_mut().0;
+    for at in stretches(keys.len()).flatten() {
+        absent[count] = [homes[at], keys[at], counts[at].into()];
+        count += usize::from((slots[at] == NO_ROW) & (keys[at] != NO_KEY));
+    }
+    let (absent, mut compared) = (&mut absent[..count], Counter::default());
+    absent.sort_unstable_by_key(|&[home, key, _]| {
+        compared.add_item();
+        (i128::from(home) << 64).wrapping_add(key.into())
+    });
+    let column = |dtype| Tensor::scratch(dtype, &[count]);
+    let (mut keys, mut counts, mut homes) = (column(DType::I64)?, column(DType::I32)?, column(DType::I64)?);
+    let (columns, mut buckets) = ((keys.values_mut(), counts.values_mut(), homes.values_mut()), 0);
+    for (at, &[home, key, count]) in absent.iter().enumerate().cancellable() {
+        buckets += usize::from(at == 0 || absent[at - 1][0] != home);
+        (columns.0[at], columns.1[at], columns.2[buckets - 1]) = (key, count as i32, home);
+    }
+    Ok([keys, counts, homes.slice_rows(0..buckets)])
+}
+
+fn counts_of<'a>(keys: &Tensor, counts: &'a Tensor) -> Result<&'a [i32]> {
+    ensure!(
+        counts.dtype() == DType::I32 && counts.shape() == keys.shape(),
+        "it needs an int32 count for each key"
+    );
+    Ok(counts.values())
+}
+
+/// Adds the sightings of absent keys, which are as [`list_absent`] gives them, and admits all that are due and have room.
 ///
-/// The order of the keys makes no difference. Gives the buckets whose keys have changed and those keys, every row's
-/// sightings, the slots that were taken, those of them that had been used before, and how many keys were admitted,
-/// evicted and refused.
+/// Gives the buckets whose keys have changed and those keys, every bucket's sightings, the slots that were taken, those of them that had
+/// been used before, those whose keys were evicted, and the keys that were refused. Each list is in order of bucket.
 pub fn admit_keys(
     keys: &Tensor,
-    rows: &Tensor,
+    counts: &Tensor,
     buckets: Buckets,
     step: i64,
     rule: Admission,
-) -> Result<[Tensor; 6]> {
-    let (keys, rows, homes) = (ids(keys)?, ids(rows)?, ids(buckets.homes)?);
+) -> Result<[Tensor; 7]> {
+    let (counts, keys, homes) = (counts_of(keys, counts)?, ids(keys)?, ids(buckets.homes)?);
     let ways = width(buckets.held, DType::I64, homes.len())?;
     let (ages, words) =
         (width(buckets.used, DType::I32, homes.len())?, width(buckets.sightings, DType::I32, homes.len())?);
-    ensure!(keys.len() == rows.len() && [0, ways].contains(&ages), "its inputs' lengths do not match");
+    ensure!([0, ways].contains(&ages), "its inputs' lengths do not match");
     ensure!(
         rule.buckets > 0 && rule.halve_every > 0,
         "the buckets and the steps between halvings must be positive"
     );
-    let (mut grouped, ends) = group(keys, rows, homes.len())?;
-    let mut sightings = buckets.sightings.values::<i32>().to_vec();
-    let (mut changed, mut new_held, mut taken, mut reused) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-    let (mut evicted, mut refused, mut seen, mut start) = (0, 0, Vec::new(), 0);
-    for (row, (&home, &end)) in homes.iter().zip(&ends).enumerate().cancellable() {
-        let mut counters = Counters::at(&mut sightings[row * words..][..words], step / rule.halve_every);
-        let own = &mut grouped[std::mem::replace(&mut start, end)..end];
-        own.sort_unstable();
+    let mut sightings = Tensor::scratch(DType::I32, &[homes.len(), words])?;
+    let all_counters = sightings.values_mut::<i32>();
+    cancel::copy(all_counters, buckets.sightings.values());
+    let [mut changed, mut new_held, mut taken, mut reused, mut evicted, mut refused] =
+        [const { Vec::new() }; _];
+    let (mut seen, halvings) = (Vec::new(), step / rule.halve_every);
+    let mut absent = keys
+        .iter()
+        .zip(counts)
+        .cancellable()
+        .map(|(&key, &count)| (home_of(key, rule.buckets), key, count))
+        .peekable();
+    for (row, &home) in homes.iter().enumerate().cancellable() {
+        let mut counters = Counters::at(&mut all_counters[row * words..][..words], halvings);
         seen.clear();
-        let tally = |same: &[i64]| (counters.take(same[0]) + same.len() as u64, same[0]);
-        seen.extend(own.chunk_by(|a, b| a == b).cancellable().map(tally));
+        while let Some((_, key, count)) = absent.next_if(|next| next.0 == home) {
+            seen.push((counters.take(key) + u64::from(count as u32), key));
+        }
         // If there is not room for all, the keys that are seen most come first.
         seen.sort_unstable_by_key(|&(count, key)| (std::cmp::Reverse(count), key));
         let (held, used) = (
             &buckets.held.values::<i64>()[row * ways..][..ways],
             &buckets.used.values::<i32>()[row * ages..][..ages],
         );
-        let is_free = |way: usize| {
-            held[way] == NO_KEY || (hash(held[way] as u64) as i64).rem_euclid(rule.buckets) != home
-        };
+        let is_free = |way: usize| held[way] == NO_KEY || home_of(held[way], rule.buckets) != home;
         let idle = |way: usize| used.get(way).map_or(0, |&used| (step as u32).wrapping_sub(used as u32));
         let before = taken.len();
         for &(count, key) in seen.iter().cancellable() {
@@ -139,10 +189,10 @@ pub fn admit_keys(
                     new_held[(changed.len() - 1) * ways + way] = key;
                     taken.push(slot(home, ways, way));
                     reused.extend((held[way] != NO_KEY).then_some(slot(home, ways, way)));
-                    evicted += i64::from(!is_free(way));
+                    evicted.extend((!is_free(way)).then_some(slot(home, ways, way)));
                     continue;
                 }
-                refused += 1;
+                refused.push(key);
             }
             counters.put(key, count, step);
         }
@@ -150,28 +200,12 @@ pub fn admit_keys(
     Ok([
         vector(&changed)?,
         Tensor::from_slice(&[changed.len(), ways], &new_held)?,
-        Tensor::from_slice(buckets.sightings.shape(), &sightings)?,
+        sightings,
         vector(&taken)?,
         vector(&reused)?,
-        vector(&[taken.len() as i64, evicted, refused])?,
+        vector(&evicted)?,
+        vector(&refused)?,
     ])
-}
-
-/// The keys in the order of their rows, and where each row's end.
-fn group(keys: &[i64], rows: &[i64], count: usize) -> Result<(Vec<i64>, Vec<usize>)> {
-    let mut next = vec![0; count + 1];
-    for &row in rows.iter().cancellable() {
-        ensure!((0..count as i64).contains(&row), "row {row} is out of range for {count} buckets");
-        next[row as usize + 1] += 1;
-    }
-    (0..count).for_each(|row| next[row + 1] += next[row]);
-    let mut grouped = vec![0; keys.len()];
-    for (&key, &row) in keys.iter().zip(rows).cancellable() {
-        grouped[next[row as usize]] = key;
-        next[row as usize] += 1;
-    }
-    next.truncate(count);
-    Ok((grouped, next))
 }
 
 /// One bucket's counters of sightings. Each has some bits of its key's hash, so keys seldom count for each other.
@@ -213,7 +247,11 @@ impl<'a> Counters<'a> {
     /// Takes the place of the lowest count. Ties go by a draw, so that no two keys can keep each other out.
     fn put(&mut self, key: i64, count: u64, step: i64) {
         let first = hash(key as u64 ^ hash(step as u64)) as usize % self.0.len().max(1);
-        if let Some(at) = (first..self.0.len()).chain(0..first).min_by_key(|&at| Self::count_in(self.0[at])) {
+        let (mut order, count_at) =
+            ((first..self.0.len()).chain(0..first), |&at: &usize| Self::count_in(self.0[at]));
+        if let Some(at) =
+            order.clone().find(|at| count_at(at) == 0).or_else(|| order.by_ref().min_by_key(count_at))
+        {
             self.0[at] = (Self::tag_of(key) | count.min(MOST_SIGHTINGS.into()) as u32) as i32;
         }
     }

@@ -54,7 +54,7 @@ pub use index::{
     add_to_segments, arange, gather, one_hot, repeat, scatter, segment_max, segment_sum, take_along_axis,
 };
 pub use isa::{Isa, vectorized};
-pub use keys::{Admission, Buckets, admit_keys, find_keys};
+pub use keys::{Admission, Buckets, admit_keys, find_keys, home_of, list_absent};
 pub use layer_norm::{NormRules, large_variance, layer_norm, layer_norm_gradient};
 pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};
 pub use matmul::{check_factors, matmul, sum_of_products, sum_over_stack};

@@ -14,12 +14,14 @@ mod tests;
 mod tree;
 
 pub(crate) use bags::{bytes_to_combine, bytes_to_pool, combine_bags, pool, runs};
-pub(crate) use combine::{combine, combine_one};
+pub(crate) use combine::{Sums, combine, combine_one};
 pub(crate) use directory::classify;
+pub(crate) use id_table::are_distinct;
 pub(crate) use products::sum_of_products;
 pub(crate) use route::{find, reroute, route, route_to_owners};
 pub(crate) use rows::{collect, concat, deal, divide, divide_by};
 use stepwise_program::Routing;
+use stepwise_tensor::kernels::home_of;
 use stepwise_tensor::{NO_ROW, Result, Tensor, TensorError};
 pub(crate) use stitch::{stitch, stitch_one};
 pub(crate) use tree::tree_sum;
@@ -45,6 +47,7 @@ fn alike_rows(tensors: &[Tensor]) -> Result<&Tensor> {
 /// That of `NO_ROW` is the one after the last.
 #[inline(always)]
 fn target_of(routing: &Routing, id: i64) -> Result<usize> {
+    let id = if routing.by_key { home_of(id, routing.sharding.rows as i64) } else { id };
     match usize::try_from(id) {
         Ok(row) if row < routing.sharding.rows => {
             Ok(routing.target_of_shard[routing.sharding.shard_of(row) as usize] as usize)

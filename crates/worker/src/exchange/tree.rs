@@ -1,5 +1,6 @@
 //! Sums in the one order that the graph allows: along the binary tree over replica indices.
 
+use smallvec::SmallVec;
 use stepwise_tensor::cancel::{self, STRETCH};
 use stepwise_tensor::sum::Addend;
 use stepwise_tensor::{Result, Tensor, copy_row, vectorized, with_addend};
@@ -11,14 +12,15 @@ const COLUMNS: usize = 32;
 
 /// Room for the partial sums along the left of the path to a leaf.
 pub(super) struct Tree<T, const WIDEST: usize = COLUMNS> {
-    partials: [[T; WIDEST]; u32::BITS as usize],
+    /// It grows as it is needed, since few sums go deep.
+    partials: SmallVec<[[T; WIDEST]; 8]>,
     /// The height at which each joins what is to its right.
     heights: [u32; u32::BITS as usize],
 }
 
 impl<T: Addend, const WIDEST: usize> Tree<T, WIDEST> {
     pub(super) fn new() -> Self {
-        Self { partials: [[T::ZERO; WIDEST]; _], heights: Default::default() }
+        Self { partials: SmallVec::new(), heights: Default::default() }
     }
 
     /// Sums `(leaf, term)` pairs, given in order of leaf, into `out`. Terms of one leaf add in sequence.
@@ -62,6 +64,9 @@ impl<T: Addend, const WIDEST: usize> Tree<T, WIDEST> {
                 while depth > 0 && self.heights[depth - 1] < height {
                     depth -= 1;
                     sum = add(columns(&self.partials[depth], 0), sum);
+                }
+                if depth == self.partials.len() {
+                    self.partials.push([T::ZERO; WIDEST]);
                 }
                 self.partials[depth][..N].copy_from_slice(&sum);
                 self.heights[depth] = height;

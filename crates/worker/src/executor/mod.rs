@@ -11,6 +11,7 @@ mod memory;
 mod perform;
 mod recorder;
 mod registers;
+mod row_updates;
 mod run;
 mod runs;
 mod schedule;

@@ -176,7 +176,9 @@ impl<'a> Finder<'a> {
         let mut finder = Self { flow, placement, updates, is_early, striped };
         for (id, node) in flow.nodes() {
             let waits = match node.op {
-                Op::Read(variable) | Op::Lookup(variable) => flow.late_variables[variable.index()],
+                Op::Read(variable) | Op::Lookup(variable) | Op::FindKeys(variable) => {
+                    flow.late_variables[variable.index()]
+                }
                 Op::Update(..) | Op::SumRows { .. } | Op::ReplicaSum => true,
                 _ => false,
             };

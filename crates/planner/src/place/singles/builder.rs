@@ -141,7 +141,7 @@ impl Builder<'_, '_> {
             self.problem.units[unit].bytes += OLD_VERSIONS * shard_bytes(&[flow.graph.variable(variable)], 0);
         }
         job.is_read = matches!(node.op, Op::Read(_));
-        job.chained |= matches!(node.op, Op::Read(variable) | Op::Lookup(variable) if flow.late_variables[variable.index()]);
+        job.chained |= matches!(node.op, Op::Read(variable) | Op::Lookup(variable) | Op::FindKeys(variable) if flow.late_variables[variable.index()]);
         let first = self.problem.products.len();
         job.outputs = first..first + node.outputs.len() + 1;
         self.first_products[id.index()] = Some(first);

@@ -9,6 +9,7 @@ mod block;
 mod grouping;
 #[cfg(test)]
 mod tests;
+mod updates;
 
 use std::sync::Arc;
 
@@ -87,7 +88,8 @@ impl Tables {
                     for (slot, constant) in self.plain.instructions.iter().filter_map(as_constant) {
                         steady[slot.index()] = Some(Form::of(constant));
                     }
-                    let fused = grouping::fuse(&self.plain, steady);
+                    let updating = updates::fuse(&self.plain, steady);
+                    let fused = grouping::fuse(updating.as_ref().unwrap_or(&self.plain), steady).or(updating);
                     self.stage = Stage::Settled(fused.map_or_else(|| self.plain.clone(), Arc::new));
                 }
             }
