@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use stepwise_tensor::{DType, Result, Tensor, prefetch, rows_ahead, with_row_bytes};
+use stepwise_tensor::{DType, Result, Tensor, prefetch, prefetch_output, rows_ahead, with_row_bytes};
 
 use super::changes::Bitmap;
 use super::snapshot::Snapshot;
@@ -195,6 +195,7 @@ pub(super) fn gather_fetched(value: &Tensor, rows: &[usize], out: &mut [u8], ahe
             for (at, (out, &own)) in out.chunks_exact_mut(width.max(1)).zip(rows).enumerate() {
                 if let Some(&coming) = rows.get(at + ahead).filter(|_| ahead > 0) {
                     prefetch(row(coming));
+                    prefetch_output(out);
                 }
                 stepwise_tensor::copy_row(out, row(own));
             }

@@ -25,7 +25,7 @@ pub use error::{Result, TensorError};
 pub use form::Form;
 pub use kernels::vectorized;
 pub use rows::{
-    ColdBuffer, ColdWriter, NO_ROW, copy_row, prefetch, prefetch_all, prefetch_end, rows_ahead,
-    with_row_bytes,
+    ColdBuffer, ColdWriter, NO_ROW, copy_row, prefetch, prefetch_all, prefetch_end, prefetch_output,
+    rows_ahead, with_row_bytes,
 };
 pub use tensor::{MAX_RANK, Shape, Tensor};

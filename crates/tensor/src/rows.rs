@@ -32,6 +32,21 @@ pub fn prefetch(row: &[u8]) {
     }
 }
 
+/// Starts claiming the lines that a loop which is writing `row` will come to soon. Other cores may still hold them from an earlier step,
+/// and stores wait for that one after another.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+pub fn prefetch_output<T>(row: &[T]) {
+    for line in 0..size_of_val(row).min(512) / 64 {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: it is only a hint, which a processor that lacks it skips.
+        unsafe {
+            let address = row.as_ptr().cast::<u8>().wrapping_add(2048 + 64 * line);
+            std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+        }
+    }
+}
+
 /// How many rows of this many bytes to [`prefetch`] ahead, so that enough misses are in flight to hide the memory's latency.
 #[inline(always)]
 pub fn rows_ahead(row_bytes: usize) -> usize {

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use stepwise_tensor::cancel::Counter;
 use stepwise_tensor::sum::Addend;
-use stepwise_tensor::{DType, Result, Shape, Tensor, prefetch, rows_ahead, vectorized, with_addend};
+use stepwise_tensor::{
+    DType, Result, Shape, Tensor, prefetch, prefetch_output, rows_ahead, vectorized, with_addend,
+};
 
 use super::map::Map;
 use super::tree::Tree;
@@ -168,6 +170,7 @@ fn sum_rows<'a, T: Addend, const COLUMNS: usize>(
                 (leaves[mentions[at][0] as usize], &term(mentions[at])[..width])
             },
         );
+        prefetch_output(sum);
         tree.sum(sum, terms);
     }
 }

@@ -2,7 +2,9 @@
 
 use smallvec::SmallVec;
 use stepwise_tensor::cancel::Counter;
-use stepwise_tensor::{Result, Shape, Tensor, copy_row, prefetch, rows_ahead, with_row_bytes};
+use stepwise_tensor::{
+    Result, Shape, Tensor, copy_row, prefetch, prefetch_output, rows_ahead, with_row_bytes,
+};
 
 use super::map::Map;
 use super::{alike_rows, cut, mismatch};
@@ -53,6 +55,7 @@ fn pick_rows(map: &Map, picks: &[[u32; 2]], mut shape: Shape, targets: &[Tensor]
                 if let Some(&later) = picks.get(at + ahead) {
                     prefetch(row(later));
                 }
+                prefetch_output(out);
                 copy_row(out, row(pick));
             }
         },
