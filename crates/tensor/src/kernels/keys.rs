@@ -197,6 +197,8 @@ pub fn admit_keys(
             counters.put(key, count, step);
         }
     }
+    // A key whose bucket was not given in its turn has no room either.
+    refused.extend(absent.map(|(_, key, _)| key));
     Ok([
         vector(&changed)?,
         Tensor::from_slice(&[changed.len(), ways], &new_held)?,
