@@ -10,7 +10,7 @@ from stepwise._fit.report import FitReport
 from stepwise._graph import habits as _habits
 from stepwise._graph.conditions import when
 from stepwise._graph.control import cond, scan, while_loop
-from stepwise._graph.dtypes import bool_, float32, float64, int32, int64
+from stepwise._graph.dtypes import bfloat16, bool_, float16, float32, float64, int32, int64
 from stepwise._graph.gradients import SparseRows, grad, grad_or_none
 from stepwise._graph.graph import Graph
 from stepwise._graph.replicas import (
@@ -113,12 +113,14 @@ __all__ = [
     "all_mean",
     "all_sum",
     "allow",
+    "bfloat16",
     "bool_",
     "cond",
     "connect",
     "data",
     "drain",
     "fit",
+    "float16",
     "float32",
     "float64",
     "grad",
@@ -140,7 +142,8 @@ __all__ = [
     "revoke",
     "scan",
     "schedules",
-    "serial", "serving",
+    "serial",
+    "serving",
     "when",
     "while_loop",
 ]  # fmt: skip

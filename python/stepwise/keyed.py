@@ -241,7 +241,7 @@ class KeyedEmbedding:
         draw = sw.random.uniform if init.distribution == "Uniform" else sw.random.normal
         seed = zlib.crc32(init.encode(variable.name, variable.shape).encode())
         shape, parameters = (count, *variable.shape[1:]), init.parameters(variable.shape).values()
-        return draw(shape, *parameters, seed=seed, counter=self._step, dtype=variable.dtype)
+        return draw(shape, *parameters, seed=seed, counter=self._step, dtype=variable.computed_dtype)
 
 
 class _Upkeep(Implied):

@@ -45,7 +45,7 @@ def embedding_bag(
         wanted = "at least one axis" if lengths is None else "just one axis if there are lengths"
         raise sw.GraphError(f"embedding_bag: the ids need {wanted}, and have {id_axes}", "embedding_bag")
     if weights is not None:
-        rows = rows * sw.asarray(weights, table.dtype)[(..., *within_row)]
+        rows = rows * sw.asarray(weights, rows.dtype)[(..., *within_row)]
     if lengths is None:
         sums = rows.sum(id_axes - 1)
         return sums if mode == "sum" else sums / sw.asarray(sw.size(ids, -1), rows.dtype).clip(1)

@@ -13,7 +13,7 @@ from __future__ import annotations
 import math
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, SupportsFloat
 
 import numpy as np
@@ -42,6 +42,8 @@ class Rows:
     ids: sw.Tensor | None
     _checks_finite: bool = False
     _is_checked: bool = False
+    _put_off: dict[str, sw.Tensor] = field(default_factory=dict)
+    """What goes with the next addition to a 16-bit variable, which can take only one."""
 
     def checked(self, variable: sw.Variable, value: sw.Tensor) -> sw.Tensor:
         """`value`, which is made from the gradient of `variable`, behind a check that it is finite.
@@ -54,9 +56,12 @@ class Rows:
         return sw.check_finite(value, message) if self._checks_finite else value
 
     def _add_checked(self, variable: sw.Variable, change: sw.Tensor) -> sw.Update:
-        """`add`, behind a check of what a finite gradient does not vouch for."""
+        return self.add(variable, self._checked_change(variable, change))
+
+    def _checked_change(self, variable: sw.Variable, change: sw.Tensor) -> sw.Tensor:
+        """`change`, behind a check of what a finite gradient does not vouch for."""
         message = f"the change to {variable.name!r} is not finite: look at the learning rate and the state"
-        return self.add(variable, sw.check_finite(change, message) if self._checks_finite else change)
+        return sw.check_finite(change, message) if self._checks_finite else change
 
     def read(self, variable: sw.Variable) -> sw.Tensor:
         """These rows of `variable`."""
@@ -68,6 +73,8 @@ class Rows:
 
     def add(self, variable: sw.Variable, value: sw.Tensor) -> sw.Update:
         """Adds to these rows of `variable`."""
+        if variable.name in self._put_off:
+            value = self._put_off.pop(variable.name) + value
         return variable.add(value) if self.ids is None else variable.scatter_add(self.ids, value)
 
 
@@ -206,7 +213,9 @@ class Optimizer:
             )
         loss.graph._losses.add(loss)
         if variables is None:
-            variables = [v for v in loss.graph.variables.values() if v.trainable and v.dtype.kind == "f"]
+            variables = [
+                v for v in loss.graph.variables.values() if v.trainable and v.computed_dtype.kind == "f"
+            ]
         variables = [variables] if isinstance(variables, sw.Variable) else list(dict.fromkeys(variables))
         found = zip(variables, sw.grad_or_none(loss, variables), strict=True)
         gradients = {variable: gradient for variable, gradient in found if gradient is not None}
@@ -246,7 +255,7 @@ class Optimizer:
                 raise graph_error("optimizer", f"it will not train {variable.name!r}: {variable._refusal}")
             variable._used_as("Weight")
             ids, values = _rows_of(gradient, variable)
-            rows, values = Rows(ids, check_finite), sw.asarray(values, variable.dtype)
+            rows, values = Rows(ids, check_finite), sw.asarray(values, variable.computed_dtype)
             if self.weight_decay:
                 values += self.weight_decay * rows.read(variable)
             own = list(self.update(variable, rows, values))
@@ -276,7 +285,7 @@ class Optimizer:
             return variable.graph.variable(
                 f"{variable.name}/{name}",
                 shape,
-                dtype or variable.dtype,
+                dtype or variable.computed_dtype,
                 init,
                 variable.shards if shape else 1,
                 trainable=False,
@@ -286,7 +295,7 @@ class Optimizer:
     def rate(self, variable: sw.Variable) -> float | sw.Tensor:
         """The learning rate, in a form that does not widen the variable's type."""
         rate = self.learning_rate
-        return rate.astype(variable.dtype) if isinstance(rate, sw.Tensor) else float(rate)
+        return rate.astype(variable.computed_dtype) if isinstance(rate, sw.Tensor) else float(rate)
 
 
 class SGD(Optimizer):
@@ -386,7 +395,9 @@ class Adam(Optimizer):
         mean = self.beta1 * rows.read(first) + (1 - self.beta1) * gradient
         power = self.beta2 * rows.read(second) + (1 - self.beta2) * sw.square(gradient)
         power = rows.checked(variable, power)
-        bias1, bias2 = ((1 - beta ** (steps + 1)).astype(variable.dtype) for beta in (self.beta1, self.beta2))
+        bias1, bias2 = (
+            (1 - beta ** (steps + 1)).astype(variable.computed_dtype) for beta in (self.beta1, self.beta2)
+        )
         change = (-self.rate(variable) / bias1) * mean / _divisor(sw.sqrt(power / bias2), self.epsilon)
         return [
             rows.assign(first, mean),
@@ -413,4 +424,7 @@ class AdamW(Adam):
 
     def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
         decay = -self.rate(variable) * self.decoupled_decay * rows.read(variable)
+        if variable.dtype != variable.computed_dtype:
+            rows._put_off[variable.name] = rows._checked_change(variable, decay)
+            return super().update(variable, rows, gradient)
         return [rows._add_checked(variable, decay), *super().update(variable, rows, gradient)]

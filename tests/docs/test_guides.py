@@ -23,6 +23,7 @@ from stepwise._local import executable
         "docs/serving.md",
         "docs/warm-starts.md",
         "docs/keyed-tables.md",
+        "docs/half-precision.md",
         "docs/placement.md",
     ],
 )

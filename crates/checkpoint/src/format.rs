@@ -20,12 +20,14 @@ const LENGTH_BYTES: usize = size_of::<u64>();
 const MAX_HEADER_BYTES: usize = 2 * BLOCK_BYTES;
 /// So many bytes from the start of a part are sure to include its header.
 pub(crate) const LONGEST_HEAD_BYTES: usize = LENGTH_BYTES + MAX_HEADER_BYTES;
-const DTYPE_NAMES: [(DType, &str); 5] = [
+const DTYPE_NAMES: [(DType, &str); 7] = [
     (DType::Bool, "BOOL"),
     (DType::I32, "I32"),
     (DType::I64, "I64"),
     (DType::F32, "F32"),
     (DType::F64, "F64"),
+    (DType::F16, "F16"),
+    (DType::BF16, "BF16"),
 ];
 
 #[derive(Serialize, Deserialize)]

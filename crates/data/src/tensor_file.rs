@@ -194,27 +194,25 @@ impl TensorRead {
         data_start: u64,
     ) -> std::result::Result<Tensor, String> {
         let name = &self.tensor;
-        let widen: Option<fn([u8; 2]) -> f32> = match entry.dtype.as_str() {
-            "F16" => Some(|bytes| half::f16::from_le_bytes(bytes).to_f32()),
-            "BF16" => Some(|bytes| half::bf16::from_le_bytes(bytes).to_f32()),
-            _ => None,
-        };
-        let dtype = match entry.dtype.as_str() {
-            _ if widen.is_some() && self.dtype.is_float() => self.dtype,
+        let stored = match entry.dtype.as_str() {
             "BOOL" => DType::Bool,
             "I32" => DType::I32,
             "I64" => DType::I64,
+            "F16" => DType::F16,
+            "BF16" => DType::BF16,
             "F32" => DType::F32,
             "F64" => DType::F64,
             other => return Err(format!("'{name}' holds {other}, and the variable {}", self.dtype)),
         };
+        let ends = [stored, self.dtype];
+        let is_converted =
+            ends != ends.map(DType::widened) && ends.iter().all(|end| end.widened().is_float());
+        let dtype = if is_converted { self.dtype } else { stored };
         self.fit
             .check((dtype, &entry.shape), (self.dtype, &self.shape))
             .map_err(|why| format!("'{name}' {why}"))?;
         let (start, end) = entry.data_offsets;
-        // How many times larger an element is in the variable than in the file.
-        let ratio = widen.map_or(1, |_| dtype.size() / size_of::<half::f16>());
-        let bytes = Tensor::bytes_for(dtype, &entry.shape).map_err(|error| error.to_string())? / ratio;
+        let bytes = Tensor::bytes_for(stored, &entry.shape).map_err(|error| error.to_string())?;
         if end.checked_sub(start) != Some(bytes as u64) || end > object.bytes - data_start {
             return Err(format!("'{name}' does not fit its place, so the file is damaged or cut short"));
         }
@@ -222,19 +220,17 @@ impl TensorRead {
         let rows = self.rows.start.min(shape[0])..self.rows.end.min(shape[0]);
         shape[0] = rows.len();
         let mut values = Tensor::private(dtype, &shape).map_err(|error| error.to_string())?;
-        let mut offset = data_start + start + (rows.start * values.row_bytes() / ratio) as u64;
-        for chunk in values.bytes_mut().chunks_mut(READ_BYTES) {
-            let end = offset + (chunk.len() / ratio) as u64;
+        let mut offset =
+            data_start + start + (rows.start * values.row_bytes() / dtype.size() * stored.size()) as u64;
+        for chunk in
+            values.bytes_mut().chunks_mut(READ_BYTES / stored.size().max(dtype.size()) * dtype.size())
+        {
+            let end = offset + (chunk.len() / dtype.size() * stored.size()) as u64;
             let read = object.read(offset..end).map_err(|error| error.to_string())?;
-            match widen {
-                None => chunk.copy_from_slice(&read),
-                Some(widen) => {
-                    for (to, &from) in chunk.chunks_exact_mut(dtype.size()).zip(read.as_chunks().0) {
-                        match dtype {
-                            DType::F32 => to.copy_from_slice(&widen(from).to_le_bytes()),
-                            _ => to.copy_from_slice(&f64::from(widen(from)).to_le_bytes()),
-                        }
-                    }
+            match stored == dtype {
+                true => chunk.copy_from_slice(&read),
+                false => {
+                    convert((stored, &read), (dtype, chunk)).map_err(|error| format!("'{name}' {error}"))?
                 }
             }
             offset = end;
@@ -248,6 +244,26 @@ impl TensorRead {
             Err(error) => Err(error.to_string()),
         }
     }
+}
+
+/// Casts floats a few at a time, and refuses any that would become infinite.
+fn convert((from, source): (DType, &[u8]), (to, target): (DType, &mut [u8])) -> stepwise_tensor::Result<()> {
+    use stepwise_tensor::kernels::cast;
+    const AT_A_TIME: usize = 4096;
+    let infinities = |x: &Tensor| {
+        cast(x, DType::F64).map(|wide| wide.values::<f64>().iter().filter(|x| x.is_infinite()).count())
+    };
+    for (source, target) in
+        source.chunks(AT_A_TIME * from.size()).zip(target.chunks_mut(AT_A_TIME * to.size()))
+    {
+        let mut values = Tensor::private(from, &[source.len() / from.size()])?;
+        values.bytes_mut().copy_from_slice(source);
+        let converted = cast(&values, to)?;
+        let fits = to.is_float() || infinities(&converted)? == infinities(&values)?;
+        stepwise_tensor::ensure!(fits, "has a value that is too large for {to}");
+        target.copy_from_slice(converted.bytes());
+    }
+    Ok(())
 }
 
 impl HeaderCache {

@@ -146,7 +146,11 @@ fn check_size(ty: &TensorType) -> Result<()> {
 }
 
 fn check_summable(dtype: DType) -> Result<()> {
-    if dtype == DType::Bool { Err("booleans cannot be added".into()) } else { Ok(()) }
+    match dtype {
+        DType::Bool => Err("booleans cannot be added".into()),
+        DType::F16 | DType::BF16 => Err(format!("{dtype} values are added as float32")),
+        _ => Ok(()),
+    }
 }
 
 fn first_dim(ty: &TensorType) -> Result<Dim> {
@@ -231,9 +235,10 @@ fn check_keys(buckets: &Variable, keys: &TensorType) -> Result<()> {
 }
 
 fn sum_rows_types(variable: &Variable, ids: &TensorType, values: &TensorType) -> Result<Vec<TensorType>> {
-    check_summable(variable.dtype)?;
-    check_rows(table_of(variable), ids, values)?;
+    let table = (variable.dtype.widened(), &variable.shape[..]);
+    check_summable(table.0)?;
+    check_rows(table, ids, values)?;
     let distinct = TensorType { dtype: DType::I64, dims: vec![Dim::Unknown] };
-    let sums = rows_type(table_of(variable), &distinct)?;
+    let sums = rows_type(table, &distinct)?;
     Ok(vec![distinct, sums])
 }

@@ -59,10 +59,10 @@ impl Initializer {
                 tensor.bytes_mut().copy_from_slice(value.slice_rows(rows.clone()).bytes())
             }
             Self::Uniform { low, high, seed, .. } => {
-                Stream::new(seed).fill_uniform(&mut tensor, first as u64, low, high)?
+                draw(&mut tensor, first, |part, at| Stream::new(seed).fill_uniform(part, at, low, high))?
             }
             Self::Normal { mean, std, seed, .. } => {
-                Stream::new(seed).fill_normal(&mut tensor, first as u64, mean, std)?
+                draw(&mut tensor, first, |part, at| Stream::new(seed).fill_normal(part, at, mean, std))?
             }
         }
         if let Some(row) = self.zero_row().filter(|row| rows.contains(row)) {
@@ -106,7 +106,9 @@ impl Initializer {
             Self::Value(ref value) => {
                 format!("{} cannot start as {}", TensorType::fixed(dtype, shape), TensorType::of(value))
             }
-            _ if !dtype.is_float() => format!("a random initializer needs a float type, not {dtype}"),
+            _ if !dtype.widened().is_float() => {
+                format!("a random initializer needs a float type, not {dtype}")
+            }
             Self::Uniform { low, high, .. } if low <= high && (high - low).is_finite() => return Ok(()),
             Self::Uniform { low, high, .. } => format!("{low} to {high} is not a finite range"),
             Self::Normal { mean, std, .. } if mean.is_finite() && std.is_finite() && std >= 0.0 => {
@@ -118,6 +120,21 @@ impl Initializer {
         };
         Err(TensorError::Mismatch(problem))
     }
+}
+
+/// Has `fill` write the elements from position `first` on. A 16-bit type gets those of float32, rounded a few at a time.
+fn draw(tensor: &mut Tensor, first: usize, fill: impl Fn(&mut Tensor, u64) -> Result<()>) -> Result<()> {
+    const AT_A_TIME: usize = 4096;
+    let dtype = tensor.dtype();
+    if dtype == dtype.widened() {
+        return fill(tensor, first as u64);
+    }
+    for (index, target) in tensor.bytes_mut().chunks_mut(AT_A_TIME * dtype.size()).enumerate() {
+        let mut wide = Tensor::private(dtype.widened(), &[target.len() / dtype.size()])?;
+        fill(&mut wide, (first + index * AT_A_TIME) as u64)?;
+        target.copy_from_slice(stepwise_tensor::kernels::cast(&wide, dtype)?.bytes());
+    }
+    Ok(())
 }
 
 /// Fills `target` with copies of `element`, doubling the filled part so that each copy is a long one.

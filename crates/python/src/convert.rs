@@ -5,9 +5,9 @@ use numpy::{
 };
 use pyo3::exceptions::{PyMemoryError, PyTypeError};
 use pyo3::prelude::*;
-use stepwise_tensor::{DType, Element, Tensor};
+use stepwise_tensor::{DType, Element, Tensor, bf16, f16};
 
-/// A copy of a NumPy array of one of the five supported types.
+/// A copy of a NumPy array of one of the supported types.
 pub(crate) fn to_tensor(array: &Bound<'_, PyAny>) -> PyResult<Tensor> {
     let array = array.cast::<PyUntypedArray>()?;
     let dtype = array.dtype();
@@ -16,6 +16,8 @@ pub(crate) fn to_tensor(array: &Bound<'_, PyAny>) -> PyResult<Tensor> {
         (b'b', 1) => copy::<u8>(&array.call_method1("view", ("uint8",))?),
         (b'i', 4) => copy::<i32>(array),
         (b'i', 8) => copy::<i64>(array),
+        (b'f', 2) => copy::<f16>(array),
+        (b'V', 2) => copy::<bf16>(array),
         (b'f', 4) => copy::<f32>(array),
         (b'f', 8) => copy::<f64>(array),
         _ => Err(PyTypeError::new_err(format!("a tensor cannot hold {dtype}"))),
@@ -45,6 +47,8 @@ pub(crate) fn to_numpy<'py>(py: Python<'py>, tensor: &Tensor) -> PyResult<Bound<
         DType::Bool => shaped(py, &tensor.bytes().iter().map(|&byte| byte != 0).collect::<Vec<_>>(), shape),
         DType::I32 => shaped(py, tensor.values::<i32>(), shape),
         DType::I64 => shaped(py, tensor.values::<i64>(), shape),
+        DType::F16 => shaped(py, tensor.values::<f16>(), shape),
+        DType::BF16 => shaped(py, tensor.values::<bf16>(), shape),
         DType::F32 => shaped(py, tensor.values::<f32>(), shape),
         DType::F64 => shaped(py, tensor.values::<f64>(), shape),
     }

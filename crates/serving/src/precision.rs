@@ -43,6 +43,8 @@ impl Precision {
             (DType::F32, Self::Bfloat16) => Type::Bfloat16,
             (DType::F32, Self::Float16) => Type::Float16,
             (DType::F64, _) => Type::Float64,
+            (DType::F16, _) => Type::Float16,
+            (DType::BF16, _) => Type::Bfloat16,
             (DType::I32, _) => Type::Int32,
             (DType::I64, _) => Type::Int64,
             (DType::Bool, _) => Type::Bool,

@@ -18,16 +18,26 @@ pub enum DType {
     /// Double precision.
     #[serde(rename = "float64")]
     F64,
+    /// IEEE half precision. Like the next, it only holds values: a graph casts them to compute.
+    #[serde(rename = "float16")]
+    F16,
+    /// The upper half of a float32.
+    #[serde(rename = "bfloat16")]
+    BF16,
 }
 
 impl DType {
     /// Every type.
-    pub const ALL: [Self; 5] = [Self::Bool, Self::I32, Self::I64, Self::F32, Self::F64];
+    pub const ALL: [Self; 7] =
+        [Self::Bool, Self::I32, Self::I64, Self::F32, Self::F64, Self::F16, Self::BF16];
+    /// Those that operations compute in.
+    pub const COMPUTED: [Self; 5] = [Self::Bool, Self::I32, Self::I64, Self::F32, Self::F64];
 
     /// Bytes in one element.
     pub const fn size(self) -> usize {
         match self {
             Self::Bool => 1,
+            Self::F16 | Self::BF16 => 2,
             Self::I32 | Self::F32 => 4,
             Self::I64 | Self::F64 => 8,
         }
@@ -41,10 +51,17 @@ impl DType {
             Self::I64 => "int64",
             Self::F32 => "float32",
             Self::F64 => "float64",
+            Self::F16 => "float16",
+            Self::BF16 => "bfloat16",
         }
     }
 
-    /// Whether gradients flow through the type.
+    /// The type that its values are computed in, and that its gradients have.
+    pub const fn widened(self) -> Self {
+        if matches!(self, Self::F16 | Self::BF16) { Self::F32 } else { self }
+    }
+
+    /// Whether it is a float that operations compute in.
     pub const fn is_float(self) -> bool {
         matches!(self, Self::F32 | Self::F64)
     }
@@ -72,4 +89,4 @@ macro_rules! elements {
         $(impl Element for $type { const DTYPE: DType = DType::$dtype; })*
     };
 }
-elements!(u8 => Bool, i32 => I32, i64 => I64, f32 => F32, f64 => F64);
+elements!(u8 => Bool, i32 => I32, i64 => I64, f32 => F32, f64 => F64, half::f16 => F16, half::bf16 => BF16);

@@ -23,6 +23,7 @@ pub use buffer::{Memory, Pool, is_in_pool, leave_pool_room, limit_tensor_bytes, 
 pub use dtype::{DType, Element};
 pub use error::{Result, TensorError};
 pub use form::Form;
+pub use half::{bf16, f16};
 pub use kernels::vectorized;
 pub use rows::{
     ColdBuffer, ColdWriter, NO_ROW, copy_row, prefetch, prefetch_all, prefetch_end, prefetch_output,

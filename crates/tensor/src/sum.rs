@@ -7,7 +7,7 @@ pub use crate::kernels::{Number as Addend, accumulate as add};
 #[macro_export]
 macro_rules! with_addend {
     ($dtype:expr, $T:ident => $body:expr) => {
-        $crate::with_addend!($dtype, $T, $body, Bool u8, I32 i32, I64 i64, F32 f32, F64 f64)
+        $crate::with_addend!($dtype, $T, $body, Bool u8, I32 i32, I64 i64, F32 f32, F64 f64, F16 $crate::f16, BF16 $crate::bf16)
     };
     ($dtype:expr, $T:ident, $body:expr, $($tag:ident $type:ty),*) => {
         match $dtype {$(

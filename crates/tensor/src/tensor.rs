@@ -299,6 +299,8 @@ impl std::fmt::Debug for Tensor {
             DType::I32 => self.values::<i32>()[..shown].fmt(f),
             DType::I64 => self.values::<i64>()[..shown].fmt(f),
             DType::F32 => self.values::<f32>()[..shown].fmt(f),
+            DType::F16 => self.values::<half::f16>()[..shown].fmt(f),
+            DType::BF16 => self.values::<half::bf16>()[..shown].fmt(f),
             DType::F64 => self.values::<f64>()[..shown].fmt(f),
         }?;
         f.write_str(if self.len() > SHOWN { "…" } else { "" })

@@ -33,7 +33,7 @@ from stepwise._graph.nodes import (
     setting,
 )
 from stepwise._graph.origin import user_line
-from stepwise._graph.tensor import Shape, Tensor, emit, emit_all
+from stepwise._graph.tensor import Shape, Tensor, emit
 
 Type = tuple[np.dtype, Shape]
 _names = itertools.count()
@@ -276,7 +276,8 @@ class _Region:
         op, captures, after = nodes.native.outline(encode(kind), self._native(arguments), values, user_line())
         captures = [(self._crossed.get(node, node), output) for node, output in captures]
         with nodes.scoped(after=tuple({*after, *(nodes.scope or Scope()).after})):
-            outputs = emit_all(op, [*leading, *map(self._tensor, captures)], nodes)
+            added = nodes.add(op, [*map(nodes.value, leading), *captures])
+        outputs = [Tensor(nodes, added, output) for output in range(len(added[2]))]
         if outputs:
             parameters = [nodes.value(x.parameter.tensor)[0] for x in arguments]
             traced = [node for body in values for node, _ in body]

@@ -1,9 +1,10 @@
-"""The five element types, and NumPy's rules for mixing them."""
+"""The element types, and NumPy's rules for mixing them."""
 
 from __future__ import annotations
 
 from typing import Any
 
+import ml_dtypes
 import numpy as np
 
 from stepwise._graph.origin import graph_error
@@ -11,16 +12,23 @@ from stepwise._graph.origin import graph_error
 bool_, int32, int64, float32, float64 = map(np.dtype, ("bool", "int32", "int64", "float32", "float64"))
 BY_NAME = {dtype.name: dtype for dtype in (bool_, int32, int64, float32, float64)}
 NAMES = {dtype: name for name, dtype in BY_NAME.items()}
+"""The five types that operations compute in."""
+HALVES = float16, bfloat16 = np.dtype("float16"), np.dtype(ml_dtypes.bfloat16)
+"""Those that only hold values. Operations read them as float32."""
+STORED = BY_NAME | {dtype.name: dtype for dtype in HALVES}
+WIDENED = {dtype: float32 if dtype in HALVES else dtype for dtype in STORED.values()}
 
 
-def as_dtype(dtype: Any, operation: str) -> np.dtype:
-    """One of the five types, from anything that NumPy takes for a type."""
+def as_dtype(dtype: Any, operation: str, stored: bool = False) -> np.dtype:
+    """One of the five types, or with `stored` a 16-bit one, from anything that NumPy takes for a type."""
+    allowed, advice = STORED if stored else BY_NAME, ""
     try:
-        if dtype is not None and np.dtype(dtype) in NAMES:
+        if dtype is not None and np.dtype(dtype) in allowed.values():
             return np.dtype(dtype)
+        advice = ". Use float32, and then astype" if np.dtype(dtype) in HALVES else ""
     except (TypeError, ValueError, SyntaxError):
         pass
-    raise graph_error(operation, f"the type must be one of {', '.join(BY_NAME)}, not {dtype!r}")
+    raise graph_error(operation, f"the type must be one of {', '.join(allowed)}, not {dtype!r}{advice}")
 
 
 def to_array(value: Any, dtype: np.dtype | None = None) -> np.ndarray:
@@ -36,6 +44,8 @@ def to_array(value: Any, dtype: np.dtype | None = None) -> np.ndarray:
         )
     except (TypeError, OverflowError, BufferError, RuntimeError) as error:
         raise ValueError(str(error)) from None
+    if array.dtype == bfloat16:
+        return array if dtype is not None and dtype == bfloat16 else to_array(array.astype(float32), dtype)
     if array.dtype.kind not in "biuf":
         advice = ": call it" if callable(value) else ""
         raise ValueError(f"{value!r:.80} is not an array of numbers that a tensor can hold{advice}")
@@ -45,6 +55,12 @@ def to_array(value: Any, dtype: np.dtype | None = None) -> np.ndarray:
         dtype = next((holder for holder in holders if np.can_cast(array.dtype, holder)), widest)
     if array.dtype == dtype:
         return array
+    if dtype in HALVES:
+        with np.errstate(over="ignore", invalid="ignore"):
+            converted = array.astype(float32, copy=False).astype(dtype)
+        if (np.isinf(converted) & np.isfinite(array)).any():
+            raise ValueError(f"some of the values do not fit in {dtype}")
+        return converted
     if array.size and array.dtype.kind == "f" and dtype.kind != "f":
         raise ValueError(f"{array.dtype} values do not convert to {dtype} without a cast")
     with np.errstate(over="ignore"):

@@ -110,7 +110,7 @@ class Graph:
         operation = f"input {name!r}"
         if not isinstance(name, str):
             raise graph_error(operation, "a name is a string")
-        shape, dtype = as_lengths(shape, operation, free=True), dtypes.as_dtype(dtype, operation)
+        shape, dtype = as_lengths(shape, operation, free=True), dtypes.as_dtype(dtype, operation, stored=True)
         if (existing := self.inputs.get(name)) is not None:
             if (existing.shape, existing.dtype) != (shape, dtype):
                 raise graph_error(
@@ -125,7 +125,7 @@ class Graph:
 
     def constant(self, value: Any, dtype: Any = None) -> Tensor:
         """A fixed tensor. Arrays and numbers become constants by themselves wherever they meet a tensor."""
-        dtype = None if dtype is None else dtypes.as_dtype(dtype, "constant")
+        dtype = None if dtype is None else dtypes.as_dtype(dtype, "constant", stored=True)
         return constant(value, dtype, "constant", self._nodes)
 
     def variable(
@@ -152,7 +152,7 @@ class Graph:
         operation = f"variable {name!r}"
         if not isinstance(name, str):
             raise graph_error(operation, "a name is a string")
-        shape, dtype = as_lengths(shape, operation), dtypes.as_dtype(dtype, operation)
+        shape, dtype = as_lengths(shape, operation), dtypes.as_dtype(dtype, operation, stored=True)
         shards = as_int(shards, operation, "shards", range(1, 2**32))
         copies = self.copies if copies is None else as_int(copies, operation, "copies", range(1, 3))
         existing = self.variables.get(name)

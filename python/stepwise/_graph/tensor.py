@@ -9,7 +9,7 @@ import numpy as np
 
 import stepwise as sw
 from stepwise._graph import dtypes
-from stepwise._graph.nodes import Described, Nodes, Operation, host
+from stepwise._graph.nodes import Described, Nodes, Operation, encode, host
 from stepwise._graph.origin import graph_error
 
 if TYPE_CHECKING:
@@ -79,7 +79,7 @@ class Tensor:
         self._nodes, self._output = nodes, output
         self._node, self.replicas, outputs = described
         dtype, self.shape = outputs[output]
-        self.dtype = dtypes.BY_NAME[dtype]
+        self.dtype = dtypes.STORED[dtype]
 
     def _settle(self) -> Nodes:
         """The nodes that hold it now, which for a draft may have changed."""
@@ -197,14 +197,30 @@ class Tensor:
         return f"Tensor({self.dtype}, shape={self.shape}{replicas})"
 
 
+def cast(x: Tensor, dtype: np.dtype) -> Tensor:
+    """`x` in another type."""
+    if x.dtype == dtype:
+        return x
+    nodes = host([x])
+    return Tensor(nodes, nodes.add(_CASTS[dtype], [nodes.value(x)]))
+
+
+_CASTS = {dtype: encode({"Pure": {"cast": {"dtype": name}}}) for name, dtype in dtypes.STORED.items()}
+
+
+def widened(x: Tensor) -> Tensor:
+    """`x` as operations read it: in float32, if it has 16 bits."""
+    return cast(x, dtypes.float32) if x.dtype.itemsize == 2 else x
+
+
 def emit_all(op: Operation, inputs: Sequence[Tensor], nodes: Nodes | None = None) -> list[Tensor]:
     """Adds an operation to the graph of its inputs, and gives its outputs."""
     nodes = nodes or host(inputs)
-    described = nodes.add(op, [nodes.value(tensor) for tensor in inputs])
+    described = nodes.add(op, [nodes.value(widened(tensor)) for tensor in inputs])
     return [Tensor(nodes, described, output) for output in range(len(described[2]))]
 
 
 def emit(op: Operation, inputs: Sequence[Tensor] = (), nodes: Nodes | None = None) -> Tensor:
     """`emit_all` for an operation with one output."""
     nodes = nodes or host(inputs)
-    return Tensor(nodes, nodes.add(op, [nodes.value(tensor) for tensor in inputs]))
+    return Tensor(nodes, nodes.add(op, [nodes.value(widened(tensor)) for tensor in inputs]))

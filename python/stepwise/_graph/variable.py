@@ -10,10 +10,10 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph import conditions, dtypes, replicas
+from stepwise._graph import conditions, dtypes, replicas, rounding
 from stepwise._graph.nodes import Described, Nodes, encode
 from stepwise._graph.origin import graph_error
-from stepwise._graph.tensor import Tensor, emit, emit_all
+from stepwise._graph.tensor import Tensor, emit, emit_all, widened
 from stepwise._graph.update import Update
 from stepwise._ops.base import constant
 
@@ -30,6 +30,7 @@ class Change(NamedTuple):
     node: int
     ids: Tensor | None
     """Its rows, unless it is of all."""
+    adds: bool
 
 
 class Variable(Tensor):
@@ -41,6 +42,8 @@ class Variable(Tensor):
     `scatter_assign` takes the replicas in order. `assign` needs one value for all of them.
 
     An update that is made under `sw.when` applies only if its condition holds.
+
+    A float16 or bfloat16 variable is read as float32, and its updates are rounded stochastically.
     """
 
     __slots__ = ("_changes", "_index", "_refusal", "_role", "copies", "name", "origin", "shards", "trainable")
@@ -94,12 +97,17 @@ class Variable(Tensor):
     def __repr__(self) -> str:
         return f"Variable({self.name!r}, {self.dtype}, shape={self.shape}, shards={self.shards})"
 
+    @property
+    def computed_dtype(self) -> np.dtype:
+        """The type of its gradient, and of what is computed from it: float32, if its own has 16 bits."""
+        return dtypes.WIDENED[self.dtype]
+
     def gather(self, rows: Any) -> Tensor:
         """Those rows, shaped as `rows` and then a row. An id outside `0 <= id < len(v)` fails the step."""
         return by_key.get().get(self.name, self._lookup)(rows)
 
     def _lookup(self, rows: Any) -> Tensor:
-        return emit(encode({"Lookup": self._index}), [self._ids(rows, "gather from")], self._nodes)
+        return widened(emit(encode({"Lookup": self._index}), [self._ids(rows, "gather from")], self._nodes))
 
     def assign(self, value: Any) -> Update:
         """Makes it `value`, which is broadcast to its shape."""
@@ -140,6 +148,7 @@ class Variable(Tensor):
         ids, values = self._scattered(rows, values, "scatter_add to")
         if ids.replicas is not None:
             ids, values = emit_all(encode({"SumRows": {"variable": self._index}}), [ids, values], self._nodes)
+            self._nodes.distinct_ids.add(self._nodes.value(ids))
         return self._update("ScatterAdd", ids, values)
 
     def _update(self, kind: str, *operands: Tensor) -> Update:
@@ -147,10 +156,15 @@ class Variable(Tensor):
             raise graph_error(f"update of {self.name!r}", "a loop cannot update: carry the value out of it")
         for guard in self.graph._update_guards:
             operands = guard(self, kind, operands)
+        native, adds, counting = kind, kind.endswith("Add"), None
+        if self.dtype in dtypes.HALVES and operands and (adds or operands[-1].dtype != self.dtype):
+            native, operands, counting = rounding.as_assignment(self, kind, operands)
         inputs = [self._nodes.value(operand) for operand in operands]
-        node, _, _ = self._nodes.add(encode({"Update": [self._index, kind]}), inputs)
-        self._changes.append(Change(node, operands[0] if kind.startswith("Scatter") else None))
-        update = Update(self._nodes, [node], f"{kind} to {self.name!r}")
+        node, _, _ = self._nodes.add(encode({"Update": [self._index, native]}), inputs)
+        self._changes.append(Change(node, operands[0] if kind.startswith("Scatter") else None, adds))
+        update = Update(
+            self._nodes, [node, *(counting._members if counting else ())], f"{kind} to {self.name!r}"
+        )
         update._changes[node] = (self.name, kind in ("Assign", "ScatterAssign"))
         if self.name in self.graph._tallies:
             self.graph._tally_edits[node] = self.name
@@ -171,13 +185,14 @@ class Variable(Tensor):
 
     def _value(self, value: Any, verb: str) -> Tensor:
         """Converts as NumPy's `+=` does: to another precision, but not from floats to integers."""
+        dtype = self.computed_dtype
         if not isinstance(value, Tensor):
-            return self._constant(value, self.dtype, verb)
-        if not np.can_cast(value.dtype, self.dtype, "same_kind"):
+            return self._constant(value, dtype, verb)
+        if not np.can_cast(dtypes.WIDENED[value.dtype], dtype, "same_kind"):
             raise graph_error(
                 f"{verb} {self.name!r}", f"{value!r} does not convert to {self.dtype} without a cast"
             )
-        return value.astype(self.dtype)
+        return value if value.dtype == self.dtype else value.astype(dtype)
 
     def _whole(self, value: Any, verb: str) -> Tensor:
         value = self._value(value, verb)

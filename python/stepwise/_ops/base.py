@@ -12,7 +12,8 @@ from stepwise._graph import dtypes
 from stepwise._graph.arguments import as_int, as_tuple
 from stepwise._graph.nodes import Nodes, encode, host
 from stepwise._graph.origin import graph_error
-from stepwise._graph.tensor import Tensor, emit
+from stepwise._graph.tensor import Tensor, emit, widened
+from stepwise._graph.tensor import cast as cast
 
 Like = Any
 """A tensor, or an array, number or nested list that becomes one."""
@@ -43,9 +44,9 @@ def constant(value: Any, dtype: np.dtype | None, operation: str, nodes: Nodes | 
 
 
 def tensor(value: Like, operation: str) -> Tensor:
-    """`value` as a tensor. A list that holds tensors is stacked."""
+    """`value` as a tensor to compute with. A list that holds tensors is stacked."""
     if isinstance(value, Tensor):
-        return value
+        return widened(value)
     if holds_tensors(value):
         rows = [pure("expand_dims", row, axes=[0]) for row in promoted(operation, *value)]
         return pure("concat", *rows, axis=0)
@@ -55,11 +56,6 @@ def tensor(value: Like, operation: str) -> Tensor:
 def holds_tensors(value: Any) -> bool:
     """Whether it is a list with a tensor somewhere in it."""
     return isinstance(value, list | tuple) and any(isinstance(x, Tensor) or holds_tensors(x) for x in value)
-
-
-def cast(x: Tensor, dtype: np.dtype) -> Tensor:
-    """`x` in another type."""
-    return x if x.dtype == dtype else emit(cached_spec("cast", dtype=dtypes.NAMES[dtype]), [x])
 
 
 def promoted(operation: str, *operands: Like, floating: bool = False, numeric: bool = False) -> list[Tensor]:

@@ -23,7 +23,7 @@ def asarray(value: Like, dtype: Any = None) -> Tensor:
     """`value` as a tensor: an array or a number becomes a constant, and a list of tensors is stacked."""
     if dtype is None:
         return base.tensor(value, "asarray")
-    dtype = dtypes.as_dtype(dtype, "asarray")
+    dtype = dtypes.as_dtype(dtype, "asarray", stored=True)
     if isinstance(value, np.ndarray) and value.dtype.kind in "biuf":
         value = value.astype(dtype)
     x = base.tensor(value, "asarray")

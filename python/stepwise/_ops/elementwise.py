@@ -122,8 +122,12 @@ pow = power
 
 
 def astype(x: Like, dtype: Any) -> Tensor:
-    """`x` in another type. Floats become integers by truncating and saturating, and NaN becomes 0."""
-    return cast(tensor(x, "astype"), dtypes.as_dtype(dtype, "astype"))
+    """`x` in another type. Floats become integers by truncating and saturating, and NaN becomes 0.
+
+    A 16-bit type gets the nearest to the float32 value, and the even one of two.
+    """
+    x = x if isinstance(x, Tensor) else tensor(x, "astype")
+    return cast(x, dtypes.as_dtype(dtype, "astype", stored=True))
 
 
 def where(condition: Like, a: Like, b: Like) -> Tensor:

@@ -28,7 +28,7 @@ def gather(x: Like, ids: Like, axis: int = 0) -> Tensor:
 
     Negative ids count from the end, except among the rows of a variable, where they are out of range.
     """
-    x, ids = tensor(x, "gather"), base.indices(ids, "gather")
+    x, ids = x if isinstance(x, Variable) else tensor(x, "gather"), base.indices(ids, "gather")
     axis = as_axis(axis, x.ndim, "gather")
     return x.gather(ids) if isinstance(x, Variable) and axis == 0 else pure("gather", x, ids, axis=axis)
 

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from stepwise import _core
-from stepwise._graph import dtypes
+from stepwise._graph import dtypes, rounding
 from stepwise._graph.gradients import SparseRows
 from stepwise._graph.nodes import PARAMETER, Nodes, Value, host
 from stepwise._graph.origin import graph_error
@@ -122,6 +122,7 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
     for tensor in fed:
         nodes.refuse_if_outlined(tensor, roots + computed, "feed")
     if nodes.graph is not None:
+        rounding.refuse_additions_that_undo(nodes, fed_values, roots + computed)
         roots += nodes.graph._state_writers.checks(fed_values, roots + computed)
     native = nodes.native.prune(fed_values, fetched, roots, _plotted(nodes, fetches, bool(effects)))
     native = native if nodes.graph is None else nodes.graph._warm_starts.apply(native)

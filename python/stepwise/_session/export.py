@@ -21,6 +21,7 @@ from stepwise._session.snapshot import Snapshot
 from stepwise.errors import InvalidRequest
 
 DTYPES = {"bool": "BOOL", "int32": "I32", "int64": "I64", "float32": "F32", "float64": "F64"}
+DTYPES |= {"float16": "F16", "bfloat16": "BF16"}
 _ACCESS_LIST = "system.posix_acl_access"
 
 

@@ -85,7 +85,9 @@ class Assignment:
         source = getattr(self.values, "dtype", None)
         if not isinstance(source, np.dtype):
             return
-        if not np.can_cast(source, self.dtype, "same_kind" if self.dtype.kind == "f" else "safe"):
+        if not np.can_cast(
+            source, self.dtype, "same_kind" if self.dtype in (dtypes.float32, dtypes.float64) else "safe"
+        ):
             for which in self.slices():
                 self.piece(which)
 

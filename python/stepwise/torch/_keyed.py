@@ -16,12 +16,11 @@ from stepwise.init import distribution_of
 
 
 def declare(
-    graph: sw.Graph, name: str, owner: Any, keyed: sw.Keyed, shards: int, own: Any, first: Any
+    graph: sw.Graph, name: str, owner: Any, keyed: sw.Keyed, shards: int, own: Any, first: Any, dtype: str
 ) -> sw.nn.KeyedEmbedding:
     """The table for the weight of `owner`, whose `own` first value may have given way to another, `first`."""
     from torch.nn import Embedding, EmbeddingBag
 
-    from stepwise.torch._weights import dtype_name
 
     if not isinstance(owner, Embedding | EmbeddingBag) or not isinstance(keyed, sw.Keyed):
         raise graph_error(
@@ -44,7 +43,7 @@ def declare(
         shards=shards,
         padding=owner.padding_idx,
         init=first if is_warm else fresh,
-        dtype=dtype_name(owner.weight.dtype),
+        dtype=dtype,
     )
 
 

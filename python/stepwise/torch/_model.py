@@ -90,10 +90,12 @@ class Model:
         keyed: Mapping[str, sw.Keyed],
     ) -> None:
         from stepwise.torch._constants import Constants
+        from stepwise.torch._half_tables import HalfTables
         from stepwise.torch._tracer import Tracer
 
-        self.graph, self._module = graph, module
-        self._tracer = Tracer(module, example_inputs, () if callable(init) else init)
+        self.graph, self._module, self._halves = graph, module, HalfTables(module)
+        with self._halves.widened():
+            self._tracer = Tracer(module, example_inputs, () if callable(init) else init)
         self._training: bool | None = None
         """None while it follows the module's own modes."""
         self.variables: dict[str, sw.Variable] = {}
@@ -101,7 +103,8 @@ class Model:
         self._old_padding: dict[str, OldPadding] = {}
         self.keyed: dict[str, sw.nn.KeyedEmbedding] = {}
         """Its tables by key, by their weights' names in the module."""
-        self._declare(shards, init, prefix, keyed)
+        with self._halves.widened():
+            self._declare(shards, init, prefix, keyed)
         seed = zlib.crc32(prefix.encode()) << 32 ^ seed
         self._calls = Calls(graph, self.variables, prefix, seed)
         self._calls.old_padding = {name: it.first_element for name, it in self._old_padding.items()}
@@ -123,7 +126,7 @@ class Model:
 
         is_modules_own = "training" in inspect.signature(self._module.forward).parameters
         mode = self._training if is_modules_own else kwargs.pop("training", self._training)
-        with _TRACING, in_mode(self._module, mode):
+        with _TRACING, in_mode(self._module, mode), self._halves.widened():
             return self._tracer.call(args, kwargs, _keyed.translating(self.keyed, self._calls.add))
 
     def train(self, mode: bool | None = True) -> Model:
@@ -144,7 +147,7 @@ class Model:
 
     def state_dict(self, session: sw.Session) -> dict[str, torch.Tensor]:
         """The weights, all as of one step, for the module's `load_state_dict`. See also `save_weights`."""
-        import torch
+        from stepwise.torch._half_tables import to_tensor
 
         saved = self._saved(session)
 
@@ -156,9 +159,7 @@ class Model:
             }
 
         arrays = session._with_snapshot(read)
-        tensors = {
-            name: torch.from_numpy(np.require(array, requirements="W")) for name, array in arrays.items()
-        }
+        tensors = {name: to_tensor(np.require(array, requirements="W")) for name, array in arrays.items()}
         # What is neither a parameter nor a buffer, such as extra state, stays as the module has it.
         with _TRACING:
             state = self._module.state_dict()
@@ -235,11 +236,11 @@ class Model:
         if problems:
             raise UnsupportedModel(problems)
         for names, tensor, default, first, count in declarations:
-            shape, dtype = tuple(tensor.shape), dtype_name(tensor.dtype)
+            shape, dtype = tuple(tensor.shape), self._halves.dtype_of(tensor)
             if key := next((it for it in names if it in keyed), None):
                 owner = self._module.get_submodule(key.rpartition(".")[0])
                 table = _keyed.declare(
-                    self.graph, prefix + names[0], owner, keyed[key], count, default, first
+                    self.graph, prefix + names[0], owner, keyed[key], count, default, first, dtype
                 )
                 self.keyed[key], variable = table, table.weight
             else:

@@ -30,6 +30,8 @@ def load_weights(module: M, weights: Mapping[str, Any], *, prefix: str = "") -> 
     """
     import torch
 
+    from stepwise.torch._half_tables import to_tensor
+
     tensors: dict[int, torch.Tensor] = {}
     names: dict[int, list[str]] = {}
     for name, tensor in module.state_dict(keep_vars=True).items():
@@ -42,7 +44,7 @@ def load_weights(module: M, weights: Mapping[str, Any], *, prefix: str = "") -> 
         if (name := next((prefix + it for it in tied if prefix + it in weights), None)) is None:
             problems.append(f"{prefix + tied[0]!r} is missing")
             continue
-        value, keys = torch.as_tensor(weights[name]), weights.get(name + _KEYS)
+        value, keys = to_tensor(weights[name]), weights.get(name + _KEYS)
         owners = [module.get_submodule(it.rpartition(".")[0]) for it in tied]
         first_axis = 0 if keys is None else 1
         if value.shape[first_axis:] != tensor.shape[first_axis:]:

@@ -47,7 +47,9 @@ pub(super) fn scan(emitter: &mut Emitter<'_>, op: &Scan, call: &ControlCall<'_>)
     let stacks: Vec<_> = call.grads.iter().copied().filter(|&(output, _)| output >= op.carries).collect();
 
     let mut draft = Draft::new(&emitter.context);
-    let carry = draft.parameters(carried.iter().map(|&input| &types[input]))?;
+    let of_gradient =
+        |&input: &usize| TensorType { dtype: types[input].dtype.widened(), ..types[input].clone() };
+    let carry = draft.parameters(&Vec::from_iter(carried.iter().map(of_gradient)))?;
     let mut arguments = draft.parameters(&types[..first_fixed])?;
     let stack_rows = draft.parameters(stacks.iter().map(|&(output, _)| &op.body.types()[output]))?;
     arguments.extend(draft.parameters(&types[first_fixed..])?);
@@ -202,7 +204,8 @@ fn shape_of(emitter: &mut Emitter<'_>, x: Value) -> Result<(Vec<Option<usize>>, 
 }
 
 fn zeros_like(emitter: &mut Emitter<'_>, x: Value) -> Result<Value> {
-    let zero = Tensor::zeros(emitter.graph.type_of(x).dtype, &[]).expect("a scalar is stored inline");
+    let zero =
+        Tensor::zeros(emitter.graph.type_of(x).dtype.widened(), &[]).expect("a scalar is stored inline");
     let (zero, (shape, lengths)) = (emitter.pure(Pure::Constant(zero), &[])?, shape_of(emitter, x)?);
     emitter.pure(BroadcastTo { shape }, &[&[zero], &lengths[..]].concat())
 }

@@ -43,8 +43,8 @@ impl Graph {
     /// cross between replicas. A new node takes the line and the constraint of the node that it comes from.
     pub fn gradients(&mut self, y: Value, xs: &[Value], context: Context) -> Result<Vec<Gradient>> {
         self.check_differentiable(y, xs, &context)?;
-        let one =
-            kernels::cast(&Tensor::scalar(1.0), self.type_of(y).dtype).expect("a scalar casts to any type");
+        let one = kernels::cast(&Tensor::scalar(1.0), self.type_of(y).dtype.widened())
+            .expect("a scalar casts to any type");
         let (replicas, first) = (self.replicas_of(y), self.nodes().len());
         let mut pass = Backpropagation {
             reached: self.reached_from(xs, y.node),
@@ -74,7 +74,8 @@ impl Graph {
     fn check_differentiable(&self, y: Value, xs: &[Value], context: &Context) -> Result<()> {
         let message = if !xs.iter().chain([&y]).all(|&value| self.contains(value)) {
             "it names something that is not in the graph".into()
-        } else if let Some(&x) = xs.iter().chain([&y]).find(|&&x| !self.type_of(x).dtype.is_float()) {
+        } else if let Some(&x) = xs.iter().chain([&y]).find(|&&x| !self.type_of(x).dtype.widened().is_float())
+        {
             format!("only floats have gradients, not {}", self.type_of(x))
         } else if !self.type_of(y).dims.is_empty() {
             format!("it needs a scalar, not {}: take a sum or a mean first", self.type_of(y))
@@ -95,7 +96,7 @@ impl Graph {
             reached[index] |= match node.op {
                 Op::Read(variable) | Op::Lookup(variable) => variables.contains(&variable),
                 _ => {
-                    node.outputs.iter().any(|ty| ty.dtype.is_float())
+                    node.outputs.iter().any(|ty| ty.dtype.widened().is_float())
                         && node.inputs.iter().any(|input| reached[input.node.index()])
                 }
             };
@@ -170,7 +171,7 @@ impl Backpropagation<'_> {
     }
 
     fn is_wanted(&self, input: Value) -> bool {
-        self.reached[input.node.index()] && self.emitter.graph.type_of(input).dtype.is_float()
+        self.reached[input.node.index()] && self.emitter.graph.type_of(input).dtype.widened().is_float()
     }
 
     /// A branch, a loop or a fused operation passes the gradients of all its outputs back at once.

@@ -97,7 +97,7 @@ pub(super) fn undo_sum_rows(
 ) -> Result<Value> {
     let (is_by_key, mut ids) = (is_by_key(emitter, variable), call.inputs[0]);
     let variable = emitter.graph.variable(variable);
-    let zero = Tensor::zeros(variable.dtype, &[]).expect("a scalar is stored inline");
+    let zero = Tensor::zeros(variable.dtype.widened(), &[]).expect("a scalar is stored inline");
     // Absent keys take a last row that stays zero.
     let rows = [variable.shape[0] + usize::from(is_by_key)];
     let shape = rows.iter().chain(variable.row_shape()).copied().map(Some).collect();

@@ -78,7 +78,7 @@ impl Operation for Cast {
     }
 
     fn gradient(&self, back: &Backward<'_>, _: usize) -> Gradient {
-        back.cast(back.grad, back.dtype(back.inputs[0])).map(Some)
+        back.cast(back.grad, back.dtype(back.inputs[0]).widened()).map(Some)
     }
 }
 

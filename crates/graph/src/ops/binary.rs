@@ -80,6 +80,7 @@ impl Operation for Binary {
             // A tie goes to the first.
             (Min | Max, 0) => back.select(of(Eq, a, y)?, grad, back.number(0.0)?)?,
             (Min | Max, _) => back.select(of(Eq, a, y)?, back.number(0.0)?, grad)?,
+            (DitherToBfloat16 | DitherToFloat16, _) => return Ok(None),
             (WherePositive, 0) => of(WherePositive, grad, b)?,
             (WherePositive | Floordiv | Eq | Ne | Lt | Le | Gt | Ge | And | Or | Xor | Shl | Shr, _) => {
                 return Ok(None);

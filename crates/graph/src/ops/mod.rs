@@ -243,7 +243,7 @@ impl Pure {
         call: Call<'_>,
         input: usize,
     ) -> std::result::Result<Option<Value>, GraphError> {
-        let flows = |value| DType::is_float(builder.type_of(value).dtype);
+        let flows = |value| DType::is_float(builder.type_of(value).dtype.widened());
         if !flows(call.inputs[input]) || !flows(call.output) {
             return Ok(None);
         }

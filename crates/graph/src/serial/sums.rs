@@ -34,7 +34,7 @@ struct Term {
 
 /// [`crate::Op::SumRows`].
 pub(super) fn sum_rows(table: TableType, ids: &[Tensor], values: &[Tensor]) -> Result<(Tensor, Tensor)> {
-    let mut terms = Vec::new();
+    let (table, mut terms) = (TableType { dtype: table.dtype.widened(), ..table }, Vec::new());
     for (replica, (ids, values)) in ids.iter().zip(values).enumerate() {
         rows::check_values(table, ids, values)?;
         let positions =

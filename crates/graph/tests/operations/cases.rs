@@ -124,7 +124,7 @@ impl Sampler {
     }
 
     pub fn case(&mut self) -> Case {
-        let dtype = if self.values == Values::Smooth { DType::F64 } else { self.pick(&DType::ALL) };
+        let dtype = if self.values == Values::Smooth { DType::F64 } else { self.pick(&DType::COMPUTED) };
         let (shape, mut inputs) = (self.shape(), Vec::new());
         inputs.push(self.tensor(dtype, &shape));
         let family = self.pick(&[
@@ -142,7 +142,7 @@ impl Sampler {
     }
 
     fn spoil(&mut self, inputs: &mut Vec<Tensor>) {
-        let (dtype, shape, position) = (self.pick(&DType::ALL), self.shape(), self.below(inputs.len()));
+        let (dtype, shape, position) = (self.pick(&DType::COMPUTED), self.shape(), self.below(inputs.len()));
         let flawed = match (self.below(5), inputs.get(position)) {
             (0, Some(input)) => self.tensor(dtype, input.shape()),
             (1, Some(input)) => self.tensor(input.dtype(), &shape),
@@ -165,8 +165,10 @@ impl Sampler {
             );
         };
         match self.below(24) {
-            0 => Cast { dtype: if self.values == Values::Smooth { dtype } else { self.pick(&DType::ALL) } }
-                .into(),
+            0 => Cast {
+                dtype: if self.values == Values::Smooth { dtype } else { self.pick(&DType::COMPUTED) },
+            }
+            .into(),
             1 => Identity {}.into(),
             2 if self.values == Values::Hostile && self.one_in(2) => {
                 NoGradient { message: "no".into() }.into()

@@ -87,6 +87,9 @@ enum StoredType {
     Int64,
     Float32,
     Float64,
+    /// Since version 6, as is the next.
+    Float16,
+    Bfloat16,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -162,6 +165,8 @@ impl StoredDeclaration {
                 DType::I64 => StoredType::Int64,
                 DType::F32 => StoredType::Float32,
                 DType::F64 => StoredType::Float64,
+                DType::F16 => StoredType::Float16,
+                DType::BF16 => StoredType::Bfloat16,
             },
             shape: shape.clone(),
             shards: *shards,
@@ -206,6 +211,8 @@ impl StoredDeclaration {
             StoredType::Int64 => DType::I64,
             StoredType::Float32 => DType::F32,
             StoredType::Float64 => DType::F64,
+            StoredType::Float16 => DType::F16,
+            StoredType::Bfloat16 => DType::BF16,
         };
         let kind = self.task_kind.map(|kind| match kind {
             StoredTaskKind::Parameter => TaskKind::Parameter,

@@ -15,9 +15,8 @@ impl Rows {
     #[getter]
     fn __array_interface__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
         let (interface, dtype) = (PyDict::new(py), self.0.dtype());
-        let kind = if matches!(dtype, DType::F32 | DType::F64) { 'f' } else { 'i' };
         interface.set_item("version", 3)?;
-        interface.set_item("typestr", format!("<{kind}{}", dtype.size()))?;
+        interface.set_item("typestr", format!("<u{}", dtype.size()))?;
         interface.set_item("shape", PyTuple::new(py, self.0.shape())?)?;
         interface.set_item("data", (self.0.bytes().as_ptr() as usize, true))?;
         Ok(interface)
@@ -29,5 +28,6 @@ pub(super) fn view(py: Python<'_>, rows: Tensor) -> PyResult<Bound<'_, PyAny>> {
     if rows.dtype() == DType::Bool || rows.bytes().len() <= stepwise_protocol::parcel::INLINE_BYTES {
         return to_numpy(py, &rows);
     }
-    py.import("numpy")?.call_method1("asarray", (Rows(rows),))
+    let dtype = rows.dtype().name();
+    py.import("numpy")?.call_method1("asarray", (Rows(rows),))?.call_method1("view", (dtype,))
 }

@@ -43,6 +43,10 @@ named_enum! {
         Shl = "shl",
         /// Keeps the sign. A negative or overlong shift moves every bit out.
         Shr = "shr",
+        /// Rounds the first stochastically to a float32 that a bfloat16 can hold. The second selects the random bits.
+        DitherToBfloat16 = "dither_to_bfloat16",
+        /// Likewise.
+        DitherToFloat16 = "dither_to_float16",
     }
 }
 
@@ -58,6 +62,7 @@ impl BinaryOp {
             Add | Sub | Mul | Floordiv | Mod | Pow => ("numbers", a != DType::Bool),
             Div | WherePositive => ("floats", a.is_float()),
             And | Or | Xor => ("integers or bool", !a.is_float()),
+            DitherToBfloat16 | DitherToFloat16 => ("float32", a == DType::F32),
             Shl | Shr => ("integers", a.is_integer()),
         };
         ensure!(accepted, "takes {kind}, not {a}");
@@ -100,6 +105,8 @@ pub(super) fn loop_of_binary(op: BinaryOp, dtype: DType) -> Result<PairLoop> {
         Min => each!(any, |a, b: T| a.lesser(b)),
         Max => each!(any, |a, b: T| a.greater(b)),
         WherePositive => each!(floats, |a, b: T| if b > 0.0 { a } else { 0.0 }),
+        DitherToBfloat16 => Ok(pair_loop!(|x, key: f32| super::halves::dither_to_bfloat16(x, key))),
+        DitherToFloat16 => Ok(pair_loop!(|x, key: f32| super::halves::dither_to_float16(x, key))),
         Eq => compare!(==),
         Ne => compare!(!=),
         Lt => compare!(<),

@@ -53,11 +53,19 @@ pub(super) fn zip(kernel: PairLoop, a: &mut Tensor, b: &mut Tensor, dtype: DType
 
 /// `x` in another type. Floats become integers by truncating and saturating, and NaN becomes zero.
 pub fn cast(x: &Tensor, dtype: DType) -> Result<Tensor> {
-    if x.dtype() == dtype { Ok(x.clone()) } else { convert(loop_of_cast(x.dtype(), dtype)?, x, dtype) }
+    let ends = [x.dtype(), dtype];
+    if x.dtype() == dtype {
+        Ok(x.clone())
+    } else if ends != ends.map(DType::widened) && !ends.contains(&DType::F32) {
+        cast(&cast(x, DType::F32)?, dtype)
+    } else {
+        convert(loop_of_cast(x.dtype(), dtype)?, x, dtype)
+    }
 }
 
 pub(super) fn loop_of_cast(from: DType, to: DType) -> Result<EachLoop> {
     match (from, to) {
+        _ if let Some(kernel) = super::halves::loop_of_cast(from, to) => Ok(kernel),
         (_, DType::Bool) => for_type!(numbers, from, |T| Ok(each_loop!(|x: T| u8::from(x != T::ZERO)))),
         (DType::Bool, _) => for_type!(numbers, to, |U| Ok(each_loop!(|x: u8| U::from(x.canonical())))),
         (DType::F32 | DType::F64, DType::I32 | DType::I64) => {

@@ -68,7 +68,7 @@ pub fn gather(x: &Tensor, ids: &Tensor, axis: usize) -> Result<Tensor> {
     if output.is_empty() {
         return Ok(output);
     }
-    for_type!(any, x.dtype(), |T| {
+    for_type!(stored, x.dtype(), |T| {
         let taken = output.values_mut::<T>().chunks_exact_mut(ids.len() * around.inner);
         let mut covered = Counter::default();
         for (taken, block) in taken.zip(x.values::<T>().chunks_exact(around.block())) {

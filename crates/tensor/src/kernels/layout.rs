@@ -14,7 +14,7 @@ const LEAST_SQUARE: usize = 16;
 fn restride(x: &Tensor, shape: &[usize], strides: Shape) -> Result<Tensor> {
     let mut output = Tensor::scratch(x.dtype(), shape)?;
     let walk = Walk::new(shape, [strides]);
-    for_type!(any, x.dtype(), |T| {
+    for_type!(stored, x.dtype(), |T| {
         copy_runs::<T>(&walk, output.values_mut(), x.values());
         Ok(output)
     })
@@ -135,7 +135,7 @@ pub fn slice(x: &Tensor, axis: usize, stride: Stride) -> Result<Tensor> {
     let mut output = Tensor::scratch(x.dtype(), &splice(x.shape(), axis, &[stride.count]))?;
     let (layout, whole) = (Runs::of(&output, axis)?, x.bytes());
     if stride.step != 1 && layout.row_bytes == x.dtype().size() && layout.blocks > 0 {
-        return for_type!(any, x.dtype(), |T| {
+        return for_type!(stored, x.dtype(), |T| {
             let lines = output.values_mut::<T>().chunks_exact_mut(stride.count);
             let mut covered = Counter::default();
             for (taken, line) in lines.zip(x.values::<T>().chunks_exact(stride.length)) {

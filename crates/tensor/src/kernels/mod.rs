@@ -23,6 +23,7 @@ mod elementwise;
 mod finite;
 mod functions;
 mod gelu;
+mod halves;
 mod index;
 mod isa;
 mod keys;

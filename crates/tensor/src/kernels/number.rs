@@ -6,7 +6,10 @@ use crate::Element;
 
 /// Runs `$body` with `$T` as the Rust type behind a `DType`, which must be one of the given kind.
 macro_rules! for_type {
-    (any, $($rest:tt)*) => { for_type!([Bool u8, I32 i32, I64 i64, F32 f32, F64 f64] "", $($rest)*) };
+    (any, $($rest:tt)*) => { for_type!([Bool u8, I32 i32, I64 i64, F32 f32, F64 f64] "no 16-bit type", $($rest)*) };
+    (stored, $($rest:tt)*) => {
+        for_type!([Bool u8, I32 i32, I64 i64, F32 f32, F64 f64, F16 half::f16, BF16 half::bf16] "", $($rest)*)
+    };
     (numbers, $($rest:tt)*) => { for_type!([I32 i32, I64 i64, F32 f32, F64 f64] "numbers", $($rest)*) };
     (floats, $($rest:tt)*) => { for_type!([F32 f32, F64 f64] "floats", $($rest)*) };
     (integers, $($rest:tt)*) => { for_type!([I32 i32, I64 i64] "integers", $($rest)*) };
