@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -112,3 +113,18 @@ def test_each_step_is_applied_once_while_nodes_die_under_its_feeds(role):
 
         sw.fit(step, batch, 4, None, steps=30)
         assert not victims and np.array_equal(session.read("table"), sum(range(30)) * VALUES)
+
+
+def test_a_shard_that_moves_in_many_pieces_keeps_every_step(cluster):
+    with cluster.session("moving") as session, ThreadPoolExecutor(1) as pool:
+        g, rng = sw.Graph(), np.random.default_rng(2)
+        table = g.variable("table", (3_000_001, 3), init=sw.init.uniform(seed=1))
+        step = session.compile(
+            updates=table.scatter_add(g.input("ids", (5000,), "int64"), np.ones((5000, 3), "f"))
+        )
+        expected = session.read(table)
+        moves = pool.submit(lambda: {session.move(table) for _ in range(4)})
+        while not moves.done():
+            step.run({"ids": (ids := rng.choice(len(expected), 5000, replace=False))})
+            expected[ids] += 1
+        assert len(moves.result()) > 1 and np.array_equal(session.read(table), expected)

@@ -13,7 +13,7 @@ use stepwise_program::{MachineId, TaskSpec};
 use stepwise_protocol::Slack;
 use stepwise_protocol::control::{Command, DelaySource, Health, Join, Report};
 use stepwise_trace::lateness;
-use stepwise_worker::{Agent, AgentOutput, LONGEST_DEFERRAL, PeerMessage, SendQueues};
+use stepwise_worker::{Agent, AgentOutput, LONGEST_DEFERRAL, PeerMessage, SendQueues, StreamMessage};
 use tokio::sync::{mpsc, watch};
 
 use super::children::Children;
@@ -24,6 +24,7 @@ use super::leader::{
 };
 use super::names::Resolver;
 use super::notice::Notice;
+use super::side_links::{SideEvent, SideLinks};
 use super::upload_server::UploadServer;
 use super::{AgentConfig, Forks, TICK, WorkerError, host, new_incarnation};
 
@@ -51,6 +52,7 @@ struct AgentProcess {
     mesh: Mesh<PeerMessage>,
     send_queues: SendQueues,
     uploads: UploadServer,
+    side_links: SideLinks,
     resolver: Resolver,
     leader_token: Token,
     leader_events: mpsc::Receiver<LeaderEvent>,
@@ -86,8 +88,11 @@ impl AgentProcess {
         let leader_token = children.end_token();
         let mesh = Mesh::bind(listen, security.clone(), poll.registry(), Token(leader_token.0 + 1))?;
         let address = advertised(advertise, mesh.address()?)?;
+        let waker = Arc::new(Waker::new(poll.registry(), leader_token)?);
+        let side_links = SideLinks::new(security.clone(), waker.clone());
         let depot = stepwise_worker::Depot::default();
-        let uploads = UploadServer::start(upload_listen, security.clone(), depot.clone())?;
+        let uploads =
+            UploadServer::start(upload_listen, security.clone(), depot.clone(), side_links.inlet())?;
         let upload_address =
             format!("{}:{}", address.rsplit_once(':').map_or(&*address, |it| it.0), uploads.port());
         let lives: Vec<_> =
@@ -107,7 +112,6 @@ impl AgentProcess {
             workspaces: vec![],
             memo: None,
         });
-        let waker = Arc::new(Waker::new(poll.registry(), leader_token)?);
         let resolver = Resolver::new(waker.clone());
         let ringer = waker.clone();
         let spawner = super::threads::spawner(|_| {}, move || drop(ringer.wake()));
@@ -127,6 +131,7 @@ impl AgentProcess {
             mesh,
             send_queues: SendQueues::default(),
             uploads,
+            side_links,
             resolver,
             leader_token,
             leader_events,
@@ -221,6 +226,7 @@ impl AgentProcess {
                 let (cluster, machine) = (welcome.cluster, welcome.machine);
                 if self.agent.welcome(welcome) {
                     self.mesh.identify(cluster.0, machine.0);
+                    self.side_links.identify(machine);
                     self.uploads.report_to(&reports);
                     self.reports = Some(reports);
                     self.speak();
@@ -286,8 +292,19 @@ impl AgentProcess {
     }
 
     fn hear_peers(&mut self) {
+        while let Some(event) = self.side_links.next_event() {
+            match event {
+                SideEvent::Arrived(peer, piece) => self.agent.peer_said(peer, piece),
+                SideEvent::Failed(peer, refusals) => {
+                    refusals.into_iter().for_each(|it| self.mesh.queue(peer.0, it))
+                }
+            }
+        }
         for event in self.mesh.events().collect::<Vec<_>>() {
             match event {
+                MeshEvent::Message(peer, PeerMessage::SideLinkTo(address)) => {
+                    self.side_links.locate(MachineId(peer), address)
+                }
                 MeshEvent::Message(peer, message) => self.agent.peer_said(MachineId(peer), message),
                 MeshEvent::Broke(peer) if !self.agent.reports_link_to(MachineId(peer)) => {}
                 MeshEvent::Broke(peer) => self.report(Report::LinkBroke(MachineId(peer))),
@@ -319,6 +336,9 @@ impl AgentProcess {
                         self.mesh.queue(peer.0, PeerMessage::Transfer(transfer));
                     }
                 }
+                AgentOutput::Peer(peer, message @ PeerMessage::Stream(..)) => {
+                    self.send_for_stream(peer, message)
+                }
                 AgentOutput::Peer(peer, message) => self.mesh.queue(peer.0, message),
                 AgentOutput::Task(task, message) => self.children.queue(task, message, true),
                 AgentOutput::TaskLater(task, message) => self.children.queue(task, message, false),
@@ -335,6 +355,15 @@ impl AgentProcess {
         self.children.flush(self.agent.is_shared());
         if !doomed.is_empty() {
             self.restart(&doomed);
+        }
+    }
+
+    fn send_for_stream(&mut self, peer: MachineId, message: PeerMessage) {
+        if matches!(message, PeerMessage::Stream(_, StreamMessage::Ask { opens: true, .. })) {
+            self.mesh.queue(peer.0, PeerMessage::SideLinkTo(self.join.borrow().upload_address.clone()));
+        }
+        if let Some(message) = self.side_links.offer(peer, message, self.uploads.runtime()) {
+            self.mesh.queue(peer.0, message);
         }
     }
 
@@ -393,7 +422,18 @@ impl AgentProcess {
         let silences =
             self.mesh.take_silences().into_iter().map(|(peer, it)| (MachineId(peer), it)).collect();
         let is_halting = self.halts.downtime.is_mostly_down();
-        let health = Health { stalled, silences, is_halting, round_trips, delays, ..health };
+        let (sent, received) = self.side_links.traffic();
+        let (sent_bytes, received_bytes) = (health.sent_bytes + sent, health.received_bytes + received);
+        let health = Health {
+            sent_bytes,
+            received_bytes,
+            stalled,
+            silences,
+            is_halting,
+            round_trips,
+            delays,
+            ..health
+        };
         let reports = self.agent.heartbeat(health, is_regular);
         reports.into_iter().for_each(|report| self.report(report));
     }

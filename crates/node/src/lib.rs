@@ -18,6 +18,7 @@ mod main_thread;
 mod names;
 mod notice;
 mod pace;
+mod side_links;
 mod store;
 mod store_shares;
 mod task;

@@ -12,12 +12,14 @@ use stepwise_protocol::control::{Report, StoreShare};
 use stepwise_protocol::upload::{
     UploadAnswer, UploadBudget, UploadGrant, UploadId, UploadMessage, part_path,
 };
-use stepwise_transport::{Connection, Listener, Security};
+use stepwise_transport::{Connection, Listener, Peer, Security};
 use stepwise_worker::Depot;
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
 use super::depot_server::{DepotServer, Reports};
+use super::side_links::Inlet;
 use super::store_shares::{SHARE_POLL, StoreShares, folder_of};
 use super::{WorkerError, new_incarnation};
 
@@ -58,6 +60,7 @@ struct Share {
 
 pub(super) struct UploadServer {
     port: u16,
+    runtime: Handle,
     grants: watch::Sender<Grants>,
     reports: watch::Sender<Reports>,
     tidied_at: Instant,
@@ -73,7 +76,12 @@ struct Upload {
 
 impl UploadServer {
     /// The agent's own port has been checked for exposure, and this one is on the same interface.
-    pub(super) fn start(address: SocketAddr, security: Security, depot: Depot) -> Result<Self, WorkerError> {
+    pub(super) fn start(
+        address: SocketAddr,
+        security: Security,
+        depot: Depot,
+        inlet: Inlet,
+    ) -> Result<Self, WorkerError> {
         let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(threads)
@@ -96,16 +104,28 @@ impl UploadServer {
                         bytes: Semaphore::new(BYTES_A_USER),
                     })
                 });
-                tokio::spawn(serve(connection, watched.clone(), share.clone(), depot.clone()));
+                tokio::spawn(serve(connection, watched.clone(), share.clone(), depot.clone(), inlet.clone()));
             }
         };
+        let handle = runtime.handle().clone();
         std::thread::Builder::new().name("uploads".into()).spawn(move || runtime.block_on(accept))?;
-        Ok(Self { port, grants, reports, tidied_at: Instant::now(), store_shares: Arc::default() })
+        Ok(Self {
+            port,
+            runtime: handle,
+            grants,
+            reports,
+            tidied_at: Instant::now(),
+            store_shares: Arc::default(),
+        })
     }
 
     /// Follows a welcome from a leader.
     pub(super) fn report_to(&self, reports: &mpsc::UnboundedSender<Report>) {
         self.reports.send_replace(Some(reports.downgrade()));
+    }
+
+    pub(super) fn runtime(&self) -> &Handle {
+        &self.runtime
     }
 
     pub(super) fn port(&self) -> u16 {
@@ -146,8 +166,10 @@ async fn serve(
     mut grants: watch::Receiver<Grants>,
     share: Arc<Share>,
     depot: DepotServer,
+    inlet: Inlet,
 ) -> Option<()> {
     let permit = share.connections.try_acquire().ok()?;
+    let is_node = connection.peer == Peer::Node;
     let (mut answers, mut messages) = connection.split::<UploadAnswer, UploadMessage>();
     timeout(GRANT_WAIT, messages.next_size()).await.ok()?.ok().filter(|&bytes| bytes <= MOST_BEGIN_BYTES)?;
     let id = match timeout(GRANT_WAIT, messages.recv()).await.ok()?.ok()? {
@@ -158,7 +180,11 @@ async fn serve(
             drop(permit);
             return depot.serve(answers.retyped(), messages.retyped()).await;
         }
-        UploadMessage::Piece(..) => return None,
+        UploadMessage::SideLink(from) if is_node => {
+            drop(permit);
+            return inlet.serve(from, answers.retyped(), messages.retyped()).await;
+        }
+        UploadMessage::Piece(..) | UploadMessage::SideLink(_) => return None,
     };
     let leased = |grants: &Grants| {
         grants.get(&id).filter(|lease| Instant::now() < lease.until).map(|lease| lease.upload.clone())

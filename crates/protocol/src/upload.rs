@@ -98,6 +98,8 @@ pub enum UploadMessage {
     Piece(Rows, Tensor),
     /// The first, in place of `Begin`, on a connection that then carries [requests to the depot](crate::parcel::DepotRequest).
     Depot,
+    /// The first on a connection over which this machine then sends the pieces of new copies. It takes a node's credentials.
+    SideLink(stepwise_program::MachineId),
 }
 
 /// The part, once it is durable, or why it is not.

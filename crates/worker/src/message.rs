@@ -105,6 +105,8 @@ pub enum PeerMessage {
     Pong,
     /// From one of the sender's tasks to one of the receiver's, by their indices.
     Stream((u16, u16), StreamMessage),
+    /// The sender also takes the pieces of streams at this address.
+    SideLinkTo(String),
 }
 
 /// Says which transfer a [`PeerMessage::Fragment`] is of.

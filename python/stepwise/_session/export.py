@@ -22,6 +22,8 @@ from stepwise.errors import InvalidRequest
 
 DTYPES = {"bool": "BOOL", "int32": "I32", "int64": "I64", "float32": "F32", "float64": "F64"}
 DTYPES |= {"float16": "F16", "bfloat16": "BF16"}
+WRITEBACK_BYTES = 16 << 20
+"""An export starts the disk on each so many bytes, and lets go of the pages that are written."""
 _ACCESS_LIST = "system.posix_acl_access"
 
 
@@ -48,6 +50,8 @@ def write(
                     # NumPy's own `tofile` says nothing if the end of a chunk cannot be written.
                     file.write(np.ascontiguousarray(chunk).reshape(-1).view(np.uint8).data)
                     bar.update(chunk.nbytes)
+                    if file.tell() % WRITEBACK_BYTES < chunk.nbytes:
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
             file.flush()
             os.fsync(file.fileno())
         draft.replace(path)

@@ -23,9 +23,11 @@ impl Rows {
     }
 }
 
-/// An array that may be read-only. Booleans are copied, since NumPy's must be 0 or 1.
+/// An array that may be read-only. Only plain numbers are shared, since NumPy's booleans must be 0 or 1.
 pub(super) fn view(py: Python<'_>, rows: Tensor) -> PyResult<Bound<'_, PyAny>> {
-    if rows.dtype() == DType::Bool || rows.bytes().len() <= stepwise_protocol::parcel::INLINE_BYTES {
+    if !matches!(rows.dtype(), DType::I32 | DType::I64 | DType::F32 | DType::F64)
+        || rows.bytes().len() <= stepwise_protocol::parcel::INLINE_BYTES
+    {
         return to_numpy(py, &rows);
     }
     let dtype = rows.dtype().name();

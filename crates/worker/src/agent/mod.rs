@@ -321,7 +321,7 @@ impl Agent {
                     }
                 }
             }
-            PeerMessage::Fragment(..) => {}
+            PeerMessage::Fragment(..) | PeerMessage::SideLinkTo(_) => {}
             PeerMessage::Staged(key) => self.staged(key, Place::Agent(peer)),
             PeerMessage::Stream((from, to), message) => {
                 self.pass_on(

@@ -52,8 +52,16 @@ struct Incoming {
     base: Option<Version>,
     /// The pass under way, its chore, and the version that it must end at if it is the last.
     pass: (Pass, ChoreId, Version),
-    /// How many of its pieces have come.
+    /// How many of its pieces have come. They have no row in common, so their order does not matter.
     received: usize,
+    ending: Option<Ending>,
+}
+
+/// What the last piece of a pass says.
+struct Ending {
+    pieces: usize,
+    exact: Option<(Version, Version)>,
+    tensors: Vec<Tensor>,
 }
 
 impl Default for Streams {
@@ -92,7 +100,8 @@ impl Streams {
         };
         TaskOutput::Agent(match value {
             Ok(value) => {
-                let incoming = Incoming { shard, value, base, pass: (pass, chore, version), received: 0 };
+                let incoming =
+                    Incoming { shard, value, base, pass: (pass, chore, version), received: 0, ending: None };
                 self.incoming.entry(stream).or_insert(incoming).ask(opens)
             }
             Err(error) => FromTask::Chore(chore, Err(invalid(error))),
@@ -175,22 +184,25 @@ impl Streams {
             }
             StreamMessage::Piece { stream, tensors, number, ends_pass, exact } => {
                 let incoming = self.incoming.get_mut(&stream)?;
-                // Rule: after a gap, which a broken link can leave, a copy is never made.
-                if number != incoming.received {
-                    return self.receive(StreamMessage::Refusal(stream), shards);
-                }
                 incoming.received += 1;
                 let (is_last, chore, version) = (incoming.pass.0.is_last, incoming.pass.1, incoming.pass.2);
-                let outcome = match (incoming.lay(&tensors), ends_pass) {
-                    (Ok(()), false) => return Some(TaskOutput::Agent(incoming.ask(false))),
-                    (Ok(()), true) if !is_last => {
+                let laid = incoming.lay(&tensors);
+                if ends_pass {
+                    incoming.ending = Some(Ending { pieces: number + 1, exact, tensors });
+                }
+                // Rule: a pass ends only once all its pieces have come. A broken link can leave a gap.
+                let outcome = match (laid, incoming.ending.take_if(|it| it.pieces == incoming.received)) {
+                    (Ok(()), None) => return Some(TaskOutput::Agent(incoming.ask(false))),
+                    (Ok(()), Some(_)) if !is_last => {
                         return Some(TaskOutput::Agent(FromTask::Chore(chore, Ok(ChoreOutput::Copied))));
                     }
                     // Rule: a stale copy never answers. It becomes a shard only as the version that it equals.
-                    (Ok(()), true) if let Some((_, since)) = exact.filter(|exact| exact.0 == version) => {
+                    (Ok(()), Some(Ending { exact: Some((exact, since)), tensors, .. }))
+                        if exact == version =>
+                    {
                         incoming.marks(since, &tensors).map_err(invalid)
                     }
-                    (Ok(()), true) => Err(ChoreError::Gone),
+                    (Ok(()), Some(_)) => Err(ChoreError::Gone),
                     (Err(error), _) => Err(invalid(error)),
                 };
                 let Incoming { shard, value, pass: (pass, ..), .. } = self.incoming.remove(&stream)?;
@@ -255,7 +267,7 @@ mod tests {
 
     use super::*;
 
-    /// Copies a shard in one pass, over a link that may lose one piece.
+    /// Copies a shard in one pass, over a link that reorders pieces and may lose one.
     fn copy(value: &Tensor, lost: Option<usize>) -> Option<Tensor> {
         let (task, version) = (TaskId { machine: MachineId(0), index: 0 }, Version::default());
         let shard = (WorkspaceId(0), ShardId { variable: VariableId(0), index: 0 });
@@ -264,9 +276,9 @@ mod tests {
         let (dtype, shape) = (value.dtype(), value.shape().into());
         let pass = Pass { stream: StreamId(1), from: task, dtype, shape, first_row: 0, is_last: true };
         let mut link = VecDeque::from([ends[1].begin_pass(shard, (pass, ChoreId(1), version), None)]);
-        while let Some(output) = link.pop_front() {
+        while let Some(output) = link.remove(link.len() / 2) {
             match output {
-                TaskOutput::Bulk(output) => link.push_front(*output),
+                TaskOutput::Bulk(output) => link.push_back(*output),
                 TaskOutput::Agent(FromTask::Stream(_, message)) => {
                     let end = match message {
                         StreamMessage::Piece { number, .. } if Some(number) == lost => continue,

@@ -8,7 +8,7 @@ use stepwise_protocol::client::{CallId, Request};
 use stepwise_protocol::control::{Chore, ChoreError, Command, Liveness, Pass, Report};
 use stepwise_protocol::parcel::{DepotAnswer, DepotRequest};
 use stepwise_protocol::{ClusterId, Incarnation, Part, Piece};
-use stepwise_worker::{PartId, PeerMessage};
+use stepwise_worker::{PartId, PeerMessage, StreamMessage};
 
 use super::Cue;
 use super::log::LeaderTerm;
@@ -35,6 +35,10 @@ impl Message {
             Self::Command(command) => command.lane(),
             Self::Report(report) => report.lane(),
             Self::Peer(PeerMessage::Transfer(transfer)) => Some(transfer.key.workspace.index() as u64),
+            // They may take any of several side links.
+            Self::Peer(PeerMessage::Stream(_, StreamMessage::Piece { number, .. })) => {
+                Some(!(*number as u64 % 3))
+            }
             _ => None,
         }
     }
