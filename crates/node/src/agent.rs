@@ -294,7 +294,7 @@ impl AgentProcess {
     fn hear_peers(&mut self) {
         while let Some(event) = self.side_links.next_event() {
             match event {
-                SideEvent::Arrived(peer, piece) => self.agent.peer_said(peer, piece),
+                SideEvent::Arrived(peer, piece) => self.agent.peer_said(peer, *piece),
                 SideEvent::Failed(peer, refusals) => {
                     refusals.into_iter().for_each(|it| self.mesh.queue(peer.0, it))
                 }

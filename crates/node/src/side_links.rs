@@ -29,7 +29,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(600);
 
 /// What the links' threads tell the agent's loop.
 pub(super) enum SideEvent {
-    Arrived(MachineId, PeerMessage),
+    Arrived(MachineId, Box<PeerMessage>),
     /// A link to this peer has failed, and these refusals must now be sent to it.
     Failed(MachineId, Vec<PeerMessage>),
 }
@@ -206,7 +206,7 @@ impl Inlet {
             receipts.send(&true).await.ok()?;
             let piece = pieces.recv().await.ok()?;
             self.received_bytes.fetch_add(as_piece(&piece)?.0 as u64, Relaxed);
-            self.tell(SideEvent::Arrived(from, piece));
+            self.tell(SideEvent::Arrived(from, Box::new(piece)));
         }
     }
 
