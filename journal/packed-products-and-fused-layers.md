@@ -39,12 +39,14 @@ Each fusion's own gain was not timed, but for the sum over a stack: 592 µs agai
 
 ## Against PyTorch
 
-Examples a second on 8 cores, in turns, in runs of 3 to 4 s that include our first steps. Our towers still queued on the same cores, and used under half of them on `sequence`.
+Examples a second on 8 cores, in turns, in runs of 3 to 4 s that include our first steps. Before towers were woken on different cores, `sequence` made 8,100 to 10,600.
 
 | | Ours | `tools/peers/pytorch_sequence.py` |
 |---|---|---|
-| `sequence` | 10,622, 8,412 (200 core-ms a step) | 4,135, 3,920 |
-| `long_sequence` | 116, 106 | 132, 153 |
+| `sequence` | 13,837, 12,058, 12,572 | 3,953, 3,758, 4,172 |
+| `long_sequence` | 117, 113, 134 | 124, 140, 126 |
+
+So `long_sequence` misses twice PyTorch's rate. Its step takes 1.2 s, where its products should take 0.5 s. We have not found where the rest goes.
 
 The first row flatters us. One PyTorch replica alone makes 1,951 examples a second, so its threads hold each other up, and processes might reach 15,000.
 With one replica, `torch.compile` over MKL made 1,321, and it could not compile the oneDNN layers.
