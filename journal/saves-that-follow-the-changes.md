@@ -14,6 +14,16 @@ Both floors now belong to the machine. By calculation those 25 machines offer 0.
 | By the machine's number of tasks | A lone small shard among 32 tasks would take 8 s over 3 MB |
 | **The leader puts each shard's share of its machine's bytes in the order** | No new message, and a lone shard has the whole budget. Two workspaces that save at once have a budget each |
 
+**On one box this costs more than it gains.** The main job's saves now last about 10 s, where they lasted 4 to 6, and old rows are kept for as long. These are percentages of 30 s of steps, from
+`scripts/measure_checkpoints.py` on 8 cores, at about 1,500 steps a minute. The rate between saves drifts by a tenth, so single figures mean little.
+
+| | In turn, in one cluster | In two other clusters |
+|---|---|---|
+| A floor for each task | 3.4, 3.8 | |
+| One for each machine | 10.5, 5.3, 1.6 | 2.5, 9.3, 10.2; 4.8, 8.1 |
+
+It stays for the sake of real machines, where a save cost 60% while it lasted. The next thing to try is to let a machine go faster for as long as its steps do not suffer.
+
 A profile of two saves of the main job, 3.2 GB in all, had 1.2 core-seconds in the store's threads, of which hashing was 0.08, and 2.6 in `Snapshot::keep`. So the processor time of a save is mostly the
 keeping of old rows, and the path of the bytes was left as it is.
 
@@ -67,4 +77,4 @@ They lie beside the history, whose inspection, sweep, scrub and backup then cove
 
 `the_longest_turns_with_twelve_terabytes` has 753,600 parts in 1,600 shards. It times the coordinator alone, and not the encoding of its records and messages. The old code was not timed with it.
 
-Its longest turns were 33 to 44 ms in saves and 18 to 21 ms in a scrub. Those of a recovery were 107 to 407 ms, nearly all for recipes, so a turn now stops at 65,536 parts of those.
+Its longest turns were 33 to 44 ms in saves and 18 to 21 ms in a scrub. Those of a recovery were 107 to 407 ms, nearly all for recipes, so a turn now stops at 65,536 parts of those. One run since had 48 ms in saves, 30 in the scrub and 73 in the recovery.
