@@ -23,17 +23,6 @@ use stepwise_node::WorkerHeap;
 #[global_allocator]
 static ALLOCATOR: WorkerHeap<MiMalloc> = WorkerHeap(MiMalloc);
 
-/// Only whole huge pages of code can be enlarged, and the last would be cut short. It holds the standard library and the allocator.
-#[allow(unsafe_code)]
-mod code_padding {
-    std::arch::global_asm!(
-        ".pushsection .code_padding, \"axR\", %progbits",
-        ".balign 0x200000",
-        ".long 0",
-        ".popsection"
-    );
-}
-
 const EXAMPLES: &str = "\
 Examples:
   stepwise demo

@@ -352,7 +352,7 @@ impl AgentProcess {
         let due = self.send_queues.take_due(|peer| self.mesh.backlog(peer.0), |key| self.agent.is_live(key));
         due.into_iter().for_each(|(peer, message)| self.mesh.queue(peer.0, message));
         self.mesh.flush();
-        self.children.flush(self.agent.gathers_results());
+        self.children.flush(self.agent.is_shared());
         if !doomed.is_empty() {
             self.restart(&doomed);
         }

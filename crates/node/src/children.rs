@@ -184,9 +184,9 @@ impl Children {
         child.channel.queue(message);
     }
 
-    /// Wakes the tasks that have messages. Unless it `gathers`, no task's results wait for another's.
-    pub(super) fn flush(&mut self, gathers: bool) {
-        if !gathers && self.cohort_deadline.take().is_some() {
+    /// Wakes the tasks that have messages. If `is_shared` among workspaces, no task's results wait for another's.
+    pub(super) fn flush(&mut self, is_shared: bool) {
+        if is_shared && self.cohort_deadline.take().is_some() {
             self.signals.disband_cohort();
         }
         for index in self.unflushed.drain(..) {
@@ -196,7 +196,7 @@ impl Children {
                 let _ = child.channel.flush();
             }
         }
-        if self.signals.wake(if gathers { LEAST_COHORT } else { u32::MAX }) {
+        if self.signals.wake(if is_shared { u32::MAX } else { LEAST_COHORT }) {
             self.cohort_deadline = Some(Instant::now() + LONGEST_WAIT_FOR_COHORT);
         }
     }

@@ -167,6 +167,12 @@ impl Agent {
             && self.executor.is_empty()
     }
 
+    /// Whether steps of several workspaces are running on this machine.
+    pub fn is_shared(&self) -> bool {
+        let mut workspaces = self.staging.keys().map(|key| key.workspace);
+        workspaces.next().zip(workspaces.next_back()).is_some_and(|(first, last)| first != last)
+    }
+
     /// Whether a step is running, or may yet be launched.
     pub fn is_live(&self, key: StepKey) -> bool {
         self.executor.is_live(key)

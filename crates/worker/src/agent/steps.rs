@@ -22,8 +22,6 @@ pub(super) struct Part {
     pub(super) stamp: Option<(WorkspaceId, PlanStamp)>,
     /// Each task with a program, and whether a launch should wake it.
     tasks: Vec<(u16, bool)>,
-    /// Whether most of those tasks run like programs, as replicas or a table's shards do.
-    has_like_tasks: bool,
     /// The least lead of each of [`MachinePlan::riders`].
     riders: FxHashMap<(Place, EdgeId), usize>,
 }
@@ -37,12 +35,6 @@ pub(super) struct Staging {
     fetches: Vec<Tensor>,
     /// Whether the agent's own program has yet to end.
     is_running: bool,
-}
-
-fn has_like_tasks(plan: &MachinePlan) -> bool {
-    let mut lengths = Vec::from_iter(plan.tasks.values().map(|program| program.instructions.len()));
-    lengths.sort_unstable();
-    lengths.chunk_by(usize::eq).any(|like| 2 * like.len() > lengths.len())
 }
 
 impl Agent {
@@ -60,7 +52,7 @@ impl Agent {
         // Only a plan with a stamp is ever patched or kept, so the agent needs no copy of any other's programs.
         let hand_over =
             |program: &mut Program| if stamp.is_some() { program.clone() } else { std::mem::take(program) };
-        let (mut tasks, has_like_tasks) = (Vec::new(), has_like_tasks(&plan));
+        let mut tasks = Vec::new();
         for (&task, program) in &mut plan.tasks {
             tasks.push((task, starts_by_itself(program)));
             self.outputs
@@ -68,10 +60,7 @@ impl Agent {
         }
         self.executor.install(id, hand_over(&mut plan.agent), variables);
         let riders = plan.riders.iter().map(|&(to, edge, lead)| ((to, edge), lead as usize)).collect();
-        self.parts.insert(
-            id,
-            Part { plan, stamp: stamp.map(|stamp| (workspace, stamp)), tasks, has_like_tasks, riders },
-        );
+        self.parts.insert(id, Part { plan, stamp: stamp.map(|stamp| (workspace, stamp)), tasks, riders });
         self.outputs.push(AgentOutput::Leader(Report::Installed(id)));
     }
 
@@ -106,15 +95,6 @@ impl Agent {
                 is_running: true,
             },
         );
-    }
-
-    /// Whether one task's results may wait for those of the tasks that were woken with it. They may not if steps of several workspaces
-    /// are running, or if the tasks have different work, since each result may then be on a chain of its own.
-    pub fn gathers_results(&self) -> bool {
-        let ends = self.staging.first_key_value().zip(self.staging.last_key_value());
-        ends.is_some_and(|((first, Staging { plan, .. }), (last, _))| {
-            first.workspace == last.workspace && self.parts.get(plan).is_some_and(|part| part.has_like_tasks)
-        })
     }
 
     /// Whether [`Self::advance`] has anything to do.
