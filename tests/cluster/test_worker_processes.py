@@ -13,7 +13,9 @@ import stepwise as sw
 
 
 def code_address(pid):
-    return next(line for line in Path(f"/proc/{pid}/maps").read_text().splitlines() if " r-xp " in line).split()[0]
+    return next(
+        line for line in Path(f"/proc/{pid}/maps").read_text().splitlines() if " r-xp " in line
+    ).split()[0]
 
 
 def test_the_first_workers_share_one_random_layout_and_no_other_process_has_it():
