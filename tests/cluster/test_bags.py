@@ -57,3 +57,25 @@ def test_bags_of_any_size_equal_the_serial_run(cluster, request, tmp_path, is_ra
         for it in steps:
             with pytest.raises(sw.StepFailed, match=rf"'table'.*{ROWS} is out of"):
                 it.run(feeds)
+
+
+def test_so_do_several_lookups_of_one_table(cluster, tmp_path):
+    g, random = sw.Graph(), np.random.default_rng(2)
+    table = g.variable("table", (ROWS, WIDTH), init=sw.init.normal(seed=1), shards=2)
+    even, ragged = g.input("even", (None, None), "int32"), g.input("ragged", (None,), "int64")
+
+    def tower(even, history):
+        return table[even].sum(1) * table[history.lengths] + sw.layers.embedding_bag(table, *history)
+
+    sums = sw.replicate(tower, 4)(even, sw.Ragged(ragged, g.input("lengths", (None,), "int64")))
+    step = [sums, table[np.arange(9)]], sw.optim.RowAdagrad(0.5).minimize(sw.sin(sums).sum())
+    with cluster.session("shared") as session, sw.serial() as serial:
+        steps = session.compile(*step), serial.compile(*step)
+        trace = session.trace(2)
+        for bags, length in [(8, 3), (9, 130), (2, 1), (0, 5), (7, 0), (30, 4), (1, 1)]:
+            feeds = {"even": random.integers(9, size=(bags, length)), "lengths": random.poisson(length, bags)}
+            feeds["ragged"] = random.integers(9, size=feeds["lengths"].sum())
+            got, expected = ([(x.shape, x.tobytes()) for x in it.run(feeds).value] for it in steps)
+            assert got == expected
+        trace.result().save(path := tmp_path / "trace.json")
+        assert "join bags" in path.read_text() and '"gather"' not in path.read_text()

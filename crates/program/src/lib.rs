@@ -10,7 +10,7 @@ mod takeover;
 pub use place::{MachineId, Place, TaskId, TaskSpec};
 pub use plan::{ExchangeForm, Homes, MachinePlan, Placer, Standbys};
 pub use program::{
-    Action, BagSums, Bags, EdgeId, Instruction, OwnerRouting, Pooling, Program, REACH, Register, Routing,
-    ShardRef, Slot, UploadRead,
+    Action, BagPart, BagSums, Bags, EdgeId, Instruction, OwnerRouting, Pooling, Program, REACH, Register,
+    Routing, ShardRef, Slot, UploadRead,
 };
 pub use takeover::Takeover;

@@ -160,6 +160,17 @@ pub struct Bags {
     pub undoes_broadcast: bool,
 }
 
+/// One lookup's inputs to [`Action::JoinBags`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BagPart {
+    /// `(values)`: each id is a bag of its own.
+    Singles,
+    /// `(ids, values)`: the bags lie along the ids' last axis, along which the values are broadcast.
+    Even,
+    /// `(segment ids, values)`: each id has the value that its segment id picks.
+    Ragged,
+}
+
 /// See [`Action::Pool`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pooling {
@@ -322,6 +333,13 @@ pub enum Action {
     /// `(map, for each of k sources its bags and a value for each) -> (sums of some targets)`: a [`Action::Combine`] in which each
     /// id has its bag's value.
     CombineBags(Box<BagSums>),
+    /// `(the inputs of each part in turn) -> (a value for each bag, runs)`: puts the bags of several lookups end to end.
+    JoinBags {
+        /// The kind of each.
+        parts: Vec<BagPart>,
+        /// The shape of a value.
+        row: Box<[usize]>,
+    },
     /// `(x..., the inputs of the sum) -> (x..., sums)`: updates some shards' rows in one pass, and gives the rows that it has left.
     /// No plan has this. A worker puts it in front of an optimizer's instructions.
     #[serde(skip)]
@@ -381,6 +399,7 @@ impl Action {
             Self::Reroute(..) => "reroute ids",
             Self::RouteToOwners(_) => "route ids to owners",
             Self::Find => "find rows",
+            Self::JoinBags { .. } => "join bags",
             Self::Runs => "find bags",
             Self::Pool(_) => "pool rows",
             Self::CombineBags(_) => "combine bags",

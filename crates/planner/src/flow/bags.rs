@@ -3,9 +3,10 @@
 //! The operations between such a sum and its exchange need never run, since the exchange can do their work a row at a time.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use stepwise_graph::ops::{Binary, BinaryOp, Gather, Reduce, ReduceOp, SegmentSum};
-use stepwise_graph::{Dim, NodeId, Op, Pure, Value};
-use stepwise_program::Bags;
+use stepwise_graph::ops::{Binary, BinaryOp, Concat, Gather, Reduce, ReduceOp, SegmentSum};
+use stepwise_graph::{Dim, Node, NodeId, Op, Pure, Value};
+use stepwise_program::{BagPart, Bags};
+use stepwise_tensor::Shape;
 
 use super::{Flow, Layout};
 
@@ -39,10 +40,12 @@ pub(crate) struct Baggings {
     pub lookups: FxHashMap<NodeId, NodeId>,
     /// The operations that would make a row for each id.
     pub skipped: FxHashSet<NodeId>,
+    /// The concatenations of the gradients of a table's several lookups. Each gives a row for each bag instead, and then their runs.
+    pub joins: FxHashMap<NodeId, Vec<(BagPart, Vec<Value>)>>,
 }
 
 impl Flow<'_> {
-    pub(super) fn find_bags(&self) -> Baggings {
+    pub(super) fn find_bags(&mut self) {
         let (mut found, fetched) =
             (Baggings::default(), self.fetches.iter().map(|fetch| fetch.node).collect());
         let finder = Finder { flow: self, fetched };
@@ -53,7 +56,18 @@ impl Flow<'_> {
                     .pooling(id, &mut skipped)
                     .inspect(|it| _ = found.lookups.insert(it.pooled.node, id)),
                 Op::SumRows { .. } if let [ids, values] = node.inputs[..] => {
-                    finder.spreading(ids, values, &mut skipped)
+                    match finder.parts(ids, values.node, &mut skipped) {
+                        Some(parts) => {
+                            found.joins.insert(values.node, parts);
+                            Some(Bagging {
+                                pooled: values,
+                                segments: Some(Value { output: 1, ..values }),
+                                weights: None,
+                                undoes_broadcast: false,
+                            })
+                        }
+                        None => finder.spreading(ids, values, &mut skipped),
+                    }
                 }
                 _ => None,
             };
@@ -62,7 +76,16 @@ impl Flow<'_> {
                 found.skipped.extend(skipped);
             }
         }
-        found
+        for (&join, parts) in &found.joins {
+            let mut shape = Shape::from_slice(self.shape(join.into()));
+            let elements = parts
+                .iter()
+                .map(|(_, inputs)| self.elements(inputs[inputs.len() - 1]) as usize)
+                .sum::<usize>();
+            shape[0] = elements / shape[1..].iter().product::<usize>().max(1);
+            self.sizes.set(join.into(), shape);
+        }
+        self.bags = found;
     }
 }
 
@@ -131,6 +154,47 @@ impl Finder<'_> {
             segments,
             weights,
         })
+    }
+
+    /// The parts of a concatenation of values for these ids, with the inputs of each, if any part has bags.
+    fn parts(
+        &self,
+        ids: Value,
+        join: NodeId,
+        skipped: &mut Vec<NodeId>,
+    ) -> Option<Vec<(BagPart, Vec<Value>)>> {
+        let [id_parts, value_parts] = [ids.node, join].map(|id| {
+            let node = self.flow.node(id);
+            (node.op == Op::Pure(Concat { axis: 0 }.into())).then_some(&node.inputs)
+        });
+        let (id_parts, value_parts) =
+            id_parts.zip(value_parts).filter(|(a, b)| a.len() == b.len() && self.dims(ids).len() == 1)?;
+        self.only_reader(join)?;
+        let unflattened = |value: Value| match self.flow.node(value.node) {
+            Node { op: Op::Pure(Pure::Reshape(_)), inputs, .. } if let [shaped] = inputs[..] => shaped,
+            _ => value,
+        };
+        let part = |(&ids, &values): (&Value, &Value)| {
+            let (shaped, row) = (unflattened(values), &self.dims(values)[1..]);
+            let (ids, mut own) =
+                if shaped == values { (ids, Vec::new()) } else { (unflattened(ids), vec![values.node]) };
+            let keeps_rows = self.dims(shaped).get(self.dims(ids).len()..) == Some(row)
+                && (shaped == values
+                    || self.dims(values)[0].known().is_none()
+                    || self.flow.is_static(shaped.node));
+            let Some(Bagging { pooled, segments, weights: None, undoes_broadcast: false }) =
+                self.spreading(ids, shaped, &mut own).filter(|_| keeps_rows)
+            else {
+                return (BagPart::Singles, vec![values]);
+            };
+            skipped.extend(own);
+            (
+                if segments.is_some() { BagPart::Ragged } else { BagPart::Even },
+                vec![segments.unwrap_or(ids), pooled],
+            )
+        };
+        let parts = id_parts.iter().zip(value_parts).map(part).collect();
+        (!skipped.is_empty()).then_some(parts)
     }
 
     /// The rows and the weights, if a node multiplies each id's row by a number.

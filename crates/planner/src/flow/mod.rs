@@ -70,7 +70,7 @@ impl<'a> Flow<'a> {
         flow.seconds = flow.nodes.iter().zip(0..).map(|(_, id)| flow.estimate_seconds(NodeId(id))).collect();
         flow.sink_into_replicas();
         flow.choose_layouts();
-        flow.bags = flow.find_bags();
+        flow.find_bags();
         flow.in_transit = flow.find_operations_in_transit();
         flow.late_variables = flow.find_late_variables();
         flow

@@ -6,8 +6,8 @@
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use stepwise_graph::{NodeId, Pure, VariableRef};
-use stepwise_program::{Action, BagSums, Place, Pooling};
+use stepwise_graph::{NodeId, Pure, Value, VariableRef};
+use stepwise_program::{Action, BagPart, BagSums, Place, Pooling};
 
 use super::Lowering;
 use super::exchange::{Exchange, ID_BYTES, Junction, count, sizes};
@@ -16,6 +16,9 @@ use crate::net::{Dispatch, Size, WireId, Wires, Work};
 
 /// A task that shares a junction's sums holds all of its rows, which may take only one part in this many of the task's free memory.
 const MEMORY_PARTS: u64 = 8;
+
+/// The size of one of a replica's [`Action::Runs`].
+const RUN_BYTES: u64 = 2 * ID_BYTES;
 
 #[derive(Default)]
 pub(super) struct Pools {
@@ -128,11 +131,32 @@ impl Lowering<'_> {
         parts.into_iter().flat_map(combine).collect()
     }
 
+    /// Lowers the current node, which is one of the [`joins`](crate::flow::Baggings::joins).
+    pub(super) fn join_bags(&mut self, parts: &[(BagPart, Vec<Value>)]) -> Vec<Wires> {
+        let (shape, spread) = (self.flow.shape(self.output()), self.spread());
+        let action =
+            Action::JoinBags { parts: parts.iter().map(|part| part.0).collect(), row: shape[1..].into() };
+        let sizes = [self.flow.bytes(self.output()), RUN_BYTES * shape[0] as u64].map(Size::of);
+        let inputs =
+            Vec::from_iter(parts.iter().flat_map(|part| &part.1).map(|&input| self.in_replicas(input)));
+        let join = |(replica, &task): (usize, _)| {
+            self.emit_pass(
+                action.clone(),
+                Place::Task(task),
+                inputs.iter().map(|wires| wires[replica]).collect(),
+                &sizes,
+                0,
+            )
+        };
+        spread.iter().enumerate().map(join).collect()
+    }
+
     /// Each replica's runs and weights, as far as its bags have any.
     fn describe_bags(&mut self, bagging: Bagging) -> Vec<Wires> {
         let mut own = vec![Wires::new(); self.spread().len()];
-        if let Some(segments) = bagging.segments {
-            let size = Size::of(2 * ID_BYTES * self.flow.shape(bagging.pooled)[0] as u64);
+        let joined = bagging.segments.filter(|it| self.flow.bags.joins.contains_key(&it.node));
+        if let (Some(segments), None) = (bagging.segments, joined) {
+            let size = Size::of(RUN_BYTES * self.flow.shape(bagging.pooled)[0] as u64);
             for (own, wire) in own.iter_mut().zip(self.in_replicas(segments)) {
                 let work = Work::new(Action::Runs, self.net.wire(wire).place, [wire], segments.node);
                 let runs =
@@ -141,8 +165,8 @@ impl Lowering<'_> {
                 own.push(runs);
             }
         }
-        if let Some(weights) = bagging.weights {
-            own.iter_mut().zip(self.in_replicas(weights)).for_each(|(own, weights)| own.push(weights));
+        for value in joined.into_iter().chain(bagging.weights) {
+            own.iter_mut().zip(self.in_replicas(value)).for_each(|(own, wire)| own.push(wire));
         }
         own
     }

@@ -1,5 +1,7 @@
 //! Chooses who routes an exchange's ids: agents, every task, or one task that holds the table.
 
+use std::collections::BTreeSet;
+
 use stepwise_graph::Op;
 use stepwise_program::{Place, TaskId};
 
@@ -17,15 +19,19 @@ const ROUTING_SHARE: f64 = 0.5;
 
 /// What a whole step asks of its cores.
 pub(super) struct Load {
-    /// The replicas' work, for each task that has any.
+    /// One replica's work.
     core_seconds: f64,
     /// The work on rows in all exchanges with replicas.
     row_seconds: f64,
+    /// Whether the tasks that hold variables are too few to keep the replicas' cores busy.
+    has_few_holders: bool,
 }
 
 impl Load {
     pub fn of(flow: &Flow, placement: &Placement) -> Self {
-        let mut load = Self { core_seconds: 0.0, row_seconds: 0.0 };
+        let replicas = placement.spreads.iter().flatten().map(|spread| spread.len()).max().unwrap_or(0);
+        let has_few_holders = 2 * BTreeSet::from_iter(placement.homes.iter().flatten()).len() < replicas;
+        let mut load = Self { core_seconds: 0.0, row_seconds: 0.0, has_few_holders };
         for (id, node) in flow.nodes().filter(|&(id, _)| flow.layout(id) == Layout::Replicated) {
             let mut seconds = flow.seconds(id);
             if let Op::Lookup(variable) = node.op {
@@ -46,7 +52,7 @@ impl Load {
     }
 
     pub fn suits_one_task(&self, seconds: f64) -> bool {
-        seconds <= SERIAL_SHARE * self.core_seconds
+        !self.has_few_holders && seconds <= SERIAL_SHARE * self.core_seconds
     }
 }
 

@@ -13,7 +13,7 @@ mod stitch;
 mod tests;
 mod tree;
 
-pub(crate) use bags::{bytes_to_combine, bytes_to_pool, combine_bags, pool, runs};
+pub(crate) use bags::{bytes_to_combine, bytes_to_pool, combine_bags, join_bags, pool, runs};
 pub(crate) use combine::{Sums, combine, combine_one};
 pub(crate) use directory::classify;
 pub(crate) use id_table::are_distinct;

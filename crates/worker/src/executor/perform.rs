@@ -221,6 +221,9 @@ pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs>
         (Action::CombineOne { leaves, row, target }, [map, values @ ..]) => {
             exchange::combine_one(leaves, row, *target, map, values).map(one)
         }
+        (Action::JoinBags { parts, row }, inputs) => {
+            exchange::join_bags(parts, row, inputs).map(Outputs::from_iter)
+        }
         (Action::Runs, [segments]) => exchange::runs(segments).map(one),
         (Action::Pool(pooling), [map, inputs @ ..]) => {
             exchange::pool(pooling, map, inputs).map(Outputs::from_vec)
@@ -273,7 +276,7 @@ pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
             exchange::bytes_to_pool(pooling, map, inputs) * BYTE_NS
         }
         (Action::CombineBags(sums), [map, ..]) => exchange::bytes_to_combine(sums, map) * BYTE_NS,
-        (Action::Runs, _) => bytes() * BYTE_NS,
+        (Action::Runs | Action::JoinBags { .. }, _) => bytes() * BYTE_NS,
         (Action::UpdateRows { passed, sum: Some(sum), .. }, _) => effort(sum, &inputs[*passed as usize..]),
         (Action::Part(sharded, _), _) => sharded.op.effort(inputs),
         (Action::Merge(_), _) => bytes() * BYTE_NS,
