@@ -140,6 +140,7 @@ pub(super) fn sum_mentions<'a, T: Addend>(
             (DType::F32, 32) => sum_rows::<T, 32>(starts, mentions, leaves, 32, term, sums),
             (DType::F32, 64) => sum_rows::<T, 64>(starts, mentions, leaves, 64, term, sums),
             (DType::F32, 128) => sum_rows::<T, 128>(starts, mentions, leaves, 128, term, sums),
+            (DType::I32, 1) => sum_rows::<T, 8>(starts, mentions, leaves, 1, term, sums),
             _ => sum_rows::<T, 32>(starts, mentions, leaves, width, term, sums),
         },
     );
@@ -163,15 +164,24 @@ fn sum_rows<'a, T: Addend, const COLUMNS: usize>(
     for (sum, own) in sums.chunks_exact_mut(width.max(1)).zip(starts.windows(2)) {
         let own = own[0] as usize..own[1] as usize;
         covered.add(own.len() * width);
-        let terms = own.map(
+        // Integers give the same sum in any order.
+        if let ([sum], DType::I32) = (&mut *sum, T::DTYPE) {
+            *sum = T::ZERO;
+            for &mention in &mentions[own] {
+                *sum = sum.plus(term(mention)[0]);
+            }
+            continue;
+        }
+        prefetch_output(sum);
+        tree.sum(
+            sum,
+            own,
             #[inline(always)]
             |at| {
                 fetch(mentions.get(at + ahead), term, width);
                 (leaves[mentions[at][0] as usize], &term(mentions[at])[..width])
             },
         );
-        prefetch_output(sum);
-        tree.sum(sum, terms);
     }
 }
 

@@ -6,7 +6,7 @@
 use smallvec::{SmallVec, smallvec};
 use stepwise_program::{OwnerRouting, Routing};
 use stepwise_tensor::cancel::stretches;
-use stepwise_tensor::{DType, NO_ROW, Result, Tensor, prefetch};
+use stepwise_tensor::{DType, NO_ROW, Result, Tensor, prefetch, prefetch_output};
 
 use super::id_table::IdTable;
 use super::map::{Blanks, Map};
@@ -33,11 +33,16 @@ fn route_by(
     let mut memory = IdTable::memory(total)?;
     let mut map = Map::allocate(sources.iter().map(Tensor::shape), targets)?;
     let (mut table, times) = IdTable::new(&mut memory, total);
-    let (picks, mut next) = (Blanks::of(&mut map).picks, 0);
+    let (Blanks { picks, mentions, starts, .. }, mut next) = (Blanks::of(&mut map), 0);
     for source in sources {
         source.for_each_id(
             #[inline(always)]
             |id| {
+                if next % 16 == 0 && next + 16 <= total {
+                    prefetch_output(&picks[next..][..16]);
+                    prefetch_output(&mentions[next..][..16]);
+                    prefetch_output(&starts[next..][..16]);
+                }
                 let number = table.add(id);
                 times[number] += 1;
                 picks[next][0] = number as u32 - 1;

@@ -16,13 +16,14 @@ pub(crate) fn deal(routing: &Routing, ids: &Tensor, values: &Tensor) -> Result<V
     let flat = values.reshaped(&[&[ids.len()], row].concat())?;
     let mut counts = vec![0; routing.targets as usize + 1];
     ids.for_each_id(|id| target_of(routing, id).map(|target| counts[target] += 1))?;
-    let tensors = |&count: &usize| {
-        [Tensor::scratch(DType::I64, &[count]), Tensor::scratch(values.dtype(), &[&[count], row].concat())]
+    let mut dealt =
+        [Tensor::scratch(DType::I64, &[ids.len()])?, Tensor::scratch(flat.dtype(), flat.shape())?];
+    let [all_ids, all_values] = &mut dealt;
+    let (mut all_ids, mut all_values) = (all_ids.values_mut::<i64>(), all_values.bytes_mut());
+    let share = |&count: &usize| {
+        all_ids.split_off_mut(..count).zip(all_values.split_off_mut(..count * flat.row_bytes()))
     };
-    let mut shares: Vec<Tensor> = counts.iter().flat_map(tensors).collect::<Result<_>>()?;
-    let pairs = shares.as_chunks_mut().0.iter_mut();
-    let mut unfilled: Vec<_> =
-        pairs.map(|[ids, values]| (ids.values_mut::<i64>(), values.bytes_mut())).collect();
+    let mut unfilled: Vec<_> = counts.iter().filter_map(share).collect();
     let (mut rows, mut covered) = (rows_of(&flat), Counter::default());
     ids.for_each_id(|id| {
         let (ids, values) = &mut unfilled[target_of(routing, id)?];
@@ -33,8 +34,9 @@ pub(crate) fn deal(routing: &Routing, ids: &Tensor, values: &Tensor) -> Result<V
         Ok(())
     })?;
     // The last share is that of `NO_ROW`.
-    shares.truncate(2 * routing.targets as usize);
-    Ok(shares)
+    counts.pop();
+    let [ids, values] = dealt.each_ref().map(|all| cut(all, counts.iter().copied()));
+    Ok(ids.zip(values).flat_map(<[Tensor; 2]>::from).collect())
 }
 
 /// The rows of several `(ids, values)` pairs, in ascending order of id.

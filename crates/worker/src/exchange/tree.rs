@@ -1,9 +1,11 @@
 //! Sums in the one order that the graph allows: along the binary tree over replica indices.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
-use stepwise_tensor::cancel::{self, STRETCH};
+use stepwise_tensor::cancel::Counter;
 use stepwise_tensor::sum::Addend;
-use stepwise_tensor::{Result, Tensor, copy_row, vectorized, with_addend};
+use stepwise_tensor::{Result, Tensor, copy_row, prefetch, prefetch_output, vectorized, with_addend};
 
 use super::mismatch;
 
@@ -23,23 +25,21 @@ impl<T: Addend, const WIDEST: usize> Tree<T, WIDEST> {
         Self { partials: SmallVec::new(), heights: Default::default() }
     }
 
-    /// Sums `(leaf, term)` pairs, given in order of leaf, into `out`. Terms of one leaf add in sequence.
+    /// Sums the `(leaf, term)` pairs at these positions, which are in order of leaf, into `out`. Terms of one leaf add in sequence.
     #[inline(always)]
     pub(super) fn sum<'a>(
         &mut self,
         out: &mut [T],
-        terms: impl ExactSizeIterator<Item = (u32, &'a [T])> + Clone,
+        positions: Range<usize>,
+        term: impl Fn(usize) -> (u32, &'a [T]) + Copy,
     ) {
-        if terms.len() < 2 {
-            for (_, only) in terms {
-                copy_row(out, only);
-            }
-            return;
+        if positions.len() == 1 {
+            return copy_row(out, term(positions.start).1);
         }
-        let done = self.sum_columns::<WIDEST>(out, 0, &terms);
+        let done = self.sum_columns::<WIDEST>(out, 0, &positions, term);
         if done < out.len() {
-            let done = self.sum_columns::<8>(out, done, &terms);
-            self.sum_columns::<1>(out, done, &terms);
+            let done = self.sum_columns::<8>(out, done, &positions, term);
+            self.sum_columns::<1>(out, done, &positions, term);
         }
     }
 
@@ -49,13 +49,14 @@ impl<T: Addend, const WIDEST: usize> Tree<T, WIDEST> {
         &mut self,
         out: &mut [T],
         mut start: usize,
-        terms: &(impl Iterator<Item = (u32, &'a [T])> + Clone),
+        positions: &Range<usize>,
+        term: impl Fn(usize) -> (u32, &'a [T]),
     ) -> usize {
         while let Some(block) = out[start..].first_chunk_mut::<N>() {
-            let mut terms = terms.clone();
-            let Some((mut previous, first)) = terms.next() else { break };
+            let (mut previous, first) = term(positions.start);
             let (mut sum, mut depth) = (columns::<T, N>(first, start), 0);
-            for (leaf, term) in terms {
+            for at in positions.start + 1..positions.end {
+                let (leaf, term) = term(at);
                 let height = u32::BITS - (previous ^ leaf).leading_zeros();
                 if height == 0 {
                     sum = add(sum, columns(term, start));
@@ -117,19 +118,29 @@ pub(crate) fn tree_sum(leaves: &[u32], terms: &[Tensor]) -> Result<Tensor> {
 }
 
 fn sum_slices<T: Addend>(tree: &mut Tree<T>, leaves: &[u32], terms: &[&[T]], sum: &mut [T]) {
-    // Columns are summed apart from each other, so a long sum can go a stretch at a time.
-    let width = (STRETCH / terms.len().max(1)).next_multiple_of(COLUMNS).max(COLUMNS);
-    for (index, sum) in sum.chunks_mut(width).enumerate() {
-        if index > 0 {
-            cancel::check();
-        }
-        let span = index * width..index * width + sum.len();
-        let terms = terms.iter().map(|term| &term[span.clone()]);
-        vectorized(
-            #[inline(always)]
-            || tree.sum(sum, leaves.iter().copied().zip(terms)),
-        );
-    }
+    // The hardware follows only a few streams, so the next columns of every term are fetched as these are summed.
+    let ahead = COLUMNS * 32usize.div_ceil(terms.len());
+    vectorized(
+        #[inline(always)]
+        || {
+            let mut covered = Counter::default();
+            for (start, sum) in (0..).step_by(COLUMNS).zip(sum.chunks_mut(COLUMNS)) {
+                covered.add(terms.len() * COLUMNS);
+                prefetch_output(sum);
+                tree.sum(
+                    sum,
+                    0..terms.len(),
+                    #[inline(always)]
+                    |at| {
+                        if let Some(coming) = terms[at].get(start + ahead..start + ahead + COLUMNS) {
+                            prefetch(bytemuck::cast_slice(coming));
+                        }
+                        (leaves[at], &terms[at][start..])
+                    },
+                );
+            }
+        },
+    );
 }
 
 #[cfg(test)]
@@ -154,7 +165,7 @@ mod tests {
             let scaled = |x: f32| Vec::from_iter((0..width).map(|column| x * 2f32.powi(column as i32)));
             let rows: Vec<_> = terms.iter().map(|&(leaf, [term])| (leaf, scaled(term))).collect();
             let mut out = vec![f32::NAN; width];
-            Tree::<f32>::new().sum(&mut out, rows.iter().map(|(leaf, row)| (*leaf, &row[..])));
+            Tree::<f32>::new().sum(&mut out, 0..rows.len(), |at| (rows[at].0, &rows[at].1[..]));
             let expected = scaled(by_definition(&terms, 0, 32).unwrap());
             prop_assert!(out.iter().map(|x| x.to_bits()).eq(expected.iter().map(|x| x.to_bits())));
         }

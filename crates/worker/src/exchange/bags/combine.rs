@@ -107,7 +107,7 @@ fn spread_and_sum<'a>(
                         }
                     }
                 }
-                tree.sum(sum, own_leaves.iter().copied().zip(partials.chunks_exact(width)));
+                tree.sum(sum, 0..own_leaves.len(), |at| (own_leaves[at], &partials[at * width..][..width]));
             }
         },
     );

@@ -27,7 +27,10 @@ pub(super) fn fuse(table: &Table, forms: &mut Forms) -> Option<Table> {
     by_ids
         .retain(|ids, _| forms[ids.index()].as_ref().is_none_or(|form| form.elements() >= LEAST_STEADY_ROWS));
     let (mut updates, mut moved, mut put) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
-    for (ids, writes) in by_ids {
+    for (ids, mut writes) in by_ids {
+        // A write of what is made elsewhere gains nothing, and might have run earlier.
+        let all = members(table, &fillers, forms, ids, &writes);
+        writes.retain(|&write| is_of_rows(table, &fillers, &all, write));
         let members = members(table, &fillers, forms, ids, &writes);
         if members.len() > writes.len() {
             let (update, instructions) = rewrite(table, &members, ids, updates.len() as u32, forms);
@@ -101,6 +104,19 @@ fn members(table: &Table, fillers: &[usize], forms: &Forms, ids: Slot, writes: &
         }
     }
     members
+}
+
+/// Whether a member depends on one that reads or sums rows.
+fn is_of_rows(table: &Table, fillers: &[usize], members: &BTreeSet<usize>, member: usize) -> bool {
+    let mut pending = BTreeSet::from([member]);
+    while let Some(instruction) = pending.pop_last().map(|position| &table.instructions[position]) {
+        if matches!(instruction.action, Action::ReadRows(_) | Action::CombineOne { .. }) {
+            return true;
+        }
+        let sources = fused_inputs(instruction).iter().map(|slot| fillers[slot.index()]);
+        pending.extend(sources.filter(|source| members.contains(source)));
+    }
+    false
 }
 
 /// Whether it takes any number of rows, even none.
