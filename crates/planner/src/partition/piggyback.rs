@@ -42,7 +42,8 @@ pub(super) fn runs_ahead(net: &Net) -> Vec<bool> {
     is_ahead
 }
 
-/// For each wire that runs ahead, the lead at which it should leave. Each hop from an agent is allowed one step.
+/// For each wire that runs ahead, the lead at which it should leave. Each hop between machines is allowed one step, and so is
+/// one to a task that has many still to come. A larger lead would leave fewer of the steps in flight able to wait.
 fn least_leads(net: &Net, is_ahead: &[bool]) -> Vec<u32> {
     let previewed = |work: &Work| match work.action {
         Some(Action::Preview { register, .. }) => Some(register),
@@ -58,8 +59,10 @@ fn least_leads(net: &Net, is_ahead: &[bool]) -> Vec<u32> {
             _ => 1,
         };
         let outputs = work.outputs().filter(|wire| is_ahead[wire.index()]);
-        let can_ride = work.action.is_none() && matches!(net.wire(work.inputs[0]).place, Place::Agent(_));
-        let lead = outputs.map(|wire| leads[wire.index()]).fold(own, u32::max) + u32::from(can_ride);
+        let later = outputs.map(|wire| leads[wire.index()]).fold(own, u32::max);
+        let from_agent = work.action.is_none() && matches!(net.wire(work.inputs[0]).place, Place::Agent(_));
+        let is_allowed_a_step = from_agent && (matches!(work.place, Place::Agent(_)) || later > REACH as u32);
+        let lead = later + u32::from(is_allowed_a_step);
         work.needs().for_each(|wire| leads[wire.index()] = leads[wire.index()].max(lead));
     }
     leads

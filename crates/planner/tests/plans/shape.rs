@@ -324,9 +324,9 @@ fn in_a_nested_exchange_only_rows_and_gradients_need_frames() {
         leads.sort_unstable();
         leads
     };
-    assert_eq!(leads(45, 9), [None, Some(3), Some(4), Some(7)], "gradients, owned ids, far ids and all ids");
-    assert_eq!(leads(9, 45), [None, Some(6)], "rows and marks");
-    assert_eq!(leads(45, 46), [None, None, Some(5)], "gradients, values and near ids");
+    assert_eq!(leads(45, 9), [None, Some(2), Some(3), Some(6)], "gradients, owned ids, far ids and all ids");
+    assert_eq!(leads(9, 45), [None, Some(5)], "rows and marks");
+    assert_eq!(leads(45, 46), [None, None, Some(4)], "gradients, values and near ids");
 }
 
 #[test]

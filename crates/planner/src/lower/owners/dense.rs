@@ -11,6 +11,7 @@ use stepwise_program::{Action, MachineId, Place, Register, ShardRef};
 use super::nest::{Nest, NestNode};
 use super::ownable::{Family, Rows};
 use super::{Division, Member, Owned, Team};
+use crate::fan::aligned_groups;
 use crate::lower::Lowering;
 use crate::net::{Dispatch, Size, WireId, Wires};
 
@@ -18,6 +19,10 @@ use crate::net::{Dispatch, Size, WireId, Wires};
 const LEAST_STRIPE_BYTES: u64 = 1 << 10;
 /// Nor is a stripe much smaller than one part in this many of all that its owner has.
 const MOST_STRIPES_FOR_AN_OWNER: u64 = 4;
+/// An owner adds the terms of about this many machines at a time.
+const TERMS_AT_ONCE: usize = 8;
+/// It waits for all of them if they are smaller than this.
+const LEAST_GROUPED_BYTES: u64 = 4 << 10;
 
 /// Which rows of a family's variables each owner has.
 pub(super) struct Stripes {
@@ -229,15 +234,8 @@ impl Lowering<'_> {
         let (mut terms, mut partials, mut sums) = (vec![Wires::new(); nodes.len()], partials, Vec::new());
         for (index, node) in nodes.iter().enumerate().filter(|(_, node)| !stripes.rows_of(node).is_empty()) {
             let sum = partials.next().unwrap_or_else(|| {
-                let leaves = node.sources.iter().map(|&source| nodes[source].first_replica).collect();
-                let (place, sizes) = (Place::Agent(node.machine), [stripes.size_at(node, size.bytes)]);
-                self.emit_pass(
-                    Action::TreeSum { leaves },
-                    place,
-                    std::mem::take(&mut terms[index]),
-                    &sizes,
-                    0,
-                )[0]
+                let leaves = Vec::from_iter(node.sources.iter().map(|&source| nodes[source].first_replica));
+                self.sum_as_they_come(&leaves, &terms[index], node.machine, stripes.size_at(node, size.bytes))
             });
             if node.targets.is_empty() {
                 self.net.set_dispatch(sum, Dispatch::Trailing);
@@ -252,5 +250,22 @@ impl Lowering<'_> {
         let output = self.output();
         self.owners.teams[team].values.insert(output, sums);
         Some(whole)
+    }
+
+    /// Sums many large terms in groups. Each group is added while it is still in the cache, and only the last holds the step up.
+    fn sum_as_they_come(&mut self, leaves: &[u32], terms: &[WireId], at: MachineId, size: Size) -> WireId {
+        let (mut leaves, mut terms) = (leaves.to_vec(), Wires::from_slice(terms));
+        if terms.len() > 2 * TERMS_AT_ONCE && size.bytes >= LEAST_GROUPED_BYTES {
+            let groups = aligned_groups(&leaves, TERMS_AT_ONCE).into_iter();
+            let sum = |group: Range<usize>| {
+                let action = Action::TreeSum { leaves: leaves[group.clone()].into() };
+                (
+                    leaves[group.start],
+                    self.emit_pass(action, Place::Agent(at), terms[group].into(), &[size], 0)[0],
+                )
+            };
+            (leaves, terms) = groups.map(sum).unzip();
+        }
+        self.emit_pass(Action::TreeSum { leaves }, Place::Agent(at), terms, &[size], 0)[0]
     }
 }
