@@ -118,7 +118,11 @@ impl<'a> Drafter<'a> {
                 let has_links = self.request.costs.shared_cores.is_none();
                 possible.retain(|form| match form {
                     ExchangeForm::Direct => true,
-                    ExchangeForm::Striped => placed.ownable.has_more_readers_than_holders(),
+                    // Stripes put more bytes on the links that are the busiest already.
+                    ExchangeForm::Striped => {
+                        !self.request.costs.has_slower_wire()
+                            && placed.ownable.has_more_readers_than_holders()
+                    }
                     ExchangeForm::Flat | ExchangeForm::Nested => has_links,
                 });
                 return possible;

@@ -2,7 +2,7 @@
 //!
 //! Each machine sends ids to many others, and to its own tasks, many steps before they are needed. A frame of its own would
 //! cost a packet, a system call and a wake-up at both ends, while another frame goes the same way in every step. A transfer
-//! waits only while enough earlier steps of its plan are running. None of those waits for it, so no timer is needed.
+//! waits only while enough of the steps that its own must follow are running. None of those waits for it, so no timer is needed.
 
 use std::collections::BTreeMap;
 

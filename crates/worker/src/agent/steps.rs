@@ -35,6 +35,8 @@ pub(super) struct Staging {
     fetches: Vec<Tensor>,
     /// Whether the agent's own program has yet to end.
     is_running: bool,
+    /// The last earlier step of its epoch that writes any of its variables.
+    follows: Option<StepKey>,
 }
 
 impl Agent {
@@ -85,6 +87,8 @@ impl Agent {
             let output = if wake { AgentOutput::Task } else { AgentOutput::TaskLater };
             self.outputs.push(output(index, ToTask::Launch(launch.clone())));
         }
+        let writers = launch.versions.iter().filter(|version| version.epoch == launch.key.epoch);
+        let follows = writers.map(|version| StepKey { ticket: version.ticket, ..launch.key }).max();
         self.staging.insert(
             launch.key,
             Staging {
@@ -93,6 +97,7 @@ impl Agent {
                 awaited,
                 fetches: Vec::new(),
                 is_running: true,
+                follows,
             },
         );
     }
@@ -173,11 +178,10 @@ impl Agent {
         self.has_lead(key, least_lead).then_some(least_lead)
     }
 
-    /// Whether at least so many earlier steps of the same plan are still running in the agent.
+    /// Whether a step waits for at least so many others, one after another, that are still running in the agent.
     fn has_lead(&self, key: StepKey, lead: usize) -> bool {
-        let Some(own) = self.staging.get(&key) else { return false };
-        let earlier = self.staging.range(..key).rev().take_while(|(it, _)| it.workspace == key.workspace);
-        earlier.filter(|(_, it)| it.is_running && it.plan == own.plan).take(lead).count() == lead
+        let before = |step: &&Staging| self.staging.get(&step.follows?).filter(|it| it.is_running);
+        std::iter::successors(self.staging.get(&key), before).nth(lead).is_some()
     }
 
     /// Riders go last, so that the receiver comes to the urgent transfer first.
