@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from safetensors.numpy import load_file
 from test_thin_links import started
 
 import stepwise as sw
@@ -128,3 +129,14 @@ def test_a_shard_that_moves_in_many_pieces_keeps_every_step(cluster):
             step.run({"ids": (ids := rng.choice(len(expected), 5000, replace=False))})
             expected[ids] += 1
         assert len(moves.result()) > 1 and np.array_equal(session.read(table), expected)
+
+
+def test_a_read_and_an_export_keep_within_a_small_limit_on_what_waits(cluster, tmp_path):
+    cluster.allow(user="bob", limits={"queued_bytes": 3 << 20})
+    with cluster.session("bobs", user="bob") as session:
+        session.write(sw.Graph().variable("table", VALUES.shape, "int64", shards=3), VALUES)
+        session.write(sw.Graph().variable("bias", (3,)), [1, 2, 3])
+        assert np.array_equal(session.read("table"), VALUES)
+        session.export(tmp_path / "model")
+    exported = load_file(tmp_path / "model")
+    assert np.array_equal(exported["table"], VALUES) and exported["bias"].tolist() == [1, 2, 3]

@@ -45,13 +45,17 @@ def write(
                 # A file that was kept from other users must stay so. Some file systems have no modes.
                 _copy_access(path, file.fileno())
             file.write(header)
+            first, written = len(header), 0
             for info in ordered.values():
-                for chunk in snapshot.chunks(info, range(info.shape[0] if info.shape else 1)):
+                row_bytes = math.prod(info.shape[1:]) * info.dtype.itemsize
+                for start, chunk in snapshot.chunks(info, range(info.shape[0] if info.shape else 1)):
+                    file.seek(first + start * row_bytes)
                     # NumPy's own `tofile` says nothing if the end of a chunk cannot be written.
                     file.write(np.ascontiguousarray(chunk).reshape(-1).view(np.uint8).data)
                     bar.update(chunk.nbytes)
-                    if file.tell() % WRITEBACK_BYTES < chunk.nbytes:
+                    if (written := written + chunk.nbytes) % WRITEBACK_BYTES < chunk.nbytes:
                         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                first = len(header) + written
             file.flush()
             os.fsync(file.fileno())
         draft.replace(path)

@@ -54,7 +54,7 @@ from stepwise.errors import (
     Unavailable,
 )
 
-CHUNKS_IN_FLIGHT = 16
+CHUNKS_IN_FLIGHT = 32
 PEEKED_BYTES = 64 << 10
 """A read of no more than this is first tried without a snapshot."""
 FED_BYTES = 1 << 20
@@ -413,12 +413,23 @@ class _Pinned(Snapshot):
         self._connection, self._number = connection, pin.snapshot
         self.variables = pin.variables
 
-    def _fetch(self, info: VariableInfo, chunks: Iterable[Rows]) -> Iterator[np.ndarray]:
-        arriving: deque[Call] = deque()
-        for rows in chunks:
-            arriving.append(call := Call(self._connection))
-            self._connection.native.start_read(call, self._number, info.name, rows)
-            if len(arriving) == CHUNKS_IN_FLIGHT:
-                yield arriving.popleft().result()
-        while arriving:
-            yield arriving.popleft().result()
+    def _fetch(
+        self, info: VariableInfo, chunks: Iterator[tuple[int, Rows]]
+    ) -> Iterator[tuple[int, np.ndarray]]:
+        arriving: deque[tuple[int, Rows, Call]] = deque()
+        refused: list[tuple[int, Rows]] = []
+        most = CHUNKS_IN_FLIGHT
+        while True:
+            is_alone = most == 1 and not arriving
+            while len(arriving) < most and (chunk := refused.pop() if refused else next(chunks, None)):
+                arriving.append((*chunk, call := Call(self._connection)))
+                self._connection.native.start_read(call, self._number, info.name, chunk[1])
+            if not arriving:
+                return
+            start, rows, call = arriving.popleft()
+            if isinstance(call.exception(), Overloaded) and not is_alone:
+                # It may be the read's own chunks that have used up its user's limit.
+                refused.append((start, rows))
+                most = max(1, most // 2)
+            else:
+                yield start, call.result()

@@ -560,10 +560,12 @@ class _Held(Snapshot):
     def __init__(self, interpreter: _core.Interpreter) -> None:
         self._interpreter, self.variables = interpreter, _variables(interpreter)
 
-    def _fetch(self, info: VariableInfo, chunks: Iterable[Rows]) -> Iterator[np.ndarray]:
-        for rows in chunks:
+    def _fetch(
+        self, info: VariableInfo, chunks: Iterator[tuple[int, Rows]]
+    ) -> Iterator[tuple[int, np.ndarray]]:
+        for start, rows in chunks:
             ids = np.arange(rows.start, rows.stop, dtype=np.int64) if isinstance(rows, range) else rows
-            yield np.atleast_1d(self._interpreter.read(info.name, ids if info.shape else None))
+            yield start, np.atleast_1d(self._interpreter.read(info.name, ids if info.shape else None))
 
 
 def _variables(interpreter: _core.Interpreter) -> list[VariableInfo]:

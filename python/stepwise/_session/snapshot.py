@@ -2,13 +2,11 @@
 
 from __future__ import annotations
 
-import contextlib
 import math
-import mmap
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
 
@@ -16,8 +14,10 @@ from stepwise._session.records import VariableInfo
 
 CHUNK_BYTES = 1 << 20
 """A task copies a chunk between two steps, so it must be too small to hold them up."""
-PAGING_THREADS = 6
-PAGING_BYTES = 16 << 20
+STRIPES = 4
+"""A sharded variable is read at this many places at once, so that several machines share the work."""
+THREADED_BYTES = 32 << 20
+"""A read of this size fills its array on several threads."""
 
 Rows = range | np.ndarray
 """Consecutive rows, or int64 ids. A scalar is row 0."""
@@ -51,43 +51,30 @@ class Snapshot(ABC):
 
     def read(self, info: VariableInfo, rows: Rows) -> np.ndarray:
         ids = rows if isinstance(rows, range) else rows.ravel()
-        values, start = np.empty((len(ids), *info.shape[1:]), info.dtype), 0
-        with _paged_in(values) as await_pages:
-            for chunk in self.chunks(info, ids):
-                await_pages(start + len(chunk))
-                values[start : start + len(chunk)] = chunk
-                start += len(chunk)
+        values = np.empty((len(ids), *info.shape[1:]), info.dtype)
+        # Left to one thread, getting the new array's pages is most of a large read's time.
+        with ThreadPoolExecutor(STRIPES) as threads:
+            copying: deque[Future[None]] = deque()
+            for start, chunk in self.chunks(info, ids):
+                if values.nbytes < THREADED_BYTES:
+                    values[start : start + len(chunk)] = chunk
+                    continue
+                copying.append(threads.submit(np.copyto, values[start : start + len(chunk)], chunk))
+                if len(copying) > 4 * STRIPES:
+                    copying.popleft().result()
+            for copy in copying:
+                copy.result()
         return shaped(values, info, rows)
 
-    def chunks(self, info: VariableInfo, rows: Rows) -> Iterator[np.ndarray]:
-        """The values of a range or a vector of rows, in order."""
+    def chunks(self, info: VariableInfo, rows: Rows) -> Iterator[tuple[int, np.ndarray]]:
+        """The values of a range or a vector of rows, in no order, and where each chunk starts among them."""
         count = max(1, CHUNK_BYTES // row_cost(info))
-        return self._fetch(info, (rows[start : start + count] for start in range(0, len(rows), count)))
+        starts = range(0, len(rows), count)
+        stripe = -(-len(starts) // min(STRIPES, info.shards))
+        striped = (start for first in range(stripe) for start in starts[first::stripe])
+        return self._fetch(info, ((start, rows[start : start + count]) for start in striped))
 
     @abstractmethod
-    def _fetch(self, info: VariableInfo, chunks: Iterable[Rows]) -> Iterator[np.ndarray]: ...
-
-
-@contextlib.contextmanager
-def _paged_in(values: np.ndarray) -> Iterator[Callable[[int], None]]:
-    """Touches a new array's pages on several threads, and gives a function that awaits so many rows.
-
-    Left to the one thread that fills it, getting those pages is most of a large read's time.
-    """
-    if values.nbytes < 2 * PAGING_BYTES:
-        yield lambda _: None
-        return
-    flat, threads = values.reshape(-1).view(np.uint8), ThreadPoolExecutor(PAGING_THREADS)
-    touching = deque(
-        (start, threads.submit(np.copyto, flat[start : start + PAGING_BYTES : mmap.PAGESIZE], np.uint8(0)))
-        for start in range(0, len(flat), PAGING_BYTES)
-    )
-
-    def await_pages(rows: int) -> None:
-        while touching and touching[0][0] < rows * values.strides[0]:
-            touching.popleft()[1].result()
-
-    try:
-        yield await_pages
-    finally:
-        threads.shutdown(cancel_futures=True)
+    def _fetch(
+        self, info: VariableInfo, chunks: Iterator[tuple[int, Rows]]
+    ) -> Iterator[tuple[int, np.ndarray]]: ...

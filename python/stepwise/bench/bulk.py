@@ -129,7 +129,7 @@ def _training(step: sw.CompiledStep) -> Iterator[Callable[[Callable[[], object]]
 
     def rate_during(call: Callable[[], object]) -> float:
         before, seconds = steps, _seconds(call)
-        return (steps - before) / seconds
+        return max(1, steps - before) / seconds
 
     with ThreadPoolExecutor(1) as pool:
         training = pool.submit(train)

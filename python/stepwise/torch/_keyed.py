@@ -21,7 +21,6 @@ def declare(
     """The table for the weight of `owner`, whose `own` first value may have given way to another, `first`."""
     from torch.nn import Embedding, EmbeddingBag
 
-
     if not isinstance(owner, Embedding | EmbeddingBag) or not isinstance(keyed, sw.Keyed):
         raise graph_error(
             "torch.load", f"keyed= maps an embedding's weight to sw.Keyed(), and cannot take {name!r}"
