@@ -21,6 +21,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 ## Order and commit
 
 - [Versions of a shard: undo, not redo](shard-versions.md)
+- [Row kernels: stores stall, and a fused update lost](row-kernels.md)
 - [A sparse step on only its own shards](sparse-steps.md)
 - [The coordinator runs ahead of its log](coordinator-ahead-of-the-log.md)
 - [Checkpoints that stay, and forks](names-and-forks.md), and [deltas for serving](deltas-for-serving.md)

@@ -5,7 +5,7 @@
 Hashed ids collide, a hashed table cannot forget, and every id costs a row at its first sighting. Other systems keep a hash map in each shard, whose contents depend on the order of arrival.
 Here a failure must leave the same bits. The targets were 85% of a hashed table's rate on the main job, and at most 24 more bytes a row.
 
-## The design
+## The first design
 
 An 8-way set-associative index in ordinary variables, so the shards, the commit protocol and the store know nothing of it. It takes 20 bytes a row.
 
@@ -27,7 +27,7 @@ Dropping the table and then making it again from the checkpoint would need no re
 
 Doubling 131,072 rows of 32 floats with Adagrad took 0.7 s, and ten times as many 1.9 s, once each on a shared box.
 
-## Speed: the target is missed
+## Speed of the first design
 
 `stepwise bench larkspur --parameter-tasks 8 --compute-tasks 40 --steps 600`, without and with `--keyed 2`, alternately. That is a tenth of the main job, from an empty table. The box's 32 cores were shared, under a load of 65 to 100,
 so the rates are rough and the processor times less so. The full size has not been timed.
@@ -41,4 +41,28 @@ so the rates are rough and the processor times less so. The full size has not be
 That is 66% to 76% of the rate. The third row gained nothing, and was dropped. The profile is flat, and neither new kernel is among its top thirty. A step has 326 messages in place of 190: a second gather for every replica, and
 seven small gathers and scatters between the admitting task and every shard.
 
-What is left to try is in the planner. Finding keys *at* the shards would make one round trip of two, and admission could run there too, by bucket. Owners also cannot take such a table between hosts, since its ids are not known early.
+At full size it later kept 45% to 58%.
+
+## Finding and admitting on the shards
+
+- **Keys travel as ids do.** `Op::FindKeys` is an exchange that routes each key to its bucket's shard. That gives back a slot of 8 bytes, where the bucket took 64. The slots stay with the compute agent, which routes
+  them again for the rows, so no tower wakes for them.
+- **An absent key's slot is `NO_ROW`,** which the first route sets aside. Towers lose their `segment_sum` and its gradient, and their shapes hold still.
+- **Each shard admits its own keys.** `Op::AbsentKeys` sums the sightings along the same routes. Only the slots that were taken still go through one agent, for the stamps and the fresh rows.
+- **Without eviction the keys depend on no gradient,** so all of this runs steps ahead.
+
+No bit changed: 200 steps of a small `--keyed 2 --copies 2` end with the hash that `9e9e7134` gives.
+
+Full size, 300 steps from an empty table, in turns, on 8 cores of a heavily loaded box. The runs differ by a third, so this is rough.
+
+| | Steps a minute | Core-ms a step |
+|---|---|---|
+| Hashed | 1,034, 1,287, 1,373 | 249, 184, 186 |
+| By key | 947, 1,191, 1,084 | 281, 217, 258 |
+
+That is 79% to 93% of the rate, and 72% to 89% by processor time. A profiled pair of 500 steps, before the last tuning, gave 73% and 79%. So 85% is not shown. In that pair the extra 48 core-ms were mostly
+wake-ups and packets, the second route (6), the sum of the counts (5, since made a plain loop) and the reads of buckets (3). `evict_idle` has not been timed. Its stamps are divided by row and not by bucket, so their
+lookup is an exchange among all shards, on the chain.
+
+Not built: one trip, with the rows gathered by the shard that finds the key. It would save the second route and its transfers. But a bucket's eight rows can straddle two shards of the values, so shards would have to begin at multiples of eight.
+Owners still cannot take such a table, since it has updates that are not of its gradient's rows.

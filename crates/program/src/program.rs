@@ -340,17 +340,6 @@ pub enum Action {
         /// The shape of a value.
         row: Box<[usize]>,
     },
-    /// `(x..., the inputs of the sum) -> (x..., sums)`: updates some shards' rows in one pass, and gives the rows that it has left.
-    /// No plan has this. A worker puts it in front of an optimizer's instructions.
-    #[serde(skip)]
-    UpdateRows {
-        /// Its position among the worker's fused updates for the program.
-        index: u32,
-        /// How many `x` there are.
-        passed: u32,
-        /// An [`Action::CombineOne`] that it has taken in.
-        sum: Option<Box<Action>>,
-    },
 }
 
 impl Action {
@@ -403,7 +392,6 @@ impl Action {
             Self::Runs => "find bags",
             Self::Pool(_) => "pool rows",
             Self::CombineBags(_) => "combine bags",
-            Self::UpdateRows { .. } => "update rows",
         }
     }
 }

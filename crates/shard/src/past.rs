@@ -180,12 +180,7 @@ impl Wanted<'_> {
 
 /// Copies `rows` of `value` into `out`.
 pub(super) fn gather(value: &Tensor, rows: &[usize], out: &mut [u8]) {
-    gather_fetched(value, rows, out, rows_ahead(value.row_bytes()));
-}
-
-/// Fills `out` from the first of `rows`, and fetches so many `ahead`.
-pub(super) fn gather_fetched(value: &Tensor, rows: &[usize], out: &mut [u8], ahead: usize) {
-    let held = value.bytes();
+    let (held, ahead) = (value.bytes(), rows_ahead(value.row_bytes()));
     with_row_bytes(
         value.row_bytes(),
         #[inline(always)]
@@ -193,7 +188,7 @@ pub(super) fn gather_fetched(value: &Tensor, rows: &[usize], out: &mut [u8], ahe
             let row = |row: usize| &held[row * width..][..width];
             rows.iter().take(ahead).for_each(|&first| prefetch(row(first)));
             for (at, (out, &own)) in out.chunks_exact_mut(width.max(1)).zip(rows).enumerate() {
-                if let Some(&coming) = rows.get(at + ahead).filter(|_| ahead > 0) {
+                if let Some(&coming) = rows.get(at + ahead) {
                     prefetch(row(coming));
                     prefetch_output(out);
                 }

@@ -4,7 +4,6 @@ use stepwise_graph::UpdateKind;
 use stepwise_tensor::{DType, Result, Tensor, TensorError, sum};
 
 use super::past::Overwritten;
-use super::row_write::Scatter;
 use super::{Shard, SpilledWrite};
 
 impl Shard {
@@ -61,7 +60,7 @@ impl Shard {
 
     fn scatter(&mut self, ids: &Tensor, x: &Tensor, add: bool) -> Result<Overwritten> {
         expect(x, self.value.dtype(), &[ids.shape(), self.value.row_shape()].concat())?;
-        Ok(Scatter::new(self, ids)?.write_all(&mut self.value, x.bytes(), add))
+        self.write_rows(ids, x.bytes(), add)
     }
 }
 

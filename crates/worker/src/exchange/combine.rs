@@ -42,85 +42,27 @@ pub(super) fn sums_for(
     map: &Map,
     sources: &[Tensor],
 ) -> Result<Tensor> {
-    let sums = Sums::new(leaves, row, targets, *map, sources)?;
-    sums.tensor(0..sums.rows())
-}
-
-/// The sums of some targets, which can be worked out a few rows at a time.
-pub(crate) struct Sums<'a> {
-    leaves: &'a [u32],
-    row: &'a [usize],
-    ids: Range<usize>,
-    map: Map<'a>,
-    dtype: DType,
-    sources: Vec<&'a [u8]>,
-}
-
-impl<'a> Sums<'a> {
-    pub fn of_target(
-        leaves: &'a [u32],
-        row: &'a [usize],
-        target: u32,
-        map: &'a Tensor,
-        sources: &'a [Tensor],
-    ) -> Result<Self> {
-        Self::new(leaves, row, target as usize..target as usize + 1, Map::from_tensor(map), sources)
+    if sources.is_empty() || map.sources.len() != sources.len() + 1 || leaves.len() != sources.len() {
+        return Err(mismatch("the values do not match the ids that were routed"));
     }
-
-    fn new(
-        leaves: &'a [u32],
-        row: &'a [usize],
-        targets: Range<usize>,
-        map: Map<'a>,
-        sources: &'a [Tensor],
-    ) -> Result<Self> {
-        if sources.is_empty() || map.sources.len() != sources.len() + 1 || leaves.len() != sources.len() {
-            return Err(mismatch("the values do not match the ids that were routed"));
+    let dtype = sources[0].dtype();
+    for (values, ids) in sources.iter().zip(map.shapes()) {
+        if values.dtype() != dtype || !values.shape().iter().eq(ids.iter().chain(row)) {
+            let (expected, got) = ([&ids, row].concat(), values.shape());
+            return Err(mismatch(format!(
+                "ids of shape {ids:?} need values of shape {expected:?}, not {got:?}"
+            )));
         }
-        let dtype = sources[0].dtype();
-        for (values, ids) in sources.iter().zip(map.shapes()) {
-            if values.dtype() != dtype || !values.shape().iter().eq(ids.iter().chain(row)) {
-                let (expected, got) = ([&ids, row].concat(), values.shape());
-                return Err(mismatch(format!(
-                    "ids of shape {ids:?} need values of shape {expected:?}, not {got:?}"
-                )));
-            }
-        }
-        let sources = sources.iter().map(Tensor::bytes).collect();
-        Ok(Self { leaves, row, ids: map.ids_of(targets), map, dtype, sources })
     }
-
-    pub fn rows(&self) -> usize {
-        self.ids.len()
-    }
-
-    pub fn dtype(&self) -> DType {
-        self.dtype
-    }
-
-    /// The shape of each.
-    pub fn row(&self) -> &[usize] {
-        self.row
-    }
-
-    /// Some of them.
-    pub fn tensor(&self, rows: Range<usize>) -> Result<Tensor> {
-        let shape: Shape = [rows.len()].iter().chain(self.row).copied().collect();
-        let mut sums = Tensor::scratch(self.dtype, &shape)?;
-        self.fill(rows, sums.bytes_mut());
-        Ok(sums)
-    }
-
-    /// The same, into given memory.
-    pub fn fill(&self, rows: Range<usize>, out: &mut [u8]) {
-        let ids = self.ids.start + rows.start..self.ids.start + rows.end;
-        let (width, sources) = (self.row.iter().product::<usize>(), &self.sources[..]);
-        with_addend!(self.dtype, T => {
-            let values = |source: u32| bytemuck::cast_slice::<_, T>(sources[source as usize]);
-            let term = |[source, position]: [u32; 2]| &values(source)[position as usize * width..];
-            sum_mentions(&self.map, ids, self.leaves, width, term, bytemuck::cast_slice_mut(out))
-        });
-    }
+    let (ids, width) = (map.ids_of(targets), row.iter().product::<usize>());
+    let shape: Shape = std::iter::once(ids.len()).chain(row.iter().copied()).collect();
+    let mut sums = Tensor::scratch(dtype, &shape)?;
+    with_addend!(dtype, T => {
+        let sources = &Vec::from_iter(sources.iter().map(Tensor::values::<T>))[..];
+        let term = |[source, position]: [u32; 2]| &sources[source as usize][position as usize * width..];
+        sum_mentions(map, ids, leaves, width, term, sums.values_mut::<T>())
+    });
+    Ok(sums)
 }
 
 /// Fills `sums` with a row of `width` elements for each of these distinct `ids`. The row of a mention is the start of its `term`.

@@ -81,12 +81,3 @@ impl<'a> IdTable<'a> {
         (&self.ids[1..][..self.count as usize], self.entries.as_chunks_mut().0)
     }
 }
-
-/// Whether it is known that no id repeats. They must be few enough for one turn.
-pub(crate) fn are_distinct(ids: &[i64]) -> bool {
-    IdTable::memory(ids.len()).is_ok_and(|mut memory| {
-        let (mut table, _) = IdTable::new(&mut memory, ids.len());
-        ids.iter().for_each(|&id| _ = table.add(id));
-        table.count as usize == ids.len()
-    })
-}

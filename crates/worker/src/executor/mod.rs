@@ -11,7 +11,6 @@ mod memory;
 mod perform;
 mod recorder;
 mod registers;
-mod row_updates;
 mod run;
 mod runs;
 mod schedule;

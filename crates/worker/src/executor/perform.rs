@@ -16,7 +16,7 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError};
 use super::registers::Registers;
 use super::run::Run;
 use super::table::Table;
-use super::{Event, Shards, row_updates};
+use super::{Event, Shards};
 use crate::exchange;
 
 /// One version of one shard, which an instruction waits for or has made.
@@ -72,13 +72,6 @@ impl Run {
     #[inline]
     pub(super) fn awaited(&self, table: &Table, instruction: u32, shards: &Shards) -> Option<ShardVersion> {
         let action = &table.instructions[instruction as usize].action;
-        if let Action::UpdateRows { index, .. } = *action {
-            let mut needed =
-                table.row_updates[index as usize].shards().map(|it| self.shard_version(table, it));
-            return needed.find(|&(workspace, id, version)| {
-                !shards.get(&(workspace, id)).is_some_and(|shard| shard.accepts(version, self.key.version()))
-            });
-        }
         let needed @ (workspace, id, version) = self.needed(table, action)?;
         if let Action::ReadRowsEarly(_) = action
             && let Some(slack) = self.frame.inputs(table, instruction).nth(1)
@@ -165,35 +158,9 @@ impl Run {
                 )?;
                 token()
             }
-            (Action::UpdateRows { index, passed, sum }, inputs) => {
-                let update = &table.row_updates[*index as usize];
-                let keys = update
-                    .shards()
-                    .map(|it| self.shard_version(table, it))
-                    .map(|(workspace, id, _)| (workspace, id));
-                update.run(
-                    (*passed, sum.as_deref()),
-                    inputs,
-                    &mut each_mut(shards, keys.collect()),
-                    self.key.version(),
-                    self.holder.as_deref(),
-                )
-            }
             (action, inputs) => compute(action, inputs),
         }
     }
-}
-
-/// Several shards, which are all there and all different.
-fn each_mut(shards: &mut Shards, keys: Vec<(WorkspaceId, ShardId)>) -> Vec<&mut Shard> {
-    let (Some(first), Some(last)) = (keys.iter().min(), keys.iter().max()) else { return Vec::new() };
-    let between = shards.range_mut(first..=last);
-    let mut found = Vec::from_iter(
-        between.filter_map(|(key, shard)| Some((keys.iter().position(|it| it == key)?, shard))),
-    );
-    assert_eq!(found.len(), keys.len(), "the shards were awaited");
-    found.sort_unstable_by_key(|&(position, _)| position);
-    found.into_iter().map(|(_, shard)| shard).collect()
 }
 
 /// Runs an action whose outputs depend on its inputs alone, and which any thread may therefore run.
@@ -230,9 +197,6 @@ pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs>
         }
         (Action::CombineBags(sums), [map, inputs @ ..]) => {
             exchange::combine_bags(sums, map, inputs).map(Outputs::from_vec)
-        }
-        (Action::UpdateRows { passed, sum, .. }, inputs) => {
-            row_updates::leave_all((*passed, sum.as_deref()), inputs)
         }
         (Action::Deal(routing), [ids, values]) => exchange::deal(routing, ids, values).map(Outputs::from_vec),
         (Action::Collect, pairs) => exchange::collect(pairs).map(one),
@@ -277,7 +241,6 @@ pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
         }
         (Action::CombineBags(sums), [map, ..]) => exchange::bytes_to_combine(sums, map) * BYTE_NS,
         (Action::Runs | Action::JoinBags { .. }, _) => bytes() * BYTE_NS,
-        (Action::UpdateRows { passed, sum: Some(sum), .. }, _) => effort(sum, &inputs[*passed as usize..]),
         (Action::Part(sharded, _), _) => sharded.op.effort(inputs),
         (Action::Merge(_), _) => bytes() * BYTE_NS,
         (
@@ -309,7 +272,7 @@ pub(super) fn contain_panic<T>(
 ) -> std::result::Result<T, Failure> {
     let outcome = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| match instruction.action {
         // The shard may be half written, so it must not answer again.
-        Action::Write(..) | Action::UpdateRows { .. } => resume_unwind(panic),
+        Action::Write(..) => resume_unwind(panic),
         _ => Err(describe(panic)),
     });
     outcome.map_err(|error| Failure::new(instruction.node, error))

@@ -3,7 +3,6 @@
 //! A process wakes with cold caches, so all that a step reads of its program lies end to end in two small arrays.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use stepwise_graph::Pure;
 use stepwise_program::{Action, EdgeId, Instruction, Place, Program, Slot};
@@ -12,7 +11,6 @@ use stepwise_tensor::Tensor;
 
 use super::fusion::Block;
 use super::registers::Registers;
-use super::row_updates::RowUpdate;
 
 /// Everything about a program that is the same in every step.
 pub(crate) struct Table {
@@ -32,8 +30,6 @@ pub(crate) struct Table {
     pub(super) instructions: Vec<Instruction>,
     /// The id of each of the step's variables.
     pub(super) variables: Vec<VariableId>,
-    /// What each [`Action::UpdateRows`] does.
-    pub(super) row_updates: Arc<[RowUpdate]>,
 }
 
 /// One compiled instruction.
@@ -132,7 +128,6 @@ impl Table {
             uses_shards: instructions.iter().any(|it| it.action.shard().is_some()),
             instructions,
             variables,
-            row_updates: Arc::default(),
         }
     }
 
@@ -167,7 +162,6 @@ impl Kind {
         match *action {
             Action::Receive => Self::Receive,
             Action::Send { to, edge } => Self::Send(to, edge),
-            Action::UpdateRows { .. } => Self::Stateful,
             _ if action.shard().is_some() || Registers::are_used_by(action) => Self::Stateful,
             _ => Self::Other,
         }

@@ -179,7 +179,6 @@ impl<'a> Grouping<'a> {
         let mut table =
             Table::new(Program { instructions, slots: slots.len() as u32 }, plain.variables.clone());
         fused.into_iter().for_each(|(position, block)| table.entries[position].kind = Kind::Block(block));
-        table.row_updates = plain.row_updates.clone();
         table
     }
 

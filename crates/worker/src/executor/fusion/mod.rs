@@ -9,7 +9,6 @@ mod block;
 mod grouping;
 #[cfg(test)]
 mod tests;
-mod updates;
 
 use std::sync::Arc;
 
@@ -88,8 +87,7 @@ impl Tables {
                     for (slot, constant) in self.plain.instructions.iter().filter_map(as_constant) {
                         steady[slot.index()] = Some(Form::of(constant));
                     }
-                    let updating = updates::fuse(&self.plain, steady);
-                    let fused = grouping::fuse(updating.as_ref().unwrap_or(&self.plain), steady).or(updating);
+                    let fused = grouping::fuse(&self.plain, steady);
                     self.stage = Stage::Settled(fused.map_or_else(|| self.plain.clone(), Arc::new));
                 }
             }

@@ -1,4 +1,4 @@
-"""Once a plan has settled, each shard updates its rows in one pass. No bit and no error changes."""
+"""Each optimizer's update of rows of several widths has a serial run's bits and errors."""
 
 import numpy as np
 import pytest
@@ -41,7 +41,7 @@ def outcome(session, optimizer, width):
 @pytest.mark.parametrize("width", [1, 7, 32, 128])
 @pytest.mark.parametrize("number", range(len(OPTIMIZERS)))
 def test_it_equals_a_serial_run_though_a_late_row_overflows(cluster, number, width):
-    with cluster.session(f"fused-{number}-{width}") as session:
+    with cluster.session(f"rows-{number}-{width}") as session:
         failures, state = outcome(session, OPTIMIZERS[number], width)
     assert (failures, state) == outcome(sw.serial(), OPTIMIZERS[number], width)
     assert failures == ([(20, True)] if number > 1 else [])

@@ -1,0 +1,65 @@
+//! Writing listed rows in place.
+
+use stepwise_tensor::sum::{self, Addend};
+use stepwise_tensor::{
+    ColdBuffer, ColdWriter, DType, Result, Tensor, copy_row, prefetch, rows_ahead, with_addend,
+    with_row_bytes,
+};
+
+use super::Shard;
+use super::past::{Bytes, Overwritten};
+
+impl Shard {
+    /// Assigns or adds a `given` row for each id. On error nothing changes.
+    pub(super) fn write_rows(&mut self, ids: &Tensor, given: &[u8], add: bool) -> Result<Overwritten> {
+        let (dtype, width, rows) = (self.value.dtype(), self.value.row_bytes(), self.local_rows(ids)?);
+        self.value.make_exclusive()?;
+        let mut old = ColdBuffer::new(self.spare_room.take(rows.len() * width)?);
+        let pass =
+            Pass { held: self.value.bytes_mut(), rows: &rows, given, old: old.extend(rows.len() * width) };
+        match dtype {
+            _ if rows.is_empty() => {}
+            _ if !add => with_row_bytes(
+                width,
+                #[inline(always)]
+                |width| pass.run::<u8>(width, false),
+            ),
+            DType::F32 => with_row_bytes(
+                width,
+                #[inline(always)]
+                |width| pass.run::<f32>(width, true),
+            ),
+            _ => with_addend!(dtype, T => pass.run::<T>(width, true)),
+        }
+        let (room, length) = old.finish();
+        Ok(Overwritten::Rows { rows, bytes: Bytes { room, length } })
+    }
+}
+
+/// Keeps each row's old value and changes it, in one pass.
+struct Pass<'a> {
+    held: &'a mut [u8],
+    rows: &'a [usize],
+    given: &'a [u8],
+    old: ColdWriter<'a>,
+}
+
+impl Pass<'_> {
+    #[inline(always)]
+    fn run<T: Addend>(self, width: usize, add: bool) {
+        let Self { held, rows, given, mut old } = self;
+        let ahead = rows_ahead(width);
+        rows.iter().take(ahead).for_each(|row| prefetch(&held[row * width..][..width]));
+        for (at, (&row, from)) in rows.iter().zip(given.chunks_exact(width.max(1))).enumerate() {
+            if let Some(coming) = rows.get(at + ahead) {
+                prefetch(&held[coming * width..][..width]);
+            }
+            let to = &mut held[row * width..][..width];
+            old.push(to);
+            match add {
+                true => sum::add_row::<T>(bytemuck::cast_slice_mut(to), bytemuck::cast_slice(from)),
+                false => copy_row(to, from),
+            }
+        }
+    }
+}
