@@ -1,5 +1,7 @@
 """Bags that are summed inside an exchange give the serial run's bits and errors."""
 
+import re
+
 import numpy as np
 import pytest
 
@@ -59,9 +61,10 @@ def test_bags_of_any_size_equal_the_serial_run(cluster, request, tmp_path, is_ra
                 it.run(feeds)
 
 
-def test_so_do_several_lookups_of_one_table(cluster, tmp_path):
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
+def test_so_do_several_lookups_of_one_table(cluster, tmp_path, dtype):
     g, random = sw.Graph(), np.random.default_rng(2)
-    table = g.variable("table", (ROWS, WIDTH), init=sw.init.normal(seed=1), shards=2)
+    table = g.variable("table", (ROWS, WIDTH), dtype, init=sw.init.normal(seed=1), shards=2)
     even, ragged = g.input("even", (None, None), "int32"), g.input("ragged", (None,), "int64")
 
     def tower(even, history):
@@ -69,7 +72,7 @@ def test_so_do_several_lookups_of_one_table(cluster, tmp_path):
 
     sums = sw.replicate(tower, 4)(even, sw.Ragged(ragged, g.input("lengths", (None,), "int64")))
     step = [sums, table[np.arange(9)]], sw.optim.RowAdagrad(0.5).minimize(sw.sin(sums).sum())
-    with cluster.session("shared") as session, sw.serial() as serial:
+    with cluster.session(dtype) as session, sw.serial() as serial:
         steps = session.compile(*step), serial.compile(*step)
         trace = session.trace(2)
         for bags, length in [(8, 3), (9, 130), (2, 1), (0, 5), (7, 0), (30, 4), (1, 1)]:
@@ -78,4 +81,4 @@ def test_so_do_several_lookups_of_one_table(cluster, tmp_path):
             got, expected = ([(x.shape, x.tobytes()) for x in it.run(feeds).value] for it in steps)
             assert got == expected
         trace.result().save(path := tmp_path / "trace.json")
-        assert "join bags" in path.read_text() and '"gather"' not in path.read_text()
+        assert "join bags" in path.read_text() and not re.search('"gather"|"segment_sum"', path.read_text())

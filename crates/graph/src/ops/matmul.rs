@@ -12,6 +12,12 @@ use crate::{Dim, TensorType};
 /// The nanoseconds that the planner expects each multiply-add of a matrix product to take. This is for factors that are not in
 /// the nearest caches, on a host whose other cores are busy too.
 pub(super) const MULTIPLY_ADD_NS: f64 = 0.04;
+/// A product with more multiply-adds than this is taken to be packed.
+const UNPACKED_MULTIPLY_ADDS: f64 = 16e6;
+/// The nanoseconds of each further one.
+const PACKED_MULTIPLY_ADD_NS: f64 = 0.012;
+/// That figure was measured on products that sum at least this many terms, and is not used for shallower ones.
+const LEAST_PACKED_DEPTH: usize = 256;
 
 /// `(a, b)`: `numpy.matmul`, for vectors, matrices and stacks of matrices.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,7 +61,9 @@ impl Operation for Matmul {
             Some([.., depth]) => *depth,
             _ => 0,
         };
-        sizes.traffic_ns() + MULTIPLY_ADD_NS * sizes.output() * depth as f64
+        let count = sizes.output() * depth as f64;
+        let packed = if depth < LEAST_PACKED_DEPTH { 0.0 } else { (count - UNPACKED_MULTIPLY_ADDS).max(0.0) };
+        sizes.traffic_ns() + MULTIPLY_ADD_NS * (count - packed) + PACKED_MULTIPLY_ADD_NS * packed
     }
 
     fn is_rowwise(&self, inputs: &[&TensorType]) -> bool {

@@ -3,7 +3,7 @@
 //! The operations between such a sum and its exchange need never run, since the exchange can do their work a row at a time.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use stepwise_graph::ops::{Binary, BinaryOp, Concat, Gather, Reduce, ReduceOp, SegmentSum};
+use stepwise_graph::ops::{Binary, BinaryOp, Cast, Concat, Gather, Reduce, ReduceOp, SegmentSum};
 use stepwise_graph::{Dim, Node, NodeId, Op, Pure, Value};
 use stepwise_program::{BagPart, Bags};
 use stepwise_tensor::Shape;
@@ -18,6 +18,8 @@ pub(crate) struct Bagging {
     /// The bag of each id. With none, the bags lie along the ids' last axis.
     pub segments: Option<Value>,
     pub weights: Option<Value>,
+    /// Whether the table has 16 bits, and its rows become float32 first.
+    pub widens: bool,
     /// See [`Bags::undoes_broadcast`].
     undoes_broadcast: bool,
 }
@@ -61,6 +63,7 @@ impl Flow<'_> {
                             found.joins.insert(values.node, parts);
                             Some(Bagging {
                                 pooled: values,
+                                widens: false,
                                 segments: Some(Value { output: 1, ..values }),
                                 weights: None,
                                 undoes_broadcast: false,
@@ -98,6 +101,12 @@ impl Finder<'_> {
     fn pooling(&self, lookup: NodeId, skipped: &mut Vec<NodeId>) -> Option<Bagging> {
         let (flow, ids) = (self.flow, self.flow.node(lookup).inputs[0]);
         let (mut rows, mut reader) = (Value::from(lookup), self.only_reader(lookup)?);
+        let widens =
+            flow.node(reader).op == Op::Pure(Cast { dtype: flow.type_of(rows).dtype.widened() }.into());
+        if widens {
+            skipped.push(reader);
+            (rows, reader) = (reader.into(), self.only_reader(reader)?);
+        }
         let weights =
             self.factors(reader, ids).filter(|&(scaled, _)| scaled == rows).map(|(_, weights)| weights);
         if weights.is_some() {
@@ -118,6 +127,7 @@ impl Finder<'_> {
         };
         (node.constraint == Default::default()).then_some(Bagging {
             pooled: reader.into(),
+            widens,
             undoes_broadcast: false,
             segments,
             weights,
@@ -150,6 +160,7 @@ impl Finder<'_> {
         };
         skipped.iter().all(|&id| self.only_reader(id).is_some()).then_some(Bagging {
             pooled,
+            widens: false,
             undoes_broadcast,
             segments,
             weights,
@@ -182,7 +193,7 @@ impl Finder<'_> {
                 && (shaped == values
                     || self.dims(values)[0].known().is_none()
                     || self.flow.is_static(shaped.node));
-            let Some(Bagging { pooled, segments, weights: None, undoes_broadcast: false }) =
+            let Some(Bagging { pooled, segments, weights: None, undoes_broadcast: false, .. }) =
                 self.spreading(ids, shaped, &mut own).filter(|_| keeps_rows)
             else {
                 return (BagPart::Singles, vec![values]);

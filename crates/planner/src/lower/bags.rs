@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
+use stepwise_graph::ops::Cast;
 use stepwise_graph::{NodeId, Pure, Value, VariableRef};
 use stepwise_program::{Action, BagPart, BagSums, Place, Pooling};
 
@@ -39,7 +40,14 @@ impl Lowering<'_> {
             own.iter_mut().zip(self.in_replicas(count)).for_each(|(own, count)| own.push(count));
         }
         let mut pieces = vec![Wires::new(); own.len()];
-        for (junction, rows) in self.pools.waiting.remove(&lookup).expect("a lookup comes before its sums") {
+        for (junction, mut rows) in
+            self.pools.waiting.remove(&lookup).expect("a lookup comes before its sums")
+        {
+            for rows in rows.iter_mut().filter(|_| bagging.widens) {
+                let action = Action::Compute(Cast { dtype: flow.type_of(bagging.pooled).dtype }.into());
+                let size = Size::of(2 * self.net.bytes([*rows]));
+                *rows = self.emit_pass(action, junction.place, Wires::from_slice(&[*rows]), &[size], 0)[0];
+            }
             let placed = Vec::from_iter(self.pooling_places(&junction, &rows, variable).into_iter().zip(0..));
             for together in placed.chunk_by(|a, b| a.0 == b.0) {
                 let (place, first) = together[0];

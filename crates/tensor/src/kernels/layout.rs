@@ -5,7 +5,7 @@ use super::matmul::transpose_matrices;
 use super::walk::{Around, Walk, check_stretches, splice, strides};
 use super::{check_axis, check_permutation};
 use crate::cancel::{self, Counter, in_stretches};
-use crate::{Element, Result, Shape, Tensor, TensorError, ensure, mismatch};
+use crate::{Element, Result, Shape, Tensor, TensorError, ensure, mismatch, prefetch, prefetch_output};
 
 /// A matrix with a side shorter than this would leave most of each vector empty.
 const LEAST_SQUARE: usize = 16;
@@ -57,6 +57,11 @@ pub fn transpose(x: &Tensor, axes: &[usize]) -> Result<Tensor> {
     }
     restride(x, &permuted(x.shape()), permuted(&strides(x.shape(), axes.len())))
 }
+
+/// Runs of a slice that are this far apart are on different pages.
+const FAR_BYTES: usize = 4096;
+/// So many of a slice's runs are fetched ahead, and so many of each part's are joined before the next part's.
+const BLOCKS_AT_ONCE: usize = 8;
 
 /// Evenly spaced positions on an axis of some length.
 #[derive(Clone, Copy, Debug)]
@@ -148,8 +153,14 @@ pub fn slice(x: &Tensor, axis: usize, stride: Stride) -> Result<Tensor> {
             Ok(output)
         });
     }
-    let part = output.bytes_mut();
+    let (part, block_bytes) = (output.bytes_mut(), whole.len() / layout.blocks.max(1));
+    let ahead = if block_bytes >= FAR_BYTES { BLOCKS_AT_ONCE * block_bytes } else { 0 };
     stride.for_each_run(layout, |to, from, bytes| {
+        // Short runs lie too far apart for the processor to fetch them ahead by itself.
+        if let Some(later) = whole.get(from.saturating_add(ahead)..).filter(|_| ahead > 0) {
+            prefetch(&later[..bytes.min(later.len())]);
+            prefetch_output(&part[to..][..bytes]);
+        }
         cancel::copy(&mut part[to..][..bytes], &whole[from..][..bytes])
     });
     Ok(output)
@@ -194,13 +205,25 @@ pub fn concat(parts: &[Tensor], axis: usize) -> Result<Tensor> {
         return Ok(first.clone());
     }
     let mut output = Tensor::scratch(first.dtype(), &splice(shape, axis, &[length]))?;
-    let (whole, mut first) = (output.bytes_mut(), 0);
-    for part in parts {
-        let (count, source) = (part.shape()[axis], part.bytes());
-        let copy =
-            |from: usize, to: usize, bytes| cancel::copy(&mut whole[to..][..bytes], &source[from..][..bytes]);
-        Stride { first, step: 1, count, length }.for_each_run(Runs::of(part, axis)?, copy);
-        first += count;
+    let (Runs { blocks, row_bytes }, whole) = (Runs::of(&output, axis)?, output.bytes_mut());
+    // The output's lines are filled by all the parts while they are in the cache.
+    let (band, mut covered) = (
+        if whole.len() / blocks.max(1) >= FAR_BYTES { BLOCKS_AT_ONCE } else { blocks.max(1) },
+        Counter::default(),
+    );
+    for start in (0..blocks).step_by(band) {
+        let (end, mut first) = (blocks.min(start + band), 0);
+        for part in parts {
+            let (bytes, source) = (part.shape()[axis] * row_bytes, part.bytes());
+            for block in start..end {
+                covered.add(bytes);
+                cancel::copy(
+                    &mut whole[block * length * row_bytes + first..][..bytes],
+                    &source[block * bytes..][..bytes],
+                );
+            }
+            first += bytes;
+        }
     }
     Ok(output)
 }
