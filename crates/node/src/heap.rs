@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 use stepwise_fabric::local::RegionPool;
-use stepwise_tensor::Pool;
+use stepwise_tensor::{Pool, prefetch_all, prefetch_far};
 
 /// The size of the dense heap of a task's main thread.
 const TASK_HEAP_BYTES: usize = 512 << 10;
@@ -30,6 +30,9 @@ const LARGEST_BLOCK: usize = 128 << 10;
 const CLASSES: usize = class_of(LARGEST_BLOCK).0 + 1;
 /// No block takes more than one part in so many of the space.
 const LEAST_BLOCKS: usize = 32;
+
+/// The most freed blocks that are fetched ahead when a task wakes.
+const REMEMBERED_BLOCKS: usize = 64;
 
 /// An allocator that serves a worker's own thread from the space that it has settled in. Other threads, large blocks
 /// and whatever no longer fits go to `A`, so the space bounds what can be wasted.
@@ -59,6 +62,8 @@ struct Lists {
     fresh: Cell<*mut u8>,
     fresh_bytes: Cell<usize>,
     free: [Cell<*mut Link>; CLASSES],
+    /// The low halves of the addresses of some blocks freed since the last [`warm_up`], by a hash of those. The rest are zero.
+    freed: [Cell<u32>; REMEMBERED_BLOCKS],
 }
 
 thread_local! {
@@ -68,6 +73,7 @@ thread_local! {
             fresh: Cell::new(null_mut()),
             fresh_bytes: Cell::new(0),
             free: [const { Cell::new(null_mut()) }; CLASSES],
+            freed: [const { Cell::new(0) }; REMEMBERED_BLOCKS],
         }
     };
 }
@@ -110,6 +116,17 @@ pub(super) fn settle_on_huge_pages() -> io::Result<()> {
         std::slice::from_raw_parts_mut(start.cast(), AGENT_HEAP_BYTES)
     });
     Ok(())
+}
+
+/// Starts to fetch the blocks that were freed before this thread slept, since it is about to use them again. They then arrive
+/// together, where each would have been a miss of its own.
+pub(super) fn warm_up() {
+    let (lists, start) = (lists(), COMMONS.start.load(Relaxed));
+    prefetch_all(std::slice::from_ref(lists));
+    for low in lists.freed.iter().map(Cell::take) {
+        let offset = std::hint::select_unpredictable(low == 0, 0, low.wrapping_sub(start as u32));
+        prefetch_far(ptr::without_provenance::<u8>(start + offset as usize));
+    }
 }
 
 /// The class that holds `bytes`, which is not zero, and the size of its blocks. There are four to each doubling.
@@ -155,6 +172,7 @@ impl Lists {
         let block = self.free[class].get();
         // SAFETY: a listed block holds a link.
         self.free[class].set(unsafe { block.as_ref() }?.next);
+        prefetch_far(self.free[class].get());
         Some(block.cast())
     }
 
@@ -164,6 +182,7 @@ impl Lists {
     unsafe fn push(&self, block: *mut Link, class: usize) {
         // SAFETY: every block has room for a link.
         unsafe { block.write(Link { next: self.free[class].replace(block), class }) };
+        self.freed[block.addr() / LINE % REMEMBERED_BLOCKS].set(block.addr() as u32);
     }
 
     #[cold]

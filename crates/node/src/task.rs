@@ -259,6 +259,9 @@ impl TaskProcess {
         }
         self.wake_core.iter_mut().filter(|_| rest.is_none()).for_each(WakeCore::confine);
         self.waits.count(|| self.signals.sleep(timeout, || self.channel.can_progress()));
+        stepwise_tensor::prefetch_all(std::slice::from_ref(self));
+        super::heap::warm_up();
+        self.channel.prefetch();
         self.wake_core.iter_mut().filter(|_| rest.is_none()).for_each(WakeCore::release);
         self.worked = Duration::ZERO;
     }

@@ -80,7 +80,7 @@ pub fn prefetch_end<T>(values: &[T], lines: usize) {
 #[inline]
 pub fn prefetch_all<T>(values: &[T]) {
     /// More lines than this cannot be awaited at once.
-    const MOST_LINES: usize = 24;
+    const MOST_LINES: usize = 48;
     let (start, bytes) = (values.as_ptr().cast::<u8>(), size_of_val(values));
     if bytes <= 64 * MOST_LINES {
         (0..bytes.div_ceil(64)).for_each(|line| prefetch_far(start.wrapping_add(64 * line)));
@@ -177,7 +177,7 @@ fn halves<const HALF: usize>(to: &mut [u8], from: &[u8]) {
 /// Starts bringing one line into the second-level cache. The address need not be valid.
 #[inline(always)]
 #[allow(unsafe_code, unused_variables)]
-pub(crate) fn prefetch_far<T>(address: *const T) {
+pub fn prefetch_far<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has the instruction, and it is only a hint.
     unsafe {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
-use stepwise_tensor::{Memory, Pool};
+use stepwise_tensor::{Memory, Pool, prefetch_all};
 
 use super::space::Space;
 use super::{Segment, huge_pages};
@@ -72,6 +72,10 @@ impl RegionPool {
     /// The segment that it is part of.
     pub fn segment(&self) -> &Arc<Segment> {
         &self.0.segment
+    }
+
+    pub(super) fn prefetch(&self) {
+        prefetch_all(std::slice::from_ref(&*self.0));
     }
 
     #[inline]

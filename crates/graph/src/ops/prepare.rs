@@ -83,8 +83,9 @@ impl Pure {
         };
         let pieces: Vec<Piece> =
             numbers.values().chunk_by(follows).take(MOST_PIECES + 1).map(piece).collect();
-        // A single piece is a range of rows, which `eval` does not even copy.
-        (2..=MOST_PIECES).contains(&pieces.len()).then_some(())?;
+        // A single piece may be a range of rows, which `eval` does not even copy.
+        let fewest = if pieces[0].bytes <= MOST_COPIED_BYTES { 1 } else { 2 };
+        (fewest..=MOST_PIECES).contains(&pieces.len()).then_some(())?;
         Some(Box::new(move |mut output, inputs| {
             for Piece { from, bytes } in &pieces {
                 let to = output.split_off_mut(..*bytes).expect("the pieces make up the output");

@@ -34,6 +34,8 @@ impl Frame {
     #[inline]
     pub fn prefetch(&self, table: &Table) {
         prefetch_all(&table.entries);
+        prefetch_all(&table.words);
+        prefetch_all(&self.slots);
         prefetch_all(&self.counters);
     }
 

@@ -159,6 +159,7 @@ impl Executor {
     pub fn reset(&mut self) {
         self.standings.values_mut().for_each(|standing| standing.open = false);
         self.tables.clear();
+        self.scratch = Scratch::default();
         self.memory.iter_mut().for_each(|memory| memory.keep_programs(|_| false));
         self.schedule.keep_only(|_| false);
         self.recorder.clear();
@@ -289,12 +290,6 @@ impl Executor {
                 self.runs.wake(run_id);
             }
         }
-    }
-
-    /// How many earlier steps of the same plan are running here, if this step is running and its plan has owners.
-    pub fn running_before(&self, key: StepKey) -> usize {
-        let run = self.runs.id_of(key).and_then(|run_id| self.runs.get(run_id));
-        run.map_or(0, |run| self.registers.running_before(run.claim.plan, key))
     }
 
     /// Whether [`Self::advance`] has anything to do.

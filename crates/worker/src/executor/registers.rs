@@ -90,12 +90,6 @@ impl Registers {
         !self.plans.keys().all(is_installed)
     }
 
-    /// How many of a plan's steps that were launched before this one are still running.
-    pub fn running_before(&self, plan: PlanId, key: StepKey) -> usize {
-        let earlier = self.plans.get(&plan).into_iter().flatten().take_while(|record| record.key != key);
-        earlier.filter(|record| record.is_running).count()
-    }
-
     pub fn take_woken(&mut self) -> Vec<Waiter> {
         std::mem::take(&mut self.woken)
     }

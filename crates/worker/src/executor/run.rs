@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::step::{Launch, Tenancy, Transfer};
 use stepwise_protocol::{StepKey, Ticket, TraceId, Version};
-use stepwise_tensor::Tensor;
+use stepwise_tensor::{Tensor, prefetch_all};
 
 use super::frame::Frame;
 use super::fusion::Observation;
@@ -85,6 +85,7 @@ impl Run {
 
     /// Completes the receive that `transfer` names. A repeat, or one that fits no receive, is dropped.
     pub(super) fn receive(&mut self, Transfer { edge, tensors, .. }: Transfer, recorder: &mut Recorder) {
+        prefetch_all(std::slice::from_ref(self));
         self.frame.prefetch(&self.table);
         if self.table.entries.get(edge.index()).is_some_and(|entry| matches!(entry.kind, Kind::Receive))
             && self.table.outputs(edge.0).len() == tensors.len()

@@ -17,7 +17,7 @@ pub(crate) struct Table {
     /// One for each instruction.
     pub(super) entries: Box<[Entry]>,
     /// For each entry in turn, its inputs, its outputs, and the entries that wait for it.
-    words: Box<[u32]>,
+    pub(super) words: Box<[u32]>,
     /// What a step's counters begin as. See [`Frame`](super::frame::Frame).
     pub(super) counters: Box<[u32]>,
     pub(super) slots: usize,
