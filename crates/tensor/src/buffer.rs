@@ -6,7 +6,7 @@ use std::ptr::NonNull;
 use std::sync::atomic::{AtomicUsize, Ordering, fence};
 use std::sync::{Arc, OnceLock};
 
-use crate::account::{Account, Charge, LEAST_COUNTED_BYTES};
+use crate::account::Charge;
 use crate::{Result, TensorError};
 
 /// Bytes that something else manages, aligned to at least 8.
@@ -74,11 +74,6 @@ enum Owner {
     Inline(UnsafeCell<[u64; INLINE_WORDS]>),
     Heap(NonNull<[u64]>),
     Managed(NonNull<dyn Memory>, NonNull<[u8]>),
-    /// What keeps a [`crate::Loan`] from ending, and the sum of its tensors' bytes, which may lie anywhere.
-    Borrowed {
-        _token: Arc<dyn Send + Sync>,
-        bytes: AtomicUsize,
-    },
 }
 
 // SAFETY: it stands for boxes that are `Send` and `Sync`.
@@ -93,7 +88,7 @@ impl Drop for Owner {
         // SAFETY: each was leaked from a box, and no tensor points into it any more.
         unsafe {
             match *self {
-                Self::Inline(_) | Self::Borrowed { .. } => {}
+                Self::Inline(_) => {}
                 Self::Heap(words) => drop(Box::from_raw(words.as_ptr())),
                 Self::Managed(memory, _) => drop(Box::from_raw(memory.as_ptr())),
             }
@@ -121,20 +116,6 @@ impl Buffer {
         let writable = memory.bytes_mut().map(NonNull::from);
         let owner = Owner::Managed(owner, writable.unwrap_or_else(|| memory.bytes().into()));
         Self { owner, charge, is_writable: writable.is_some(), is_spilled: false }
-    }
-
-    #[inline]
-    pub(crate) fn borrowed(token: Arc<dyn Send + Sync>) -> Self {
-        let owner = Owner::Borrowed { _token: token, bytes: 0.into() };
-        Self { owner, charge: Charge::default(), is_writable: false, is_spilled: false }
-    }
-
-    /// Only the loan that made it calls this.
-    #[inline]
-    pub(crate) fn note_borrowed(&self, more: usize) {
-        if let Owner::Borrowed { bytes, .. } = &self.owner {
-            bytes.store(bytes.load(Ordering::Relaxed) + more, Ordering::Relaxed);
-        }
     }
 
     /// Arbitrary contents, from the pool if it wants to serve this size.
@@ -190,22 +171,9 @@ impl Buffer {
         Ok(Self::managed(Box::new(pages), charge))
     }
 
-    /// Charges it to `account`, for a tensor that has `seen` of its bytes. False if it stays as it was.
     #[inline]
-    pub(crate) fn charge_to(self: &Arc<Self>, account: &Arc<dyn Account>, seen: usize) -> bool {
-        let bytes = match &self.owner {
-            Owner::Borrowed { bytes, .. } => bytes.load(Ordering::Relaxed),
-            Owner::Inline(_) => return false,
-            // A few rows of a large buffer do not take over the whole of it.
-            _ if self.is_spilled
-                || (seen < LEAST_COUNTED_BYTES && self.bytes().len() >= LEAST_COUNTED_BYTES) =>
-            {
-                return false;
-            }
-            _ => self.bytes().len(),
-        };
-        self.charge.transfer(account, bytes);
-        true
+    pub(crate) fn charge(&self) -> Option<&Charge> {
+        (!self.is_spilled && !matches!(self.owner, Owner::Inline(_))).then_some(&self.charge)
     }
 
     /// They stay where they are for as long as the `Arc` lives.
@@ -217,7 +185,6 @@ impl Buffer {
             }
             Owner::Heap(words) => NonNull::slice_from_raw_parts(words.cast(), words.len() * 8),
             Owner::Managed(_, bytes) => *bytes,
-            Owner::Borrowed { .. } => NonNull::from(&[][..]),
         }
     }
 

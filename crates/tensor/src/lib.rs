@@ -12,7 +12,6 @@ mod form;
 pub mod fused_kernel;
 mod id;
 pub mod kernels;
-mod loan;
 mod portions;
 mod rows;
 mod spill;
@@ -26,7 +25,6 @@ pub use error::{Result, TensorError};
 pub use form::Form;
 pub use half::{bf16, f16};
 pub use kernels::vectorized;
-pub use loan::Loan;
 pub use rows::{
     ColdBuffer, ColdWriter, NO_ROW, copy_row, prefetch, prefetch_all, prefetch_end, prefetch_far,
     prefetch_output, rows_ahead, with_row_bytes,

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::Arc;
 
-use crate::account::{Account, Charge};
+use crate::account::{Account, Charge, LEAST_COUNTED_BYTES};
 use crate::buffer::Buffer;
 use crate::cancel::{self, in_stretches};
 use crate::{DType, Element, Form, Memory, Result, TensorError};
@@ -144,28 +144,12 @@ impl Tensor {
 
     /// A tensor over the start of `memory`, without a copy.
     pub fn over(dtype: DType, shape: &[usize], memory: Box<dyn Memory>) -> Result<Self> {
-        let buffer = Arc::new(Buffer::managed(memory, Charge::default()));
-        let held = buffer.bytes();
-        // SAFETY: they are the buffer's own.
-        unsafe { Self::within(buffer, held, dtype, shape) }
-    }
-
-    /// A tensor over the start of `held`.
-    ///
-    /// # Safety
-    /// The buffer must keep those bytes alive, and they must be writable if it is.
-    #[inline]
-    pub(crate) unsafe fn within(
-        buffer: Arc<Buffer>,
-        held: NonNull<[u8]>,
-        dtype: DType,
-        shape: &[usize],
-    ) -> Result<Self> {
         let bytes = Self::bytes_for(dtype, shape)?;
-        if held.len() < bytes || held.cast::<u8>().align_offset(dtype.size()) != 0 {
+        let held = memory.bytes();
+        if held.len() < bytes || held.as_ptr().align_offset(dtype.size()) != 0 {
             return Err(misfit(held.len(), dtype, shape));
         }
-        Ok(Self { dtype, shape: to_shape(shape), bytes: narrowed(held, 0..bytes), buffer })
+        Ok(Self::holding(Buffer::managed(memory, Charge::default()), dtype, shape, bytes))
     }
 
     /// The type of the elements.
@@ -220,14 +204,14 @@ impl Tensor {
         bytemuck::cast_slice(self.bytes())
     }
 
-    /// Charges their memory to `account` from now on, in place of any other.
+    /// Charges its memory to `account` from now on, in place of any other.
     #[inline]
-    pub fn charge_all_to(tensors: &[Self], account: &Arc<dyn Account>) {
-        let mut charged = std::ptr::null();
-        for Self { buffer, bytes, .. } in tensors {
-            if Arc::as_ptr(buffer) != charged && buffer.charge_to(account, bytes.len()) {
-                charged = Arc::as_ptr(buffer);
-            }
+    pub fn charge_to(&self, account: &Arc<dyn Account>) {
+        // A few rows of a large buffer do not take over the whole of it.
+        if (self.bytes.len() >= LEAST_COUNTED_BYTES || self.buffer.bytes().len() < LEAST_COUNTED_BYTES)
+            && let Some(charge) = self.buffer.charge()
+        {
+            charge.transfer(account, self.buffer.bytes().len());
         }
     }
 

@@ -6,11 +6,12 @@
 #![allow(unsafe_code)]
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use stepwise_tensor::{DType, Loan, Pool, Shape, Tensor, prefetch_far};
+use stepwise_tensor::{DType, Memory, Pool, Shape, Tensor, prefetch_far};
 
 use super::pool::LEAST_SHARED_BYTES;
 use super::ring::Rings;
@@ -214,14 +215,10 @@ impl Channel {
             let tensor = if offset == COPIED {
                 Tensor::from_bytes(dtype, &shape, entry.split_off(..bytes).ok_or_else(cut_short)?)
             } else if self.borrower.segment.contains(offset, bytes) {
-                let (debt, loan) = loan.get_or_insert_with(|| {
-                    let debt = Arc::new(Debt { id, bytes: 0.into(), borrower: self.borrower.clone() });
-                    (debt.clone(), Loan::new(debt))
-                });
-                debt.bytes.store(debt.bytes.load(Relaxed) + bytes, Relaxed);
-                // SAFETY: the span was just checked, and the lender leaves it alone until the debt is dropped.
-                // If the lender dies, its region is kept for as long as `is_borrowing`.
-                unsafe { loan.tensor(dtype, &shape, self.borrower.segment.bytes(&(offset..offset + bytes))) }
+                let new = || Arc::new(Loan { id, bytes: 0.into(), borrower: self.borrower.clone() });
+                let loan = loan.get_or_insert_with(new).clone();
+                loan.bytes.store(loan.bytes.load(Relaxed) + bytes, Relaxed);
+                Tensor::over(dtype, &shape, Box::new(Borrowed { loan, span: offset..offset + bytes }))
             } else {
                 return Err(malformed("a tensor lies outside the shared memory"));
             };
@@ -313,18 +310,34 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
 }
 
 /// The lent tensors of one message.
-/// Hands a loan back when it is dropped.
-struct Debt {
+struct Loan {
     id: usize,
     bytes: AtomicUsize,
     borrower: Arc<Borrower>,
 }
 
-impl Drop for Debt {
+impl Drop for Loan {
     fn drop(&mut self) {
         let mut returns = self.borrower.returns();
         returns.loans.push(self.id);
         returns.bytes += *self.bytes.get_mut();
+    }
+}
+
+struct Borrowed {
+    loan: Arc<Loan>,
+    span: Range<usize>,
+}
+
+impl Memory for Borrowed {
+    fn bytes(&self) -> &[u8] {
+        // SAFETY: the span was checked on arrival, and the lender leaves it alone until the loan is returned.
+        // If the lender dies, its region is kept for as long as `is_borrowing`.
+        unsafe { self.loan.borrower.segment.bytes(&self.span) }
+    }
+
+    fn bytes_mut(&mut self) -> Option<&mut [u8]> {
+        None
     }
 }
 

@@ -267,7 +267,7 @@ impl Holder {
     /// Charges them to this user's shards instead, along with `values`, which a shard may keep.
     pub fn charging_writes(&self, values: &[Tensor]) -> Charging {
         let account: Arc<dyn Account> = self.writes.clone();
-        Tensor::charge_all_to(values, &account);
+        values.iter().for_each(|value| value.charge_to(&account));
         charging(account)
     }
 
@@ -279,7 +279,7 @@ impl Holder {
     /// Counts tensors that another process has sent.
     pub fn receive(self: &Arc<Self>, tensors: &[Tensor]) {
         let account: Arc<dyn Account> = self.clone();
-        Tensor::charge_all_to(tensors, &account);
+        tensors.iter().for_each(|tensor| tensor.charge_to(&account));
     }
 
     /// Whether a failure comes of a refusal of memory. If two steps are refused at once, only its words show that of the second.
