@@ -63,6 +63,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Where the main job's time goes on one box](main-job-on-one-box.md), and [a second look at it and at `solo`](one-box-again.md)
 - [What a process pays for waking cold](waking-cold.md)
 - [Waking a machine's tasks together](waking-tasks-together.md)
+- [What a process pays for waking cold](waking-cold.md), and [flat programs, a dense heap and pages that stay](flat-programs.md)
 - [Where it goes between real machines](main-job-on-real-links.md)
 - [Saying afterwards why a step was slow](slow-steps.md), and [the gap between the engine and its own frames](gap-to-the-frames.md)
 - [A hot shard](a-hot-shard.md)

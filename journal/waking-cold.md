@@ -1,6 +1,6 @@
 # What a process pays for waking cold
 
-*The workers' own heap has been [removed](pruning.md).*
+*The workers' own heap was [removed](pruning.md), and has [come back](flat-programs.md).*
 
 **Problem.** A tower of the main job took about 0.27 ms a step on six shared cores, and 0.4 on a full box, for 0.04 ms
 of multiply-adds. Its profile had no peak: a quarter in matrix products, a tenth in the system, and over half spread
