@@ -1,4 +1,4 @@
-"""A task keeps the pages of a job's large tensors from step to step, and gives them back when the job goes idle."""
+"""A task keeps the pages of large tensors from step to step, and gives them back when it goes idle."""
 
 import re
 from pathlib import Path
