@@ -30,3 +30,34 @@ would have their errors late. So three of the five issues remain, for those case
 ## What the simulator found
 
 One seed in the first 5,000 of `parcels` (4938): a commit whose answer named a parcel, and which waited in vain for a manifest, was given `Unconfirmed` and not `OutcomeUnknown` with its key.
+
+## Streams and their throttle
+
+A stream now sends consecutive rows without their ids, and keeps 20 ms of its link in flight. Its throttle has no floor to sink to. It goes at full speed, rests when steps have lost a fifth, and measures them again in each rest.
+With those alone a move during training still got only 0.13 and 0.14 GB/s (one run at each of two sizes), presumably because the agents' loops encrypted every piece between two transfers of a step. With side links it got 0.19 and 0.40.
+
+## Figures
+
+`stepwise bench bulk --shard-mb 400` on eight cores of a box whose other cores were overloaded, so all are rough. `9e9e7134` and `b15c7978` ran in turn, and the later one also has that day's faster executor and fabric.
+The loopback gave 2.1 to 3.5 GB/s without TLS, and the disk 2.1 to 3.8.
+
+| GB/s, three runs each | Before, 1.6 GB | After, 1.6 GB | After, 160 MB |
+|---|---|---|---|
+| Read | 0.40, 0.49, 0.35 | 1.10, 1.73, 0.39 | 1.14, 1.18, 0.71 |
+| Export | 0.39, 0.46, 0.32 | 1.28, 1.24, 0.45 | 0.89, 0.95, 0.66 |
+| Feeds of a hundredth of that size | 0.55, 0.32, 0.44 | 1.25, 1.30, 0.83 | 0.88, 0.73, 0.54 |
+| Fetches | 0.55, 0.37, 0.43 | 1.72, 1.72, 0.91 | 0.83, 0.71, 0.45 |
+| Move | 0.97, 0.30, 0.42 | 0.59, 0.73, 1.36 | 0.56, 0.70, 0.69 |
+| Second copy | 0.56, 0.29, 0.62 | 0.37, 0.89, 0.31 | 0.27, 0.17, 0.32 |
+| Move during training | 0.08, 0.12, 0.12 | 0.17, 0.25, 0.19 | 0.40, 0.30, 0.37 |
+| The share of their rate that steps kept meanwhile | 0.92, 1.17, 1.06 | 0.88, 0.86, 0.78 | 0.66, 0.81, 0.82 |
+| Reads of 64 rows a second, by eight threads | 500, 613, 330 | 893, 1,187, 625 | 978, 900, 755 |
+| The share that steps kept beside those | 0.79, 0.76, 0.78 | 0.91, 0.87, 0.86 | 0.85, 0.93, 0.96 |
+
+So half of the hardware's limit is reached only in the better runs of large reads and fetches, and in one of a move. A move during training gets 6 to 18% of the loopback, where a quarter was wanted. Small reads miss 2,000 a second for 5%,
+though their threads share one interpreter with the trainer's. `larkspur --input feed` made 1,680 steps a minute against 1,461 with generated input, in one run each.
+
+- **Fresh memory decides single runs.** Touching 512 MB took 0.02 s or up to 2.6 s on this virtual machine. Fifteen moves of 512 MB took 0.77 to 2.03 s before (median 1.18) and 0.38 to 1.15 s after (0.49). Of each, 0.14 s is the same for any size.
+- **Reading four places at once** took 1 GB from 0.69 to 0.82 s down to 0.47 to 0.53 s, with the chunks thrown away. Doubling the chunks in flight then gave 0.33 to 0.44 s. In row order, neither more chunks nor larger ones had helped much, and those were the first guesses.
+- **Next:** the leader still takes a request for each megabyte, and a quorum's confirmation for each small read. A piece is copied two or three times at each end, which is the largest item in a move's profile.
+  A new copy's pages are touched by its task's one thread.

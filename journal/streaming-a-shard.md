@@ -19,7 +19,7 @@ For a 15 GB shard under training it was at most 0.09 s, at the end of a stream o
 at most 0.35 s. A variable that is rewritten whole in every step never catches up, and is sent once more in the pause.
 
 A stream has one piece (256 KB to 2 MB) on its way at a time, so that it never queues much ahead of a step's transfers.
-That makes it as slow as the round trip: on a box with a load average near 200, a full-size rebuild took 16 s.
+That makes it as slow as the round trip: on a box with a load average near 200, a full-size rebuild took 16 s. It has since been given [a window](parcels.md#streams-and-their-throttle).
 
 A move is the same stream, then a record that makes the new copy the home once it has answered a roll call, and then
 one that drops the old. A drain is a move of everything. None of it is in the log until the copy is whole, so a new

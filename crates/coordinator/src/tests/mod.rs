@@ -29,6 +29,7 @@ mod namesakes;
 mod old_disks;
 mod order;
 mod parameter_tasks;
+mod parcels;
 mod reconciling;
 mod refused_steps;
 mod regressions;

@@ -1,0 +1,74 @@
+//! The leader decides who may have a parcel and for how long, and which shards a read pins.
+
+use stepwise_protocol::client::{CallId, Error, NEWS, Reply, Request};
+use stepwise_protocol::control::Report;
+use stepwise_protocol::parcel::{DepotRequest, Item, Layout, ParcelId, Purpose};
+use stepwise_protocol::{Rows, Ticket};
+use stepwise_tensor::DType;
+
+use super::world::{Client, PARAMETER, World, seconds};
+
+const PARCEL: ParcelId = ParcelId(77);
+
+fn started() -> (World, Client) {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "first").unwrap();
+    world.take_launches();
+    (world, client)
+}
+
+/// Submits a step, and has it staged with 800 bytes of fetches in a parcel.
+fn stage_with_parcel(world: &mut World, client: &mut Client) -> (CallId, Purpose) {
+    let step = world.submit(client, "large");
+    let purpose = Purpose::Fetches(world.take_launches()[0].key);
+    let items = vec![Item::Absent(Layout { dtype: DType::I64, shape: vec![100] })];
+    world.report(PARAMETER, Report::Parcel(purpose, PARCEL, items));
+    assert!(matches!(world.reply(client, NEWS), Some(Ok(Reply::Parcel(call, _))) if call == step));
+    (step, purpose)
+}
+
+#[test]
+fn a_commit_waits_for_its_fetches_to_be_collected_but_not_for_long() {
+    for is_collected in [true, false] {
+        let (mut world, mut client) = started();
+        let (step, _) = stage_with_parcel(&mut world, &mut client);
+        assert_eq!(world.reply(&client, step), None);
+        match is_collected {
+            true => drop(world.call(&mut client, Request::Collected(vec![PARCEL]))),
+            false => world.pass(seconds(2)),
+        }
+        assert!(matches!(world.reply(&client, step), Some(Ok(Reply::CommittedWithParcel(.., PARCEL)))));
+    }
+}
+
+#[test]
+fn a_parcel_is_forwarded_once_and_to_its_own_client_and_ends_with_that_session() {
+    let (mut world, mut client) = started();
+    let mut other = world.client("other");
+    let (_, purpose) = stage_with_parcel(&mut world, &mut client);
+    let get = Request::Forward(DepotRequest::Get(PARCEL, 0, 800));
+    assert!(matches!(world.call(&mut other, get.clone()), Err(Error::Invalid(_))));
+    world.call(&mut other, Request::Collected(vec![PARCEL])).unwrap();
+    assert_eq!(world.call(&mut client, get.clone()), Ok(Reply::Done));
+    assert!(matches!(world.call(&mut client, get), Err(Error::Invalid(_))));
+    assert!(world.coordinator.cx.parcels.has(purpose));
+    world.reconnect(&mut client);
+    world.pass(seconds(1));
+    assert!(!world.coordinator.cx.parcels.has(purpose));
+}
+
+#[test]
+fn a_snapshot_of_some_rows_pins_only_their_shards() {
+    let (mut world, mut client) = started();
+    let pin = Request::PinRows(vec![("v".into(), 0..2)]);
+    let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut client, pin) else { panic!() };
+    world.submit(&mut client, "next");
+    let watermark = world.take_launches().remove(0).watermark;
+    let own = watermark.row_pins[0].1;
+    let pins = [(own, 1..3), (own, 2..4), (own.next(), 0..2)]
+        .map(|(id, rows)| watermark.for_shard(id, rows).pins.clone());
+    assert_eq!(pins, [vec![Ticket(1)], vec![], vec![]]);
+    let mut read = |rows| world.call(&mut client, Request::Read(snapshot, "v".into(), Rows::Range(rows)));
+    assert!(read(0..2).is_ok() && matches!(read(1..3), Err(Error::Invalid(_))));
+}
