@@ -24,7 +24,7 @@ steps or more. The figures are core-milliseconds a step in agents and tasks, one
 ## What each does
 
 - **Riders in every exchange.** Only plans with owners had them. They save 7% at full size, and nothing that we can show on 15 machines.
-  A step's lead is now the length of the chain of running steps that it must follow, whatever their plans, so that clients who take turns get riders too.
+  A step's lead is now the length of the chain of running steps that it must follow, whatever their plans, so that clients who take turns get riders too. That was not timed alone.
 - **A striped exchange** gives the dense variables owners on the machines that hold the tables. The loss goes to one of those, and the counter
   straight to each machine. The plan has 1,018 frames that cannot wait, and a steady step made 1,153 calls of `sendto`, with launches, reports and probes.
   It has two hops between machines on the chain, where the trees had six.
@@ -33,8 +33,14 @@ steps or more. The figures are core-milliseconds a step in agents and tasks, one
 - **An owner adds its terms in groups of eight,** as they come. The sums over replicas fell from 9.2 to 3.9 ms a step, in one trace each.
 
 **The wrong guess** was that stripes would save processor time, since they save 100 large frames. At first they cost 3% more. An owner added 50 cold tensors
-at once, a few columns of each at a time, which is more streams than the prefetcher follows. The groups mended that. What stripes should gain is a
-shorter chain when there are cores to spare, and eight busy cores cannot show it.
+at once, a few columns of each at a time, which is more streams than the prefetcher follows. The groups mended that sum, but with the new workers the two
+forms still tie. **So stripes have shown no gain.** They should shorten the chain when there are cores to spare, which eight busy cores cannot show. They also
+give each parameter agent a quarter more work. `WORTH_STRIPES` decides, and should be lowered if a quiet host prefers the direct form.
+
+| With the new workers | 60 machines | 15 machines |
+|---|---|---|
+| Direct | 211, 220, 206, 204 | 44, 43, 42, 45, 42, 41 |
+| Striped | 223, 219, 213, 210 | 43, 40, 42, 41, 42, 42 |
 
 [On real links](fewer-frames.md) this shape lost to the direct one though its forecast was better. So it is not offered where the links are slower than the
 agents. Nor is it where the replicas are on no more machines than the tables, as in `gangs`.
@@ -42,8 +48,22 @@ agents. Nor is it where the replicas are on no more machines than the tables, as
 ## Owners of rows
 
 In a trace of the flat form, an owner's instructions took about 1.4 ms a step and another compute agent's 1.0, of which half is routing that runs ahead. The
-rest is frames. With 28 owners the design needs about 3,800, and the nested form 2,250. No one function had over 4% of the profile. So what is left
+rest is frames. With 28 owners the design needs about 3,800, and the nested form 2,250. No one function had much over 4% of the profile. So what is left
 there can only be had with fewer owners, which trades frames against bytes on real links, and which we could not time.
+
+## The variations
+
+These are single runs of 10 s at `1a2cba5f`, with all the workers' changes, on a box whose load was about 170. They only say where to look.
+
+| `larkspur` | Plain, twice | Feed | Parquet | Two copies | Hot key | Hot shard, 15 s | Flat |
+|---|---|---|---|---|---|---|---|
+| Steps a minute | 1,574, 1,635 | 1,420 | 1,213 | 1,217 | 1,479 | 1,451 | 969 |
+| Core-milliseconds | 191, 189 | 193 | 219 | 236 | 163 | 191 | 327 |
+
+| Steps a minute, one pair of 5 s | `heavy` | `gangs` | `null` | `irregular` | `solo`, 4 + 8 tasks |
+|---|---|---|---|---|---|
+| `9e9e7134` | 390 | 3,628 | 2,444 | 2,434 | 2,616 |
+| `1a2cba5f` | 478 | 5,813 | 4,587 | 3,169 | 4,714 |
 
 ## Costs
 
