@@ -83,6 +83,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [One search, once the costs were right](one-search.md)
 - [Why one search lost to the hand, and what mended most of it](linear-clustering.md)
 - [Routing on tasks, for the user with one box](routing-on-tasks.md)
+- [Bags and many tables](bags-and-many-tables.md)
 - [Measuring costs, and planning again](measuring-costs.md)
 - [A thousand machines](a-thousand-machines.md)
 - [Suspecting early, and making that cheap](suspecting-early.md)

@@ -32,7 +32,7 @@ because it had served only a box that posed as 60 machines. Here it serves a rea
 
 We kept the middle one (`node/affinity.rs`). A lasting pin was up to 6% quicker still, but it would trap a task behind any other program that wanted its core.
 It is used only on a machine of 16 cores or more with at least half as many tasks, and only by a task whose bursts of work are long. It was not tried on smaller
-machines, so it is off there.
+machines at first, and [now serves long bursts there too](bags-and-many-tables.md).
 
 One run each of other sizes gave 9.2 ms for 16 + 32, 9.1 for 24 + 25 and 9.3 for 31 + 25. `solo` now starts a compute task for each core, and half as many
 parameter tasks.
