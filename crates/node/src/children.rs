@@ -253,7 +253,7 @@ impl Children {
             let is_halting = heartbeat.is_halting.load(Relaxed) != 0;
             changed |= std::mem::replace(&mut child.is_halting, is_halting) != is_halting;
             // While steps flow, whatever has no wake-up of its own goes with theirs, both ways.
-            if std::mem::take(&mut child.flushes_since_tick) < 2 {
+            if std::mem::take(&mut child.flushes_since_tick) < 2 || child.channel.has_large_returns() {
                 let _ = child.channel.flush();
                 if child.channel.has_untaken() {
                     self.signals.wake_again(index);

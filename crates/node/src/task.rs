@@ -106,10 +106,11 @@ enum Urgency {
 }
 
 impl Urgency {
-    fn of(output: &TaskOutput) -> Self {
+    fn of(output: &TaskOutput, signals: &TaskSignals) -> Self {
         match output {
-            TaskOutput::Agent(FromTask::Staged(_)) => Self::WhenIdle,
-            TaskOutput::Agent(FromTask::Transfer(_)) => Self::WithCohort,
+            // A shard's rows for the next step come just after. Outside a cohort, its next work may be another workspace's.
+            TaskOutput::Agent(FromTask::Staged(_)) if signals.is_in_cohort() => Self::WhenIdle,
+            TaskOutput::Agent(FromTask::Staged(_) | FromTask::Transfer(_)) => Self::WithCohort,
             TaskOutput::Agent(_) => Self::AtOnce,
             _ => Self::WhenIdle,
         }
@@ -273,7 +274,7 @@ impl TaskProcess {
             && !outputs.is_empty()
         {
             for output in outputs {
-                urgency = urgency.max(Urgency::of(&output));
+                urgency = urgency.max(Urgency::of(&output, &self.signals));
                 self.carry_out(output)?;
             }
             self.data.serve_news(&mut self.task);

@@ -159,6 +159,11 @@ impl Channel {
         taken > 0 && is_news || self.is_blocked
     }
 
+    /// Whether so much is to be handed back that the other end may be waiting for it.
+    pub fn has_large_returns(&self) -> bool {
+        self.borrower.returns().bytes >= LEAST_URGENT_RETURN_BYTES
+    }
+
     /// Whether the last flush left something for which there was no room.
     pub fn is_blocked(&self) -> bool {
         self.is_blocked

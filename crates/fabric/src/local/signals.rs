@@ -162,6 +162,11 @@ impl TaskSignals {
         self.group().news.fetch_or(self.bit, SeqCst);
     }
 
+    /// Whether it was woken with others, and has yet to finish.
+    pub fn is_in_cohort(&self) -> bool {
+        self.group().cohort.load(SeqCst) & self.bit != 0
+    }
+
     /// Leaves the cohort. Unless others are still in it, the agent is woken for all that has been posted.
     pub fn finish(&self) {
         if self.group().cohort.fetch_and(!self.bit, SeqCst) & !self.bit == 0 {
@@ -263,10 +268,12 @@ mod tests {
     #[test]
     fn a_member_that_never_finishes_holds_the_others_up_only_once() {
         let (mut agent, tasks) = cohort();
-        tasks[..2].iter().for_each(|task| task.group().awake.store(0b100, SeqCst));
+        // The first two have gone to sleep, and the third is frozen.
+        tasks[0].group().awake.store(0b100, SeqCst);
         agent.disband_cohort();
         (0..3).for_each(|task| agent.mark(task, true));
         assert!(agent.wake(2) && agent.prepare_to_sleep());
+        assert_eq!(tasks.each_ref().map(TaskSignals::is_in_cohort), [true, true, false]);
         tasks[..2].iter().for_each(answer);
         assert_eq!((wake_ups(&agent), news(&agent)), (1, vec![0, 1]));
     }
