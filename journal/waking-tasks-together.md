@@ -17,6 +17,7 @@ are rough, nothing was timed on 32 quiet cores or between real machines, and row
 | Tasks under `SCHED_BATCH` | 107.6, 107.5 | Dropped |
 | Tasks and agents under `SCHED_BATCH` | 109.2, 107.2; and later 80.9, 77.6 | Dropped |
 | The last 1.5 MB of code on a huge page too | 78.1, 79.4 | Dropped |
+| Whole-program link-time optimization, since two calls in three are indirect | 74.1, 79.3; 76.0, 83.2; 84.0, 86.0 | Dropped. Towers were a fifth slower, and we did not find why |
 
 ## Rings and one futex
 
@@ -59,7 +60,17 @@ Real machines get only the part of the gain that comes from sharing within a mac
 It saves up to 4% on a box that runs nothing else, since agents wake less often. But a batch thread preempts nobody. Beside compilers, a lone step of `null` on 16 tasks took 23.7, 31.8 and 19.7 ms
 against 2.6, 2.3 and 2.9 (and 2.7, 3.2 and 2.6 with pipes), and the main job on 120 tasks made 4,249, 2,918 and 2,800 steps a minute against 5,788, 4,372 and 4,040. It was one call, and was not committed.
 
+## Other jobs
+
+These are steps a minute on 8 shared cores, in turn. They compare `9e9e7134` with `a0634fd4`, which also has the new executor, exchange and TLS.
+
+| | Before | After |
+|---|---|---|
+| `null` | 2,550, 3,132, 3,277 | 4,651, 5,139, 4,736 |
+| `gangs`, in runs of 4 s | 2,951, 3,895 | 4,739, 4,465 |
+| `irregular` | 2,617, 2,448, 2,491 | 3,161, 2,752, 3,835 |
+
 ## What is left
 
-At full size, futexes are 3.5% of the workers' time, `epoll_wait` 4%, and `/proc` and clocks 1%. A step has about 1,570 switches of main threads. Tasks wake 1.25 times a step, but a compute agent
+At full size, futexes are 3.5% of the workers' time, `epoll_wait` 4%, and `/proc` and clocks 1%, on 8 cores. A step has about 1,570 switches of main threads. Tasks wake 1.25 times a step, but a compute agent
 wakes 12 times and a parameter agent 35, for frames that it cannot use until the last has come. To wait for those in order, an agent would have to know which peers' frames depend on nothing that it has yet to do. That was not built.
