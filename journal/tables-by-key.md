@@ -66,3 +66,17 @@ lookup is an exchange among all shards, on the chain.
 
 Not built: one trip, with the rows gathered by the shard that finds the key. It would save the second route and its transfers. But a bucket's eight rows can straddle two shards of the values, so shards would have to begin at multiples of eight.
 Owners still cannot take such a table, since it has updates that are not of its gradient's rows.
+
+## `NO_ROW` leaked into every table
+
+At first any route, and the serial run, set `NO_ROW` aside, whoever's id it was. So in an ordinary table that one number read zeroes and its writes were dropped, where the step used to fail.
+It is an arbitrary constant and not the least int64, so a NaN cast to an id never gave it. But every free way of `NAME/keys` holds it, so a program that used those keys as ids would meet it.
+
+Now the graph says which nodes take slots: those whose ids come from `FindKeys` through operations that only move elements. Their routes alone carry `takes_slots`, which is tested only once an id is out of range.
+
+- A flag on the lookup or on the variable would have changed the work of existing steps, and so their keys.
+- Marking whole variables would have let `table.weight[ids]` through.
+
+One corner is left. The gradient of a table that is looked up both by key and by `table.weight[ids]` sums both lists at once, so only the second lookup itself refuses the number, and a step that does not need that lookup's rows drops it.
+
+`tests/cluster/test_slots.py` has the cases. `test_rows_under_faults.py` compares tables by key, bags and repeated scatters with a serial run through failed steps, rollbacks, cuts, moves and failovers. It found nothing.

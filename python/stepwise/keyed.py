@@ -59,7 +59,7 @@ class KeyCounts(NamedTuple):
 
 class _Lookup(NamedTuple):
     slots: Tensor
-    """That of an absent key is `NO_KEY`, which as an id reads zeroes and writes nothing."""
+    """That of an absent key is `NO_KEY`, which as a slot reads zeroes and writes nothing."""
     keys: Tensor
 
 

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use stepwise_tensor::{DType, Tensor, kernels};
 
-use crate::{NodeId, Op, Pure, Step, UpdateKind, Value};
+use crate::{Node, NodeId, Op, Pure, Step, UpdateKind, Value};
 
 /// The most values of a graph that are examined to learn how one variable's ids follow from the feeds.
 const MOST_VALUES: usize = 256;
@@ -150,14 +150,20 @@ fn sources(
                 functions.push(Function { op: op.clone(), arguments });
                 &node.inputs[open..=open]
             }
-            Op::Pure(Pure::Concat(_)) => &node.inputs[..],
-            Op::Pure(Pure::Select(_)) => &node.inputs[1..],
-            op if value.output == 0 && only_moves_elements(op) => &node.inputs[..1],
-            _ => return None,
+            _ => passed_on(node).filter(|_| value.output == 0)?,
         };
         pending.extend(passed_on.iter().map(|&input| (input, functions.clone())));
     }
     Some(found)
+}
+
+/// The inputs that every element of the first output is taken from, if there are such.
+pub(crate) fn passed_on(node: &Node) -> Option<&[Value]> {
+    match &node.op {
+        Op::Pure(Pure::Concat(_)) => Some(&node.inputs),
+        Op::Pure(Pure::Select(_)) => Some(&node.inputs[1..]),
+        op => only_moves_elements(op).then(|| &node.inputs[..1]),
+    }
 }
 
 /// Whether every element of the first output is an element of the first input.

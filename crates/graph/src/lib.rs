@@ -17,6 +17,7 @@ mod outline;
 mod prune;
 pub mod serial;
 mod sharding;
+mod slots;
 mod step;
 mod types;
 mod variable;

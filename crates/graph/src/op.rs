@@ -18,7 +18,7 @@ pub enum Op {
     /// The whole variable, as it was before the step.
     Read(VariableRef),
     /// `(ids)`: those rows of the variable, as they were before the step. Ids have any shape and integer
-    /// type, and one outside `0..rows` fails the step, unless it is [`stepwise_tensor::NO_ROW`].
+    /// type, and one outside `0..rows` fails the step. But the slot that [`Op::FindKeys`] gives an absent key reads zeroes.
     Lookup(VariableRef),
     /// Changes the variable. It has no outputs and is never replicated. Updates apply in node order.
     Update(VariableRef, UpdateKind),

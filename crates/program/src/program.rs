@@ -111,6 +111,9 @@ pub struct Routing {
     /// Whether the ids are keys, each of which goes where the row of its bucket does.
     #[serde(default)]
     pub by_key: bool,
+    /// Whether the ids are the slots of keys. Then [`stepwise_tensor::NO_ROW`] goes to no shard, and is no error.
+    #[serde(default)]
+    pub takes_slots: bool,
 }
 
 /// One shard's rows of an upload.

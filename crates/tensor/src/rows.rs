@@ -3,7 +3,7 @@
 use crate::cancel::{self, stretches};
 use crate::{DType, Result, Tensor, TensorError};
 
-/// The id of no row. A lookup of it gives zeroes, and a sum or a scatter leaves it out. It is no number that anyone would choose.
+/// The slot of an absent key. A lookup of it gives zeroes, and a sum or a scatter leaves it out. As any other id it is out of range.
 pub const NO_ROW: i64 = -0x6b1d_53c7_90ae_24f9;
 
 impl Tensor {

@@ -82,8 +82,13 @@ fn flags(count: usize) -> Tensor {
 #[test]
 fn exchanges_are_charged_before_they_allocate() {
     let (ids, none) = (distinct_ids(), Tensor::zeros(DType::I64, &[0]).unwrap());
-    let routing =
-        Routing { sharding: Sharding::even(IDS, 1), target_of_shard: vec![0], targets: 1, by_key: false };
+    let routing = Routing {
+        sharding: Sharding::even(IDS, 1),
+        target_of_shard: vec![0],
+        targets: 1,
+        by_key: false,
+        takes_slots: false,
+    };
     let sources = [ids.clone()];
     let routed = assert_charged("route", || exchange::route(&routing, &sources));
 

@@ -29,13 +29,13 @@ pub(super) fn evaluate(
     for (&input, feed) in step.feeds.iter().zip(feeds) {
         live.put(input.into(), vec![feed.clone()]);
     }
-    for id in step.graph.ids() {
+    for (id, takes_slots) in step.graph.ids().zip(step.graph.takers_of_slots()) {
         let node = step.graph.node(id);
         if matches!(node.op, Op::Read(_)) && live.held(id.into()).uses_left == 0 {
             continue;
         }
         let inputs = node.inputs.iter().map(|&input| live.take(input)).collect();
-        let outputs = run(node, inputs, variables, &mut updates, stop, reader)
+        let outputs = run(node, takes_slots, inputs, variables, &mut updates, stop, reader)
             .map_err(|error| step.graph.blame(id, error))?;
         for (output, tensors) in outputs.into_iter().enumerate() {
             live.put(Value { node: id, output: output as u16 }, tensors);
@@ -46,6 +46,7 @@ pub(super) fn evaluate(
 
 fn run(
     node: &Node,
+    takes_slots: bool,
     mut inputs: Vec<Replicas>,
     variables: &[&VariableValue],
     updates: &mut Updates,
@@ -62,16 +63,16 @@ fn run(
         Op::Pure(ref pure) => in_each_replica(node, inputs, |arguments| pure.eval(arguments))?,
         Op::Input { .. } => Vec::new(),
         Op::Read(variable) => vec![vec![variables[variable.index()].whole()?]],
-        Op::Lookup(variable) => {
-            in_each_replica(node, inputs, |ids| Ok(smallvec![variables[variable.index()].gather(&ids[0])?]))?
-        }
+        Op::Lookup(variable) => in_each_replica(node, inputs, |ids| {
+            Ok(smallvec![variables[variable.index()].gather(&ids[0], takes_slots)?])
+        })?,
         Op::Update(_, UpdateKind::AssignUpload | UpdateKind::ScatterUpload) => {
             return Err(TensorError::Invalid("only a cluster can read an upload".into()));
         }
         Op::Update(variable, kind) => {
             updates.push((
                 variable,
-                Update::check(variables[variable.index()].table_type(), kind, inputs.concat())?,
+                Update::check(variables[variable.index()].table_type(), kind, inputs.concat(), takes_slots)?,
             ));
             Vec::new()
         }
@@ -89,8 +90,12 @@ fn run(
             keys::absent(variables[variable.index()], &inputs[0], &inputs[1])?.map(|it| vec![it]).into()
         }
         Op::SumRows { variable } => {
-            let (ids, sums) =
-                sums::sum_rows(variables[variable.index()].table_type(), &inputs[0], &inputs[1])?;
+            let (ids, sums) = sums::sum_rows(
+                variables[variable.index()].table_type(),
+                &inputs[0],
+                &inputs[1],
+                takes_slots,
+            )?;
             vec![vec![ids], vec![sums]]
         }
     })

@@ -10,7 +10,7 @@ pub(super) fn find(buckets: &VariableValue, keys: &Tensor) -> Result<(Tensor, Te
     let count = buckets.table_type().shape[0] as i64;
     let homes = Vec::from_iter(keys.values().iter().map(|&key| kernels::home_of(key, count)));
     let homes = Tensor::from_slice(keys.shape(), &homes)?;
-    let slots = kernels::find_keys(keys, &homes, &buckets.gather(&homes)?)?;
+    let slots = kernels::find_keys(keys, &homes, &buckets.gather(&homes, false)?)?;
     Ok((homes, slots))
 }
 

@@ -140,7 +140,7 @@ impl Interpreter {
 
     /// Some of a variable's rows, shaped as the ids and then a row.
     pub fn read_rows(&self, name: &str, ids: &Tensor) -> Option<Result<Tensor, TensorError>> {
-        self.variables.get(name).map(|(_, value)| value.gather(ids))
+        self.variables.get(name).map(|(_, value)| value.gather(ids, false))
     }
 
     /// The variables that exist, in order of name.

@@ -22,12 +22,13 @@ impl<'a> TableType<'a> {
 /// The position of the id [`NO_ROW`].
 pub(super) const NOWHERE: usize = usize::MAX;
 
-/// The ids as positions among the rows of `table`.
-pub(super) fn positions(table: TableType, ids: &Tensor) -> Result<Vec<usize>> {
+/// The ids as positions among the rows of `table`. Only slots may be [`NO_ROW`].
+pub(super) fn positions(table: TableType, ids: &Tensor, are_slots: bool) -> Result<Vec<usize>> {
     let size = table.shape.first().copied().unwrap_or(1);
     let position = |index: i64| {
         let row = usize::try_from(index).ok().filter(|&row| row < size);
-        row.or((index == NO_ROW).then_some(NOWHERE)).ok_or(TensorError::OutOfRange { index, size })
+        row.or((are_slots && index == NO_ROW).then_some(NOWHERE))
+            .ok_or(TensorError::OutOfRange { index, size })
     };
     match ids.dtype() {
         DType::I32 => ids.values::<i32>().iter().map(|&id| position(id.into())).collect(),

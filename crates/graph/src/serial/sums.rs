@@ -33,12 +33,19 @@ struct Term {
 }
 
 /// [`crate::Op::SumRows`].
-pub(super) fn sum_rows(table: TableType, ids: &[Tensor], values: &[Tensor]) -> Result<(Tensor, Tensor)> {
+pub(super) fn sum_rows(
+    table: TableType,
+    ids: &[Tensor],
+    values: &[Tensor],
+    are_slots: bool,
+) -> Result<(Tensor, Tensor)> {
     let (table, mut terms) = (TableType { dtype: table.dtype.widened(), ..table }, Vec::new());
     for (replica, (ids, values)) in ids.iter().zip(values).enumerate() {
         rows::check_values(table, ids, values)?;
-        let positions =
-            rows::positions(table, ids)?.into_iter().enumerate().filter(|&(_, row)| row != rows::NOWHERE);
+        let positions = rows::positions(table, ids, are_slots)?
+            .into_iter()
+            .enumerate()
+            .filter(|&(_, row)| row != rows::NOWHERE);
         terms.extend(positions.map(|(position, row)| Term { row, replica, position }));
     }
     terms.par_sort_unstable();

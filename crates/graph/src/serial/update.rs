@@ -17,12 +17,17 @@ pub(super) struct Update {
 }
 
 impl Update {
-    pub(super) fn check(variable: TableType, kind: UpdateKind, mut operands: Vec<Tensor>) -> Result<Self> {
+    pub(super) fn check(
+        variable: TableType,
+        kind: UpdateKind,
+        mut operands: Vec<Tensor>,
+        are_slots: bool,
+    ) -> Result<Self> {
         let mut value = operands.pop().expect("every update takes a value");
         let mut positions = Vec::new();
         if let Some(ids) = operands.first() {
             rows::check_values(variable, ids, &value)?;
-            positions = rows::positions(variable, ids)?;
+            positions = rows::positions(variable, ids, are_slots)?;
         } else if value.shape().is_empty() {
             let scalar = std::mem::replace(&mut value, Tensor::scratch(variable.dtype, variable.shape)?);
             repeat(scalar.bytes(), value.bytes_mut());

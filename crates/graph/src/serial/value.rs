@@ -58,10 +58,10 @@ impl VariableValue {
     }
 
     /// Some rows, shaped as the ids and then a row.
-    pub(super) fn gather(&self, ids: &Tensor) -> Result<Tensor> {
+    pub(super) fn gather(&self, ids: &Tensor, are_slots: bool) -> Result<Tensor> {
         let table_type = self.table_type();
         stepwise_tensor::ensure!(!table_type.shape.is_empty(), "a scalar has no rows");
-        let (positions, width) = (rows::positions(table_type, ids)?, table_type.row_bytes());
+        let (positions, width) = (rows::positions(table_type, ids, are_slots)?, table_type.row_bytes());
         let mut rows = Tensor::scratch(table_type.dtype, &[ids.shape(), table_type.row_shape()].concat())?;
         for (row, position) in rows.bytes_mut().chunks_exact_mut(width.max(1)).zip(positions) {
             match self {
@@ -244,7 +244,7 @@ mod tests {
             }
             let ids = Tensor::from_slice(&[20, 10], &Vec::from_iter((0..200i64).rev()))?;
             for [dense, sparse] in snapshots {
-                prop_assert_eq!(dense.gather(&ids)?, sparse.gather(&ids)?);
+                prop_assert_eq!(dense.gather(&ids, false)?, sparse.gather(&ids, false)?);
                 prop_assert_eq!(dense.whole()?, sparse.whole()?);
             }
         }

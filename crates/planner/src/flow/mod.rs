@@ -44,6 +44,8 @@ pub(crate) struct Flow<'a> {
     /// For each variable, whether its next version takes long enough to hold the next step up.
     pub late_variables: Vec<bool>,
     pub bags: Baggings,
+    /// See [`Graph::takers_of_slots`].
+    pub takes_slots: Vec<bool>,
 }
 
 impl<'a> Flow<'a> {
@@ -64,6 +66,7 @@ impl<'a> Flow<'a> {
             in_transit: vec![false; step.graph.nodes().len()],
             late_variables: Vec::new(),
             bags: Baggings::default(),
+            takes_slots: step.graph.takers_of_slots(),
         };
         flow.simplify();
         flow.narrow_products();

@@ -390,6 +390,7 @@ impl<'l, 'a> Builder<'l, 'a> {
             target_of_shard,
             targets: targets.len() as u32,
             by_key: self.lowering.is_by_key(),
+            takes_slots: self.lowering.flow.takes_slots[self.lowering.node.index()],
         }
     }
 

@@ -201,6 +201,7 @@ impl<'a> Lowering<'a> {
             target_of_shard: (0..shards as u32).collect(),
             targets: shards as u32,
             by_key: false,
+            takes_slots: self.flow.takes_slots[self.node.index()],
         };
         let bytes = inputs.map(|input| self.net.bytes([input]));
         let sizes = bytes.map(|bytes| Size::of(bytes / shards as u64)).repeat(shards);

@@ -51,7 +51,7 @@ fn target_of(routing: &Routing, id: i64) -> Result<usize> {
         Ok(row) if row < routing.sharding.rows => {
             Ok(routing.target_of_shard[routing.sharding.shard_of(row) as usize] as usize)
         }
-        _ if id == NO_ROW => Ok(routing.targets as usize),
+        _ if routing.takes_slots && id == NO_ROW => Ok(routing.targets as usize),
         _ => Err(TensorError::OutOfRange { index: id, size: routing.sharding.rows }),
     }
 }

@@ -48,7 +48,7 @@ proptest! {
         sources in prop::collection::vec(prop::collection::vec(prop_oneof![9 => 0..90i64, 1 => Just(NO_ROW)], 0..60), 1..6),
         width in prop::sample::select(vec![0, 1, 2, 5, 16, 32, 41, 64, 128, 300]),
     ) {
-        let routing = Routing { sharding: Sharding::even(90, 4), target_of_shard: vec![2, 0, 0, 1], targets: 3, by_key: false };
+        let routing = Routing { sharding: Sharding::even(90, 4), target_of_shard: vec![2, 0, 0, 1], targets: 3, by_key: false, takes_slots: true };
         let ids = Vec::from_iter(sources.iter().map(|ids| Tensor::from_slice(&[ids.len()], ids).unwrap()));
         let routed = route(&routing, &ids).unwrap();
         check(&routed, &sources, width);
