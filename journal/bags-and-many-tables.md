@@ -18,7 +18,9 @@ PyTorch is `tools/peers/pytorch_dlrm.py`. Its first six losses are within 0.0001
 | And rows' gradients first, in a run of 20 s and not 12 | 8,790 | 38,738 |
 | And fused updates of rows, on a busier host | 8,275 | 33,606 |
 
-So `dlrm` is 1.8 to 1.9 times PyTorch's best, and misses twice. TorchRec's own model, through `sw.torch.load`, made 6,409 in a run of 8 s beside the last row.
+So `dlrm` reached 1.9 times PyTorch's best, and misses twice. The final plan was timed only under a host's load of over 100. In turns it made 7,064, 7,029 and 7,105, and PyTorch 2,865, 1,833 and 816.
+We do not know why PyTorch fell so far, and do not trust that ratio. Under such load 100 tables made 64,640 against 6,804, and 400 tables 13,713 and 13,431 against 1,127 and 1,479.
+TorchRec's own model, through `sw.torch.load`, made 6,409 in a run of 8 s beside the last row.
 Products are 73% of `dlrm`'s 1,435 to 1,500 core-ms, at about 180 GFLOP/s, which would allow 11,000 examples a second. The cores are idle for a quarter of the time, since each step waits for its slowest tower: they took 155 to 205 ms in one trace.
 
 ## Design
