@@ -23,7 +23,7 @@ use crate::validate::programs;
 pub type Request = (usize, Vec<Tensor>);
 
 enum Message {
-    Launch(Launch, Vec<Tensor>),
+    Launch(Box<Launch>, Vec<Tensor>),
     Transfer(Transfer),
 }
 
@@ -128,7 +128,10 @@ impl<'a> Pipeline<'a> {
         self.flights.push_back(Flight { key, unfinished: places.len(), fetches: Vec::new() });
         for place in places {
             let feeds = if place == Place::Agent(plan.root) { feeds.clone() } else { Vec::new() };
-            self.links.entry((place, None)).or_default().push_back(Message::Launch(launch.clone(), feeds));
+            self.links
+                .entry((place, None))
+                .or_default()
+                .push_back(Message::Launch(launch.clone().into(), feeds));
         }
     }
 
