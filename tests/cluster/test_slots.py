@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from known_issues import expect_fixed, known_issue
 from probes import state
 
 import stepwise as sw
@@ -77,3 +78,12 @@ def test_so_does_a_read(cluster):
         for each in session, serial:
             with pytest.raises(sw.InvalidRequest, match=str(NO_KEY)):
                 each.read(table, [NO_KEY])
+
+
+@known_issue("gradient_by_key_and_by_row_skips_one_bad_id")
+def test_so_does_a_gradient_of_both_whose_lookups_do_not_run():
+    table = sw.nn.KeyedEmbedding(graph := sw.Graph(), "items", 8, 2)
+    loss = table([1]).sum() + table.weight[graph.input("ids", (2,), "int64")].sum()
+    step = sw.serial().compile(sw.grad(loss, table.weight).ids)
+    with pytest.raises(sw.StepFailed, match=f"{NO_KEY} is out of"):
+        expect_fixed(False, step.run({"ids": [1, NO_KEY]}))
