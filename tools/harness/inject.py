@@ -102,6 +102,17 @@ def cut(network: Routed, links: Sequence[Link]) -> Heal:
     return lambda: network.mend(links)
 
 
+def cut_from_here(network: Routed, node: Node) -> Heal:
+    """Drops what a node sends to clients in this process, which is its router."""
+
+    def route(verb: str) -> None:
+        command = ["ip", "route", verb, "blackhole", node.host[:-1] + "1"]
+        subprocess.run(network.wrap(node.host, command), check=True)
+
+    route("add")
+    return lambda: route("del")
+
+
 def impair(network: Routed, hosts: Sequence[str], impairment: Impairment) -> Heal:
     for host in hosts:
         network.impair(host, impairment)

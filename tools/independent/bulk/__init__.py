@@ -1,0 +1,1 @@
+"""Large feeds, fetches and reads, moves and fused training, under one short fault after another."""
