@@ -161,6 +161,8 @@ impl Context {
 
     /// Passes a client's request on to an agent that it cannot reach. No byte of a parcel is forwarded twice, so the
     /// user's limits bound what waits in the leader.
+    ///
+    /// A client awaits every piece that it has asked for, so the leader answers as the depot would for a parcel that it has discarded.
     pub fn forward_request(&mut self, client: ConnectionId, request: DepotRequest) -> Result<(), Error> {
         let (id, bytes) = match &request {
             DepotRequest::Ping => return Ok(()),
@@ -168,6 +170,7 @@ impl Context {
             DepotRequest::Put(id, _, piece) => (*id, piece.bytes().len()),
         };
         let Some(entry) = self.parcels.entry(id).filter(|it| it.caller.connection == client) else {
+            self.tell(client, Reply::Forwarded(DepotAnswer::Gone(id)));
             return Err(Error::Invalid("the connection has no such parcel".into()));
         };
         entry.forwarded_bytes = entry.forwarded_bytes.saturating_add(bytes.max(1));

@@ -2,7 +2,7 @@
 
 use stepwise_protocol::client::{CallId, Error, NEWS, Reply, Request};
 use stepwise_protocol::control::Report;
-use stepwise_protocol::parcel::{DepotRequest, Item, Layout, ParcelId, Purpose};
+use stepwise_protocol::parcel::{DepotAnswer, DepotRequest, Item, Layout, ParcelId, Purpose};
 use stepwise_protocol::{Rows, Ticket};
 use stepwise_tensor::DType;
 
@@ -56,6 +56,15 @@ fn a_parcel_is_forwarded_once_and_to_its_own_client_and_ends_with_that_session()
     world.reconnect(&mut client);
     world.pass(seconds(1));
     assert!(!world.coordinator.cx.parcels.has(purpose));
+}
+
+#[test]
+fn a_client_that_asks_the_leader_for_a_discarded_parcel_hears_that_it_is_gone() {
+    let (mut world, mut client) = started();
+    let (_, purpose) = stage_with_parcel(&mut world, &mut client);
+    world.coordinator.cx.discard_parcel(purpose);
+    world.call(&mut client, Request::Forward(DepotRequest::Get(PARCEL, 0, 800))).unwrap_err();
+    assert_eq!(world.reply(&client, NEWS), Some(Ok(Reply::Forwarded(DepotAnswer::Gone(PARCEL)))));
 }
 
 #[test]
