@@ -134,7 +134,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The first independent check](independent-check.md), and [the second](lossless-check.md)
 - [An independent check of owners, sparse steps, layered saves and warm starts](mixed-check.md)
 - [Checking large work under faults](checking-large-work.md), and the promises that no recorder checks
-- [Every promise, checked from outside](promise-check-1.md), [a second time](promise-check-2.md), [a third](promise-check-3.md), [a fourth](promise-check-4.md), [a fifth](promise-check-5.md) and [a sixth](promise-check-6.md), and [what the fixes cost](cost-of-the-fixes.md)
+- [Every promise, checked from outside](promise-check-1.md), [a second time](promise-check-2.md), [a third](promise-check-3.md), [a fourth](promise-check-4.md), [a fifth](promise-check-5.md), [a sixth](promise-check-6.md) and [a seventh](promise-check-7.md), and [what the fixes cost](cost-of-the-fixes.md)
 - [The promises, compared with those of 0.2](promises-since-0.2.md)
 - [The last sweep of seeds](last-sweep-of-seeds.md)
 - [What removing the classes of bugs cost](cost-of-removing-the-classes.md)
