@@ -65,3 +65,14 @@ We had expected twice that. Most of the time that left the allocator's symbol re
 The last three were a line each, and were not committed. They were tried only within 8 cores, and a line that another core holds may cost more across a whole processor.
 
 `irregular` and `heavy` have little to gain here: the executor and allocation are about 3% of each. `irregular` is nearly half matrix products, and a tenth other kernels, of which the elementwise ones could be fused by tiles.
+
+## Two ways past a task's limit
+
+Keeping freed pages let a task outgrow its limit, although its tensors were within it. These are peak resident sizes under a limit of 256 MiB, one run each, of which about 25 MiB is the idle process.
+
+| Steps | Before | After | Cause | Remedy |
+|---|---|---|---|---|
+| 900 tensors of under 256 KiB, whose size changes from step to step | 1,047 MiB | 284 MiB | Each size class kept its spare blocks for 5 to 10 s, whatever the room | All spares are freed when a new block has no room |
+| 110 tensors of 2 MiB with small ones between them that live longer, and then one of 220 MiB | 466 MiB | 280 MiB | Only whole huge pages went back, and each had one small block | The gaps in occupied pages go back too, when those pages alone exceed the room |
+
+A separate space for small blocks would have mended only that very case of the second, since survivors of 300 KiB pin pages just as well. Neither remedy does anything while a task has room.

@@ -55,6 +55,20 @@ struct State {
     room: usize,
 }
 
+impl State {
+    fn free_spares(&mut self, class: usize) {
+        let spares = std::mem::take(&mut self.spares[class]);
+        spares.into_iter().for_each(|start| self.space.free(start..start + size_of_class(class)));
+    }
+
+    /// Frees all spares unless there is room for them and `bytes` more. Otherwise each class could keep as much as a whole step may have.
+    fn make_room(&mut self, bytes: usize) {
+        if self.space.occupied_bytes().saturating_add(bytes) > self.room {
+            (0..CLASSES).for_each(|class| self.free_spares(class));
+        }
+    }
+}
+
 impl RegionPool {
     /// A pool over the region that this process owns.
     pub fn new(segment: Arc<Segment>) -> Self {
@@ -101,6 +115,7 @@ impl RegionPool {
 
     #[inline(never)]
     fn carve(&self, mut state: MutexGuard<State>, bytes: usize) -> Option<usize> {
+        state.make_room(bytes);
         let start = state.space.take(bytes, bytes <= LARGE_BYTES);
         self.keep_within_room(state);
         start
@@ -128,7 +143,7 @@ impl RegionPool {
     fn discard(&self, withdrawn: &[Range<usize>]) {
         for span in withdrawn {
             self.segment().discard(span.clone());
-            self.state().space.add_gap(span.clone());
+            self.state().space.put_back(span.clone());
         }
     }
 
@@ -137,8 +152,7 @@ impl RegionPool {
         let mut state = self.state();
         let recent_classes = std::mem::take(&mut state.recent_classes);
         for class in (0..CLASSES).filter(|class| recent_classes >> class & 1 == 0) {
-            let spares = std::mem::take(&mut state.spares[class]);
-            spares.into_iter().for_each(|start| state.space.free(start..start + size_of_class(class)));
+            state.free_spares(class);
         }
         let stale = state.space.withdraw_stale();
         let goes_on = std::mem::take(&mut state.traffic) > 0 || state.space.has_idle_pages();
@@ -153,7 +167,7 @@ fn keep_up(pool: &Weak<Shared>) {
     let mut looked = Instant::now();
     while let Some(pool) = pool.upgrade().map(RegionPool) {
         let busy = pool.state().space.take_busy_pages();
-        huge_pages::enlarge(pool.segment(), busy, |page| pool.state().space.is_resident(page));
+        huge_pages::enlarge(pool.segment(), busy, |page| pool.state().space.may_enlarge(page));
         if looked.elapsed() >= STALE_AFTER {
             if !pool.give_back_stale() {
                 return;
@@ -202,6 +216,7 @@ impl Pool for RegionPool {
     fn keep_within(&self, bytes: usize) {
         let mut state = self.state();
         state.room = bytes.max(LEAST_ROOM_BYTES);
+        state.make_room(0);
         self.keep_within_room(state);
     }
 }

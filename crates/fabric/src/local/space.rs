@@ -7,6 +7,8 @@ use super::mapping::HUGE_PAGE_BYTES;
 
 /// A page is worth enlarging once blocks have been put on it this many times.
 const USES_TO_ENLARGE: u8 = 8;
+/// The gaps between a page's blocks go back to the system in units of this size, which are whole small pages on any processor.
+const TRIM_BYTES: usize = 64 << 10;
 
 /// Gives out the smallest gap that fits, and joins gaps that meet. So tensors of any sizes take turns on the same pages.
 pub(super) struct Space {
@@ -30,6 +32,9 @@ struct Page {
     /// Whether a block has left it since the last [`Space::withdraw_stale`].
     is_recent: bool,
     is_enlarged: bool,
+    /// Whether a block has left it since its gaps were last given back, and whether they ever were.
+    has_leftovers: bool,
+    is_trimmed: bool,
 }
 
 impl Space {
@@ -63,24 +68,66 @@ impl Space {
     pub fn free(&mut self, block: Range<usize>) {
         let under = self.pages_under(&block);
         for page in &mut self.pages[under] {
-            (page.blocks, page.is_recent) = (page.blocks - 1, true);
+            (page.blocks, page.is_recent, page.has_leftovers) = (page.blocks - 1, true, true);
             self.idle += usize::from(page.is_idle());
         }
         self.add_gap(block);
     }
 
-    pub fn is_resident(&self, offset: usize) -> bool {
-        self.pages[(offset - self.origin) / HUGE_PAGE_BYTES].uses > 0
+    /// False if all or part of the page has been given back, which enlarging it would undo.
+    pub fn may_enlarge(&self, offset: usize) -> bool {
+        let page = self.pages[(offset - self.origin) / HUGE_PAGE_BYTES];
+        page.uses > 0 && !page.is_trimmed
+    }
+
+    /// The size of the pages that have any block.
+    pub fn occupied_bytes(&self) -> usize {
+        (self.resident - self.idle) * HUGE_PAGE_BYTES
     }
 
     pub fn has_idle_pages(&self) -> bool {
         self.idle > 0
     }
 
-    /// Withdraws idle pages until the rest take at most `room` bytes. The caller discards them, and then calls [`Self::add_gap`].
+    /// Withdraws idle pages until the rest take at most `room` bytes, and the gaps in the rest if that is not enough.
+    /// The caller discards them, and then calls [`Self::put_back`].
     pub fn withdraw_beyond(&mut self, room: usize) -> Vec<Range<usize>> {
         let excess = self.resident.saturating_sub(room / HUGE_PAGE_BYTES).min(self.idle);
-        self.withdraw(excess, |_| true)
+        let mut spans = self.withdraw(excess, |_| true);
+        if self.occupied_bytes() > room {
+            // The first page is never given back, so it could not become huge again.
+            (1..self.pages.len()).for_each(|index| self.trim(index, &mut spans));
+        }
+        spans
+    }
+
+    /// Withdraws the gaps in a page that has blocks. Each counts as one more block until it is put back.
+    fn trim(&mut self, index: usize, spans: &mut Vec<Range<usize>>) {
+        if !std::mem::take(&mut self.pages[index].has_leftovers) {
+            return;
+        }
+        let (first, known) = (self.origin + index * HUGE_PAGE_BYTES, spans.len());
+        let last = first + HUGE_PAGE_BYTES;
+        let gaps = self.gaps.range(..last).rev().take_while(|&(_, &end)| end > first);
+        let within = |(&start, &end): (&usize, &usize)| {
+            start.max(first).next_multiple_of(TRIM_BYTES)..end.min(last) / TRIM_BYTES * TRIM_BYTES
+        };
+        spans.extend(gaps.map(within).filter(|span| !span.is_empty()));
+        for span in &spans[known..] {
+            self.cut_out(span.clone());
+            self.pages[index].blocks += 1;
+            self.pages[index].is_trimmed = true;
+        }
+    }
+
+    /// Makes a span free again that was withdrawn.
+    pub fn put_back(&mut self, span: Range<usize>) {
+        if span.len() < HUGE_PAGE_BYTES {
+            let index = self.pages_under(&span).start;
+            self.pages[index].blocks -= 1;
+            self.idle += usize::from(self.pages[index].is_idle());
+        }
+        self.add_gap(span);
     }
 
     /// The same, for the pages that have been idle ever since the last call.
@@ -121,7 +168,7 @@ impl Space {
     }
 
     /// Makes a span free that is neither a gap nor a block.
-    pub fn add_gap(&mut self, Range { mut start, mut end }: Range<usize>) {
+    fn add_gap(&mut self, Range { mut start, mut end }: Range<usize>) {
         if let Some((&before, &before_end)) = self.gaps.range(..end).next_back() {
             assert!(before_end <= start, "nothing is freed twice");
             if before_end == start {
@@ -194,7 +241,7 @@ mod tests {
                 match kind {
                     0 => withdrawn.extend(space.withdraw_stale()),
                     1 => withdrawn.extend(space.withdraw_beyond(bytes)),
-                    2 => withdrawn.drain(..).for_each(|span| space.add_gap(span)),
+                    2 => withdrawn.drain(..).for_each(|span| space.put_back(span)),
                     3 | 4 if !blocks.is_empty() => space.free(blocks.swap_remove(pick.index(blocks.len()))),
                     _ => blocks.extend(space.take(bytes, false).map(|start| start..start + bytes)),
                 }
@@ -203,8 +250,8 @@ mod tests {
                 prop_assert!(all.is_sorted_by(|a, b| a.end <= b.start) && all.iter().all(|it| it.start >= WHOLE.start));
             }
             blocks.into_iter().for_each(|block| space.free(block));
-            withdrawn.extend(space.withdraw_beyond(0));
-            withdrawn.into_iter().for_each(|span| space.add_gap(span));
+            withdrawn.into_iter().for_each(|span| space.put_back(span));
+            space.withdraw_beyond(0).into_iter().for_each(|span| space.put_back(span));
             prop_assert_eq!((Vec::from_iter(space.gaps), space.resident), (vec![(WHOLE.start, WHOLE.end)], 1));
         }
     }
