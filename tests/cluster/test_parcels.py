@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -140,3 +141,26 @@ def test_a_read_and_an_export_keep_within_a_small_limit_on_what_waits(cluster, t
         session.export(tmp_path / "model")
     exported = load_file(tmp_path / "model")
     assert np.array_equal(exported["table"], VALUES) and exported["bias"].tolist() == [1, 2, 3]
+
+
+def test_a_revocation_ends_a_users_large_reads_and_fetches_and_harms_nobody_else(cluster):
+    def repeat(call):
+        assert np.array_equal(call(), VALUES)
+        have_begun.wait(60)
+        while True:
+            assert np.array_equal(call(), VALUES)
+
+    have_begun, nodes = threading.Barrier(3), [node.pid for node in cluster.nodes()]
+    with ThreadPoolExecutor(2) as pool, cluster.session("of-mallory", user="mallory") as session:
+        table = sw.Graph().variable("table", VALUES.shape, "int64", shards=3)
+        session.write(table, VALUES)
+        step = session.compile(table + 0)
+        loops = [
+            pool.submit(repeat, call) for call in (lambda: session.read(table), lambda: step.run().value)
+        ]
+        have_begun.wait(60)
+        cluster.revoke("mallory")
+        assert all(isinstance(loop.exception(60), sw.Denied | sw.OutcomeUnknown) for loop in loops)
+    with cluster.session("after-mallory") as session:
+        check_round_trips(session)
+    assert [node.pid for node in cluster.nodes()] == nodes

@@ -3,6 +3,7 @@
 import signal
 from pathlib import Path
 
+import numpy as np
 import pytest
 import signals
 from probes import pids, state, task_status
@@ -41,3 +42,50 @@ def test_steps_go_on_when_one_of_the_tasks_that_wake_together_is_struck(harm):
             assert futures[-1].result().step == 300 * turn + 300
         assert session.losses() == []
         assert state(session) == state_after(900)
+
+
+def on_each(session, tasks):
+    """A step that doubles its feed on each of these tasks."""
+    g, doubles = sw.Graph(), []
+    x = g.input("x", (), "int64")
+    for offset, task in enumerate(tasks):
+        with g.place(task=task):
+            doubles.append((x + offset) * 2 - 2 * offset)
+    return session.compile(doubles)
+
+
+def test_a_task_frozen_among_those_that_wake_together_holds_up_no_other_workspace():
+    tasks = [f"compute-{number}" for number in range(4)]
+    with sw.local(1, 4, machines=1) as cluster, cluster.session("a") as first, cluster.session("b") as second:
+        held, free = on_each(first, tasks), on_each(second, tasks[1:])
+        assert (free.run({"x": 1}).value, held.run({"x": 1}).value) == ([2] * 3, [2] * 4)
+        frozen = pids(cluster)[tasks[0]]
+        signals.send(frozen, signal.SIGSTOP)
+        waiting = held.submit({"x": 2})
+        for x in range(20):
+            assert free.run({"x": x}).value == [2 * x] * 3
+        assert not waiting.done() and "T" in signals.states(frozen)
+        signals.send(frozen, signal.SIGCONT)
+        assert waiting.result().value == [4] * 4
+
+
+def test_a_task_killed_during_a_message_longer_than_its_ring_wedges_nobody():
+    with sw.local(1, 2, machines=1) as cluster, cluster.session("a") as first, cluster.session("b") as second:
+        beside = on_each(second, ["compute-1"])
+        for turn in range(3):
+            # Small constants are copied into the program's message, which is then ten times the ring.
+            g, terms = sw.Graph(), np.random.default_rng(turn).integers(1 << 40, size=(800, 60))
+            total = g.input("x", (60,), "int64")
+            with g.place(task="compute-0"):
+                for term in terms:
+                    total += term
+            assert on_each(first, ["compute-0"]).run({"x": 1}).value == [2]
+            victim = pids(cluster)["compute-0"]
+            signals.send(victim, signal.SIGSTOP)
+            waiting = first.compile(total).submit({"x": np.zeros(60, "int64")})
+            for x in range(200):
+                assert beside.run({"x": x}).value == [2 * x]
+            assert not waiting.done()
+            signals.send(victim, signal.SIGKILL)
+            assert np.array_equal(waiting.result().value, terms.sum(0))
+            assert beside.run({"x": 1}).value == [2]

@@ -399,6 +399,21 @@ mod tests {
     }
 
     #[test]
+    fn half_a_message_from_a_dead_task_is_never_heard_and_its_region_serves_the_next() {
+        let (mut agent, mut task) = agent_and_task();
+        let long = |label| Parcel::of_lengths(label, &[&[100_000], &[99; 200][..]].concat());
+        task.queue(long(1));
+        assert!(pass(&mut task, &mut agent).is_none() && task.is_blocked() && !agent.is_borrowing());
+
+        let segment = agent.pool.segment();
+        segment.clear(1);
+        let mut agent = Channel::to_task(agent.pool.clone(), 1).unwrap();
+        let mut task = Channel::to_agent(RegionPool::new(segment.for_region(1)), agent.address());
+        task.queue(long(2));
+        assert!(Vec::from_iter((0..10).filter_map(|_| pass(&mut task, &mut agent))) == [long(2)]);
+    }
+
+    #[test]
     fn only_a_large_return_is_worth_a_wake_up() {
         let (mut agent, mut task) = agent_and_task();
         let is_worth_it = [1000, LEAST_URGENT_RETURN_BYTES].map(|length| {
