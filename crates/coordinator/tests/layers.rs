@@ -12,6 +12,7 @@ const LAYERS: &[&[&str]] = &[
         "sharing",
         "planner",
         "io",
+        "store_jobs",
         "late_calls",
         "parcels",
         "outbox",

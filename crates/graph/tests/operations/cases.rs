@@ -5,6 +5,8 @@ use proptest::test_runner::TestRng;
 use stepwise_graph::ops::*;
 use stepwise_tensor::{DType, Tensor, kernels};
 
+pub const MOST_TENSOR_BYTES: usize = 64 << 20;
+
 #[derive(Clone, Debug)]
 pub struct Case {
     pub op: Pure,
@@ -70,6 +72,10 @@ impl Sampler {
 
     fn tensor(&mut self, dtype: DType, shape: &[usize]) -> Tensor {
         let count = shape.iter().product();
+        // Several long axes may pass the limit on a tensor's size. The call then has a flaw.
+        if count * size_of::<f64>() > MOST_TENSOR_BYTES {
+            return self.tensor(dtype, &shape[1..]);
+        }
         let numbers: Vec<f64> =
             (0..count).map(|_| self.number() * if dtype.is_float() { 1.0 } else { 3.0 }).collect();
         let mut tensor = kernels::cast(&Tensor::from_slice(shape, &numbers).unwrap(), dtype).unwrap();

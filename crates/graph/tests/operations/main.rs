@@ -19,7 +19,7 @@ const SMALL: &[usize] = &[0, 1, 1, 2, 2, 3, 3, 4];
 /// Around the widths of vectors and tiles.
 const AWKWARD: &[usize] = &[1, 2, 3, 5, 7, 16, 17, 35];
 /// The distinct names among the operations, so that a generator that stops reaching some is noticed.
-const NAMES: usize = 107;
+const NAMES: usize = 109;
 /// Those that take floats to floats, but for `stop_gradient` and `no_gradient`.
 const DIFFERENTIABLE_NAMES: usize = 74;
 
@@ -30,7 +30,7 @@ fn try_calls(
     lengths: &'static [usize],
     check: fn(&Case, &mut Sampler) -> bool,
 ) -> BTreeSet<&'static str> {
-    stepwise_tensor::limit_tensor_bytes(64 << 20);
+    stepwise_tensor::limit_tensor_bytes(cases::MOST_TENSOR_BYTES);
     let mut sampler = Sampler { rng: TestRng::deterministic_rng(RngAlgorithm::XorShift), values, lengths };
     let mut tested = BTreeSet::new();
     for _ in 0..count {
