@@ -14,7 +14,7 @@ from typing import Any, Literal
 import numpy as np
 
 import stepwise as sw
-from stepwise._ops.base import promoted, pure
+from stepwise._ops.base import promoted, pure, tensor
 
 __all__ = [
     "Dropout", "Embedding", "EmbeddingBag", "Layer", "LayerNorm", "Linear", "MultiHeadAttention", "attention",
@@ -123,6 +123,7 @@ def _attention(
     is_interleaved: bool,
 ) -> sw.Tensor:
     """Tensors that are interleaved have the shape (..., positions, heads, features)."""
+    query = tensor(query, "attention")
     scale = sw.rsqrt(sw.asarray(sw.size(query, -1), query.dtype)) if scale is None else scale
     if getattr(scale, "ndim", 0):
         query, scale = query * scale, 1

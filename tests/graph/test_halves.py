@@ -159,3 +159,9 @@ def test_what_would_become_infinite_on_its_way_in_is_refused(half, tmp_path):
     for init in large, sw.init.from_file(path, "t"):
         with pytest.raises(sw.Error, match=f"(fit in|large for) {half}"):
             run(sw.Graph().variable("t", 2, half, init))
+
+
+def test_attention_scales_by_a_width_that_16_bits_cannot_hold(half):
+    values = np.random.default_rng(0).normal(0, 0.2, (3, 2051)).astype(half)
+    x = sw.Graph().variable("x", values.shape, half, values)
+    assert np.array_equal(*run([sw.nn.attention(it, it, it) for it in (x, x.astype("float32"))]))
