@@ -14,3 +14,15 @@ explain it less than once in 10^8 times: in order, by the rows' own frequencies;
 `fit` then raises, since it cannot read part of a file. [The guide](../../docs/data.md#the-next-night) lists what a sample cannot show.
 
 **Tests.** `test_nor_one_into_another_folder_or_with_new_rows` and the three after it, in `tests/cluster/test_data_nights.py`.
+
+**The first sample was too common.** It was a file's first eight rows. A review compacted two files of Zipf-distributed users and items, sorted by user, and they were trained on again: out of order,
+only a row that occurs once is evidence, and nearly all eight must be. A rare row there also matches by chance about one time in seven, so even eight of eight is no proof.
+
+| Tried, on three such files of 30,000 rows merged with a fourth | Noticed |
+|---|---|
+| The first eight rows | 0 of 4 |
+| The rarest eight adjacent rows among the first 4,096 | 0 of 4 |
+| The same, and samples that match nearly whole count together | 14 of 24 |
+| **The first eight and the eight rarest, as two samples, likewise together** | 24 of 24 |
+
+A file's entry grows from 14 words to 22. One such file that is sorted alone, with new rows, can still pass.

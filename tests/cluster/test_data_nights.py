@@ -363,6 +363,32 @@ def test_nor_one_whose_parts_go_at_another_time(session, folder, case):
     assert passes(session) == [1] * 4
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_a_sorted_compaction_of_uneven_ids_is_told_from_files_that_expire(tmp_path, seed):
+    random, paths = np.random.default_rng(seed), [tmp_path / f"{hour}.parquet" for hour in range(7)]
+
+    def rows():
+        return pa.table({"user": random.zipf(1.3, 30_000) % 10**6, "item": random.zipf(1.2, 30_000) % 10**5})
+
+    def train(session, *new):
+        for path in new:
+            pq.write_table(rows(), path)
+        g, columns = sw.Graph(), {"user": sw.data.hashed(1000), "item": sw.data.key()}
+        data = sw.data.parquet(g, "train", tmp_path, columns, 30_000, only_new=True)
+        sw.fit(session.compile(updates=g.variable("sum", ()).add(data.batch()["user"].sum())), data)
+
+    with sw.serial() as session:
+        train(session, *paths[:5])
+        paths[0].unlink()
+        train(session, *paths[5:7])
+        merged = pa.concat_tables([pq.read_table(paths[1:4]), rows()])
+        pq.write_table(merged.sort_by("user"), tmp_path / "merged.parquet")
+        for path in paths[1:4]:
+            path.unlink()
+        with pytest.raises(sw.InvalidRequest, match="with rows of a file that has been read"):
+            train(session)
+
+
 @pytest.mark.parametrize("values", [1, 2, 10, 400])
 @pytest.mark.parametrize("rows", [40, 400, 40_000])
 def test_rows_that_are_equal_by_chance_do_not_stop_a_folder_whose_files_expire(tmp_path, values, rows):

@@ -1,7 +1,7 @@
 //! Recognizes the rows of files that have been read in other files, whatever their names, sizes and order of rows.
 //!
-//! A file's *sample* is a hash of each of its first rows, over a few columns. The top half of a hash is that of the first column
-//! alone, so a search reads the others only where that one matches.
+//! A *sample* is a hash of each of a few rows, over a few columns. A file has one of its first rows, which show by their order, and one of its
+//! rarest, which show in any order. The top half of a hash is that of the first column alone, so a search reads the others only where that one matches.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
@@ -17,14 +17,18 @@ use crate::{Result, Roots};
 
 /// The rows in a data file's sample.
 const SAMPLE_ROWS: u64 = 8;
+/// A data file's rarest rows are chosen among this many of its first.
+const CANDIDATE_ROWS: u64 = 4096;
 /// The most rows of a data file that are searched for samples at once.
 const SEARCHED_ROWS: u64 = 1 << 20;
 /// How many distinct rows are counted, to tell how often rows of new data files are equal by chance.
 const COUNTED_ROWS: usize = 4096;
 /// A data file's sample counts as found if unrelated rows would match it as well with at most this probability.
 const COINCIDENCE: f64 = 1e-8;
+/// The most samples of data files whose evidence is taken together.
+const MOST_POOLED_SAMPLES: usize = 16;
 
-/// The sample of each file. It is empty if the file cannot be decoded, which the step that reads it will report.
+/// The two samples of each file, end to end. They are empty if the file cannot be decoded, which the step that reads it will report.
 pub fn sample(
     roots: &Arc<Roots>,
     folder: &str,
@@ -33,8 +37,23 @@ pub fn sample(
 ) -> Result<Vec<Vec<u64>>> {
     for_each_file(roots, folder, names, move |roots, place, _| {
         let file = ParquetFile::new(roots.open(&place)?, place, |_| ())?;
-        hash_rows(&file, &columns, 0..file.rows.min(SAMPLE_ROWS), |_| true)
+        let mut commonness = vec![1.0; file.rows.min(CANDIDATE_ROWS) as usize];
+        let rows = 0..commonness.len() as u64;
+        let weigh = |column: &Column, values: &Values| weigh_rows(&mut commonness, column, values);
+        let hashes = hash_rows(&file, &columns, rows, |_| true, weigh)?;
+        let mut rows = Vec::from_iter(commonness.into_iter().zip(hashes));
+        if let Some(later) = rows.get_mut(SAMPLE_ROWS as usize..) {
+            later.sort_by(|a, b| a.0.total_cmp(&b.0));
+        }
+        Ok(rows.into_iter().map(|(_, hash)| hash).take(2 * SAMPLE_ROWS as usize).collect())
     })
+}
+
+/// Multiplies each row's figure by the number of rows that have its value in this column.
+fn weigh_rows(commonness: &mut [f64], column: &Column, values: &Values) {
+    let mut counts = HashMap::<_, f64>::new();
+    (0..commonness.len()).for_each(|row| *counts.entry(values.row(column, row)).or_default() += 1.0);
+    commonness.iter_mut().enumerate().for_each(|(row, it)| *it *= counts[values.row(column, row)]);
 }
 
 /// The name of a file that holds rows of one of the samples, if those are in the files by more than chance.
@@ -53,7 +72,7 @@ pub fn find_sampled(
         for start in (0..file.rows).step_by(SEARCHED_ROWS as usize) {
             // The stretches overlap, so that each run of a sample's length lies whole in one of them.
             let rows = start..file.rows.min(start + SEARCHED_ROWS + SAMPLE_ROWS);
-            let hashes = hash_rows(&file, &columns, rows, |key| keys.contains(&key))?;
+            let hashes = hash_rows(&file, &columns, rows, |key| keys.contains(&key), |_, _| ())?;
             if hashes.is_empty() {
                 break;
             }
@@ -74,6 +93,7 @@ fn hash_rows(
     columns: &[Column],
     rows: Range<u64>,
     is_sought: impl Fn(u64) -> bool,
+    mut visit: impl FnMut(&Column, &Values),
 ) -> Result<Vec<u64>> {
     let mut hashes = vec![0; (rows.end - rows.start) as usize];
     for (at, column) in columns.iter().enumerate() {
@@ -83,6 +103,7 @@ fn hash_rows(
             Err(_) => return Ok(Vec::new()),
             Ok(()) => {}
         }
+        visit(column, &values[0]);
         for (row, hash) in hashes.iter_mut().enumerate() {
             *hash ^= XxHash3_64::oneshot_with_seed(*hash, values[0].row(column, row))
                 >> if at == 0 { 0 } else { 32 };
@@ -109,7 +130,11 @@ impl Tally {
     fn new(samples: Vec<Vec<u64>>) -> Self {
         let hits = samples.iter().flatten().map(|&hash| (hash, Default::default())).collect();
         Self {
-            samples: samples.into_iter().map(|it| (it, false)).collect(),
+            samples: samples
+                .iter()
+                .flat_map(|it| it.chunks(SAMPLE_ROWS as usize))
+                .map(|it| (it.to_vec(), false))
+                .collect(),
             hits,
             least: BTreeMap::new(),
             rows: 0,
@@ -148,13 +173,29 @@ impl Tally {
         let rows_seen = |times| self.least.values().filter(|&&it| it == times).sum::<u64>() as f64;
         let once = (rows_seen(2) + 2.0) / (rows_seen(1) + rows_seen(2) + 2.0);
         let rows = self.rows as f64;
-        self.samples.iter().find_map(|(sample, &is_in_order)| {
+        let mut nearly_whole = Vec::new();
+        for (sample, &is_in_order) in &self.samples {
+            let hits = sample.iter().map(|hash| &self.hits[hash]);
+            let Some((_, holder)) = hits.filter(|(count, _)| *count > 0).min() else { continue };
             let in_order = rows * sample.iter().map(|hash| self.hits[hash].0 as f64 / rows).product::<f64>();
             let singles = sample.iter().filter(|hash| self.hits[hash].0 == 1).collect::<HashSet<_>>().len();
-            let in_any_order: f64 =
-                (0..singles).map(|at| once * (sample.len() - at) as f64 / (at + 1) as f64).product();
-            let rarest = sample.iter().map(|hash| &self.hits[hash]).filter(|(count, _)| *count > 0).min()?;
-            (in_any_order < COINCIDENCE || (is_in_order && in_order < COINCIDENCE)).then(|| rarest.1.clone())
-        })
+            let in_any_order = chance_of(singles, sample.len(), once);
+            if in_any_order < COINCIDENCE || (is_in_order && in_order < COINCIDENCE) {
+                return Some(holder.clone());
+            }
+            nearly_whole.extend((4 * singles as u64 >= 3 * SAMPLE_ROWS).then_some((in_any_order, holder)));
+        }
+        // Where rows often repeat, no one sample is proof. But a compaction holds several.
+        nearly_whole.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let all = self.samples.len();
+        let mut counted = (1..=MOST_POOLED_SAMPLES).zip(nearly_whole);
+        let proof =
+            counted.find(|&(count, (chance, _))| chance_of(count, all, chance) < COINCIDENCE * all as f64);
+        proof.map(|(_, (_, holder))| holder.clone())
     }
+}
+
+/// A bound on the probability that at least so many of some tries succeed, if each does so with this chance.
+fn chance_of(successes: usize, tries: usize, chance: f64) -> f64 {
+    (0..successes).map(|at| chance * (tries - at) as f64 / (at + 1) as f64).product()
 }

@@ -20,14 +20,14 @@ from stepwise.data.survey import File
 
 PAGE = 1024
 """The int64 words in each of the variables. A file takes six, and its sample."""
-SAMPLE_WORDS = 8
-"""The most rows in a sample, and the most columns."""
+SAMPLE_WORDS = 16
+"""The most rows in a sample. The list of its columns has as much room."""
 _SAMPLE_WORDS_BY_FORMAT = {1: 0, 2: SAMPLE_WORDS}
 """A ledger without samples has format 1."""
 _HEADER = 8
 
 Sample = tuple[int, ...]
-"""A hash of each of a file's first rows."""
+"""A hash of each of a file's first rows, and then of its rarest."""
 
 
 def hash_of(value: Any) -> int:

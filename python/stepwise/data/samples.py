@@ -7,9 +7,11 @@ import json
 from collections.abc import Mapping, Sequence
 
 from stepwise.data.columns import Column
-from stepwise.data.ledger import SAMPLE_WORDS, Sample, hash_of
+from stepwise.data.ledger import Sample, hash_of
 from stepwise.data.survey import Survey
 
+_MOST_COLUMNS = 8
+"""The most columns of a dataset that are sampled."""
 _TELLING_BYTES = 3
 """A column that takes this many bytes a row, compressed, is taken to tell most rows apart."""
 _SMALL_BYTES, _SHARE = 64 << 10, 1 / 16
@@ -37,7 +39,7 @@ class Sampler:
         by_size.remove(first)
         budget = max(_SMALL_BYTES, _SHARE * sum(self._bytes.values()))
         count = sum(total <= budget for total in itertools.accumulate(map(self._bytes.__getitem__, by_size)))
-        return (first, *by_size[:count])[:SAMPLE_WORDS]
+        return (first, *by_size[:count])[:_MOST_COLUMNS]
 
     def sample(self, columns: tuple[int, ...], files: Sequence[int]) -> list[Sample]:
         """The samples of the files at these positions."""
