@@ -14,7 +14,7 @@ Both floors now belong to the machine. By calculation those 25 machines offer 0.
 | By the machine's number of tasks | A lone small shard among 32 tasks would take 8 s over 3 MB |
 | **The leader puts each shard's share of its machine's bytes in the order** | No new message, and a lone shard has the whole budget. Two workspaces that save at once have a budget each |
 
-**On one box this costs more than it gains.** The main job's saves now last about 10 s, where they lasted 4 to 6, and old rows are kept for as long. These are percentages of 30 s of steps, from
+**On one box this gains nothing.** The main job's saves lasted about 10 s, where they had lasted 4 to 6, and old rows are kept for as long. These are percentages of 30 s of steps, from
 `scripts/measure_checkpoints.py` on 8 cores, at about 1,500 steps a minute. The rate between saves drifts by a tenth, so single figures mean little.
 
 | | In turn, in one cluster | In two other clusters |
@@ -22,7 +22,15 @@ Both floors now belong to the machine. By calculation those 25 machines offer 0.
 | A floor for each task | 3.4, 3.8 | |
 | One for each machine | 10.5, 5.3, 1.6 | 2.5, 9.3, 10.2; 4.8, 8.1 |
 
-It stays for the sake of real machines, where a save cost 60% while it lasted. The next thing to try is to let a machine go faster for as long as its steps do not suffer.
+It stays for the sake of real machines, where a save cost 60% while it lasted. What it protects is a machine's link, and a cluster on one host has none. So there each task has a floor of its own again.
+These are two saves in each of three turns, on 8 cores of a busy box, with the store in memory:
+
+| On one host | Seconds | Percent of 30 s of steps |
+|---|---|---|
+| A budget for each machine | 10.2, 9.5; 10.0, 9.2; 9.9, 10.0 | 2.2, 1.5; -2.6, 3.9; 1.3, 4.6 |
+| **A floor for each task** | 1.7, 2.7; 2.0, 3.6; 2.0, 3.5 | 1.5, 1.9; 2.2, 4.4; 2.6, 2.9 |
+
+Saves end three to five times sooner. Their cost in steps did not differ by more than the runs do, so the higher costs above may have been the busy disk's.
 
 A profile of two saves of the main job, 3.2 GB in all, had 1.2 core-seconds in the store's threads, of which hashing was 0.08, and 2.6 in `Snapshot::keep`. So the processor time of a save is mostly the
 keeping of old rows, and the path of the bytes was left as it is.
@@ -73,7 +81,16 @@ In an earlier, quieter run the old small exports and delta took 0.34 to 0.62 s, 
 | Layers were composed through a tree of ranges, once for each shard | One pass over sorted ranges, once for each variable |
 
 The log knows nothing of indexes. Each leader writes its own, so an index is always of the same life as its manifest, and one that is damaged is mended by forgetting it. The price is one large write in each term.
-They lie beside the history, whose inspection, sweep, scrub and backup then cover them with no further request. A third of the simulator's seeds write an index at 12 parts. None of them lists only its own parts.
+They lie beside the history, whose inspection, sweep, scrub and backup then cover them with no further request. A third of the simulator's seeds write an index at 12 parts, and from there on list no older parts.
+
+A review found that the first form of the shorter listing trusted too much:
+
+| What had gone from the store | What happened | Now |
+|---|---|---|
+| An index, or a file of history | Sweeps do not look for those. So saves were acknowledged until the next scrub or election, though the store alone could not give the workspace back | Every save lists their folder, which does not grow with the model |
+| An older part, under a save that is named or ends a loop | The sweep's repair is a new checkpoint, so the name stayed on a broken one, and the job may have ended by then | Such a save lists everything. That is about once a night, and is compared on the leader's thread |
+
+Listing everything at every save would close the rest, at 750 pages of a bucket's listing each time. No listing protects against a deletion just after it, so the periodic saves keep the shorter one.
 
 `the_longest_turns_with_twelve_terabytes` has 753,600 parts in 1,600 shards. It times the coordinator alone, and not the encoding of its records and messages. The old code was not timed with it.
 

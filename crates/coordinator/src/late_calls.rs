@@ -53,7 +53,9 @@ impl LateCalls {
             is_write
                 || matches!(
                     call,
-                    StoreCall::Get(_) | StoreCall::List(_) | StoreCall::Job(StoreJob::Compare(..))
+                    StoreCall::Get(_)
+                        | StoreCall::List(_)
+                        | StoreCall::Job(StoreJob::List(_) | StoreJob::Compare(..))
                 ),
             "this call cannot be repeated"
         );

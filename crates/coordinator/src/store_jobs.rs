@@ -21,6 +21,8 @@ pub enum StoreJob {
     WriteIndex(String, Vec<PartList>),
     /// Reads this manifest's indexes, and gives a [`StoreOutput::Manifest`].
     Decode(Vec<u8>),
+    /// Lists several folders as one.
+    List(Vec<String>),
     /// Lists a folder, and gives a [`StoreOutput::Compared`].
     Compare(String, Box<Metadata>),
 }
@@ -52,6 +54,7 @@ impl StoreJob {
             Self::Decode(file) => {
                 Manifest::parse(file).iter().flat_map(Manifest::index_paths).map(StoreCall::Get).collect()
             }
+            Self::List(folders) => folders.iter().cloned().map(StoreCall::List).collect(),
             Self::Compare(folder, _) => vec![StoreCall::List(folder.clone())],
         }
     }
@@ -68,6 +71,13 @@ impl StoreJob {
                     manifest.decode(indexes.collect())
                 });
                 decoded.map_or_else(StoreOutput::Unreadable, |decoded| StoreOutput::Manifest(decoded.into()))
+            }
+            (Self::List(_), _) => {
+                let paths = answers.into_iter().flat_map(|answer| match answer {
+                    StoreOutput::Listed(paths) => paths,
+                    other => unreachable!("a listing gave {other:?}"),
+                });
+                StoreOutput::Listed(paths.collect())
             }
             (Self::Compare(folder, metadata), [StoreOutput::Listed(paths)]) => {
                 StoreOutput::Compared(Arc::new(Comparison::new(&folder, std::mem::take(paths), &metadata)))

@@ -66,6 +66,8 @@ pub enum Probe {
     LayersMerged,
     /// Lists of parts went into an index, for manifests to refer to.
     IndexWritten,
+    /// A large workspace's save did not list the older parts that it builds on.
+    OlderPartsTrusted,
     /// A shard followed a rollback by putting back the rows that had changed.
     ShardRewound,
     /// Several threads laid down a stretch of a shard.

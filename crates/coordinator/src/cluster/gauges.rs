@@ -77,6 +77,13 @@ impl Gauges {
 }
 
 impl Context {
+    /// Whether all the machines that are connected share one host.
+    pub fn is_on_one_host(&self) -> bool {
+        let connected = self.members.machines.iter().filter(|machine| machine.connection.is_some());
+        let mut hosts = connected.map(|machine| machine.host.id);
+        hosts.next().is_some_and(|first| hosts.all(|host| host == first))
+    }
+
     /// The best that is known of what things cost, apart from any one step's instructions. A step that has been reviewed gives the
     /// costs that were `fitted` to it.
     pub fn costs(&self, fitted: Option<&Costs>) -> Costs {

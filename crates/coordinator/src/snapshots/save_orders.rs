@@ -36,6 +36,8 @@ pub struct Orders<'a> {
     pub serial: Serial,
     pub demand: Demand,
     pub settings: &'a Settings,
+    /// A machine's budget leaves its link to steps. On one host they use none, and a slow save would only keep old rows for longer.
+    pub is_on_one_host: bool,
 }
 
 impl Orders<'_> {
@@ -64,8 +66,13 @@ impl Orders<'_> {
             for (index, home) in entry.shards() {
                 let shard = ShardId { variable, index };
                 let order = basis.as_mut().map(|(upkeep, compositions)| SaveOrder {
-                    share_of_machine: entry.declaration.shard_bytes(index) as f32
-                        / machine_bytes[&home.machine].max(1) as f32,
+                    share_of_machine: match self.is_on_one_host {
+                        true => 1.0,
+                        false => {
+                            entry.declaration.shard_bytes(index) as f32
+                                / machine_bytes[&home.machine].max(1) as f32
+                        }
+                    },
                     ..self.order(
                         shard,
                         entry,

@@ -56,8 +56,8 @@ pub(super) struct Save {
     pub began_at: Duration,
     /// How often it has found that the store lacked something, and has begun again.
     pub repairs: u32,
-    /// The folder that was last listed for it.
-    pub listed: String,
+    /// The folders that were last listed for it.
+    pub listed: Vec<String>,
     /// The files of history that were in the store when it was last asked for a listing.
     pub history: Vec<String>,
     /// The audit of the manifests that was asked for then.
@@ -113,7 +113,7 @@ impl Save {
             stage: Stage::Waiting,
             began_at: now,
             repairs: 0,
-            listed: String::new(),
+            listed: Vec::new(),
             history: Vec::new(),
             audit: 0,
             earlier_bytes: 0,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::manifest::{Serial, data_of};
+use stepwise_ledger::manifest::{Serial, data_of, history_of};
 use stepwise_ledger::saving::{Cut, SavingEdit};
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{Checkpoint, DamagedPart, Error, Reply, SaveProgress, SessionId};
@@ -30,6 +30,7 @@ use crate::io::StoreCall;
 use crate::late_calls::is_small_folder;
 use crate::outbox::Caller;
 use crate::shards::Shards;
+use crate::store_jobs::StoreJob;
 use crate::wait::Wait;
 
 /// Each waiting save holds a pin, which costs the shards memory.
@@ -288,18 +289,23 @@ impl Snapshots {
                 Stage::Checking(written, listing @ Listing::Due) if self.saves.store.may_retry(cx.now) => {
                     save.history = durability.record_paths(cx);
                     save.audit = cx.audit.request();
-                    let folder = match cx.metadata(self.id) {
-                        large if large.part_count() > cx.settings.most_listed_parts => {
-                            save_orders::folder_of(large, written.serial)
-                        }
-                        metadata => data_of(&metadata.folder),
-                    };
-                    save.listed.clone_from(&folder);
+                    let metadata = cx.metadata(self.id);
                     let layers = written.variables.values().flat_map(|saved| saved.layers.iter());
-                    let is_small =
-                        is_small_folder(cx.metadata(self.id), layers.map(|it| it.parts.len()).sum());
-                    *listing =
-                        Listing::Asked(cx.read_store(Some(self.id), StoreCall::List(folder), is_small));
+                    let is_small = is_small_folder(metadata, layers.map(|it| it.parts.len()).sum());
+                    // No later save can stand in for one that is named or that ends a loop, so that looks for everything.
+                    let trusts =
+                        save.keeping.is_none() && metadata.part_count() > cx.settings.most_listed_parts;
+                    let call = if Probe::OlderPartsTrusted.hit_if(trusts) {
+                        // Sweeps look for the older parts. Nothing else looks for the history and the indexes, without which
+                        // no checkpoint at all could be recovered.
+                        let own = save_orders::folder_of(metadata, written.serial);
+                        save.listed = vec![own, history_of(&metadata.folder)];
+                        StoreCall::Job(StoreJob::List(save.listed.clone()))
+                    } else {
+                        save.listed = vec![data_of(&metadata.folder)];
+                        StoreCall::List(data_of(&metadata.folder))
+                    };
+                    *listing = Listing::Asked(cx.read_store(Some(self.id), call, is_small));
                     return None;
                 }
                 Stage::Checking(_, Listing::Due | Listing::Asked(_)) => return None,
@@ -379,6 +385,7 @@ impl Snapshots {
             serial,
             demand,
             settings: &cx.settings,
+            is_on_one_host: cx.is_on_one_host(),
         };
         let shard_chores = orders.shard_chores(&save.cut);
         Stage::Writing(serial, self.chore_batches.start(cx, self.id, shard_chores, save.patience))
@@ -397,14 +404,14 @@ impl Snapshots {
     ) -> Option<String> {
         let present: FxHashSet<_> = paths.iter().map(String::as_str).collect();
         let history = std::mem::take(&mut self.saves.queue[0].history);
-        let is_missing =
-            |path: &str| path.starts_with(&self.saves.queue[0].listed) && !present.contains(path);
+        let listed = &self.saves.queue[0].listed;
+        let is_missing = |path: &str| listed.iter().any(|it| path.starts_with(it)) && !present.contains(path);
         for path in history.iter().filter(|path| is_missing(path)) {
             durability.rewrite_history(cx, path);
         }
         let state = cx.state(self.id);
         let own_folder = save_orders::folder_of(&state.metadata, written.serial);
-        let may_find_older = self.saves.queue[0].listed != own_folder || !state.saving.damaged().is_empty();
+        let may_find_older = !listed.contains(&own_folder) || !state.saving.damaged().is_empty();
         let whole = written.stacked_on(state.metadata.base().filter(|_| may_find_older));
         let (mut flaw, mut missing) = (None, Vec::new());
         for (id, part) in whole.needed_parts() {

@@ -9,6 +9,7 @@ use stepwise_protocol::control::{Chore, ChoreError, Recipe, Report, Source};
 use stepwise_protocol::{Epoch, StepKey, StepNumber, Ticket, WorkspaceId};
 use stepwise_tensor::Tensor;
 
+use super::long_turns::{adding_to_all, open_with, train_and_save};
 use super::old_disks::still_on_their_way;
 use super::repairs::{assert_one_manifest, is_manifest};
 use super::world::{Client, PARAMETER, World, adding, seconds};
@@ -61,6 +62,23 @@ fn one_checkpoint_serves_all_the_saves_that_have_waited_long() {
         assert_eq!(steps, expected);
         let written = world.chores.iter().filter(|order| matches!(order.chore, Chore::Save(_))).count();
         assert_eq!(written, if wait < 10 { 8 } else { 4 });
+    }
+}
+
+#[test]
+fn shards_share_their_machines_budget_unless_all_are_on_one_host() {
+    for has_many_hosts in [false, true] {
+        let mut world = World::new();
+        world.has_many_hosts = has_many_hosts;
+        world.elect();
+        let mut client = world.stranger("run", None);
+        open_with(&mut world, &mut client, &adding_to_all(2, 4, 400));
+        train_and_save(&mut world, &mut client, 1);
+        let shares = Vec::from_iter(world.chores.iter().filter_map(|order| match &order.chore {
+            Chore::Save(order) => Some(order.share_of_machine),
+            _ => None,
+        }));
+        assert_eq!(shares, [if has_many_hosts { 0.25 } else { 1.0 }; 8]);
     }
 }
 

@@ -8,6 +8,7 @@ use stepwise_graph::Step;
 use stepwise_ledger::layers::Layer;
 use stepwise_ledger::manifest::{MANIFESTS, Serial, parts_of};
 use stepwise_protocol::client::{Reply, Request};
+use stepwise_protocol::keeps::Keep;
 use stepwise_protocol::{Part, Rewrite};
 
 use super::backups::lose_log_and_agents;
@@ -124,6 +125,18 @@ fn a_scrub_has_a_damaged_index_written_again() {
 }
 
 #[test]
+fn a_save_has_a_missing_index_or_file_of_history_written_again() {
+    for is_index in [true, false] {
+        let (mut world, mut client, _) = catalog(4, 30);
+        let is_chosen = |path: &&String| path.contains("/history/") && path.ends_with(".index") == is_index;
+        let path = world.store.keys().find(is_chosen).unwrap().clone();
+        world.store.remove(&path);
+        train_and_save(&mut world, &mut client, 1);
+        expect_recovery(&mut world);
+    }
+}
+
+#[test]
 fn a_workspace_whose_index_has_gone_with_the_log_is_refused() {
     let (mut world, ..) = catalog(4, 10);
     let index = indexes(&world).remove(0);
@@ -144,6 +157,17 @@ fn a_sweep_finds_an_older_part_that_has_gone() {
         train_and_save(&mut world, &mut client, 1);
         world.pass(seconds(3));
     }
+    assert!(state(&mut world).metadata.base().unwrap().needed_parts().all(|(_, it)| it.path != part));
+}
+
+#[test]
+fn a_named_save_never_builds_on_a_part_that_has_gone() {
+    let (mut world, mut client, _) = catalog(4, 30);
+    let part = needed_paths(&mut world).pop().unwrap();
+    world.store.remove(&part);
+    world.run(&mut client, "last").unwrap();
+    let request = Request::SaveKept { keep: Keep::Name("night".into()), full: false };
+    assert!(matches!(world.call(&mut client, request), Ok(Reply::Saved(_))));
     assert!(state(&mut world).metadata.base().unwrap().needed_parts().all(|(_, it)| it.path != part));
 }
 

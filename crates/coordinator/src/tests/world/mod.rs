@@ -14,7 +14,7 @@ use stepwise_ledger::{Ledger, Record};
 use stepwise_program::{MachineId, MachinePlan, Placer, TaskSpec};
 use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
 use stepwise_protocol::control::{
-    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, InstalledPart, Join, Liveness, Memo,
+    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Host, InstalledPart, Join, Liveness, Memo,
     NewEpoch, Recipe, Report, SaveOrder, SlowLink, TaskHealth,
 };
 use stepwise_protocol::stalls::{Headway, Waiter};
@@ -91,6 +91,7 @@ pub struct World {
     /// It fails every call of the leader's after this many more.
     pub store_calls_left: Option<usize>,
     pub store_is_down: bool,
+    pub has_many_hosts: bool,
     /// It answers none of the leader's calls.
     pub store_is_hung: bool,
     /// It can be read and fenced, and takes no manifest.
@@ -198,6 +199,7 @@ impl World {
             before_store_call: None,
             store_calls_left: None,
             store_is_down: false,
+            has_many_hosts: false,
             store_is_hung: false,
             store_is_full: false,
             refuses_deletions: false,
@@ -567,7 +569,7 @@ impl World {
             memory_bytes: 1,
         };
         Join {
-            host: Default::default(),
+            host: Host { id: if self.has_many_hosts { machine as u64 } else { 0 }, ..Host::default() },
             name: format!("machine-{machine}"),
             incarnation: Incarnation(self.agents[machine].boots),
             address: String::new(),
