@@ -205,3 +205,36 @@ impl Memory for Tail {
         Some(&mut self.file.bytes_mut()[self.start..])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::path::Path;
+
+    use stepwise_tensor::kernels::cast;
+
+    use super::*;
+
+    /// Stores have had these since version 6. The stopped clusters in `tests/golden` have parts of other types.
+    #[test]
+    fn parts_of_16_bits_match_their_golden_files() {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("golden");
+        let numbers = Tensor::from_slice(&[2, 3], &[0.1f32, -0.0, 1.5, -300.0, 1e-6, f32::INFINITY]).unwrap();
+        let ids = Tensor::from_slice(&[2], &[3i64, 1 << 33]).unwrap();
+        for dtype in [DType::F16, DType::BF16] {
+            for (kind, rows) in [("dense", Rows::Range(5..7)), ("listed", Rows::Listed(ids.clone()))] {
+                let piece = Piece { rows, values: cast(&numbers, dtype).unwrap() };
+                let Encoded { head, values } = encode(&piece);
+                let (path, bytes) =
+                    (folder.join(format!("{kind}-{dtype}.6")), [&head[..], values.bytes()].concat());
+                if !path.exists() && std::env::var_os("WRITE_GOLDEN").is_some() {
+                    fs::create_dir_all(&folder).and_then(|()| fs::write(&path, &bytes)).unwrap();
+                }
+                assert_eq!(fs::read(&path).unwrap(), bytes, "the format has changed: raise its version");
+                let mut file = Tensor::private(DType::Bool, &[bytes.len()]).unwrap();
+                file.bytes_mut().copy_from_slice(&bytes);
+                assert_eq!(decode(file), Ok(piece));
+            }
+        }
+    }
+}

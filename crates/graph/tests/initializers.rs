@@ -3,6 +3,7 @@
 
 use stepwise_graph::Initializer;
 use stepwise_tensor::DType;
+use stepwise_tensor::kernels::cast;
 
 const ROWS: usize = 1 << 20;
 
@@ -38,5 +39,17 @@ fn a_zero_row_is_zero_in_any_slice_and_changes_no_other_row() {
     for rows in [0..5, 0..2, 1..3, 2..3, 2..2, 3..5] {
         let actual = padded.rows(DType::F32, &[5, 3], rows.clone()).unwrap();
         assert_eq!(actual.bytes(), &expected[12 * rows.start..12 * rows.end]);
+    }
+}
+
+#[test]
+fn initializers_of_16_bits_give_those_of_float32_rounded() {
+    let uniform = Initializer::Uniform { low: -0.05, high: 0.05, seed: 1, zero_row: None };
+    let normal = Initializer::Normal { mean: 0.5, std: 2.0, seed: 7, zero_row: None };
+    for init in [uniform, normal] {
+        let rows = |dtype| init.rows(dtype, &[ROWS, 7], 999..5000).unwrap();
+        for dtype in [DType::F16, DType::BF16] {
+            assert!(rows(dtype) == cast(&rows(DType::F32), dtype).unwrap(), "{init:?} as {dtype}");
+        }
     }
 }

@@ -12,7 +12,7 @@ use stepwise_protocol::keeps::{Fork, Provenance};
 use stepwise_protocol::limits::Limit;
 use stepwise_protocol::store_identity::file_of;
 use stepwise_protocol::{ClusterId, Generation, LifeId, Part, StepNumber, Term, VariableId, Version};
-use stepwise_tensor::{DType, Tensor};
+use stepwise_tensor::{DType, Tensor, kernels};
 
 use super::*;
 use crate::catalog::{Declaration, Entry, SavedState, SavedVariable};
@@ -76,7 +76,7 @@ fn variable(name: &str, dtype: DType, init: Initializer) -> Variable {
     }
 }
 
-/// Every type, every kind of initializer, and every field away from its default.
+/// Every type of version 4, every kind of initializer, and every field away from its default.
 fn declarations() -> Vec<Declaration> {
     let uniform = Initializer::Uniform { low: -0.1, high: 0.1 + 0.2, seed: u64::MAX, zero_row: None };
     let table = Variable {
@@ -213,6 +213,45 @@ fn a_manifest_matches_its_golden_file() {
         Arc::make_mut(&mut entry.declaration).variable.role = role;
     }
     check("manifest-with-roles", with_roles);
+    let mut with_halves = metadata();
+    for (id, dtype) in [(1, DType::F16), (2, DType::BF16)] {
+        let init = match dtype {
+            DType::F16 => Initializer::Normal { mean: 0.0, std: 0.5, seed: 1, zero_row: None },
+            _ => Initializer::Value(kernels::cast(&Tensor::scalar(-1.5f32), dtype).unwrap()),
+        };
+        let entry = with_halves.catalog.values_mut().nth(id).unwrap();
+        entry.declaration = Arc::new(Declaration::new(variable(entry.name(), dtype, init)));
+    }
+    check("manifest-with-halves", with_halves);
+    let mut with_replacement = metadata();
+    with_replacement.drops.kept[0].was_replaced = true;
+    check("manifest-with-replacement", with_replacement);
+    let mut with_forgotten_loop = metadata_with_additions();
+    with_forgotten_loop.loops.forgotten.insert("night/fit1/".into());
+    check("manifest-with-forgotten-loop", with_forgotten_loop);
+}
+
+#[test]
+fn a_manifest_and_its_index_match_their_golden_files() {
+    const SERIAL: Serial = Serial { token: Token(2), count: 4 };
+    /// The manifest, and the index that has its layers and its first value.
+    fn files() -> (Vec<u8>, Vec<u8>) {
+        let (metadata, mut indexes) = (metadata(), Indexes::default());
+        let lists = indexes.follow(&metadata);
+        assert_eq!(lists.len(), 3);
+        indexes.add(SERIAL, &lists);
+        (encode_manifest_with(&metadata, metadata.committed, &indexes), encode_index(&lists))
+    }
+    fn decode_both(manifest: &[u8], index: &[u8]) -> Result<Metadata, Flaw> {
+        let path = manifest::index_path(&metadata().folder, SERIAL);
+        Manifest::parse(manifest)?.decode([(path, index.to_vec())].into())?.whole()
+    }
+    let (manifest, index) = files();
+    assert!(decode_manifest(&manifest).is_err());
+    let names = (Manifest::parse(&manifest).unwrap().index_paths().join("\n") + "\n").into_bytes();
+    assert_golden("names-of-indexes", names.clone(), |bytes| Ok(bytes.to_vec()), names);
+    assert_golden("manifest-with-index", manifest, |bytes| decode_both(bytes, &files().1), metadata());
+    assert_golden("index", index, |bytes| decode_both(&files().0, bytes), metadata());
 }
 
 #[test]
