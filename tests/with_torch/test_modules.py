@@ -231,7 +231,7 @@ def test_what_would_train_differently_is_refused():
         "test_modules.py.*may not depend on a tensor's values": (Decides(), torch.ones(2, 3)),
         "backward hook": (hooked, torch.ones(2, 3)),
         "renorm|in place": (nn.Embedding(5, 3, max_norm=1), torch.ones(2, dtype=torch.long)),
-        "bfloat16": (nn.Embedding(5, 3).bfloat16(), torch.ones(2, dtype=torch.long)),
+        "bfloat16": (nn.Sequential(nn.Embedding(5, 3), nn.Linear(3, 3)).bfloat16(), torch.arange(2)),
     }
     for reason, (module, example) in cases.items():
         with pytest.raises(sw.torch.UnsupportedModel, match=reason):

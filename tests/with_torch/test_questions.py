@@ -47,7 +47,9 @@ def test_type_is_otherwise_as_it_was():
     def middle(self, h):
         made = type("Made", (), {})
         assert type(made) is type and isinstance(made, type) and issubclass(type(made), type) and type[int]
-        assert made.__module__ == __name__ and type(self) is Around and type(self.gate) is torch.nn.Parameter
+        assert made.__module__ == __name__ and type(self) is Around
+        # Rewritten asserts lead to all that pytest holds, where a lock may be called `gate` too.
+        assert type(self.below.weight) is torch.nn.Parameter
         return h
 
     sw.torch.load(Around(middle), EXAMPLE, sw.Graph())
