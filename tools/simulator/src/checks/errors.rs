@@ -54,7 +54,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
             ) => has_cause(),
             (Some(Error::Unconfirmed(why)), ask) => {
                 let is_true_refusal =
-                    ["there is no variable", "steps were lost"].iter().any(|it| why.contains(it));
+                    ["there is no variable", "steps were lost"].iter().any(|it| why.contains(it))
+                        || matches!(ask, Ask::Drain(..)) && why.contains("there is no machine");
                 ask.is_change()
                     && (has_cause()
                         || is_true_refusal && evidence.causes.explain_resending(evidence.history, call))
