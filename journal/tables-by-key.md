@@ -77,6 +77,6 @@ Now the graph says which nodes take slots: those whose ids come from `FindKeys` 
 - A flag on the lookup or on the variable would have changed the work of existing steps, and so their keys.
 - Marking whole variables would have let `table.weight[ids]` through.
 
-[One corner](bugs/gradient_by_key_and_by_row_skips_one_bad_id.md) is left.
+A gradient that joins slots to other ids [checks those first](bugs/gradient_by_key_and_by_row_skips_one_bad_id.md).
 
 `tests/cluster/test_slots.py` has the cases. `test_rows_under_faults.py` compares tables by key, bags and repeated scatters with a serial run through failed steps, rollbacks, cuts, moves and failovers. It found nothing.

@@ -4,6 +4,7 @@
 
 **Cause.** The gradient sums the slots and the ids as one list, in which [`NO_ROW`](../tables-by-key.md) stands for an absent key. The lookup by row refuses it, but such a step does not need that lookup. With `minimize`, the same loss does fail.
 
-**Still open.** A check of those ids in `autodiff::sparse` would fix it. It would also change the work of every step with such a gradient, so that a resumed loop got `KeyConflict`.
+**Fix.** Before `autodiff::sparse` joins other ids to slots, it checks that none is `NO_ROW`. A replica's own gradient drops that number only if one of its own lookups is by key.
+That changes the work of steps whose gradient goes through a table by key's `weight[ids]`, but no release has had such tables. Gradients that are only by key, and those of ordinary tables, have the same nodes as before.
 
-**Test.** `test_so_does_a_gradient_of_both_whose_lookups_do_not_run`, in `tests/cluster/test_slots.py`, is expected to fail.
+**Tests.** `test_so_does_a_gradient_of_both_whose_lookups_do_not_run` and `test_so_does_such_a_gradient_in_replicas`, in `tests/cluster/test_slots.py`.

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from known_issues import expect_fixed, known_issue
 from probes import state
 
 import stepwise as sw
@@ -80,10 +79,25 @@ def test_so_does_a_read(cluster):
                 each.read(table, [NO_KEY])
 
 
-@known_issue("gradient_by_key_and_by_row_skips_one_bad_id")
 def test_so_does_a_gradient_of_both_whose_lookups_do_not_run():
     table = sw.nn.KeyedEmbedding(graph := sw.Graph(), "items", 8, 2)
     loss = table([1]).sum() + table.weight[graph.input("ids", (2,), "int64")].sum()
     step = sw.serial().compile(sw.grad(loss, table.weight).ids)
+    assert step.run({"ids": [1, 5]}).value.tolist() == [1, 5]
     with pytest.raises(sw.StepFailed, match=f"{NO_KEY} is out of"):
-        expect_fixed(False, step.run({"ids": [1, NO_KEY]}))
+        step.run({"ids": [1, NO_KEY]})
+
+
+@pytest.mark.parametrize("is_per_replica", [False, True])
+def test_so_does_such_a_gradient_in_replicas(placed, is_per_replica):
+    (session, placer), graph = placed, sw.Graph()
+    keyed, ids = sw.nn.KeyedEmbedding(graph, "items", 40, 3, shards=2), graph.input("ids", (8, 2), "int64")
+
+    def loss(ids):
+        return keyed(ids).sum() + keyed.weight[ids].sum()
+
+    if is_per_replica:
+        values = in_replicas(lambda it: sw.grad(loss(it), keyed.weight).values, ids)
+    else:
+        values = sw.grad(in_replicas(loss, ids).sum(), keyed.weight).values
+    assert_refused(session, session.compile(values, placer=placer))

@@ -1,12 +1,12 @@
 //! Gradients through lookups, which stay as rows and never take the variable's whole shape.
 
 use stepwise_tensor::kernels::BinaryOp;
-use stepwise_tensor::{DType, NO_ROW, Tensor};
+use stepwise_tensor::{DType, NO_ROW, Tensor, TensorError};
 
 use super::emitter::Emitter;
 use super::{Result, by_replicas};
 use crate::ops::{
-    Binary, BroadcastTo, Call, Cast, Concat, Gather, Repeat, Reshape, Scatter, SegmentSum, Unique,
+    Binary, BroadcastTo, Call, Cast, Check, Concat, Gather, Repeat, Reshape, Scatter, SegmentSum, Unique,
 };
 use crate::{Op, Pure, Value, VariableRef};
 
@@ -44,11 +44,10 @@ pub(super) fn sum_within_replica(
     let ids = emitter.pure(Unique {}, &[all.ids])?;
     let (inverse, count) = (Value { output: 1, ..ids }, emitter.pure(Pure::Dim { axis: 0 }, &[ids])?);
     let values = emitter.pure(SegmentSum { segments: None }, &[all.values, inverse, count])?;
-    if !is_by_key(emitter, variable) {
+    if !lookups.iter().any(|rows| are_slots(emitter, rows.ids)) {
         return Ok(Rows { ids, values });
     }
-    let none = emitter.pure(Pure::Constant(Tensor::scalar(NO_ROW)), &[])?;
-    let is_row = emitter.pure(Binary { op: BinaryOp::Ne }, &[ids, none])?;
+    let is_row = is_row(emitter, ids)?;
     let times = emitter.pure(Cast { dtype: DType::I64 }, &[is_row])?;
     Ok(Rows {
         ids: emitter.pure(Repeat {}, &[ids, times])?,
@@ -59,7 +58,23 @@ pub(super) fn sum_within_replica(
 /// Whether a variable is looked up by the slots of keys, of which some may be [`NO_ROW`].
 fn is_by_key(emitter: &Emitter<'_>, variable: VariableRef) -> bool {
     let mut lookups = emitter.graph.nodes().iter().filter(|node| node.op == Op::Lookup(variable));
-    lookups.any(|node| matches!(emitter.graph.node(node.inputs[0].node).op, Op::FindKeys(_)))
+    lookups.any(|node| are_slots(emitter, node.inputs[0]))
+}
+
+fn are_slots(emitter: &Emitter<'_>, ids: Value) -> bool {
+    matches!(emitter.graph.node(ids.node).op, Op::FindKeys(_))
+}
+
+/// Fails the step if one of a user's own ids is [`NO_ROW`], which among slots would pass for an absent key.
+fn refuse_no_row(emitter: &mut Emitter<'_>, variable: VariableRef, ids: Value) -> Result<Value> {
+    let error = TensorError::OutOfRange { index: NO_ROW, size: emitter.graph.variable(variable).shape[0] };
+    let is_row = is_row(emitter, ids)?;
+    emitter.pure(Check { message: error.to_string().into() }, &[is_row, ids])
+}
+
+fn is_row(emitter: &mut Emitter<'_>, ids: Value) -> Result<Value> {
+    let none = emitter.pure(Pure::Constant(Tensor::scalar(NO_ROW)), &[])?;
+    emitter.pure(Binary { op: BinaryOp::Ne }, &[ids, none])
 }
 
 /// One int64 vector of all the ids, and their rows.
@@ -67,9 +82,12 @@ fn concatenate(emitter: &mut Emitter<'_>, variable: VariableRef, parts: &[Rows])
     let row = emitter.graph.variable(variable).row_shape().iter().map(|&length| Some(length as i64));
     let shape: Vec<_> = std::iter::once(Some(-1)).chain(row).collect();
     let (mut ids, mut values) = (Vec::new(), Vec::new());
+    let has_slots = parts.iter().any(|part| are_slots(emitter, part.ids));
     for &(mut part) in parts {
         if emitter.graph.type_of(part.ids).dtype != DType::I64 {
             part.ids = emitter.pure(Cast { dtype: DType::I64 }, &[part.ids])?;
+        } else if has_slots && !are_slots(emitter, part.ids) {
+            part.ids = refuse_no_row(emitter, variable, part.ids)?;
         }
         if emitter.graph.type_of(part.ids).dims.len() != 1 {
             part.ids = emitter.pure(Reshape { shape: vec![Some(-1)] }, &[part.ids])?;
