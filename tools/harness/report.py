@@ -1,7 +1,10 @@
 """Printing a verdict."""
 
 import json
+import os
+import sys
 from collections.abc import Mapping, Sequence
+from typing import NoReturn
 
 SHOWN_VIOLATIONS = 8
 SHOWN_CHARACTERS = 900
@@ -14,3 +17,9 @@ def conclude(violations: Mapping[str, Sequence[object]], summary: Mapping[str, o
         print(f"{rule}: {len(found)} violations", *shown, sep="\n    ")
     print(json.dumps({**summary, "violations": sum(map(len, violations.values()))}))
     return 1 if violations else 0
+
+
+def exit_at_once(status: int) -> NoReturn:
+    """Waits for no thread, since a call that hangs must not keep the program from ending."""
+    sys.stdout.flush()
+    os._exit(status)

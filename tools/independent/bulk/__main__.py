@@ -2,14 +2,12 @@
 
 import argparse
 import json
-import os
-import sys
 import warnings
 from pathlib import Path
 
 from harness.cluster import running
 from harness.network import enter_private_network
-from harness.report import conclude
+from harness.report import conclude, exit_at_once
 from harness.threads import at_work
 
 from . import faults, model
@@ -54,6 +52,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    status = main()
-    sys.stdout.flush()
-    os._exit(status)  # A call that hangs must not keep the program from ending.
+    exit_at_once(main())

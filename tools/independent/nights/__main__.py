@@ -2,15 +2,13 @@
 
 import argparse
 import contextlib
-import os
-import sys
 import warnings
 from pathlib import Path
 
 from harness import inject
 from harness.cluster import Cluster
 from harness.network import enter_private_network, open_network
-from harness.report import conclude
+from harness.report import conclude, exit_at_once
 from harness.threads import at_work
 
 from .checker import check
@@ -78,6 +76,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    status = main()
-    sys.stdout.flush()
-    os._exit(status)  # A call that hangs must not keep the program from ending.
+    exit_at_once(main())

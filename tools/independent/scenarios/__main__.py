@@ -2,12 +2,10 @@
 
 import argparse
 import json
-import os
-import sys
 from pathlib import Path
 
 from harness.network import enter_private_network
-from harness.report import conclude
+from harness.report import conclude, exit_at_once
 
 from . import catalog, half_faults, hostile, imported, long_work, loops, meaning, operations, room, stores
 from .checker import check
@@ -48,6 +46,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    status = main()
-    sys.stdout.flush()
-    os._exit(status)  # A call that hangs must not keep the program from ending.
+    exit_at_once(main())
