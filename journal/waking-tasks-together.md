@@ -1,7 +1,7 @@
 # Waking a machine's tasks together
 
 **Problem.** A profile of the main job gave a quarter of a step to pipes, polling, the scheduler, `/proc` and local encoding. A step had about 2,300 context
-switches, where a hand-written prototype of the same job had 820.
+switches, where a special-purpose prototype of the same job had 820.
 
 **Method.** Two clusters of 40 shards and 200 towers ran *at the same time* on the same 8 cores, for 10 to 12 s, and we took the main threads' processor time a
 step. Variants that should not differ came out within 1.5% of each other. Run in turn, they differed by 10%, because the box was shared with compilers. So all rates here

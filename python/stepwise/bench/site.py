@@ -94,7 +94,7 @@ class Site:
         return {**status["load"], "epoch": epoch}
 
     def processes(self) -> dict[int, str]:
-        """The role of each of the cluster's processes, by its id, if they are on this box.
+        """The role of each of the cluster's processes, by its id, if they are on this host.
 
         The masters count only if the benchmark started them: a cluster does not tell their processes.
         """
