@@ -1,5 +1,6 @@
 """From night to night no file is trained on twice, or left out, unless the program says so."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -9,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 from probes import send
 
 import stepwise as sw
@@ -387,6 +389,20 @@ def test_a_sorted_compaction_of_uneven_ids_is_told_from_files_that_expire(tmp_pa
             path.unlink()
         with pytest.raises(sw.InvalidRequest, match="with rows of a file that has been read"):
             train(session)
+
+
+@known_issue("rows_repacked_and_sorted_are_trained_again")
+def test_nor_is_a_sorted_compaction_of_repetitive_rows_trained_on(tmp_path):
+    kept, merged, new = np.random.default_rng(0).integers(MOST_FILES * ROWS, size=(3, 10_000))
+    with sw.serial() as session:
+        pq.write_table(pa.table({"id": kept}), tmp_path / "0.parquet")
+        pq.write_table(pa.table({"id": merged}), tmp_path / "1.parquet")
+        sw.fit(*night(session, tmp_path, 10_000, only_new=True))
+        (tmp_path / "1.parquet").unlink()
+        pq.write_table(pa.table({"id": np.sort([*merged, *new])}), tmp_path / "2.parquet")
+        with contextlib.suppress(sw.InvalidRequest):
+            sw.fit(*night(session, tmp_path, 10_000, only_new=True))
+        expect_fixed(session.read("seen").sum() <= 30_000, "the merged rows were trained on again")
 
 
 @pytest.mark.parametrize("values", [1, 2, 10, 400])
