@@ -1,7 +1,7 @@
 # The promises, checked from outside: the seventh check
 
 Someone who wrote none of the engine repeated [the sixth check](promise-check-6.md) after the workers' hot path, bulk data and saves had been rebuilt, and added rows 128 to 147.
-Every node was a process of its own, on 16 cores of a box whose load was between 70 and 190. "Held" speaks only for the cases that were recorded.
+Every node was a process of its own, on 16 cores of a box whose load was between 30 and 190. "Held" speaks only for the cases that were recorded.
 
 No acknowledged save was lost, and no step, read or export gave a wrong value. The runs found two needless errors, of which one is fixed.
 
@@ -20,6 +20,18 @@ No acknowledged save was lost, and no step, read or export gave a wrong value. T
 | `stepwise bench larkspur --input parquet --faults --copies 2 --verify --seconds 60` | Full size, but only 234 steps at this load | Verified, with no step lost |
 | The simulator, over all families | 3,000 seeds from each of 770000000, 770010000 ... 770090000 | 3 of 30,000 failed |
 
+## What ran again
+
+| Commit | Check | Result |
+|---|---|---|
+| `af9fe59b`, with the fix of row 130 | The recorder's other nine kinds of episode (seed 507003, 38,808 steps). Bulk's seeds 4 and 5: 20,507 steps and 49 cuts and kills | Held |
+| `04b0d672` | The recorder's seed 507004: 67,114 steps, 15 episodes, 24 forced rollbacks. Bulk's seed 6: 7,445 steps and 15 faults. 84 kills and 184 freezes of tasks | Held |
+| | Nights, mixed with two copies and chaos (`nested`) with seed 72, four scenarios, the older store, and 413 small saves | Held |
+| | The probe of saves with indexes | Every value was right. Its last `scrub`, just after a backup went back into a stopped cluster, listed damage |
+| | The simulator: 4,000 seeds from each of 772000000 ... 772030000 | 1 of 16,000 failed |
+
+No run of the recorder exercised rows 42, 61, 71, 85 and 86. Rows that only the sixth check's probes or `scripts/rehearse-upgrade` judge were not exercised either: 95, 98, 101, 104, 108, 110, 114, 116, 119, 121, 125 and 126.
+
 ## What broke
 
 | Row | What happened | Seen | Now |
@@ -28,8 +40,8 @@ No acknowledged save was lost, and no step, read or export gave a wrong value. T
 | None | A move raised `PlacementError` while a link was cut | The same run. `9e9e7134` does it when a machine is down | [Open](bugs/move_blames_room_for_an_outage.md). The judge now counts it as a known issue |
 | 37 | A warm start of 1.3 MB raised `OutcomeUnknown` after 33.8 s. Its store was flaky for the first 6.8 s, and away for the last 26.2 s | The recorder | The recorder counts from the call, and the documents from the store's silence. Neither was changed |
 | 8 | A step committed after 36.7 s. After the last fault, two failed steps and a cancel of other sessions restarted it | `relapses` 770000024 | [Open](bugs/cancels_restart_another_sessions_slow_step.md), as before |
-| 45 | A small save on a slow store ended unconfirmed | `flaky-stores` 770082916 | [Open](bugs/small_saves_crawl_on_a_slow_store.md), as before |
-| None | The drain of a machine that had never joined was sent again after an election, and ended unconfirmed | `copies` 770012785 | The answer is true. The simulator's list of true refusals lacks "there is no machine" |
+| 45 | A small save on a slow store ended unconfirmed | `flaky-stores` 770082916 and 772013815 | [Open](bugs/small_saves_crawl_on_a_slow_store.md), as before |
+| None | The drain of a machine that had never joined was sent again after an election, and ended unconfirmed | `copies` 770012785 | The answer is true. The simulator's list of true refusals lacked "there is no machine" |
 
 ## The new rows
 
@@ -62,7 +74,7 @@ A name in the third column is a rule of `tools/independent/bulk/checker.py`. `te
 
 ## Are the judges as strict?
 
-Every change since `9e9e7134` to the simulator, the other judges, the fault tests and `scripts/remove-rules` was read. No limit was raised, no seed was changed, and no `Rule:` comment went.
+The changes from `9e9e7134` to `04b0d672` to the simulator's checks, the other judges, the existing fault tests and `scripts/remove-rules` were read. No limit was raised, no seed was changed, and no `Rule:` comment went.
 
 | Change | Verdict |
 |---|---|
@@ -71,6 +83,7 @@ Every change since `9e9e7134` to the simulator, the other judges, the fault test
 | The client's test of a read whose chunks are arriving became two tests of parcels | As strict: parcels that go on arriving still put off no frozen leader's error |
 | A read behind a long step is tested with a pin of some rows | Stricter, since the read of the lost shard must now fail too |
 | Tests of fixed bugs assert what they expected to fail, and one ceiling on memory was halved | Stricter |
+| The simulator accepts an unconfirmed drain of a machine that does not exist | Sound. It accepted the plain refusal before, and still requires a cause for the second attempt |
 | The removals `early-read` and `last-write` follow the new `directory.rs` | They remove the same rules. They were read, and not run |
 
 ## What it does not show
