@@ -27,7 +27,7 @@ No acknowledged save was lost, and no step, read or export gave a wrong value. T
 | `af9fe59b`, with the fix of row 130 | The recorder's other nine kinds of episode (seed 507003, 38,808 steps). Bulk's seeds 4 and 5: 20,507 steps and 49 cuts and kills | Held |
 | `04b0d672` | The recorder's seed 507004: 67,114 steps, 15 episodes, 24 forced rollbacks. Bulk's seed 6: 7,445 steps and 15 faults. 84 kills and 184 freezes of tasks | Held |
 | | Nights, mixed with two copies and chaos (`nested`) with seed 72, four scenarios, the older store, and 413 small saves | Held |
-| | The probe of saves with indexes | Every value was right. Its last `scrub`, just after a backup went back into a stopped cluster, listed damage |
+| | The probe of saves with indexes | Every value was right, but it failed its last check, which expected a clean `scrub`. A backup had just gone back. The checkpoints that this erases stay listed until they are retired, so `scrub` rightly names their parts. `9e9e7134` does the same |
 | | The simulator: 4,000 seeds from each of 772000000 ... 772030000 | 1 of 16,000 failed |
 
 No run of the recorder exercised rows 42, 61, 71, 85 and 86. Rows that only the sixth check's probes or `scripts/rehearse-upgrade` judge were not exercised either: 95, 98, 101, 104, 108, 110, 114, 116, 119, 121, 125 and 126.
