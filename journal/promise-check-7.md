@@ -45,7 +45,7 @@ No run of the recorder exercised rows 42, 61, 71, 85 and 86. Rows that only the 
 
 ## The new rows
 
-A name in the third column is a rule of `tools/independent/bulk/checker.py`. `tests/judges/test_bulk.py` breaks each rule by doctoring a real record.
+A name in the third column is a rule of `tools/independent/bulk/checker.py`. `tests/judges/test_bulk_judge.py` breaks each rule by doctoring a real record.
 
 | # | Promise | Judged by |
 |--:|---|---|

@@ -35,3 +35,6 @@ These did not:
 - **[The leader can forget a running loop](bugs/leader_forgets_a_loop_that_is_running.md),** which then misses a lost write.
 - **An abandoned loop counts as one that will be resumed,** even if its run had no name and its session has closed. Another loop accepts the loss of its unsaved batches, and returned 10 for 1,010. The promise says so, but nobody can run those batches again.
 - **Nothing clears such a loop.** So a later `fit` with `final_save=False` needs the store in order to end. With the store away it ran its batches, and raised `OutcomeUnknown` after its `patience`.
+
+**Three more seeds of `backups`.** After the changes to saves, all of seeds 0 to 239 still kept the promises, but none fell back to a backup, which their test requires. 34 of the next 960 do, and the test now also runs the first three of those.
+At that rate none in 240 is unlikely, and we have not found out why. Nobody else has checked this change.

@@ -267,7 +267,7 @@ fn the_promises_hold_among_uploads_and_imports() {
 
 #[test]
 fn a_store_that_is_put_back_from_a_backup_is_mended() {
-    let summary = kept_promises(Backups.cases(0..240));
+    let summary = kept_promises(Backups.cases((0..240).chain([273, 356, 359])));
     assert!(summary.faults > 600 && summary.rollbacks >= 180, "{summary:?}");
     for probe in [Probe::FellBackToBackup, Probe::BackupWasPutBack, Probe::StoreWentBack] {
         assert_reached(&summary, probe);
@@ -317,5 +317,15 @@ fn the_promises_hold_when_tensors_go_around_the_leader() {
         [Probe::PieceForwarded, Probe::FeedsSentAgain, Probe::CommittedUncollected, Probe::RowsReadAgain]
     {
         assert_reached(&summary, probe);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: save_behind_failing_steps_ends_late")]
+fn a_save_behind_failing_steps_ends_in_time() {
+    if let Err(failure) = std::panic::catch_unwind(|| kept_promises(Relapses.cases([773_002_982]))) {
+        let said = failure.downcast_ref::<String>().unwrap();
+        assert!(said.contains("bounded"), "{said}");
+        panic!("known issue: save_behind_failing_steps_ends_late");
     }
 }
