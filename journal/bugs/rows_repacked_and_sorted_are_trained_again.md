@@ -4,7 +4,8 @@
 
 **Cause.** It is what [the samples](rows_repacked_elsewhere_are_trained_again.md) left. Out of order, such rows match those of any new file as well, so the night looks like one on which a file has expired.
 
-**Still open.** No evidence can tell the two apart. The sound rule is to refuse whenever a known file goes while a new one comes, unless the dataset declares that its files expire and are never merged.
-The samples would then only check that declaration.
+**Fix.** No evidence can tell the two apart. So `only_new` refuses whenever a known file goes while a new one comes, unless the dataset declares with `files_expire=True` that its files are never merged.
+The samples now only check that declaration. We had rejected this rule because it would stop a folder whose files expire every night, and two rounds of better evidence each left a case open.
+The special rule for a folder with no known file left went. The tests of the samples and of expiry now make the declaration.
 
-**Test.** `test_nor_is_a_sorted_compaction_of_repetitive_rows_trained_on` in `tests/cluster/test_data_nights.py`, which is expected to fail.
+**Test.** `test_nor_is_a_sorted_compaction_of_repetitive_rows_trained_on` in `tests/cluster/test_data_nights.py`.

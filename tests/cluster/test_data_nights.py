@@ -1,6 +1,5 @@
 """From night to night no file is trained on twice, or left out, unless the program says so."""
 
-import contextlib
 import os
 import shutil
 import signal
@@ -10,7 +9,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 from probes import send
 
 import stepwise as sw
@@ -136,7 +134,8 @@ def test_only_new_ends_an_unfinished_pass_first_and_reads_each_row_once(session,
         sw.fit(step, data)
     with pytest.raises(sw.StepFailed, match="has ended"):
         step.run()
-    sw.fit(*night(session, [add(folder, 7) / "7.parquet", folder / "6.parquet"], 10, only_new=True))
+    latest = [add(folder, 7) / "7.parquet", folder / "6.parquet"]
+    sw.fit(*night(session, latest, 10, only_new=True, files_expire=True))
     assert passes(session) == [epochs] * 7 + [1]
 
 
@@ -302,7 +301,9 @@ def test_a_compaction_is_not_trained_on_again(session, folder, name, keep):
     compact(folder / "monday", name, keep)
     add(folder / "tuesday", 2)
     step, data = night(session, folder, only_new=True)
-    with pytest.raises(sw.InvalidRequest, match=rf"monday/{name} in place of 2 .*already_read"):
+    with pytest.raises(
+        sw.InvalidRequest, match=rf"monday/{name}( in place of 2 |.* rewritten).*already_read"
+    ):
         sw.fit(step, data)
     with pytest.raises(sw.GraphError, match="matches none"):
         data.resume(session, already_read="mon/*")
@@ -335,11 +336,14 @@ REPACKINGS = {
 @pytest.mark.parametrize(
     ("numbers", "name"), [((1, 2), "compacted/all"), ((1, 2, 3), "hourly/all"), ((3, 0, 1, 2), "daily/all")]
 )
-def test_nor_one_into_another_folder_or_with_new_rows(folder, numbers, name, change):
+@pytest.mark.parametrize("files_expire", [False, True])
+def test_nor_one_into_another_folder_or_with_new_rows(folder, numbers, name, change, files_expire):
     with sw.serial() as session:
         sw.fit(*night(session, add(folder / "hourly", 0, 1, 2).parent, only_new=True))
         repack(add(folder / "hourly", 3).parent, numbers, name, REPACKINGS[change])
-        step, data = night(session, add(folder / "hourly", 4).parent, only_new=True)
+        step, data = night(
+            session, add(folder / "hourly", 4).parent, only_new=True, files_expire=files_expire
+        )
         with pytest.raises(sw.InvalidRequest, match=r"compaction.*already_read"):
             sw.fit(step, data)
         data.resume(session, already_read=f"{name}*")
@@ -358,7 +362,7 @@ def test_nor_one_whose_parts_go_at_another_time(session, folder, case):
         words = [1, 8 + len(body), *ledger[:4], len(ledger.meanings), 1, *body]
         session.write("train/files0", np.pad(words, (0, 1024 - len(words))))
     repack(folder, (1, 2), "_staged/all", keeps_parts=case != "a night later")
-    sw.fit(*night(session, add(folder / "hourly", 3).parent, only_new=True))
+    sw.fit(*night(session, add(folder / "hourly", 3).parent, only_new=True, files_expire=True))
     (folder / "_staged").rename(folder / "daily")
     with pytest.raises(sw.InvalidRequest, match=r"daily/all0.parquet with rows of a file that has been read"):
         sw.fit(*night(session, folder, only_new=True))
@@ -376,7 +380,7 @@ def test_a_sorted_compaction_of_uneven_ids_is_told_from_files_that_expire(tmp_pa
         for path in new:
             pq.write_table(rows(), path)
         g, columns = sw.Graph(), {"user": sw.data.hashed(1000), "item": sw.data.key()}
-        data = sw.data.parquet(g, "train", tmp_path, columns, 30_000, only_new=True)
+        data = sw.data.parquet(g, "train", tmp_path, columns, 30_000, only_new=True, files_expire=True)
         sw.fit(session.compile(updates=g.variable("sum", ()).add(data.batch()["user"].sum())), data)
 
     with sw.serial() as session:
@@ -391,7 +395,6 @@ def test_a_sorted_compaction_of_uneven_ids_is_told_from_files_that_expire(tmp_pa
             train(session)
 
 
-@known_issue("rows_repacked_and_sorted_are_trained_again")
 def test_nor_is_a_sorted_compaction_of_repetitive_rows_trained_on(tmp_path):
     kept, merged, new = np.random.default_rng(0).integers(MOST_FILES * ROWS, size=(3, 10_000))
     with sw.serial() as session:
@@ -400,9 +403,32 @@ def test_nor_is_a_sorted_compaction_of_repetitive_rows_trained_on(tmp_path):
         sw.fit(*night(session, tmp_path, 10_000, only_new=True))
         (tmp_path / "1.parquet").unlink()
         pq.write_table(pa.table({"id": np.sort([*merged, *new])}), tmp_path / "2.parquet")
-        with contextlib.suppress(sw.InvalidRequest):
+        with pytest.raises(sw.InvalidRequest, match=r"2.parquet in place of 1 .*files_expire=True"):
             sw.fit(*night(session, tmp_path, 10_000, only_new=True))
-        expect_fixed(session.read("seen").sum() <= 30_000, "the merged rows were trained on again")
+        assert session.read("seen").sum() == 20_000
+
+
+@pytest.mark.parametrize("how", ["deleted", "no longer named"])
+def test_a_file_that_goes_is_accounted_for_once(session, folder, how):
+    sw.fit(*night(session, [add(folder / "old", 0), add(folder / "new", 1)], only_new=True))
+    location = folder if how == "deleted" else folder / "new"
+    if how == "deleted":
+        shutil.rmtree(folder / "old")
+    with pytest.raises(sw.InvalidRequest, match="no new files"):
+        sw.fit(*night(session, location, only_new=True))
+    add(folder / "new", 2)
+    step, data = night(session, location, only_new=True)
+    for _ in range(2):
+        with pytest.raises(sw.InvalidRequest, match="in place of 1"):
+            sw.fit(step, data)
+    data.resume(session)
+    sw.fit(step, data)
+    add(folder / "new", 3)
+    sw.fit(*night(session, location, only_new=True))
+    (add(folder / "new", 4) / "1.parquet").unlink()
+    with pytest.raises(sw.InvalidRequest, match="in place of 1"):
+        sw.fit(*night(session, location, only_new=True))
+    assert passes(session) == [1] * 4 and is_even(session)
 
 
 @pytest.mark.parametrize("values", [1, 2, 10, 400])
@@ -415,7 +441,7 @@ def test_rows_that_are_equal_by_chance_do_not_stop_a_folder_whose_files_expire(t
                 pa.table({"id": random.integers(values, size=rows + day)}), tmp_path / f"{day}.parquet"
             )
             (tmp_path / f"{day - 3}.parquet").unlink(missing_ok=True)
-            sw.fit(*night(session, tmp_path, rows, only_new=True))
+            sw.fit(*night(session, tmp_path, rows, only_new=True, files_expire=True))
         assert session.read("seen").sum() == 12 * rows + sum(range(12))
 
 
@@ -431,7 +457,9 @@ def test_the_search_for_repacked_rows_reads_one_column_of_the_new_files(cluster,
             pq.write_table(table, path := add(folder) / f"{day}.parquet", row_group_size=10_000)
             (folder / f"{day - 2}.parquet").unlink(missing_ok=True)
             before, g = bytes_read(), sw.Graph()
-            data = sw.data.parquet(g, "train", folder, dict.fromkeys(names, "float32"), 50_000, only_new=True)
+            data = sw.data.parquet(
+                g, "train", folder, dict.fromkeys(names, "float32"), 50_000, only_new=True, files_expire=True
+            )
             sw.fit(session.compile(updates=g.variable("sum", ()).add(data.batch()["x0"].sum())), data)
             assert not day or bytes_read() - before < path.stat().st_size / 10
 
@@ -449,7 +477,7 @@ def test_old_files_may_be_deleted_as_new_ones_come(session, folder, only_new):
     for number in range(3, 7):
         for old in sorted(folder.iterdir())[: 1 if only_new else None]:
             old.unlink()
-        sw.fit(*night(session, add(folder, number), only_new=only_new))
+        sw.fit(*night(session, add(folder, number), only_new=only_new, files_expire=True))
     assert passes(session) == [1] * 7
 
 

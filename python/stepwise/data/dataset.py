@@ -48,6 +48,7 @@ class Options(NamedTuple):
     only_new: bool
     compare_times: bool
     compare_data: bool
+    files_expire: bool = False
 
 
 def _label_of(name: str) -> str:
@@ -143,6 +144,7 @@ class Dataset:
 
         With `only_new`, `already_read` has the names or patterns, from the files' common folder, of others
         whose rows have been trained on, as a compaction's have. They count as finished, and the rest as new.
+        It also says that no later file will hold the rows of those that are missing now.
 
         The dataset is then put where `sw.fit` would begin, so plain steps can follow too.
         """
@@ -428,6 +430,7 @@ class Dataset:
             hash_of(self._layout()),
             lambda rows: (self.epochs or 0) * self._batches_in(rows),
             self._options.only_new,
+            self._options.files_expire,
             self._options.compare_data,
             self._sampler,
         )

@@ -54,7 +54,7 @@ class Entry(NamedTuple):
     """Of its bytes if it is small, or else of its time or ETag."""
     status: int
     folder: int
-    """That which it is in, or 0 once it has been seen to be gone from there."""
+    """That which it is in, or 0 once a pass has accepted that it is gone from there."""
     rows: int
     sample: Sample = ()
 

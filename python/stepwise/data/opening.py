@@ -28,6 +28,7 @@ def parquet(
     window: int = 32_768,
     order: Literal["time"] | None = None,
     only_new: bool = False,
+    files_expire: bool = False,
     compare_times: bool = True,
     compare_data: bool = True,
 ) -> Dataset:
@@ -50,6 +51,8 @@ def parquet(
         order: With `"time"` the replicas go through the files together, in order of name, with `day=9`
             before `day=10`. A seed then shuffles only inside each window.
         only_new: Reads only the files that the workspace has not finished under this `name`.
+        files_expire: Tells `only_new` that old files are deleted or left out, and never merged into others.
+            Otherwise it refuses new files when a known one has gone, since they may hold its rows.
         compare_times: Whether a step fails on a file whose time of modification has changed. Turn it off if
             each machine has its own copy. Sizes and footers are always compared.
         compare_data: A large file that has an earlier one's footer and another time or ETag may hold other
@@ -70,7 +73,7 @@ def parquet(
         order == "time",
     )
     epochs = None if epochs is None else as_int(epochs, operation, "epochs", range(1, 2**32))
-    options = Options(epochs, bool(only_new), bool(compare_times), bool(compare_data))
+    options = Options(epochs, bool(only_new), bool(compare_times), bool(compare_data), bool(files_expire))
     wanted = {key: kind if isinstance(kind, Column) else column(kind) for key, kind in columns.items()}
     try:
         found = survey.take(location, wanted, sequence.is_by_time)

@@ -56,6 +56,7 @@ class Wanted(NamedTuple):
     steps_for: Callable[[int], int]
     """The batches in all epochs of so many rows."""
     only_new: bool
+    files_expire: bool
     compare_data: bool
     sampler: Sampler
 
@@ -125,7 +126,7 @@ class _Past:
         self._missing = self._find_missing()
         folders = set(map(hash_of, {path.rpartition("/")[0] for path in wanted.survey.present}))
         self._gone = {index for index in self._missing if self.known[index].folder in folders}
-        """Those that are missing from a folder that has just been listed."""
+        """Those that are missing from a folder that has just been listed, or that the program lets go."""
 
     def _find_missing(self) -> set[int]:
         """The known files that have not just been listed."""
@@ -136,7 +137,9 @@ class _Past:
         return {index for index, it in unmatched.items() if it.path not in paths}
 
     def count_as_read(self, positions: Collection[int]) -> None:
-        """Takes these wanted files for finished."""
+        """Takes these wanted files for finished, and for all that is left of the missing ones."""
+        if self._wanted.only_new:
+            self._gone = self._missing
         for at in positions:
             if (index := self.found[at]) is None:
                 index = self.found[at] = len(self.known)
@@ -154,17 +157,25 @@ class _Past:
             gone[entry.folder].append(entry.rows)
         for at in self.new():
             new[self.entries[at].folder].append(self.files[at])
-        kept = {it.folder for index, it in enumerate(self.known) if it.rows and index not in self._gone}
         advice = _SAY_WHAT_WAS_READ if self._wanted.only_new else "If they are new, call its restart(session)"
         for folder in sorted(gone.keys() & new.keys()):
             before, now = sorted(gone[folder]), sorted(file.rows for file in new[folder])
-            # Files of one fixed size may come and go, and so may all of a folder's unless it is to grow.
-            is_repacked = before != now and (sum(before) == sum(now) or (before[1:] and sum(before) in now))
-            if is_repacked or (self._wanted.only_new and folder not in kept):
+            # Files of one fixed size may come and go.
+            if before != now and (sum(before) == sum(now) or (before[1:] and sum(before) in now)):
                 raise Refusal(
                     f"has new files such as {new[folder][0].name} in place of {len(before)} that have been "
                     f"read, so they may be a compaction or a rewrite of those. {advice}"
                 )
+
+    def refuse_replaced(self) -> None:
+        """Refuses any new file while a known one is unaccounted for: no evidence could rule out a merge."""
+        missing, new = sum(self.known[index].folder != 0 for index in self._missing), self.new()
+        if missing and new and not self._wanted.files_expire:
+            raise Refusal(
+                f"has new files such as {self.files[new[0]].name} in place of {missing} that have been read, "
+                f"so they may be a compaction of those. {_SAY_WHAT_WAS_READ}. If old files are only deleted "
+                "or left out, and never merged into others, pass files_expire=True to `sw.data.parquet`"
+            )
 
     def refuse_repacked(self) -> None:
         """Refuses new files that hold the sampled rows of known ones.
@@ -314,6 +325,7 @@ def _reviewed(past: _Past, already_read: Collection[int] | None) -> _Past:
 def _next_new_files(wanted: Wanted, past: _Past, is_vouched: bool) -> Plan:
     plan = _new_files(wanted, past, is_vouched)
     if not is_vouched:
+        past.refuse_replaced()
         past.refuse_repacked()
     if not plan.this.steps and not is_vouched:
         raise Refusal(
