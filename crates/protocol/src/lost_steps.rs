@@ -1,11 +1,39 @@
-//! Lost steps as the leader sends them, in a byte or two each. Their keys could take it gigabytes, so the client spells those out.
+//! Losses, and their steps as the leader sends them, in a byte or two each. Their keys could take it gigabytes, so the client spells those out.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::StepNumber;
-use crate::client::{Error, Loss, Reply};
+use crate::{Generation, StepNumber};
+
+/// One rollback.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The name of the workspace that rolled back.
+    pub workspace: String,
+    /// Its [store and folder](crate::client::WorkspaceIdentity::qualified_folder), which tell it from any other that has had that name.
+    pub folder: String,
+    /// The generation that it began.
+    pub generation: Generation,
+    /// The last step that stands.
+    pub restored_step: StepNumber,
+    /// The steps undone, with their keys, whichever runs they belong to.
+    pub steps: Vec<(StepNumber, String)>,
+    /// How many of those, from the first, a later restore has brought back, so that they stand at the time of the answer.
+    pub brought_back: usize,
+    /// Those of the keys that belong to the caller's run, and that no step holds at the time of the answer.
+    pub keys_to_redo: Vec<String>,
+    /// The leader sends this in place of `steps` and `keys_to_redo`, and the session [spells it out](crate::client::spell_out).
+    pub packed: Vec<LostStretch>,
+    /// False if the masters' log was lost too, so that `steps` may lack some of those after `restored_step`.
+    pub exact: bool,
+    /// What happened.
+    pub reason: String,
+    /// The names whose drops it undid. Each is now that of the checkpoint's variable, or is free.
+    pub undone_drops: Vec<String>,
+    /// Whether it is not exact, and is known to have undone a write that was made beside a loop.
+    pub hides_write: bool,
+}
 
 /// Lost steps with consecutive numbers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +111,7 @@ impl Loss {
         (series().map(|series| bytes(series, &series.numbers)).sum(), to_redo.sum())
     }
 
-    fn spell_out(&mut self) {
+    pub(crate) fn spell_out(&mut self) {
         for LostStretch { first, order, mut series } in std::mem::take(&mut self.packed) {
             for (step, position) in (first.0..).zip(order).filter(|(_, position)| *position > 0) {
                 let series = &mut series[usize::from(position) - 1];
@@ -93,12 +121,5 @@ impl Loss {
                 self.steps.push((StepNumber(step), key));
             }
         }
-    }
-}
-
-/// Fills in the steps and the keys of any losses in the leader's answer.
-pub fn spell_out(outcome: &mut Result<Reply, Error>) {
-    if let Ok(Reply::Losses(losses)) | Err(Error::StepsLost(losses)) = outcome {
-        losses.iter_mut().for_each(Loss::spell_out);
     }
 }

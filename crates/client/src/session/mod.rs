@@ -291,7 +291,7 @@ impl Session {
 
     /// Takes in an answer.
     pub fn received(&mut self, now: Duration, from: LinkId, call: CallId, mut outcome: Outcome) {
-        stepwise_protocol::lost_steps::spell_out(&mut outcome);
+        stepwise_protocol::client::spell_out(&mut outcome);
         if let Ok(Reply::Masters(masters)) = outcome {
             return masters.into_iter().for_each(|address| self.search.learn(address));
         }

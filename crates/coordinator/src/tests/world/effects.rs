@@ -12,7 +12,7 @@ impl World {
             Effect::Reply(connection, call, mut outcome) => {
                 self.largest_reply_bytes =
                     self.largest_reply_bytes.max(postcard::to_stdvec(&outcome).unwrap().len());
-                stepwise_protocol::lost_steps::spell_out(&mut outcome);
+                stepwise_protocol::client::spell_out(&mut outcome);
                 assert!(self.replies.insert((connection, call), outcome).is_none(), "answered twice");
             }
             Effect::Command(connection, command) => {
