@@ -1,0 +1,37 @@
+# The new hot path on real machines
+
+**Questions that one box cannot answer.** There, links cost nothing and every machine shares the same cores.
+
+1. On 60 machines, are flat programs, stripes and the new TLS path ahead of the hand-wired code, and 1.4 times `1ba85748`? Does the planner choose the best exchange there, and where does a step's time go?
+2. On 60 machines behind links of 1 Gbit/s, how near does `dlrm` come to the links' limit, with and without 16 bits on the wire?
+3. On 300 machines, does a declared delay hide the late machines as the model says, and what does a save cost?
+
+Each needs that many machines, since the slowest of them bounds a step.
+
+## 60 machines, at `77ade63e`
+
+They had 4 virtual cores of a Zen 5, on hosts with other tenants. Traffic went through tunnels that use those cores. There were three masters, TLS, and SeaweedFS on two more machines.
+Our runs took 20 s with one save, start included, and the hand-wired code's took 600 steps. They were in turns.
+
+| Steps a minute | | | |
+|---|---|---|---|
+| `77ade63e` | 1,889 | 2,030 | 2,559 |
+| `1ba85748` | 1,737 | 1,971 | 1,968 |
+| Hand-wired | 2,176 | 1,649 | 1,771 |
+
+**Processor time no longer bounds it.** The machines were 70% idle. An agent worked for 4 to 6 ms of a step of 30, and the tunnel for longer. In one traced step, 43 of 45 ms were transit.
+No packet was lost: each retransmission was later reported as a duplicate.
+
+**Stalls are uneven, and last.** A thread that slept for 2 ms at a time lost under 1% of 8 s on three fifths of the compute machines, and 8 to 35% on the worst three. The two machines with the most stolen time were among the worst
+in both samples, 23 s apart, though others came and went. The model had given every host the same share.
+
+So we drained the compute machines with the most stolen time, and the planner put the same 400 towers on the rest. One run of 10 s each, with no saves:
+
+| Compute machines | Striped | Flat | Flat, in its second 5 s | Flat's frames | Its forecast, ms |
+|---|---|---|---|---|---|
+| 50 | 1,485 | 2,257 | 2,700 | 7,427 | 23.0 |
+| 40 | 2,584 | 2,238 | 2,640 | 6,231 | 20.7 |
+| 25 | 2,608 | 2,842 | 3,252 | 3,325 | 19.8 |
+| 13 | 2,160 | 2,855 | 3,384 | 1,261 | 23.6 |
+
+On all 50, the direct exchange made 1,781 and the nested one 1,851, so the planner was right to choose the flat one. But all 400 towers take only about 50 core-ms, and fewer machines do better.
