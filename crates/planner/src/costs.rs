@@ -9,6 +9,13 @@ use stepwise_tensor::Shape;
 
 use crate::EarlierTasks;
 
+/// The costs of frames were fitted to runs on about this many machines, and so include the wait for the latest of those.
+const FITTED_MACHINES: f64 = 64.0;
+/// The wait for the latest machine grows as this power of their number.
+const LATENESS_POWER: f64 = 0.6;
+/// The most seconds that a forecast expects a step to wait for a stall of one machine alone.
+const LONGEST_USUAL_STALL: f64 = 1e-3;
+
 /// What moving and running things costs. Operations estimate their own time.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Costs {
@@ -183,6 +190,22 @@ impl Costs {
 
     pub(crate) fn lag(&self, machine: MachineId) -> f64 {
         self.lags.get(&machine).copied().unwrap_or(0.0)
+    }
+
+    /// Whether machines are on hosts of their own, each of which may stall while the others wait.
+    pub(crate) fn has_late_machines(&self) -> bool {
+        self.shared_cores.is_none() && self.machine_cores.is_some()
+    }
+
+    /// What the chain loses to the latest of so many machines. Any may stall, and the longest of their stalls grows with their
+    /// number. A network that is quick is taken to have steady machines.
+    pub(crate) fn lateness(&self, machines: usize) -> f64 {
+        let growth = (machines as f64).powf(LATENESS_POWER) - FITTED_MACHINES.powf(LATENESS_POWER);
+        if self.has_late_machines() {
+            growth.max(0.0) * self.frame_latency_seconds.min(LONGEST_USUAL_STALL)
+        } else {
+            0.0
+        }
     }
 
     /// From end to end, between a task and its agent. The bytes stay where they are, in shared memory.

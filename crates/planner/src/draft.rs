@@ -5,7 +5,7 @@ use stepwise_program::{ExchangeForm, Homes, Placer, Standbys};
 
 use crate::flow::Flow;
 use crate::links::Links;
-use crate::lower::{self, Ownable};
+use crate::lower::{self, Ends, Ownable};
 use crate::net::Net;
 use crate::partition::{self, Message};
 use crate::place::{self, Placement};
@@ -22,6 +22,8 @@ const WORTH_OWNERS: f64 = 0.95;
 /// A nested exchange replaces a flat one only if it cuts a step to this share. Each of its further hops waits for the slowest
 /// of many frames, which a forecast leaves out.
 const WORTH_NESTING: f64 = 0.65;
+/// Replicas go on fewer machines if that should cut a step to this share.
+const WORTH_PACKING: f64 = 0.97;
 
 /// What all of one step's drafts share.
 pub(crate) struct Drafter<'a> {
@@ -50,6 +52,9 @@ struct Draft {
     most_in_flight: u32,
 }
 
+/// A draft, and what it should cost.
+type Judged = (Draft, (Model, Forecast));
+
 impl Draft {
     fn model(&self) -> Model {
         Model::new(&self.net, &self.messages, &self.order, self.most_in_flight)
@@ -71,9 +76,17 @@ impl<'a> Drafter<'a> {
         let standbys =
             place::place_standbys(flow.graph.variables(), (homes, standbys), &placement.homes, self.cluster)?;
         let placed = Placed { ownable: Ownable::find(flow, &placement), placement, standbys };
-        let (draft, judged) = match self.forms(&placed, precedent)[..] {
-            [form] => (self.draft(&placed, form)?, None),
-            ref forms => self.best(&placed, forms).map(|(draft, judged)| (draft, Some(judged)))?,
+        let forms = self.forms(&placed, precedent);
+        let is_search = precedent.is_none() && matches!(placer, Placer::Cost | Placer::CostWith(_));
+        let packings =
+            if is_search && costs.has_late_machines() { self.packings(&placed) } else { Vec::new() };
+        let (draft, judged, placed) = match forms[..] {
+            [form] if packings.is_empty() => (self.draft(&placed, form)?, None, placed),
+            _ => {
+                let ((draft, judged), placed) =
+                    self.best_width(packings.into_iter().rev().chain([placed]), &forms)?;
+                (draft, Some(judged), placed)
+            }
         };
         let judge = || {
             let model = draft.model();
@@ -113,14 +126,22 @@ impl<'a> Drafter<'a> {
                 possible[possible.len() - 1]
             }
             (None, Placer::Random(seed)) => possible[seed as usize % possible.len()],
+            // The forecasts of the forms then hardly differ, and this has the fewest frames and hops.
+            (None, Placer::Cost)
+                if possible.contains(&ExchangeForm::Striped)
+                    && placed.ownable.ends().all(Ends::suit_stripes) =>
+            {
+                ExchangeForm::Striped
+            }
             (None, Placer::Cost) => {
                 // Owners of rows add work to take bytes off the links, and machines that share one host's cores have no links.
                 let has_links = self.request.costs.shared_cores.is_none();
                 possible.retain(|form| match form {
                     ExchangeForm::Direct => true,
-                    // Stripes put more bytes on the links that are the busiest already.
+                    // Stripes put more bytes on the links that are the busiest already, unless relays have summed them first.
                     ExchangeForm::Striped => {
-                        !self.request.costs.has_slower_wire()
+                        (!self.request.costs.has_slower_wire()
+                            || placed.ownable.ends().any(Ends::need_relays))
                             && placed.ownable.has_more_readers_than_holders()
                     }
                     ExchangeForm::Flat | ExchangeForm::Nested => has_links,
@@ -132,11 +153,36 @@ impl<'a> Drafter<'a> {
         vec![only]
     }
 
-    fn best(
+    /// The placement on ever fewer machines.
+    fn packings(&self, placed: &Placed) -> Vec<Placed> {
+        let with_owners = |placement| Placed {
+            ownable: Ownable::find(self.flow, &placement),
+            placement,
+            standbys: placed.standbys.clone(),
+        };
+        std::iter::successors(placed.placement.packed(), Placement::packed).map(with_owners).collect()
+    }
+
+    /// Tries placements on ever more machines, until a step would be slower for it.
+    fn best_width(
         &self,
-        placed: &Placed,
+        widths: impl Iterator<Item = Placed>,
         forms: &[ExchangeForm],
-    ) -> Result<(Draft, (Model, Forecast)), GraphError> {
+    ) -> Result<(Judged, Placed), GraphError> {
+        let seconds = |(_, (_, forecast)): &Judged| forecast.seconds;
+        let mut best: Option<Result<(Judged, Placed), GraphError>> = None;
+        for placed in widths {
+            match (&best, self.best(&placed, forms)) {
+                (Some(Ok((known, _))), Ok(wider)) if seconds(known) < WORTH_PACKING * seconds(&wider) => {
+                    break;
+                }
+                (_, wider) => best = Some(wider.map(|judged| (judged, placed))),
+            }
+        }
+        best.expect("there is a placement")
+    }
+
+    fn best(&self, placed: &Placed, forms: &[ExchangeForm]) -> Result<Judged, GraphError> {
         let judge = |&form: &ExchangeForm| {
             let draft = self.draft(placed, form)?;
             let model = draft.model();

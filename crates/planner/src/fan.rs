@@ -91,8 +91,13 @@ pub(crate) fn local_subtrees(places: &[impl PartialEq]) -> Vec<Range<usize>> {
 
 /// Groups subtrees, given by their first replicas, into larger aligned subtrees of about `radix` each.
 pub(crate) fn aligned_groups(leaves: &[u32], radix: usize) -> Vec<Range<usize>> {
+    aligned_parts(leaves, leaves.len().div_ceil(radix))
+}
+
+/// The same, into as many as there can be up to `most`.
+pub(crate) fn aligned_parts(leaves: &[u32], most: usize) -> Vec<Range<usize>> {
     let groups = |shift: u32| leaves.chunk_by(move |&a, &b| u64::from(a) >> shift == u64::from(b) >> shift);
-    let shift = (0..=u32::BITS).find(|&shift| groups(shift).count() <= leaves.len().div_ceil(radix));
+    let shift = (0..=u32::BITS).find(|&shift| groups(shift).count() <= most);
     ranges(groups(shift.expect("one group holds them all")).map(<[u32]>::len))
 }
 

@@ -10,8 +10,8 @@ use stepwise_graph::{Op, Sharding, Value, VariableRef};
 use stepwise_program::{Action, Homes, MachineId, Place, Routing};
 
 use super::Lowering;
-use crate::Costs;
-use crate::fan::{aligned_groups, even_parts, local_subtrees};
+use super::relays::Ends;
+use crate::fan::{even_parts, local_subtrees};
 use crate::flow::Layout;
 use crate::net::{Dispatch, Size, WireId, Wires};
 
@@ -19,8 +19,6 @@ use crate::net::{Dispatch, Size, WireId, Wires};
 pub(super) const ID_BYTES: u64 = 8;
 /// The guess for the share of ids that are left once a route has merged several sources' duplicates.
 pub(super) const DISTINCT_SHARE: f64 = 0.65;
-/// Beyond this there are relays whatever a hop costs, so that no machine's connections grow with the cluster.
-pub(super) const MOST_PEERS: usize = 128;
 
 /// The exchanges built so far, by their ids, whether those are keys, who has them, and the shards at the other end.
 pub(super) type Exchanges = FxHashMap<(Value, bool, Sources, Sharding, Homes), Rc<Exchange>>;
@@ -294,20 +292,27 @@ impl<'l, 'a> Builder<'l, 'a> {
             self.holdings = [(machines[0], shards.clone())].into();
             return self.arrive(machines[0], replicas);
         }
-        self.level(&replicas, subtrees, &holdings, 0);
+        let own = subtrees.into_iter().map(|subtree| (subtree.clone(), machines[subtree.end - 1]));
+        self.level(&replicas, own.collect(), &holdings);
     }
 
-    /// Routes each group of sources on one of its machines, then carries on toward each set of holdings.
-    pub fn level(&mut self, sources: &[Lane], groups: Vec<Range<usize>>, holdings: &[Holding], turn: usize) {
-        // From the end, since the first machines of a group are the inner nodes of the trees of sums.
-        let host = |group: &Range<usize>| self.machine(&sources[group.end - 1 - turn % group.len()]);
-        let hosts: Vec<MachineId> = groups.iter().map(host).collect();
-        let sets = self.sets(count(sources), hosts.iter().copied(), holdings);
-        let targets = shards_of(&sets);
+    /// Routes each group of sources on its machine, then carries on toward each set of holdings.
+    pub fn level(&mut self, sources: &[Lane], groups: Vec<(Range<usize>, MachineId)>, holdings: &[Holding]) {
+        let sets = self.sets(count(sources), groups.iter().map(|group| group.1), holdings);
+        self.level_toward(sources, groups, &sets);
+    }
+
+    fn level_toward(
+        &mut self,
+        sources: &[Lane],
+        groups: Vec<(Range<usize>, MachineId)>,
+        sets: &[&[Holding]],
+    ) {
+        let targets = shards_of(sets);
         let route =
             |(group, host): (Range<usize>, _)| self.route(&sources[group], Place::Agent(host), &targets);
-        let routed: Vec<Vec<Lane>> = groups.into_iter().zip(hosts).map(route).collect();
-        self.carry_on(&routed, &sets);
+        let routed: Vec<Vec<Lane>> = groups.into_iter().map(route).collect();
+        self.carry_on(&routed, sets);
     }
 
     /// The sets of holdings among which a level of junctions on these `hosts` should divide this many ids in all. Junctions on one
@@ -318,22 +323,29 @@ impl<'l, 'a> Builder<'l, 'a> {
         hosts: impl Iterator<Item = MachineId>,
         holdings: &'h [Holding],
     ) -> Vec<&'h [Holding]> {
-        let machines = BTreeSet::from_iter(hosts).len();
-        let bytes = (ids / machines as u64).saturating_mul(self.row_bytes);
-        even_parts(holdings, holding_sets(machines, holdings.len(), bytes, self.lowering.flow.costs))
-            .collect()
+        let ends = Ends { sources: BTreeSet::from_iter(hosts).len(), holders: holdings.len() };
+        let bytes = (ids / ends.sources as u64).saturating_mul(self.row_bytes);
+        let is_relayed = ends.need_relays() || ends.gain_from_relays(bytes, self.lowering.flow.costs);
+        even_parts(holdings, if is_relayed { ends.sets() } else { ends.holders }).collect()
     }
 
     /// Takes each junction's lane for each set to that set's machines, through relays if it has several.
     pub fn carry_on(&mut self, routed: &[Vec<Lane>], sets: &[&[Holding]]) {
+        let sources = Vec::from_iter(routed.iter().map(|it| (it[0].first_replica, self.machine(&it[0]))));
+        let ends = Ends {
+            sources: BTreeSet::from_iter(sources.iter().map(|source| source.1)).len(),
+            holders: sets.iter().map(|set| set.len()).sum(),
+        };
         for (target, set) in sets.iter().enumerate() {
             let lanes: Vec<Lane> = routed.iter().map(|lanes| lanes[target]).collect();
             if let [(machine, _)] = set {
                 self.arrive(*machine, lanes);
-            } else {
-                let leaves: Vec<u32> = lanes.iter().map(|lane| lane.first_replica).collect();
-                self.level(&lanes, aligned_groups(&leaves, relay_radix(lanes.len())), set, target);
+                continue;
             }
+            let relays = ends.relays(&sources, target);
+            let rest = Ends { sources: relays.len(), holders: set.len() };
+            let parts = if rest.need_relays() { rest.sets() } else { rest.holders };
+            self.level_toward(&lanes, relays, &Vec::from_iter(even_parts(set, parts)));
         }
     }
 
@@ -442,21 +454,4 @@ impl<'l, 'a> Builder<'l, 'a> {
 /// All the shards of each set of holdings.
 pub(super) fn shards_of(sets: &[&[Holding]]) -> Vec<Vec<u32>> {
     sets.iter().map(|set| set.iter().flat_map(|(_, shards)| shards).copied().collect()).collect()
-}
-
-/// How many sources one relay takes.
-fn relay_radix(sources: usize) -> usize {
-    sources.isqrt().max(2)
-}
-
-/// Into how many sets a level divides the machines that hold shards: one for each, or fewer if it pays to put a
-/// level of relays in between. Each source has `bytes` of rows.
-fn holding_sets(sources: usize, holders: usize, bytes: u64, costs: &Costs) -> usize {
-    let (sets, radix) = (holders.isqrt(), relay_radix(sources));
-    let direct_frames = holders + sources;
-    let relayed_frames = sets + radix + holders / sets + sources.div_ceil(radix);
-    let saved = (direct_frames as f64 - relayed_frames as f64) * costs.frame_seconds;
-    let through_relay = (radix as u64).saturating_mul(bytes) / sets as u64;
-    let pays = saved > costs.remote_hop(through_relay) || sources.max(holders) > MOST_PEERS;
-    if sources > radix && holders > 1 && pays { sets } else { holders }
 }

@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_program::{Action, MachineId, Place, TaskId};
 
 use super::Lowering;
-use super::exchange::{Builder, DISTINCT_SHARE, Exchange, Lane, MOST_PEERS, count};
+use super::exchange::{Builder, DISTINCT_SHARE, Exchange, Lane, count};
+use super::relays::MOST_PEERS;
 use crate::Costs;
 use crate::fan::local_subtrees;
 use crate::net::{Dispatch, WireId, Wires, stripes_of};

@@ -3,6 +3,7 @@
 mod affinity;
 mod constraints;
 mod copies;
+mod packing;
 mod repair;
 mod replicas;
 mod rng;

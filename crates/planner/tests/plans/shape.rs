@@ -33,7 +33,8 @@ fn messages(program: &Program) -> (Vec<usize>, Vec<usize>) {
 #[test]
 fn a_tower_wakes_twice_and_sends_twice() {
     let cluster = cluster(80, 400, 8);
-    let (plan, homes) = plan(&Ranker::FULL.step(), &cluster);
+    let placer = Placer::CostWith(ExchangeForm::Striped);
+    let (plan, homes) = plan_with(&Ranker::FULL.step(), &cluster, placer, &Costs::default()).unwrap();
     println!("{}\n{}", plan.forecast.text, plan.description);
     for program in towers(&plan, &cluster) {
         let (mut receives, sends) = messages(program);
@@ -366,4 +367,38 @@ fn on_one_host_a_step_has_one_frame_each_way_between_two_machines_and_one_messag
     assert!(unridden.iter().all(|(&(_, to), &count)| count == 1 || is_of_root(to)), "{unridden:?}");
     let frames = unridden.keys().filter(|(_, to)| matches!(to, Place::Agent(_))).count();
     assert_eq!(frames, 2 * 50 * 10 + 2 * 9);
+}
+
+/// The plan for ten times the main job, on machines of two cores.
+fn tenfold(per_machine: usize) -> Plan {
+    let model = Ranker { towers: 4000, shards: 800, rows: 1 << 24, ..Ranker::FULL };
+    let costs = Costs { machine_cores: Some(2), ..between_hosts() };
+    plan_with(&model.step(), &cluster(800, 4000, per_machine), Placer::Cost, &costs).unwrap().0
+}
+
+#[test]
+fn on_hundreds_of_machines_all_relay_alike_and_dense_stripes_share_the_frames_of_rows() {
+    let plan = tenfold(16);
+    assert!(plan.description.contains("striped"), "{}", plan.description);
+    let sent = |machine| plan.machines[&MachineId(machine)].sent_bytes.values().sum::<u64>();
+    // The last group is short.
+    let sent = Vec::from_iter((50..298).map(sent));
+    assert!(sent.iter().all(|&bytes| bytes < sent[0] * 11 / 10 && bytes > sent[0] * 9 / 10), "{sent:?}");
+    let part = &plan.machines[&MachineId(100)];
+    let needs_a_frame = |it: &&Instruction| match it.action {
+        Action::Send { to: to @ Place::Agent(_), edge } => {
+            !part.riders.iter().any(|it| (it.0, it.1) == (to, edge))
+        }
+        _ => false,
+    };
+    // Gradients and rows for the seven others of its group, and sums for a set of holders.
+    assert_eq!(part.agent.instructions.iter().filter(needs_a_frame).count(), 7 + 7 + 6);
+}
+
+#[test]
+fn light_replicas_leave_most_of_a_thousand_machines_out_and_heavy_ones_do_not() {
+    assert_eq!(tenfold(5).machines.len(), 160 + 250);
+    let costs = Costs { machine_cores: Some(2), compute_scale: 1000.0, ..between_hosts() };
+    let step = Ranker { towers: 1200, ..Ranker::FULL }.step();
+    assert_eq!(plan_with(&step, &cluster(80, 1200, 4), Placer::Cost, &costs).unwrap().0.machines.len(), 320);
 }

@@ -88,3 +88,16 @@ fn of_a_table_with_three_levels_of_owners() {
     Pipeline::new(&step, &[plan], &homes).run(&vec![(0, Vec::new()); 8], 8, Vec::new(), &mut Rng(1));
     assert!(take_hits().count(Probe::RowServedByItsOwner) > 0);
 }
+
+#[test]
+fn of_stripes_through_relays() {
+    for (towers, shards, per_machine) in [(131, 21, 1), (400, 7, 3)] {
+        let step = Ranker { towers, shards, rows: 20_000, hidden: 8, ..Ranker::FULL }.step();
+        let cluster = cluster(shards as usize, towers as usize, per_machine);
+        let (plan, homes) =
+            plan_with(&step, &cluster, Placer::CostWith(ExchangeForm::Striped), &Costs::default()).unwrap();
+        assert!(plan.description.contains("striped"), "{}", plan.description);
+        assert!(plan.machines.values().all(|machine| machine.peers.len() < 64));
+        Pipeline::new(&step, &[plan], &homes).run(&vec![(0, Vec::new()); 5], 4, vec![3], &mut Rng(1));
+    }
+}

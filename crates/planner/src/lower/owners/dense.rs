@@ -68,6 +68,10 @@ impl Stripes {
     }
 }
 
+fn owners_of<'a>(nodes: impl Iterator<Item = &'a NestNode>) -> Vec<Range<usize>> {
+    nodes.map(|node| node.owners.clone()).collect()
+}
+
 impl Lowering<'_> {
     pub(super) fn appoint_dense_owners(
         &mut self,
@@ -138,26 +142,36 @@ impl Lowering<'_> {
     /// Each owner's stripe of a whole tensor, cut where the tensor is.
     pub(super) fn divide_among_owners(&mut self, stripes: &Stripes, whole: WireId) -> Vec<WireId> {
         let (machine, bytes) = (self.net.machine(whole), self.net.bytes([whole]));
-        self.divide_among(stripes, &Vec::from_iter(stripes.members()), whole, machine, bytes).to_vec()
+        let (members, mut divided) = (Vec::from_iter(stripes.members()), Vec::new());
+        let sets =
+            Vec::from_iter(members.chunk_by(|a, b| stripes.nest.deputy_of(a) == stripes.nest.deputy_of(b)));
+        let spans = Vec::from_iter(sets.iter().map(|set| set[0].owners.start..set[set.len() - 1].owners.end));
+        for (set, share) in sets.iter().zip(self.divide_among(stripes, &spans, whole, machine, bytes)) {
+            let (owners, deputy) = (owners_of(set.iter().copied()), stripes.nest.deputy_of(set[0]));
+            divided.extend(self.divide_among(stripes, &owners, share, deputy.unwrap_or(machine), bytes));
+        }
+        divided
     }
 
-    /// Divides a tensor that has the rows of all these nodes, and no others.
+    /// Divides a tensor that has the rows of all these consecutive runs of owners, and no others.
     fn divide_among(
         &mut self,
         stripes: &Stripes,
-        nodes: &[&NestNode],
+        runs: &[Range<usize>],
         x: WireId,
         at: MachineId,
         whole_bytes: u64,
     ) -> Wires {
-        if nodes.len() == 1 {
+        if runs.len() == 1 {
             return Wires::from_slice(&[x]);
         }
-        let start = stripes.rows_of(nodes[0]).start;
-        let ends = nodes.iter().map(|node| (stripes.rows_of(node).end - start) as u32);
+        let ends = runs.iter().map(|run| (stripes.bounds[run.end] - stripes.bounds[runs[0].start]) as u32);
         let bounds: Vec<u32> = [0].into_iter().chain(ends).collect();
-        let action = Action::Divide { of: bounds[nodes.len()], bounds };
-        self.emit(action, Place::Agent(at), [x], nodes.iter().map(|node| stripes.size_at(node, whole_bytes)))
+        let row_bytes = whole_bytes as f64 / stripes.bounds[stripes.bounds.len() - 1] as f64;
+        let sizes = Vec::from_iter(
+            bounds.windows(2).map(|it| Size::of((f64::from(it[1] - it[0]) * row_bytes) as u64)),
+        );
+        self.emit(Action::Divide { of: bounds[runs.len()], bounds }, Place::Agent(at), [x], sizes)
     }
 
     /// Puts the owners' stripes together on every machine that has replicas.
@@ -242,11 +256,21 @@ impl Lowering<'_> {
                 sums.push(sum);
                 continue;
             }
-            let targets: Vec<&NestNode> = stripes.targets_of(node).map(|target| &nodes[target]).collect();
+            let targets = owners_of(stripes.targets_of(node).map(|target| &nodes[target]));
             let parts = self.divide_among(&stripes, &targets, sum, node.machine, size.bytes);
             stripes.targets_of(node).zip(parts).for_each(|(target, part)| terms[target].push(part));
         }
-        let whole = self.emit_pass(Action::Concat, self.site(), sums[..].into(), &[size], 0)[0];
+        let deputies = stripes.members().map(|owner| stripes.nest.deputy_of(owner));
+        let mut shares = Wires::new();
+        for set in Vec::from_iter(deputies.zip(sums.iter().copied())).chunk_by(|a, b| a.0 == b.0) {
+            let parts = Wires::from_iter(set.iter().map(|&(_, sum)| sum));
+            let sizes = [Size::of(self.net.bytes(parts.iter().copied()))];
+            shares.extend(match set[0].0 {
+                Some(deputy) => self.emit_pass(Action::Concat, Place::Agent(deputy), parts, &sizes, 0),
+                None => parts,
+            });
+        }
+        let whole = self.emit_pass(Action::Concat, self.site(), shares, &[size], 0)[0];
         let output = self.output();
         self.owners.teams[team].values.insert(output, sums);
         Some(whole)

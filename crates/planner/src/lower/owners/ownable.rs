@@ -8,7 +8,7 @@ use stepwise_program::{ExchangeForm, MachineId, TaskId};
 
 use super::nest::{Nest, count_machines};
 use crate::flow::{Flow, Layout};
-use crate::lower::exchange::MOST_PEERS;
+use crate::lower::relays::Ends;
 use crate::place::Placement;
 
 /// The most variables that a plan's description names.
@@ -94,7 +94,7 @@ impl Ownable {
             ExchangeForm::Striped => {
                 !matches!(family.rows, Rows::Listed(_))
                     && Nest::is_possible(&family.spread, form)
-                    && self.holders.get(&family.spread).is_some_and(|it| (2..=MOST_PEERS).contains(&it.len()))
+                    && self.holders.get(&family.spread).is_some_and(|it| it.len() > 1)
             }
         })
     }
@@ -103,6 +103,11 @@ impl Ownable {
     /// with no more frames than it would exchange with the owners of its stripes.
     pub fn has_more_readers_than_holders(&self) -> bool {
         self.holders.iter().any(|(spread, holders)| count_machines(spread) > holders.len())
+    }
+
+    /// For each set of replicas that trains tables, how many machines have those replicas and those tables.
+    pub fn ends(&self) -> impl Iterator<Item = Ends> {
+        self.holders.iter().map(|(spread, it)| Ends { sources: count_machines(spread), holders: it.len() })
     }
 
     /// The machines that own a family's stripes in a striped exchange.

@@ -246,7 +246,8 @@ impl Lowering<'_> {
                 .zip(leaves)
                 .map(|(&lane, first_replica)| Lane { first_replica, ..lane })
                 .collect();
-            builder.level(&sums, (0..sums.len()).map(|owner| owner..owner + 1).collect(), &holdings, 0);
+            let alone = nest.owners().iter().enumerate().map(|(at, owner)| (at..at + 1, owner.machine));
+            builder.level(&sums, alone.collect(), &holdings);
         }
         Routes { exchange: builder.end_at_shards(), owned }
     }
