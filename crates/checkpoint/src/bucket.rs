@@ -69,6 +69,11 @@ impl Bucket {
         let plain = |key| settings.get_config_value(&key).is_some_and(|url| url.starts_with("http://"));
         if plain(AmazonS3ConfigKey::Endpoint) || plain(AmazonS3ConfigKey::S3Endpoint) {
             settings = settings.with_allow_http(true);
+        } else if !url.query_pairs().any(|(key, _)| {
+            key.parse().is_ok_and(|key: AmazonS3ConfigKey| key == AmazonS3ConfigKey::UnsignedPayload)
+        }) {
+            // TLS protects the body already, and its SHA-256 is a third of a save's processor time.
+            settings = settings.with_unsigned_payload(true);
         }
         let prefix = Path::from_url_path(url.path()).map_err(|error| error.to_string())?;
         let [brief_requests, large_writes, listings] = [0, 2, 1].map(Duration::from_secs).map(Hedge::new);

@@ -25,6 +25,8 @@ const SILENCE: Duration = Duration::from_secs(15);
 const CHECKS: u32 = 15;
 /// A peer that was slow to take a write has some of it in its own buffers at the end. It has up to this many more checks to answer.
 const MOST_CHECKS_TO_DRAIN: u32 = 10;
+/// The kernel is not asked about a write before so many checks. That takes it tens of milliseconds, and nearly every write has ended by then.
+const CHECKS_BEFORE_ASKING: u32 = 6;
 /// A write to S3 shows its progress in pieces of this size.
 pub(crate) const PIECE_BYTES: usize = 64 << 10;
 
@@ -146,14 +148,18 @@ impl Lane {
     /// A socket can hold megabytes. While it takes no more of the body, the bytes that leave it are the write's progress.
     async fn watch_queue(&self, attempt: &Try) -> Infallible {
         let (mut seen, mut queued, mut checks_to_drain) = (0, 0u64, 0);
+        let (mut unasked_checks, mut found_empty_at) = (CHECKS_BEFORE_ASKING - 2, None);
+        tokio::time::sleep(unasked_checks * SILENCE / CHECKS).await;
         loop {
             tokio::time::sleep(SILENCE / CHECKS).await;
-            if attempt.bytes.load(Relaxed) == seen || queued > 0 {
+            if attempt.bytes.load(Relaxed) == seen && found_empty_at != Some(seen) || queued > 0 {
                 let before = std::mem::replace(&mut queued, self.queue.bytes().await);
                 attempt.advance(before.saturating_sub(queued));
+                found_empty_at = (queued == 0).then_some(seen);
             }
             if queued > 0 {
-                checks_to_drain = MOST_CHECKS_TO_DRAIN.min(checks_to_drain + 1);
+                checks_to_drain =
+                    MOST_CHECKS_TO_DRAIN.min(checks_to_drain + 1 + std::mem::take(&mut unasked_checks));
             } else if checks_to_drain > 0 {
                 checks_to_drain -= 1;
                 attempt.advance(1);

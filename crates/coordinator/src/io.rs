@@ -142,6 +142,8 @@ pub enum StoreOutput {
     Manifest(Box<Decoded>),
     /// A listing that has been compared with a workspace.
     Compared(Arc<Comparison>),
+    /// The paths that were looked for and are not there.
+    Missing(Vec<String>),
 }
 
 impl StoreOutput {

@@ -55,7 +55,7 @@ impl LateCalls {
                     call,
                     StoreCall::Get(_)
                         | StoreCall::List(_)
-                        | StoreCall::Job(StoreJob::List(_) | StoreJob::Compare(..))
+                        | StoreCall::Job(StoreJob::Find(_) | StoreJob::Compare(..))
                 ),
             "this call cannot be repeated"
         );

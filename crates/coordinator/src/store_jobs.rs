@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
+use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::format::{Manifest, encode_index, is_manifest};
+use stepwise_ledger::manifest::{history_of, parts_of_save};
 use stepwise_ledger::part_lists::PartList;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::Part;
@@ -13,6 +15,8 @@ use crate::io::{StoreCall, StoreOutput};
 
 /// The coordinator's own thread decodes a manifest of up to this size, if that has no indexes.
 const SMALL_MANIFEST_BYTES: usize = 1 << 20;
+/// A save that looks for more files than this divides them among listings that can be made at the same time.
+const NAMES_A_LISTING: usize = 8000;
 
 /// The driver makes its [`Self::calls`], and answers with [`Self::finish`] or with the first failure.
 #[derive(Clone, Debug, PartialEq)]
@@ -21,8 +25,8 @@ pub enum StoreJob {
     WriteIndex(String, Vec<PartList>),
     /// Reads this manifest's indexes, and gives a [`StoreOutput::Manifest`].
     Decode(Vec<u8>),
-    /// Lists several folders as one.
-    List(Vec<String>),
+    /// Looks for what a save needs, and gives a [`StoreOutput::Missing`].
+    Find(Arc<Needs>),
     /// Lists a folder, and gives a [`StoreOutput::Compared`].
     Compare(String, Box<Metadata>),
 }
@@ -40,6 +44,20 @@ pub struct Comparison {
     pub(crate) has_base: bool,
 }
 
+/// The files without which a save could not be restored.
+#[derive(Debug, PartialEq)]
+pub struct Needs {
+    /// The workspace's folder.
+    pub(crate) folder: String,
+    /// The checkpoint, with only its own layers.
+    pub(crate) written: Arc<SavedState>,
+    pub(crate) base: Option<Arc<SavedState>>,
+    /// The paths of the history and the indexes.
+    pub(crate) records: Vec<String>,
+    /// Whether it leaves out the parts that the save did not write itself.
+    pub(crate) trusts_older_parts: bool,
+}
+
 impl StoreJob {
     /// Whether this file is a manifest that takes a [`Self::Decode`].
     pub(crate) fn must_decode(file: &[u8]) -> bool {
@@ -54,7 +72,7 @@ impl StoreJob {
             Self::Decode(file) => {
                 Manifest::parse(file).iter().flat_map(Manifest::index_paths).map(StoreCall::Get).collect()
             }
-            Self::List(folders) => folders.iter().cloned().map(StoreCall::List).collect(),
+            Self::Find(needs) => needs.prefixes().into_iter().map(StoreCall::List).collect(),
             Self::Compare(folder, _) => vec![StoreCall::List(folder.clone())],
         }
     }
@@ -72,12 +90,12 @@ impl StoreJob {
                 });
                 decoded.map_or_else(StoreOutput::Unreadable, |decoded| StoreOutput::Manifest(decoded.into()))
             }
-            (Self::List(_), _) => {
+            (Self::Find(needs), _) => {
                 let paths = answers.into_iter().flat_map(|answer| match answer {
                     StoreOutput::Listed(paths) => paths,
                     other => unreachable!("a listing gave {other:?}"),
                 });
-                StoreOutput::Listed(paths.collect())
+                StoreOutput::Missing(needs.missing_from(&Vec::from_iter(paths)))
             }
             (Self::Compare(folder, metadata), [StoreOutput::Listed(paths)]) => {
                 StoreOutput::Compared(Arc::new(Comparison::new(&folder, std::mem::take(paths), &metadata)))
@@ -85,6 +103,46 @@ impl StoreJob {
             _ => answers.pop().expect("it has made one call"),
         }
     }
+}
+
+impl Needs {
+    fn paths(&self) -> Vec<String> {
+        let own = parts_of_save(&self.folder, self.written.serial);
+        let whole = self.written.stacked_on(self.base.as_ref().filter(|_| !self.trusts_older_parts));
+        let parts = whole.needed_parts().map(|(_, part)| &part.path);
+        let parts = parts.filter(|path| !self.trusts_older_parts || path.starts_with(&own));
+        parts.chain(&self.records).cloned().collect()
+    }
+
+    /// What to list.
+    fn prefixes(&self) -> Vec<String> {
+        if self.trusts_older_parts {
+            return vec![parts_of_save(&self.folder, self.written.serial), history_of(&self.folder)];
+        }
+        let paths = self.paths();
+        let mut folders: Vec<_> = paths.iter().filter_map(|path| Some(&path[..=path.rfind('/')?])).collect();
+        folders.sort();
+        cover(&folders).into_iter().map(Into::into).collect()
+    }
+
+    pub(crate) fn missing_from(&self, listed: &[String]) -> Vec<String> {
+        let (listed, mut paths) = (FxHashSet::from_iter(listed), self.paths());
+        paths.retain(|path| !listed.contains(path));
+        paths
+    }
+}
+
+/// Given the folder of each file, in order, prefixes that cover them all. Each is of one folder, or of at most [`NAMES_A_LISTING`] files.
+fn cover<'a>(folders: &[&'a str]) -> Vec<&'a str> {
+    let (Some(first), Some(last)) = (folders.first(), folders.last()) else { return Vec::new() };
+    let shared = first.bytes().zip(last.bytes()).take_while(|(one, other)| one == other).count();
+    if folders.len() <= NAMES_A_LISTING || first == last {
+        return vec![&first[..first.floor_char_boundary(shared)]];
+    }
+    folders
+        .chunk_by(|one, other| one.as_bytes().get(shared) == other.as_bytes().get(shared))
+        .flat_map(cover)
+        .collect()
 }
 
 impl Comparison {

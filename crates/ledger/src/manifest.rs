@@ -202,6 +202,11 @@ pub fn parts_of(folder: &str) -> String {
     format!("{}parts/", data_of(folder))
 }
 
+/// Where the parts of the save with this serial number go.
+pub fn parts_of_save(folder: &str, serial: Serial) -> String {
+    format!("{}{serial}/", parts_of(folder))
+}
+
 /// Where the parts of a workspace's first values go.
 pub fn initializers_of(folder: &str) -> String {
     format!("{}initializers/", data_of(folder))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stepwise_ledger::catalog::{Entry, SavedState, SavedVariable};
 use stepwise_ledger::compaction::Upkeep;
 use stepwise_ledger::layers::{Composition, Layer, Layers};
-use stepwise_ledger::manifest::{Serial, parts_of};
+use stepwise_ledger::manifest::{Serial, parts_of_save};
 use stepwise_ledger::saving::Cut;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::DamagedPart;
@@ -165,7 +165,7 @@ impl Orders<'_> {
             required.extend(rest.ranges().map(|rows| Rewrite { rows, is_dense: true }));
         }
         SaveOrder {
-            folder: folder_of(self.metadata, self.serial),
+            folder: parts_of_save(&self.metadata.folder, self.serial),
             prefix: format!("{}-{}-", shard.variable, shard.index),
             since: entry.saved,
             required,
@@ -182,11 +182,6 @@ impl Orders<'_> {
             share_of_machine: 1.0,
         }
     }
-}
-
-/// Where the parts of the save with this serial number go.
-pub fn folder_of(metadata: &Metadata, serial: Serial) -> String {
-    format!("{}{serial}/", parts_of(&metadata.folder))
 }
 
 /// The checkpoint that finished shard chores make, with only its own layers. It is interim until someone is to be told of it.

@@ -18,6 +18,7 @@ use super::keeps::Keeping;
 use super::store_watch::StoreWatch;
 use crate::io::{StoreCallId, StoreOutput};
 use crate::outbox::Caller;
+use crate::store_jobs::Needs;
 use crate::wait::Patience;
 
 /// Once a save has waited this long for those ahead of it, one checkpoint serves it and all those behind it.
@@ -56,11 +57,7 @@ pub(super) struct Save {
     pub began_at: Duration,
     /// How often it has found that the store lacked something, and has begun again.
     pub repairs: u32,
-    /// The folders that were last listed for it.
-    pub listed: Vec<String>,
-    /// The files of history that were in the store when it was last asked for a listing.
-    pub history: Vec<String>,
-    /// The audit of the manifests that was asked for then.
+    /// The audit of the manifests that was asked for when it last asked for a listing.
     pub audit: u64,
     /// What its earlier stages wrote, if it is a full save.
     pub earlier_bytes: u64,
@@ -81,7 +78,8 @@ pub(super) enum Stage {
 #[derive(Debug)]
 pub(super) enum Listing {
     Due,
-    Asked(StoreCallId),
+    Asked(StoreCallId, Arc<Needs>),
+    /// With the paths that are missing.
     Heard(Vec<String>),
 }
 
@@ -113,8 +111,6 @@ impl Save {
             stage: Stage::Waiting,
             began_at: now,
             repairs: 0,
-            listed: Vec::new(),
-            history: Vec::new(),
             audit: 0,
             earlier_bytes: 0,
         }
@@ -197,17 +193,21 @@ impl Saves {
     }
 
     pub fn awaits_store(&self, call: StoreCallId) -> bool {
-        matches!(self.queue.front(), Some(Save { stage: Stage::Checking(_, Listing::Asked(asked)), .. }) if *asked == call)
+        matches!(self.queue.front(), Some(Save { stage: Stage::Checking(_, Listing::Asked(asked, _)), .. }) if *asked == call)
     }
 
     pub fn heard_from_store(&mut self, outcome: Result<StoreOutput, String>, now: Duration) {
         let Some(Save { stage: Stage::Checking(_, listing), .. }) = self.queue.front_mut() else { return };
+        let Listing::Asked(_, needs) = &*listing else { return };
         *listing = match outcome {
-            Ok(StoreOutput::Listed(paths)) => {
+            Ok(answer) => {
                 self.store.note_success(0, now);
-                Listing::Heard(paths)
+                Listing::Heard(match answer {
+                    StoreOutput::Listed(paths) => needs.missing_from(&paths),
+                    StoreOutput::Missing(paths) => paths,
+                    other => unreachable!("a listing gave {other:?}"),
+                })
             }
-            Ok(other) => unreachable!("a listing gave {other:?}"),
             Err(why) => {
                 self.store.note_failure(why, now);
                 Listing::Due

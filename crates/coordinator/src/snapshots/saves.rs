@@ -7,36 +7,29 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
 use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::manifest::{Serial, data_of, history_of};
+use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::saving::{Cut, SavingEdit};
 use stepwise_program::TaskId;
-use stepwise_protocol::client::{Checkpoint, DamagedPart, Error, Reply, SaveProgress, SessionId};
+use stepwise_protocol::Ticket;
+use stepwise_protocol::client::{Checkpoint, Error, Reply, SaveProgress, SessionId};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{Ticket, VariableId, WorkspaceId};
 
-use super::chore_batches::cancel_saves_on_tasks;
 use super::keeps::{self, Keeping};
 use super::repairs::keep_dropped_variables;
 use super::save_orders::{self, Demand, Orders};
 use super::save_queue::{Listing, Purpose, Save, Stage};
 use super::store_watch::StoreWatch;
-use super::{Snapshots, Voided};
+use super::{Snapshots, save_checks};
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
-use crate::io::StoreCall;
-use crate::late_calls::is_small_folder;
 use crate::outbox::Caller;
 use crate::shards::Shards;
-use crate::store_jobs::StoreJob;
 use crate::wait::Wait;
 
 /// Each waiting save holds a pin, which costs the shards memory.
 const SAVES_WAITING: usize = 64;
-/// A save that no one waits for is given up once the store has been away for this long, since it too holds a pin.
-const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
 /// How often a save begins again because the store lacks something, before it fails.
 const MOST_REPAIRS: u32 = 2;
 /// How long each stage of a full save should take. Other saves wait for one stage at most.
@@ -171,12 +164,6 @@ impl Snapshots {
         self.saves.queue[0].patience.wait_or_fail(wait, cx)
     }
 
-    /// Gives up on what has waited too long for the store.
-    pub fn watch_store(&mut self, cx: &mut Context, durability: &mut WorkspaceDurability) {
-        self.report_store_outage(cx, durability);
-        self.forget_idle_full_save(cx);
-    }
-
     fn pop_first_save(&mut self, cx: &Context, durability: &mut WorkspaceDurability) -> Save {
         durability.note_garbage();
         if self.saves.store.outage().is_none() {
@@ -287,40 +274,24 @@ impl Snapshots {
                     }
                 }
                 Stage::Checking(written, listing @ Listing::Due) if self.saves.store.may_retry(cx.now) => {
-                    save.history = durability.record_paths(cx);
                     save.audit = cx.audit.request();
-                    let metadata = cx.metadata(self.id);
-                    let layers = written.variables.values().flat_map(|saved| saved.layers.iter());
-                    let is_small = is_small_folder(metadata, layers.map(|it| it.parts.len()).sum());
-                    // No later save can stand in for one that is named or that ends a loop, so that looks for everything.
-                    let trusts =
-                        save.keeping.is_none() && metadata.part_count() > cx.settings.most_listed_parts;
-                    let call = if Probe::OlderPartsTrusted.hit_if(trusts) {
-                        // Sweeps look for the older parts. Nothing else looks for the history and the indexes, without which
-                        // no checkpoint at all could be recovered.
-                        let own = save_orders::folder_of(metadata, written.serial);
-                        save.listed = vec![own, history_of(&metadata.folder)];
-                        StoreCall::Job(StoreJob::List(save.listed.clone()))
-                    } else {
-                        save.listed = vec![data_of(&metadata.folder)];
-                        StoreCall::List(data_of(&metadata.folder))
-                    };
-                    *listing = Listing::Asked(cx.read_store(Some(self.id), call, is_small));
+                    *listing =
+                        save_checks::look_for_needs(cx, self.id, durability, written, save.keeping.is_some());
                     return None;
                 }
-                Stage::Checking(_, Listing::Due | Listing::Asked(_)) => return None,
+                Stage::Checking(_, Listing::Due | Listing::Asked(..)) => return None,
                 Stage::Checking(..) if !cx.has_passed_audit(save.audit) => {
                     if let Some(why) = cx.audit.failure() {
                         self.saves.store.note_failure(why.into(), cx.now);
                     }
                     return None;
                 }
-                Stage::Checking(written, Listing::Heard(paths)) => {
-                    let (written, paths) = (written.clone(), std::mem::take(paths));
+                Stage::Checking(written, Listing::Heard(missing)) => {
+                    let (written, missing) = (written.clone(), std::mem::take(missing));
                     // A reshard gives up the old shards on the strength of its save, so it takes no second chance.
                     let is_last_try =
                         save.repairs == MOST_REPAIRS || matches!(save.purpose, Purpose::Reshard(_));
-                    match self.find_flaw(cx, durability, &written, &paths) {
+                    match save_checks::find_flaw(cx, self.id, durability, &written, &missing) {
                         None => match self.check_checkpoint(cx, durability, &written) {
                             Ok(()) => Stage::Checked(written),
                             Err(error) => return Some(Err(error)),
@@ -357,7 +328,7 @@ impl Snapshots {
         if let Save { keeping: Some(keeping), caller: Some(_), .. } = &self.saves.queue[0] {
             keeping.check(cx, self.id, written)?;
         }
-        check_size(cx, self.id, durability, written)
+        save_checks::check_size(cx, self.id, durability, written)
     }
 
     fn begin_writing(&mut self, cx: &mut Context, inherited: Option<Serial>) -> Stage {
@@ -391,70 +362,6 @@ impl Snapshots {
         Stage::Writing(serial, self.chore_batches.start(cx, self.id, shard_chores, save.patience))
     }
 
-    /// Says why a checkpoint could not be restored from a store that holds these `paths`, and notes any part that the
-    /// next try must do without.
-    ///
-    /// Rule: a save is acknowledged only if the store has all that it builds on.
-    fn find_flaw(
-        &mut self,
-        cx: &mut Context,
-        durability: &mut WorkspaceDurability,
-        written: &SavedState,
-        paths: &[String],
-    ) -> Option<String> {
-        let present: FxHashSet<_> = paths.iter().map(String::as_str).collect();
-        let history = std::mem::take(&mut self.saves.queue[0].history);
-        let listed = &self.saves.queue[0].listed;
-        let is_missing = |path: &str| listed.iter().any(|it| path.starts_with(it)) && !present.contains(path);
-        for path in history.iter().filter(|path| is_missing(path)) {
-            durability.rewrite_history(cx, path);
-        }
-        let state = cx.state(self.id);
-        let own_folder = save_orders::folder_of(&state.metadata, written.serial);
-        let may_find_older = !listed.contains(&own_folder) || !state.saving.damaged().is_empty();
-        let whole = written.stacked_on(state.metadata.base().filter(|_| may_find_older));
-        let (mut flaw, mut missing) = (None, Vec::new());
-        for (id, part) in whole.needed_parts() {
-            if let Some(damaged) = state.saving.damaged().get(&part.path) {
-                flaw = Some(damaged.reason.clone());
-            } else if is_missing(&part.path) {
-                let reason = format!(
-                    "the part {} is not in the checkpoint store. Every machine must see the same store",
-                    cx.ledger.file_of(&part.path)
-                );
-                flaw = Some(reason.clone());
-                if part.path.starts_with(&own_folder) {
-                    continue;
-                }
-                let (path, rows) = (part.path.clone(), part.span.clone());
-                missing.push(DamagedPart {
-                    path,
-                    variable: whole.variables[&id].declaration.variable.name.clone(),
-                    rows,
-                    reason,
-                });
-            }
-        }
-        if !missing.is_empty() {
-            cx.edit(self.id, Edit::Saving(SavingEdit::Damaged(missing)));
-        }
-        flaw
-    }
-
-    /// The first save starts again, and takes those behind it along to keep them in order.
-    fn move_saves_to_the_present(
-        &mut self,
-        cx: &mut Context,
-        durability: &mut WorkspaceDurability,
-        present: &[Ticket],
-    ) -> Stage {
-        let stage = std::mem::replace(&mut self.saves.queue[0].stage, Stage::Waiting);
-        self.abandon_stage(cx, durability, stage);
-        let cut = Cut::of(cx.state(self.id), present.to_vec());
-        self.saves.queue.iter_mut().for_each(|save| save.cut = cut.clone());
-        Stage::Waiting
-    }
-
     /// A full save goes to the back of the queue between its stages, so that other saves have their turns. But a stage
     /// that was far shorter than it should be has not used its turn, and the next follows at once.
     fn queue_next_stage(&mut self, cx: &Context, save: Save, present: &[Ticket]) {
@@ -473,126 +380,6 @@ impl Snapshots {
         self.saves
             .queue
             .insert(position, Save { user: save.user, earlier_bytes: save.earlier_bytes, ..next });
-    }
-
-    /// Has the shards drop their work. Whatever they wrote goes with the next sweep.
-    fn abandon_stage(&mut self, cx: &mut Context, durability: &mut WorkspaceDurability, stage: Stage) {
-        if let Stage::Writing(_, chore_batch) = stage {
-            self.chore_batches.cancel(cx, chore_batch);
-        }
-        if !matches!(stage, Stage::Waiting) {
-            cancel_saves_on_tasks(cx, self.id);
-            cx.edit(self.id, Edit::Saving(SavingEdit::Abandoned));
-            durability.note_garbage();
-            durability.note_change();
-        }
-    }
-
-    /// Answers the callers that a failing store has kept waiting for long enough. The save under way goes on.
-    fn report_store_outage(&mut self, cx: &mut Context, durability: &mut WorkspaceDurability) {
-        let Some((since, why)) = self.saves.store.outage().filter(|_| !self.saves.queue.is_empty()) else {
-            return;
-        };
-        let (now, patience) = (cx.now, cx.settings.patience);
-        let why = format!("the checkpoint store failed: {why}");
-        let is_overdue = |save: &Save| (now - since).min(save.patience.waited(now)) >= patience;
-        for save in self.saves.queue.iter_mut().filter(|save| is_overdue(save)) {
-            if let Some((_, caller)) = save.caller.take() {
-                Probe::SaveOutlivedCaller.hit();
-                let is_dropped = matches!(save.purpose, Purpose::Reshard(_));
-                let error = if is_dropped { Error::Checkpoint } else { Error::SaveUnfinished };
-                cx.out.refuse(caller, error(why.clone()));
-            }
-        }
-        // A full save waits for its next stage, but only one need do so.
-        let mut has_full = false;
-        self.drop_unawaited_saves(cx, durability, |save| match (&save.purpose, &save.stage) {
-            (Purpose::Reshard(_), _) | (Purpose::Checkpoint, Stage::Waiting) => true,
-            (Purpose::Full(_), _) if std::mem::replace(&mut has_full, true) => true,
-            _ => now - since >= LONGEST_OUTAGE,
-        });
-    }
-
-    /// Lets a variable be dropped, once no client waits for a save of it.
-    pub fn release_variable(
-        &mut self,
-        cx: &mut Context,
-        durability: &mut WorkspaceDurability,
-        variable: VariableId,
-        present: &[Ticket],
-    ) {
-        if let Some(first) = self.saves.queue.front()
-            && !matches!(first.stage, Stage::Waiting)
-            && first.cut.versions.contains_key(&variable)
-        {
-            self.move_saves_to_the_present(cx, durability, present);
-        }
-        self.saves.queue.iter_mut().for_each(|save| _ = save.cut.versions.remove(&variable));
-    }
-
-    /// Gives up the saves and scrubs of each user who `is_out`.
-    pub fn withdraw_requests(
-        &mut self,
-        cx: &mut Context,
-        durability: &mut WorkspaceDurability,
-        is_out: impl Fn(&Context, &str) -> bool,
-    ) {
-        self.scrubber.forget_callers(|user| is_out(cx, user));
-        let is_withdrawn =
-            |cx: &Context, save: &Save| save.user.as_ref().is_some_and(|user| is_out(cx, user));
-        while let Some(at) = self.saves.queue.iter().position(|save| is_withdrawn(cx, save)) {
-            let save = self.saves.queue.remove(at).expect("it was just found");
-            self.abandon_stage(cx, durability, save.stage);
-        }
-    }
-
-    /// Gives up the save that an earlier leader began, which may be anybody's. Whoever still wants it asks again.
-    pub fn withdraw_inherited_save(&mut self, cx: &mut Context, durability: &mut WorkspaceDurability) {
-        self.drop_unawaited_saves(cx, durability, |save| save.is_inherited);
-    }
-
-    fn drop_unawaited_saves(
-        &mut self,
-        cx: &mut Context,
-        durability: &mut WorkspaceDurability,
-        mut is_chosen: impl FnMut(&Save) -> bool,
-    ) {
-        for save in std::mem::take(&mut self.saves.queue) {
-            if save.caller.is_none() && is_chosen(&save) {
-                self.abandon_stage(cx, durability, save.stage);
-            } else {
-                self.saves.queue.push_back(save);
-            }
-        }
-    }
-
-    /// A full save that has failed or lost its leader can be taken up again, but not for ever.
-    fn forget_idle_full_save(&mut self, cx: &mut Context) {
-        if self.saves.queue.iter().any(|save| matches!(save.purpose, Purpose::Full(_))) {
-            self.saves.full_seen_at = cx.now;
-        } else if cx.state(self.id).saving.full_since().is_some()
-            && cx.now - self.saves.full_seen_at >= LONGEST_OUTAGE
-        {
-            cx.edit(self.id, Edit::Saving(SavingEdit::Full(None)));
-        }
-    }
-
-    /// Follows a rollback. A save of the very state that it brought back starts again.
-    pub(super) fn void_saves(&mut self, cx: &mut Context, is_loss: bool, present: &[Ticket]) -> Vec<Voided> {
-        let mut voided = Vec::new();
-        if !self.saves.queue.is_empty() {
-            cancel_saves_on_tasks(cx, self.id);
-        }
-        for mut save in std::mem::take(&mut self.saves.queue) {
-            let Some((session, caller)) = save.caller else { continue };
-            if !is_loss && save.cut.renew(cx.state(self.id), present.to_vec()) {
-                self.saves.queue.push_back(Save { stage: Stage::Waiting, ..save });
-            } else {
-                let error = Error::Checkpoint("the workspace rolled back during the save".into());
-                voided.push(Voided { session, caller, error });
-            }
-        }
-        voided
     }
 
     /// `written` has only its own layers.
@@ -642,24 +429,4 @@ impl Snapshots {
         }
         keeping.map_or(summary, |keeping| keeping.record(cx, self.id, durability))
     }
-}
-
-/// Rule: a save is acknowledged only if its manifest could be read back, and taken into a new log.
-fn check_size(
-    cx: &mut Context,
-    id: WorkspaceId,
-    durability: &mut WorkspaceDurability,
-    written: &SavedState,
-) -> Result<(), Error> {
-    let (keep, most_bytes) = (cx.settings.checkpoints_kept, cx.settings.manifest_bytes);
-    let Some(bytes) = cx.metadata(id).excess_after(written, keep, most_bytes) else { return Ok(()) };
-    if keeps::make_room(cx, id, durability, |metadata| {
-        metadata.excess_after(written, keep, most_bytes).is_none()
-    }) {
-        return Ok(());
-    }
-    Err(Error::Checkpoint(format!(
-        "the workspace would be too large to recover: the list of its checkpoints' variables and parts would take {bytes} bytes, and \
-         may take {most_bytes}. Have the masters keep fewer checkpoints (--checkpoints-kept), or drop some variables"
-    )))
 }

@@ -104,6 +104,23 @@ fn training_goes_on_meanwhile_and_no_shard_is_given_up() {
 }
 
 #[test]
+fn a_machine_with_the_only_copy_of_what_was_erased_is_awaited_though_another_has_room() {
+    let (mut world, mut client, _) = copied_over(CHANGES[0]);
+    world.pass(seconds(6));
+    let home =
+        super::long_turns::state(&mut world).metadata.variable("v").unwrap().1.homes[0].machine.index();
+    world.disconnect(home);
+    world.pass(10 * world.settings.shard_grace);
+    assert_eq!(super::long_turns::state(&mut world).metadata.generation().0, 0, "the shard was given up");
+    world.join(home);
+    world.put_back(world.store.clone());
+    world.pass(seconds(10));
+    world.reconnect(&mut client);
+    save_steps(&mut world, &mut client, &["c"]);
+    assert_eq!(recovered_history(&mut world), ["a", "b", "c"]);
+}
+
+#[test]
 fn a_shard_that_cannot_be_loaded_from_there_names_the_command_too() {
     let (mut world, mut client, _) = copied_over(CHANGES[0]);
     world.pass(seconds(6));

@@ -51,6 +51,8 @@ fn catalog(shards: usize, layers: usize) -> (World, Client, Step) {
     let paths = needed_paths(&mut world);
     world.store.extend(paths.into_iter().map(|path| (path, Vec::new())));
     (world.settings.most_inline_parts, world.settings.most_listed_parts) = (5 * shards, 40 * shards);
+    // These saves then count as small beside the catalog.
+    world.settings.listed_parts_a_part = 10;
     world.longest_turn = seconds(0);
     world.elect();
     open_with(&mut world, &mut client, &step);
@@ -161,6 +163,22 @@ fn a_sweep_finds_an_older_part_that_has_gone() {
 }
 
 #[test]
+fn a_save_of_a_job_that_trains_every_shard_never_builds_on_a_part_that_has_gone() {
+    let (mut world, mut client, step) = catalog(100, 100);
+    world.settings = Default::default();
+    world.elect();
+    open_with(&mut world, &mut client, &step);
+    train_and_save(&mut world, &mut client, 1);
+    let mut parts = state(&mut world).metadata.needed_parts();
+    let part = parts.find(|(_, part)| part.span == (50..51)).unwrap().1.path.clone();
+    drop(parts);
+    world.store.remove(&part);
+    world.run(&mut client, "last").unwrap();
+    assert!(matches!(world.call(&mut client, Request::Save), Ok(Reply::Saved(_))));
+    assert!(state(&mut world).metadata.base().unwrap().needed_parts().all(|(_, it)| it.path != part));
+}
+
+#[test]
 fn a_named_save_never_builds_on_a_part_that_has_gone() {
     let (mut world, mut client, _) = catalog(4, 30);
     let part = needed_paths(&mut world).pop().unwrap();
@@ -178,12 +196,18 @@ fn the_longest_turns_with_twelve_terabytes() {
     let report =
         |world: &mut World, what| println!("{what}: {:.0?}", std::mem::take(&mut world.longest_turn));
     let (mut world, mut client, step) = catalog(800, 157);
+    world.settings = Default::default();
+    world.elect();
+    open_with(&mut world, &mut client, &step);
     report(&mut world, "an election");
     for _ in 0..3 {
         train_and_save(&mut world, &mut client, 2);
         world.pass(seconds(1));
         report(&mut world, "saves");
     }
+    world.run(&mut client, "last").unwrap();
+    world.call(&mut client, Request::SaveKept { keep: Keep::Name("night".into()), full: false }).unwrap();
+    report(&mut world, "a named save");
     assert_eq!(world.call(&mut client, Request::Scrub), Ok(Reply::Scrubbed(Vec::new())));
     report(&mut world, "a scrub");
     expect_recovery(&mut world);

@@ -92,13 +92,18 @@ impl Listing {
             reason: reason(cx, &part.path),
         };
         let missing: Vec<_> = missing.into_values().map(describe).collect();
-        for parts in missing.chunks(PARTS_A_RECORD) {
-            cx.edit(id, Edit::Saving(SavingEdit::Damaged(parts.to_vec())));
-            cx.out.cut_record();
-        }
+        record_damage(cx, id, &missing);
         if !intact.is_empty() {
             cx.edit(id, Edit::Saving(SavingEdit::Intact(intact)));
         }
+    }
+}
+
+/// Notes in the log that these parts cannot be relied on.
+pub fn record_damage(cx: &mut Context, id: WorkspaceId, parts: &[DamagedPart]) {
+    for parts in parts.chunks(PARTS_A_RECORD) {
+        cx.edit(id, Edit::Saving(SavingEdit::Damaged(parts.to_vec())));
+        cx.out.cut_record();
     }
 }
 
