@@ -7,7 +7,7 @@
 //! Only a process with one thread can fork safely. So the forks are made first of all, before any credentials are read, and each waits to be
 //! told its command. A process that is started once they are used up, as a replacement is, executes the file afresh.
 //!
-//! Nothing may make a `HashMap` or a `RandomState` before the forks either, or they would all draw the same keys, and the same ids for parcels.
+//! The forks' main threads may draw the same keys for a `RandomState`, so whatever must be unique or secret there comes from the kernel.
 #![allow(unsafe_code)]
 
 use std::ffi::OsString;

@@ -3,7 +3,6 @@
 //! The threads that serve clients share the depot with the agent's own, so no piece takes any of that one's time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, Report};
@@ -26,7 +25,6 @@ struct Shelves {
     /// The answers that may still be in their tasks' memory, each with whether it has seen a tick.
     borrowed: BTreeMap<ParcelId, bool>,
     made: u64,
-    key: RandomState,
     is_repeatable: bool,
 }
 
@@ -42,7 +40,9 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Shelves {
     fn add(&mut self, kept: Kept) -> ParcelId {
         self.made = self.made.wrapping_add(1);
-        let id = ParcelId(if self.is_repeatable { self.made } else { self.key.hash_one(self.made) });
+        // The kernel draws each id, since agents that are forks of one process would share any generator in its memory.
+        let drawn = || getrandom::u64().expect("the system has no source of randomness");
+        let id = ParcelId(if self.is_repeatable { self.made } else { drawn() });
         self.borrowed.extend(matches!(kept, Kept::Answer(_)).then_some((id, false)));
         self.parcels.insert(id, Arc::new(Mutex::new(kept)));
         id
@@ -170,5 +170,32 @@ impl Depot {
     fn with<T>(&self, id: ParcelId, act: impl FnOnce(&mut Kept) -> Option<T>) -> Option<T> {
         let kept = lock(&self.0).parcels.get(&id)?.clone();
         act(&mut lock(&kept))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+
+    #[test]
+    #[allow(unsafe_code)]
+    fn forks_draw_different_ids_whatever_was_made_before_them() {
+        let mut shelves = Shelves::default();
+        let mut draw = || shelves.add(Kept::Answer(Vec::new())).0.to_le_bytes();
+        draw();
+        let (mut reader, mut writer) = std::io::pipe().unwrap();
+        // SAFETY: the child only allocates, which the C library keeps possible after a fork, and makes system calls.
+        let child = unsafe { libc::fork() };
+        if child == 0 {
+            let code = i32::from(writer.write_all(&draw()).is_err());
+            // SAFETY: this ends the child before it can return to the test's harness.
+            unsafe { libc::_exit(code) };
+        }
+        drop(writer);
+        let mut theirs = [0; 8];
+        reader.read_exact(&mut theirs).unwrap();
+        assert_ne!(draw(), theirs);
     }
 }
