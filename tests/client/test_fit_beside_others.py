@@ -200,6 +200,22 @@ def test_loops_that_share_a_variable_each_run_their_own_batches_again(cluster):
         assert session.read("total") == 40_040
 
 
+@pytest.mark.parametrize("run", ["night", "other"])
+@pytest.mark.parametrize("fault", [lose_the_shard, lose_the_log])
+def test_it_raises_for_the_batches_of_a_loop_that_has_stopped_early(cluster, session, fault, run):
+    def stop_early():
+        with cluster.session("shared", run) as other:
+            with pytest.raises(Crash):
+                sw.fit(adding(other, 1000), 9, 1, None, name="side", on_result=script({2: crash}))
+            # A new variable is confirmed only after a manifest, which then tells of the loop too.
+            other.read(sw.Graph().variable("spare", ()))
+
+    strike = striking(cluster, session, fault)
+    on_result = script({3: session.save, 4: lambda: in_a_thread(stop_early), 7: strike})
+    with pytest.raises(sw.StepsLost, match="not this loop's"):
+        sw.fit(adding(session, 1), 10, 1, None, on_result=on_result)
+
+
 def test_the_loop_goes_on_without_the_store_while_a_write_beside_it_is_not_confirmed(tmp_path):
     with (
         sw.local(1, 1, masters=3, store=tmp_path / "store") as cluster,

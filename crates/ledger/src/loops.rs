@@ -58,6 +58,11 @@ impl Loop {
         Self { prefix, session: None, is_shared: true, idle_saves: 0 }
     }
 
+    /// Whether its only session has stopped it. Its program may never resume it, as after stopping early.
+    pub fn is_interrupted(&self) -> bool {
+        self.session.is_none() && !self.is_shared
+    }
+
     fn has_batch(&self, request: &Request) -> bool {
         request.key.strip_prefix(&self.prefix).is_some_and(|index| index.parse::<u64>().is_ok())
     }
@@ -102,10 +107,15 @@ impl WorkspaceState {
             }
         } else {
             let session = (state == LoopState::Running).then_some(session);
-            unended.push(Loop { prefix: prefix.into(), session, is_shared, idle_saves: 0 });
+            let this = Loop { prefix: prefix.into(), session, is_shared, idle_saves: 0 };
+            let leaves_batches = this.is_interrupted() && unended.iter().any(|it| it.session.is_some());
+            unended.push(this);
             if unended.len() > MOST_LOOPS {
                 let oldest = unended.remove(0);
                 self.forget_loop(oldest.prefix);
+            }
+            if leaves_batches {
+                self.note_outside_write(self.metadata.head, None);
             }
         }
     }

@@ -1,8 +1,8 @@
 """The changes that other sessions make while a loop runs. It cannot repeat them, so it raises if one is lost.
 
 A loss lists keys, so a step counts as a change unless its key shows otherwise. It may be a claim, or a step
-of a loop that has not ended, which runs it again. Or it may have labels that name none of this loop's
-variables.
+of a loop that has neither ended nor raised, which runs it again. Or it may have labels that name none of this
+loop's variables.
 
 A loss that is not exact may list nothing. But the leader knows that a loop is under way, and so has had the
 store record any write beside it: see `ledger::loops`. If it has forgotten the loop, any such loss counts.

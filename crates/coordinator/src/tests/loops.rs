@@ -89,6 +89,21 @@ fn another_loops_unsaved_batches_count_once_it_has_ended() {
 }
 
 #[test]
+fn so_do_those_of_a_loop_that_is_interrupted_beside_a_running_one() {
+    for is_beside in [false, true] {
+        let (mut world, mut client, mut other) = looping();
+        if !is_beside {
+            tell(&mut world, &mut client, "run/fit0/", LoopState::Interrupted);
+        }
+        tell(&mut world, &mut other, "writer/fit0/", LoopState::Running);
+        world.run(&mut other, "writer/fit0/0").unwrap();
+        tell(&mut world, &mut other, "writer/fit0/", LoopState::Interrupted);
+        world.pass(seconds(2));
+        assert_eq!(lost_log_hides_write(&mut world), is_beside);
+    }
+}
+
+#[test]
 fn only_the_writer_waits_for_the_store_under_this_leader_and_the_next() {
     let (mut world, mut client, mut writer) = looping();
     world.store_is_hung = true;

@@ -107,7 +107,8 @@ impl Workspace {
             Request::Loops => {
                 access?;
                 let loops = &cx.metadata(self.id).loops;
-                let unended = loops.unended.iter().map(|it| it.prefix.clone()).collect();
+                let going_on = loops.unended.iter().filter(|it| !it.is_interrupted());
+                let unended = going_on.map(|it| it.prefix.clone()).collect();
                 let forgotten = loops.forgotten.iter().cloned().collect();
                 cx.out.reply(caller, Ok(Reply::Loops { unended, forgotten }));
             }

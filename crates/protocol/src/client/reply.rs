@@ -81,7 +81,7 @@ pub enum Reply {
     Beginning(Beginning),
     /// How the keys of a workspace's loops begin.
     Loops {
-        /// Those that are running, or may be resumed.
+        /// Those that are running, or whose programs have crashed.
         unended: Vec<String>,
         /// For a loop whose prefix begins with one of these, [`Loss::hides_write`] may be false though a write was lost.
         forgotten: Vec<String>,
