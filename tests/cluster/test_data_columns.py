@@ -340,6 +340,16 @@ def test_a_log_that_a_bucket_will_not_list_is_asked_for_by_name(bucket, log):
         read(bucket.url("logs/at=13"))
 
 
+def test_sparks_files_are_refused_if_the_bucket_hides_where_their_log_would_be(bucket):
+    name = f"team/clicks/day=1/part-00000-{UUID}.c000.snappy.parquet"
+    bucket.objects[name], bucket.listable = bucket.objects["logs/at=13/a.parquet"], "team/clicks/day=1"
+    with refused(r"may belong to a Delta Lake table.*team/clicks/_delta_log"):
+        read(bucket.url("team/clicks/day=1"))
+    assert read([bucket.url(name)]) == [1]
+    bucket.listable = "team/clicks"
+    assert read(bucket.url("team/clicks/day=1")) == read(bucket.url("team/clicks")) == [1]
+
+
 @pytest.mark.parametrize("status", [301, 400, 403])
 def test_a_wrong_region_or_an_expired_token_fails_the_step_and_is_not_an_outage(bucket, status):
     with sw.local(1, 1, read_roots=bucket.url("logs")) as cluster, cluster.session() as session:

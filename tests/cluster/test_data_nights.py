@@ -408,6 +408,27 @@ def test_nor_is_a_sorted_compaction_of_repetitive_rows_trained_on(tmp_path):
         assert session.read("seen").sum() == 20_000
 
 
+@pytest.mark.parametrize("how", ["left out by a pattern", "deleted during a pass"])
+def test_nor_if_its_part_is_still_there_or_went_before_it_came(tmp_path, how):
+    kept, merged, new, late = np.random.default_rng(0).integers(MOST_FILES * ROWS, size=(4, 10_000))
+    with sw.serial() as session:
+        pq.write_table(pa.table({"id": kept}), tmp_path / "day-0.parquet")
+        pq.write_table(pa.table({"id": merged}), part := tmp_path / "hour-0.parquet")
+        sw.fit(*night(session, tmp_path, 5000, only_new=True))
+        if how == "deleted during a pass":
+            pq.write_table(pa.table({"id": late}), tmp_path / "day-1.parquet")
+            sw.fit(*night(session, tmp_path, 5000, only_new=True), steps=1)
+            part.unlink()
+            sw.fit(*night(session, tmp_path, 5000, only_new=True))
+        pq.write_table(pa.table({"id": np.sort([*merged, *new])}), tmp_path / "day-2.parquet")
+        step, data = night(session, tmp_path / "day-*", 5000, only_new=True)
+        with pytest.raises(sw.InvalidRequest, match=r"day-2.parquet in place of 1 "):
+            sw.fit(step, data)
+        data.resume(session, already_read="day-2*")
+        pq.write_table(pa.table({"id": new[::2]}), tmp_path / "day-3.parquet")
+        assert sw.fit(*night(session, tmp_path / "day-*", 5000, only_new=True)).steps == 1
+
+
 @pytest.mark.parametrize("how", ["deleted", "no longer named"])
 def test_a_file_that_goes_is_accounted_for_once(session, folder, how):
     sw.fit(*night(session, [add(folder / "old", 0), add(folder / "new", 1)], only_new=True))

@@ -342,6 +342,9 @@ class Dataset:
         steps = last.steps if self._options.only_new else self.steps
         return max(0, steps - int(session.read(self.position)))
 
+    def _is_old(self, session: Session) -> bool:
+        return passes.is_old(self._last_pass(session))
+
     def _last_pass(self, session: Session) -> Pass:
         return Pass(*session.read(self._graph.variables[f"{self.name}/order"]).tolist())
 

@@ -98,13 +98,14 @@ def contents_of(footers: object, files: list[File]) -> int:
 
 def is_alike(last: Pass, this: Pass, compare_data: bool) -> bool:
     """Whether the files agree in all that is known of both."""
-    if _is_old(last):
+    if is_old(last):
         return last.order == this.order
     ignored = 0 if compare_data else _PART_BITS
     return last.contents >> ignored == this.contents >> ignored
 
 
-def _is_old(last: Pass) -> bool:
+def is_old(last: Pass) -> bool:
+    """Whether release 0.2 counted the position."""
     return last.contents >> 2 * _PART_BITS != _TAG
 
 
@@ -123,18 +124,22 @@ class _Past:
         if state and self.ledger:
             self._settle(self.ledger, state.position, math.inf if state.last.steps < 0 else state.last.steps)
         self.found = match(self.known, self.entries, [file.digest is not None for file in self.files])
-        self._missing = self._find_missing()
-        folders = set(map(hash_of, {path.rpartition("/")[0] for path in wanted.survey.present}))
-        self._gone = {index for index in self._missing if self.known[index].folder in folders}
-        """Those that are missing from a folder that has just been listed, or that the program lets go."""
+        self._missing = {index for index, it in enumerate(self.known) if it.rows}.difference(self.found)
+        """The known files that are not among the wanted."""
+        self._gone = self._find_gone()
+        """Those that have left a folder that has just been listed, or that the program lets go."""
 
-    def _find_missing(self) -> set[int]:
-        """The known files that have not just been listed."""
-        present, matched = self._wanted.survey.present, set(self.found)
-        unmatched = {index: it for index, it in enumerate(self.known) if it.rows and index not in matched}
+    def _find_gone(self) -> set[int]:
+        present = self._wanted.survey.present if self._missing else ()
+        folders = set(map(hash_of, {path.rpartition("/")[0] for path in present}))
         # What is at a wanted file's path has been written over.
-        paths = set(map(hash_of, present if unmatched else ())) - {it.path for it in self.entries}
-        return {index for index, it in unmatched.items() if it.path not in paths}
+        paths = set(map(hash_of, present)) - {it.path for it in self.entries}
+        missing = ((index, self.known[index]) for index in self._missing)
+        return {index for index, it in missing if it.folder in folders and it.path not in paths}
+
+    def keep_missing(self) -> None:
+        """Lets none go, since the file that they were merged into may be still to come."""
+        self._gone = set()
 
     def count_as_read(self, positions: Collection[int]) -> None:
         """Takes these wanted files for finished, and for all that is left of the missing ones."""
@@ -323,6 +328,8 @@ def _reviewed(past: _Past, already_read: Collection[int] | None) -> _Past:
 
 
 def _next_new_files(wanted: Wanted, past: _Past, is_vouched: bool) -> Plan:
+    if not is_vouched and not wanted.files_expire:
+        past.keep_missing()
     plan = _new_files(wanted, past, is_vouched)
     if not is_vouched:
         past.refuse_replaced()

@@ -1,7 +1,8 @@
 """Recognizes table formats that keep a log of their own.
 
 Such a table's folder also holds rows that were deleted, replaced or never committed, and only the log says
-which. So no file in one is read, however it was named.
+which. So no file in one is read, however it was named. Nor is a folder of Spark's files, if its bucket hides
+the place where their log would be.
 """
 
 from __future__ import annotations
@@ -34,6 +35,10 @@ _OWN_NAMES = {
     "a Hudi table": re.compile(r"/[0-9a-f-]{36}-\d+_\d+-\d+-\d+_\d{14,17}\.parquet$"),
 }
 """Formats that their files' names give away. The log may be in a database, or closed to this user."""
+_SPARKS = re.compile(r"/(part-\d{5}|\d+)-[0-9a-f-]{36}[^/]*$")
+"""Delta's writers name files as Spark does those of a plain folder."""
+_PARTITION = re.compile(r"/([^/]+=[^/]*|\w\w)$")
+"""A folder between a Delta table's root and its files. The short ones are its random prefixes."""
 _COMMIT = re.compile(r"(.*)/_(started|committed)_(\d+)")
 _PROBED_NAMES = 200
 """How many names are enough to tell what a folder is for."""
@@ -50,12 +55,23 @@ def find(reader: _core.Files, bucket: str, files: set[str], listed: set[str], wh
     unseen = [it for it in sorted(folders) if whole.isdisjoint(_upwards(it))]
     probes = [f"{folder}/{name}" for folder in unseen for name in _LOGS]
     with ThreadPoolExecutor(_THREADS) as pool:
-        probed = [path for found in pool.map(lambda it: _probe(reader, bucket, it), probes) for path in found]
-    for path in sorted({*listed, *probed}):
+        probed = dict(zip(probes, pool.map(lambda it: _probe(reader, bucket, it), probes), strict=True))
+    for path in sorted(listed.union(*filter(None, probed.values()))):
         if (log := _LOG.search(path)) and path[: log.start()] in folders:
             return _refusal(bucket + path[: log.start()], _LOGS[log[0].split("/")[1]][0])
     for folder in _unsettled(listed, folders):
         return _refusal(bucket + folder, "a folder with an unfinished or superseded Databricks commit")
+    # Files that were named one by one are the user's own choice of rows.
+    for folder in sorted({posixpath.dirname(it) for it in files & listed if _SPARKS.search(it)}):
+        for root in _upwards(folder):
+            if probed.get(f"{root}/_delta_log", []) is None:
+                return (
+                    f"{bucket}{folder} may belong to a Delta Lake table, whose files hold deleted rows too, "
+                    f"and the bucket does not let this client list {bucket}{root}/_delta_log to find out. "
+                    "Have that allowed, or if they are plain files, give the list of their addresses"
+                )
+            if not _PARTITION.search(root):
+                break
     return None
 
 
@@ -65,7 +81,8 @@ def _upwards(folder: str) -> Iterator[str]:
     return ("/".join(parts[:count]) for count in range(len(parts), 0, -1))
 
 
-def _probe(reader: _core.Files, bucket: str, folder: str) -> list[str]:
+def _probe(reader: _core.Files, bucket: str, folder: str) -> list[str] | None:
+    """What a log's folder holds, or None if the bucket will not say."""
     try:
         return [f"{folder}/{name}" for name in reader.list(bucket + folder, _PROBED_NAMES) or []]
     except TimeoutError:
@@ -75,7 +92,7 @@ def _probe(reader: _core.Files, bucket: str, folder: str) -> list[str]:
         if not bucket:
             return [f"{folder}/"] if os.path.isdir(folder) else []
     names = _FIXED_NAMES.get(posixpath.basename(folder), ())
-    return [f"{folder}/{name}" for name in names if _is_readable(reader, bucket + folder, name)]
+    return [f"{folder}/{name}" for name in names if _is_readable(reader, bucket + folder, name)] or None
 
 
 def _is_readable(reader: _core.Files, folder: str, name: str) -> bool:
