@@ -406,6 +406,28 @@ def test_nor_may_two_features_that_the_graph_hashes(are_slices):
             look_up(10, 20)
 
 
+def test_a_table_from_before_ids_could_be_reserved_may_not_reserve_any(files):
+    pq.write_table(pa.table({"id": np.arange(8)}), path := files / "reserving.parquet")
+
+    def look_up(reserve):
+        graph, columns = sw.Graph(), {"id": sw.data.hashed(20, reserve=reserve)}
+        batch = sw.data.parquet(graph, "train", path, columns, 2).batch()
+        session.compile(graph.variable("table", (20, 2))[batch["id"]]).run()
+
+    with sw.serial("reserving") as session:
+        look_up(0)
+        # Release 0.2 kept no record, and had a plain hash of the files' contents.
+        session.write("train/order", [12345], rows=[1])
+        session.drop("table/hashed")
+        session._notes.drops.clear()
+        for _ in range(2):
+            with pytest.raises(sw.GraphError, match=r"rows are for sw.data.hashed\(20, reserve=0\)"):
+                look_up(1)
+        look_up(0)
+        session.drop("table/hashed")
+        look_up(1)
+
+
 def test_a_table_whose_features_have_no_records_gets_them(nights, files):
     hashed_lookups(session := nights[0], files, [20, 10])
     for name in [it.name for it in session.variables() if it.name.startswith("table/hashed/")]:

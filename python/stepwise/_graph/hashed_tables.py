@@ -102,6 +102,7 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
     for name in sorted(it for it in held if it.rpartition("/")[0] in absent):
         session.drop(name)
         held.remove(name)
+    _record_unreserved(session, graph, {name: tables[name] for name in sorted(absent)}, held)
     features: dict[str, _Record] = {}
     for name, recorded in _compare(session, graph, tables, held).items():
         if len(recorded) > 1:
@@ -115,6 +116,18 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
             if info.name in features and info.name not in held:
                 session._drop(info.name)
         raise
+
+
+def _record_unreserved(session: Session, graph: Graph, absent: dict[str, _Record], held: set[str]) -> None:
+    """Makes the records of tables that would reserve ids, if release 0.2 last ran here. It reserved none."""
+    drops = session._notes.drops
+    before = {
+        name: it._replace(hashes=sorted({each._replace(reserve=0) for each in it.hashes}))
+        for name, it in absent.items()
+        if any(each.reserve for each in it.hashes) and drops.isdisjoint([name, it.table.name])
+    }
+    if before and any(data.position.name in held and data._is_old(session) for data in graph._datasets):
+        held.update(_compare(session, graph, before, held))
 
 
 def _fitting(table: Variable, hashes: set[Hash]) -> list[Hash]:
