@@ -47,10 +47,9 @@ def run(fetch, feeds):
     ],
 )
 def test_outputs_and_gradients_are_pytorchs(name, varying):
-    expected, model = (
-        dict(np.load(FIXTURES / f"{name}.npz")),
-        sw.onnx.load(FIXTURES / f"{name}.onnx", shards=2, without_detach="optimized" in name),
-    )
+    word = {"without_detach" if "optimized" in name else "trainable": True}
+    expected = dict(np.load(FIXTURES / f"{name}.npz"))
+    model = sw.onnx.load(FIXTURES / f"{name}.onnx", shards=2, **word)
     feeds, direction = {"ids": expected.pop("ids")}, expected.pop("direction")
     ids = sw.Graph().input("ids", (None, None) if varying else feeds["ids"].shape, "int64")
     output = model(ids) if "towers" in name or "bags" in name else sw.replicate(model, 3)(ids)

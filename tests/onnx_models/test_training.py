@@ -70,6 +70,8 @@ def test_a_refused_gradient_is_refused_by_grad_too_and_a_head_still_trains_on_th
 
 def test_training_needs_the_users_word_even_beside_other_variables():
     with pytest.raises(sw.GraphError, match=r"will not train 'items\.weight'.*trainable=True"):
+        gradients(FIXTURES / "traps.onnx", without_detach=True)
+    with pytest.raises(sw.GraphError, match=r"no_gradient.*frozen.*hook.*trainable=True"):
         gradients(FIXTURES / "traps.onnx")
     assert not any(change.any() for change in gradients(FIXTURES / "traps.onnx", trainable=False).values())
 

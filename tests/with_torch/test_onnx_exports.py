@@ -65,7 +65,7 @@ def test_gradients_at_bounds_and_ties_are_pytorchs(function):
     leaves, g = [column.clone().requires_grad_() for column in columns], sw.Graph()
     exported = torch.onnx.export(Function(function).eval(), tuple(leaves), dynamo=True, optimize=False)
     inputs, expected = [g.constant(column.numpy()) for column in columns], function(*leaves)
-    output = sw.onnx.load(exported.model_proto)(*inputs)
+    output = sw.onnx.load(exported.model_proto, trainable=False)(*inputs)
     actual = run([output, *sw.grad(output.sum(), inputs)])
     gradients = torch.autograd.grad(expected.sum(), leaves)
     np.testing.assert_allclose(actual, torch.stack([expected.detach(), *gradients]), atol=1e-5)
@@ -102,7 +102,10 @@ def test_cross_entropy_of_a_saturated_sigmoid_has_pytorchs_gradient(optimize):
     leaf = torch.tensor([-200.0, -200, 20, 20, 1, 1], requires_grad=True)
     exported = torch.onnx.export(Function(function).eval(), (leaf,), optimize=optimize)
     x = sw.Graph().constant(leaf.detach().numpy())
-    output, expected = sw.onnx.load(exported.model_proto, without_detach=optimize)(x), function(leaf)
+    output, expected = (
+        sw.onnx.load(exported.model_proto, trainable=False, without_detach=optimize)(x),
+        function(leaf),
+    )
     expected.sum().backward()
     actual = run([output, sw.grad(output.sum(), x)])
     np.testing.assert_allclose(actual, torch.stack([expected.detach(), leaf.grad]), rtol=1e-5, atol=1e-5)
@@ -115,7 +118,9 @@ def test_an_amax_on_the_same_line_as_max_pooling_still_shares_its_gradient():
 
     exported = torch.onnx.export(Both().eval(), (torch.ones(1, 1, 2),), dynamo=True, optimize=False)
     x = sw.Graph().constant([[[1.0, 1.0]]])
-    assert run(sw.grad(sw.onnx.load(exported.model_proto)(x).sum(), x)).tolist() == [[[2, 1]]]
+    assert run(sw.grad(sw.onnx.load(exported.model_proto, trainable=False)(x).sum(), x)).tolist() == [
+        [[2, 1]]
+    ]
 
 
 @pytest.mark.parametrize(
@@ -142,7 +147,9 @@ def test_an_amax_that_its_line_names_shares_its_gradient():
 
     exported = torch.onnx.export(Named().eval(), (torch.ones(1, 1, 2),), optimize=False)
     x = sw.Graph().constant([[[1.0, 1.0]]])
-    assert run(sw.grad(sw.onnx.load(exported.model_proto)(x).sum(), x)).tolist() == [[[0.5, 0.5]]]
+    assert run(sw.grad(sw.onnx.load(exported.model_proto, trainable=False)(x).sum(), x)).tolist() == [
+        [[0.5, 0.5]]
+    ]
 
 
 @pytest.mark.parametrize("forward", [lambda x: x, lambda x: x.view_as(x), torch.round])
@@ -235,13 +242,13 @@ class DetachedInPlace(Base):
 
 
 def gradient_of(module, x):
-    model = sw.onnx.load(torch.onnx.export(module.eval(), (x,), optimize=False).model_proto)
+    model = sw.onnx.load(torch.onnx.export(module.eval(), (x,), optimize=False).model_proto, trainable=False)
     given = sw.Graph().constant(x.detach().numpy())
     return run(sw.grad(model(given).sum(), given))
 
 
 @pytest.mark.parametrize("kind", [Derived, Attending, ScaledByAnItem])
-def test_an_ordinary_module_has_pytorchs_gradient_with_no_word_from_the_user(kind):
+def test_an_ordinary_module_has_pytorchs_gradient_with_no_word_but_trainable(kind):
     module, x = kind(), torch.linspace(-1, 2, 20).view(5, 4).requires_grad_()
     np.testing.assert_allclose(gradient_of(module, x), *torch.autograd.grad(module(x).sum(), x), atol=1e-4)
 
@@ -259,3 +266,26 @@ def test_so_has_bert():
 def test_a_lost_gradient_that_only_a_line_shows_is_refused(kind):
     with pytest.raises(sw.GraphError, match=r"autograd\.Function|calls detach_"):
         gradient_of(kind(), torch.ones(5, 4))
+
+
+@pytest.mark.parametrize(
+    "change", [lambda weight: weight.requires_grad_(False), lambda weight: weight.register_hook(torch.neg)]
+)
+def test_what_leaves_no_trace_in_the_file_has_no_gradient_by_default(change):
+    module, files = Derived().eval(), []
+    for _ in range(2):
+        files.append(torch.onnx.export(module, (torch.ones(5, 4),), optimize=False).model_proto)
+        change(module.layer.weight)
+    assert files[0].SerializeToString() == files[1].SerializeToString()
+    model = sw.onnx.load(files[1])
+    loss = model(sw.Graph().input("x", (5, 4))).sum()
+    with pytest.raises(sw.GraphError, match=r"frozen.*hook.*trainable="):
+        sw.grad(loss, model.variables["layer.weight"])
+
+
+@pytest.mark.parametrize("hooked", ["", "0", "0.layer", "1"])
+def test_a_modules_backward_hook_is_refused(hooked):
+    module = torch.nn.Sequential(Derived(), torch.nn.Linear(4, 4))
+    module.get_submodule(hooked).register_full_backward_hook(lambda _, given, __: (-given[0],))
+    with pytest.raises(sw.GraphError, match="backward hook"):
+        gradient_of(module, torch.ones(5, 4))

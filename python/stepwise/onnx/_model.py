@@ -47,8 +47,9 @@ def load(
             table gets one for every 32 MiB. A table is a weight whose rows a `Gather` picks. Only those rows
             are read and updated, unless the model also uses it whole.
         trainable: The weights that optimizers train. ONNX does not say which are frozen, so until this is
-            given an optimizer refuses them all. True means those that PyTorch's exporter marked as
-            parameters; or, with no marks, all floats but scalars, infinite masks and running statistics.
+            given an optimizer refuses them all, as `sw.grad` does an exported model. True means those that
+            PyTorch's exporter marked as parameters, frozen or not; or, with no marks, all floats but
+            scalars, infinite masks and running statistics.
             Whatever is given, a gradient that the file cannot vouch for is refused.
         padding_idx: For tables by name, the row that gets no gradient. Needed only if the file does not say.
         frozen_batch_norm: Allows training around `BatchNormalization` whose statistics stay as they are.
@@ -118,6 +119,8 @@ class Model:
         found = lost_gradients(proto, training.without_detach)
         if trainable:
             found += lost_weights(proto, trainable is not True, training.frozen_batch_norm)
+        if self._needs_word and proto.producer_name and not (training.without_detach or found):
+            found.append(NEEDS_WORD)
         self._refusal = "; ".join(found)
         self._weights = [
             name

@@ -17,9 +17,9 @@ from stepwise.onnx._support import walk
 from stepwise.onnx._weights import FOLDED_FROM, SIGNATURE, note
 
 NEEDS_WORD = (
-    "an ONNX file does not say which weights are frozen or tied, nor what was done to gradients outside the "
-    "calls that it records. For a PyTorch model use sw.torch.load, which sees all of that. Otherwise tell "
-    "sw.onnx.load what to train: trainable=True, a list of weights, or False to keep it frozen"
+    "an ONNX file does not say which weights are frozen or tied, nor whether a hook, inference_mode or "
+    "detach_() changed a gradient. If none did, tell sw.onnx.load what to train: trainable=True for every "
+    "weight, even a frozen one; a list of weights; or False for none"
 )
 
 _CALL = "pkg.torch.onnx.fx_node"
@@ -155,22 +155,23 @@ def doubt_about(node: NodeProto, keeps_shape: bool, unwritten: Collection[str]) 
         )
     # An `autograd.Function` shows as a `forward` that is no module's, or else as a view that nobody wrote.
     function, arguments = call_of(node)
+    files = re.findall(r'File "([^"]*)"', lines)
     is_unwritten_view = (
         keeps_shape
         and function == "view.default"
         and "-1" not in " ".join(arguments)
         and note(node, _CALL) in unwritten
-        and not "".join(modules[-1:]).startswith("torch.nn.")
+        and not _is_in_a_layer(modules, files)
     )
     own_modules = [name for name in modules if not name.startswith("torch.nn.")]
-    own_forwards = [file for file in re.findall(r'File "([^"]*)"', lines) if not _TORCHS_FILE.search(file)]
+    own_forwards = [file for file in files if not _TORCHS_FILE.search(file)]
     # A module's `forward` that is called by name, as through `super()`, is not among the modules.
     by_name = sum(".forward(" in line and not _OTHER_CALL.search(line) for line in lines.split("\n")[:-1])
     has_other_forward = bool(modules) and len(own_forwards) > len(own_modules) + by_name
     if is_unwritten_view or has_other_forward or ".apply(" in lines:
         return (
-            f"the node {node.name!r} may be from an autograd.Function, whose backward is not in the file: "
-            f"{_UNLESS_NONE}"
+            f"the node {node.name!r} may be from an autograd.Function or a backward hook, whose gradient is "
+            f"not in the file: {_UNLESS_NONE}"
         )
     if call := _LEAVES_NO_NODE.search(lines):
         return (
@@ -178,6 +179,13 @@ def doubt_about(node: NodeProto, keeps_shape: bool, unwritten: Collection[str]) 
             f"detach, or {_UNLESS_NONE}"
         )
     return None
+
+
+def _is_in_a_layer(modules: list[str], files: list[str]) -> bool:
+    """Whether a call is from the `forward` of a layer of PyTorch's. A backward hook's are outside it."""
+    if not "".join(modules[-1:]).startswith("torch.nn.") or not _TORCHS_FILE.search("".join(files[-1:])):
+        return False
+    return len(files) >= len(modules) or "".join(files).endswith(f"{modules[-1].split('.')[-2]}.py")
 
 
 def _dropped_arguments(nodes: list[NodeProto]) -> list[str]:
