@@ -534,6 +534,11 @@ def resampled(x):
         (resampled, {1}),
         (lambda x: x.sum(1, keepdim=True).squeeze().sigmoid(), set()),
         (lambda x: x[:, None].squeeze().softmax(-1), set()),
+        (lambda x: F.linear(x[:, None].squeeze(), torch.eye(4), torch.ones(4)).relu().sum(-1), set()),
+        (lambda x: F.normalize(F.layer_norm(x[:, None].squeeze(), [4]), dim=-1), set()),
+        (lambda x: F.binary_cross_entropy_with_logits(x[:, :1].squeeze(), x[:, 3:].squeeze()), set()),
+        (lambda x: (x[:, :1].squeeze() - x[:, 1]).square().mean(), set()),
+        (lambda x: torch.stack([x[:, :1].squeeze(), x[:, 3:].squeeze()], -1).softmax(-1), set()),
         (lambda x: (x[:, :1] + torch.randint(9, (len(x), 1)) // 9).squeeze(), set()),
     ],
 )
@@ -547,6 +552,27 @@ def test_a_short_length_that_pytorch_itself_treats_apart_fails_the_step_just_if_
                 step.run({"x": x})
         else:
             np.testing.assert_allclose(step.run({"x": x}).value.squeeze(), function(x).squeeze(), atol=1e-5)
+
+
+@pytest.mark.parametrize("skipped", [0, 1])
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x, ids: x.squeeze().softmax(0).reshape(-1, 4)[ids > 100].sum(),
+        lambda x, ids: (x.squeeze().abs().cumsum(0) / 5).floor().sum(),
+        lambda x, ids: (ids.squeeze().cumsum(0) > 300).sum() + x.sum(),
+        lambda x, ids: (ids > 100).squeeze().cumsum(0).sum() + x.sum(),
+        lambda x, ids: (x.abs() / 2 / x.squeeze().size(0)).floor().sum(),
+    ],
+)
+def test_made_up_values_do_not_hide_what_one_row_changes(function, skipped):
+    g, module = sw.Graph(), Function(lambda x, ids: function(x[skipped:], ids[skipped:]))
+    model = sw.torch.load(module, (torch.ones(8, 4), torch.full((8, 4), 200)), g)
+    step = sw.serial().compile(model(g.input("x", (None, 4)), g.input("ids", (None, 4), "int64")))
+    x, ids = 10 * torch.rand(4, 4), torch.full((4, 4), 200)
+    np.testing.assert_allclose(step.run({"x": x, "ids": ids}).value, module(x, ids), rtol=1e-5)
+    with pytest.raises(sw.StepFailed, match="lengths"):
+        step.run({"x": x[: skipped + 1], "ids": ids[: skipped + 1]})
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """A module whose results depend on state in plain Python is refused. Records and caches go on working."""
 
 import collections
+import contextlib
 import ctypes
 import dataclasses
 import datetime
@@ -515,3 +516,21 @@ def test_a_large_array_may_be_read_and_a_queue_may_be_filled():
 
     kept = {"table": np.arange(3 << 20), "news": queue.Queue(), "has_news": threading.Condition()}
     assert_trains_as_in_pytorch(lambda: Around(middle, lambda self: vars(self).update(kept)))
+
+
+@pytest.mark.parametrize("is_asked", [False, True])
+def test_a_librarys_own_state_matters_only_if_its_code_runs(is_asked):
+    library = {"__name__": "locks", "_STATE": types.SimpleNamespace(gate=queue.Queue())}
+    exec(compile("def state(): return _STATE", "site-packages/locks.py", "exec"), library)
+
+    class Gated(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.gate, self.state = nn.Parameter(torch.ones(4)), library["state"]
+
+        def forward(self, x):
+            return -x if is_asked and self.state().gate.empty() else x * self.gate
+
+    refusal = pytest.raises(sw.torch.UnsupportedModel, match=r"_STATE\.gate")
+    with refusal if is_asked else contextlib.nullcontext():
+        sw.torch.load(Gated(), torch.ones(2, 4), sw.Graph())

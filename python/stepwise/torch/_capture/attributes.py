@@ -23,6 +23,7 @@ import torch
 from torch._subclasses.fake_tensor import is_fake
 from torch.utils._pytree import tree_leaves
 
+from stepwise.torch._capture.frames import is_installed
 from stepwise.torch._capture.script import held_by
 from stepwise.torch._capture.unseen import Unseen
 
@@ -163,6 +164,7 @@ class Attributes:
         while self._shared:
             self._visit_object(*self._shared.pop())
             self._walk()
+        self.unseen.library_globals -= {*vars(module), *dict(module.named_children())}
 
     def changes(self, mentioned: Collection[str]) -> Changes:
         """What a call has changed, given the names that its code has `mentioned`.
@@ -316,6 +318,8 @@ class Attributes:
         for scope in scopes:
             for name in filter(scope.__contains__, names):
                 self._hold_once((id(scope), name), _global(name, scope))
+                if is_installed(code, scope):
+                    self.unseen.library_globals.add(name)
 
     def _hold_once(self, place: tuple[int, str], holder: _Holder) -> None:
         if place not in self._seen:

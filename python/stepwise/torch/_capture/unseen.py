@@ -27,6 +27,8 @@ class Unseen:
 
     def __init__(self) -> None:
         self.arrays: list[tuple[str, np.ndarray]] = []
+        self.library_globals: set[str] = set()
+        """The names of installed packages' globals. What one leads to is used only if some code names it."""
         self._iterators: list[str] = []
         self._objects: list[str] = []
 
@@ -44,9 +46,13 @@ class Unseen:
     def used(self, mentioned: Collection[str], consulted: Collection[str], before: list[int]) -> list[str]:
         """Those that may differ for a later call. `before` has the arrays' checksums from before this one."""
         sums = zip(self.arrays, before, self.checksums(), strict=True)
-        return [
+        idle = self.library_globals.difference(mentioned)
+        named = [
             *(name for name in self._iterators if _last_name(name) in mentioned),
             *(name for name in self._objects if _last_name(name) in consulted),
+        ]
+        return [
+            *(name for name in named if name.partition(".")[0] not in idle),
             *(name for (name, _), old, new in sums if old != new),
         ]
 

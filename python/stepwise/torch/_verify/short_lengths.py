@@ -3,6 +3,9 @@
 PyTorch's own functions rely on that and leave no record. So each call that the module made is repeated on
 short shapes. If one gives another shape, the module is traced for that length, and both programs are run:
 their forms nearly always differ, but their results need not, as when a module ends in `squeeze()`.
+
+Made-up values can hide a difference, so equal results are not enough. The programs must also work along the
+same axes, and give the same operands to every operation that could hide one.
 """
 
 from __future__ import annotations
@@ -12,6 +15,7 @@ import contextvars
 import itertools
 import math
 import re
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -25,16 +29,18 @@ from stepwise.torch._capture.arguments import Spec
 from stepwise.torch._capture.convert import length_of
 from stepwise.torch._capture.shapes import Shaped, TracedCall, map_leaves, shapes_in
 from stepwise.torch._capture.untraced import pytorch_raises
-from stepwise.torch._program import Expression, Program, Ref, Type, UnsupportedModel, evaluate, refs_in
+from stepwise.torch._program import Expression, Node, Program, Ref, Type, UnsupportedModel, evaluate, refs_in
 from stepwise.torch._translate.rules import Context
 from stepwise.torch._translate.rules.embeddings import TABLE_OPERATIONS
 from stepwise.torch._translate.translator import translate
-from stepwise.torch._verify.inputs import placeholders
+from stepwise.torch._verify.inputs import lengths_in, placeholders
 from stepwise.torch._weights import Weight, dtype_name, to_array
 
 _LOOKUPS = (*TABLE_OPERATIONS, "aten.index.Tensor", "aten.index_select.default", "aten.sym_size.int")
-# These can hide a difference between their operands, for some values.
-_GATES = re.compile(r"aten\.(where|mul|relu|clamp\w*|maximum|minimum|[gl][te]|eq|ne)\..*")
+_LAYOUTS = r"alias|cat|clone|expand|permute|select|slice|squeeze|unsqueeze|view|sym_\w+|_assert\w+"
+# Programs that agree use these differently. Any other operation is a gate, which may hide a difference.
+_TRANSPARENT = re.compile(rf"aten\.({_LAYOUTS}|add|addmm|bmm|index|index_select|item|mm|sum)\..*")
+_LAYOUT = re.compile(rf"aten\.({_LAYOUTS})\..*")
 # The lengths at which a slice such as `x[1:]`, `x[::2]` or `x[3:]` may have one element.
 _SLICED_TO_ONE = range(2, 6)
 # Programs are not run if the weights that they use whole have more elements than this.
@@ -153,6 +159,9 @@ def agree(
     general: Program, exact: Program, arguments: Any, specs: Sequence[Spec], weights: Mapping[str, Weight]
 ) -> bool:
     """Whether two programs are seen to give the same numbers, for made-up weights and inputs."""
+    (named, worked), (exact_named, exact_worked) = _axes(general, specs), _axes(exact, specs)
+    if not (named <= exact_worked and exact_named <= worked):
+        return False
     general, exact = _showing_gates(general), _showing_gates(exact)
     # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
     return contextvars.Context().run(_agree, general, exact, arguments, specs, weights)
@@ -160,9 +169,43 @@ def agree(
 
 def _showing_gates(program: Program) -> Program:
     """Also returns what goes into each gate, since the made-up values may all fall on one of its sides."""
-    floats = {it.name for it in program.nodes if isinstance(it.result, Type) and "float" in it.result.dtype}
-    operands = refs_in([node.args for node in program.nodes if _GATES.fullmatch(node.op)])
-    return program._replace(outputs=[*program.outputs, *(Ref(name) for name in operands if name in floats)])
+    tensors = {it.name: it.result for it in program.nodes if isinstance(it.result, Type)}
+    masks = {name for name, ty in (tensors | program.inputs).items() if ty.dtype == "bool"}
+
+    def is_gate(node: Node) -> bool:
+        selects = node.op == "aten.index.Tensor" and not masks.isdisjoint(refs_in(node.args[1]))
+        return selects or not _TRANSPARENT.fullmatch(node.op)
+
+    operands = refs_in([node.args for node in filter(is_gate, program.nodes)])
+    return program._replace(outputs=[*program.outputs, *(Ref(name) for name in operands if name in tensors)])
+
+
+def _axes(program: Program, specs: Sequence[Spec]) -> tuple[Counter[Any], Counter[Any]]:
+    """The axes that operations name, and all that they work along, which a sum of everything does not name.
+
+    An axis goes by its operation, its length and the product of those before it. One of length 1 is left out.
+    """
+    lengths = lengths_in(program, [spec.shape for spec in specs])
+    types: dict[str, Any] = program.inputs | {node.name: node.result for node in program.nodes}
+    named, worked = Counter[Any](), Counter[Any]()
+    for node in program.nodes:
+        operand = types.get(next(iter(refs_in(node.args)), ""))
+        if not isinstance(operand, Type) or not node.op.startswith("aten.") or _LAYOUT.fullmatch(node.op):
+            continue
+        _, name, overload = node.op.split(".")
+        schema = getattr(getattr(torch.ops.aten, name), overload)._schema
+        given = dict(zip((it.name for it in schema.arguments), node.args, strict=False))
+        # A length that depends on the data counts for 1, as it is when one row is selected.
+        shape = [1 if (n := evaluate(it, lengths)) is None else n for it in operand.shape]
+        if "dim" not in given or not shape or 0 in shape:
+            continue
+        axes = [given["dim"]] if isinstance(given["dim"], int) else given["dim"]
+        found = [
+            (name, shape[at], math.prod(shape[:at])) for at in axes or range(len(shape)) if shape[at] > 1
+        ]
+        worked.update(found)
+        named.update(found if axes else ())
+    return named, worked
 
 
 def _agree(
