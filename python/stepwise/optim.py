@@ -10,17 +10,24 @@ but a step in which both would update it is refused: add the losses, and minimiz
 
 from __future__ import annotations
 
+import contextvars
+import copy
+import functools
 import math
+import numbers
+import zlib
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, SupportsFloat
 
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph import replicas
+from stepwise._graph import conditions, delays, replicas
+from stepwise._graph.arguments import as_int
 from stepwise._graph.habits import refuse_foreign_keywords
+from stepwise._graph.nodes import Scope, setting
 from stepwise._graph.origin import graph_error
 
 __all__ = [
@@ -76,6 +83,31 @@ class Rows:
         if variable.name in self._put_off:
             value = self._put_off.pop(variable.name) + value
         return variable.add(value) if self.ids is None else variable.scatter_add(self.ids, value)
+
+
+@dataclass
+class _DueRows(Rows):
+    """Those of a delayed gradient, which some steps lack. These updates cost less than `sw.when` would."""
+
+    _exists: Any = None
+    _outer: sw.Tensor | None = None
+    """The condition that the optimizer was called under."""
+    _both: sw.Tensor | None = field(default_factory=conditions.current.get)
+
+    def assign(self, variable: sw.Variable, value: sw.Tensor) -> sw.Update:
+        if conditions.current.get() is not self._both:
+            return super().assign(variable, value)
+        if self.ids is None:
+            value = sw.broadcast_to(sw.asarray(value, variable.computed_dtype), variable.shape)
+            value = delays.choose(self._exists, value, variable.astype(value.dtype))
+        with setting(conditions.current, self._outer):
+            return super().assign(variable, value)
+
+    def add(self, variable: sw.Variable, value: sw.Tensor) -> sw.Update:
+        if self.ids is None or conditions.current.get() is not self._both:
+            return super().add(variable, value)
+        with setting(conditions.current, self._outer):
+            return super().add(variable, value)
 
 
 def _rows_of(gradient: Any, variable: sw.Variable) -> tuple[sw.Tensor | None, Any]:
@@ -201,11 +233,17 @@ class Optimizer:
         *,
         clip_norm: float | None = None,
         check_finite: bool = True,
+        delay: int = 0,
+        after: int = 0,
     ) -> sw.Update:
         """One step down the gradient of `loss`, by default for every trainable variable that it uses.
 
         With `clip_norm`, the gradients first go through `clip_by_global_norm`. With `check_finite`, a step
         whose loss or gradient is NaN or infinite raises `StepFailed`, which names the variable.
+
+        With a `delay`, up to 16, a step's gradient is applied that many steps later, so that steps overlap on
+        a cluster. The first `after` steps still apply theirs at once. `sw.fit` applies those that are pending
+        when it ends, and so does `session.apply_pending`.
         """
         if not isinstance(loss, sw.Tensor) or loss.graph is None or loss.replicas is not None:
             raise graph_error(
@@ -226,7 +264,10 @@ class Optimizer:
                 # Clipping spreads one NaN over every gradient, which would hide the variable that had it.
                 gradients = {v: _checked_gradient(gradient, v) for v, gradient in gradients.items()}
             gradients = clip_by_global_norm(gradients, clip_norm)
-        update = self.apply_gradients([(g, v) for v, g in gradients.items()], check_finite=check_finite)
+        late = {"delay": delay, "after": after} if delay or after else {}
+        update = self.apply_gradients(
+            [(g, v) for v, g in gradients.items()], check_finite=check_finite, **late
+        )
         return sw.group(update, _checked_loss(loss, list(gradients))) if check_finite else update
 
     def apply_gradients(
@@ -234,11 +275,15 @@ class Optimizer:
         pairs: Iterable[tuple[sw.Tensor | sw.SparseRows | None, sw.Variable]],
         *,
         check_finite: bool = True,
+        delay: int = 0,
+        after: int = 0,
     ) -> sw.Update:
         """The step for (gradient, variable) pairs, for when the gradients need clipping or scaling first.
 
-        A variable whose gradient is None is left alone. `check_finite` is as for `minimize`.
+        A variable whose gradient is None is left alone. The other arguments are as for `minimize`.
         """
+        delay = as_int(delay, "optimizer", "the delay", range(delays.MOST_DELAY + 1))
+        after = as_int(after, "optimizer", "after", range(2**53))
         if replicas.current.get() is not None:
             # There every replica would add the whole step, and count one for itself.
             raise graph_error(
@@ -255,18 +300,75 @@ class Optimizer:
                 raise graph_error("optimizer", f"it will not train {variable.name!r}: {variable._refusal}")
             variable._used_as("Weight")
             ids, values = _rows_of(gradient, variable)
-            rows, values = Rows(ids, check_finite), sw.asarray(values, variable.computed_dtype)
-            if self.weight_decay:
-                values += self.weight_decay * rows.read(variable)
-            own = list(self.update(variable, rows, values))
             mentions[variable] += 1
-            variable.graph._state_writers.note((call, mentions[variable]), own)
+            fresh = delays.Gradient(ids, sw.asarray(values, variable.computed_dtype))
+            writer, tag = (call, mentions[variable]), self._tag() * (1 if ids is None else -1)
+            if delay and math.prod(variable.shape):
+                own = self._delayed(variable, fresh, writer, check_finite, (delay, after, tag))
+            else:
+                own = self._applied(variable, Rows(ids, check_finite), fresh.values, writer)
+            nodes = tuple(node for it in own if isinstance(it, sw.Update) for node in it._members)
+            drain = functools.partial(copy.copy(self)._drain, variable, tag, check_finite)
+            stages = delay if math.prod(variable.shape) else 0
+            variable.graph._trainings.append(
+                delays.Training(variable, nodes, stages, tag, functools.cache(drain))
+            )
             updates += own
-            if check_finite and not rows._is_checked:
-                updates.append(_checked_gradient(values, variable))
         if check_finite and updates and isinstance(rate := getattr(self, "learning_rate", None), sw.Tensor):
             updates.append(sw.check_finite(rate, "the learning rate is not finite"))
         return sw.group(updates)
+
+    def _applied(self, variable: sw.Variable, rows: Rows, values: sw.Tensor, writer: Hashable) -> list[Any]:
+        """The updates and checks for a gradient that is applied in this step."""
+        if self.weight_decay:
+            values += self.weight_decay * rows.read(variable)
+        effects: list[Any] = list(self.update(variable, rows, values))
+        variable.graph._state_writers.note(writer, effects)
+        if rows._checks_finite and not rows._is_checked:
+            effects.append(_checked_gradient(values, variable))
+        return effects
+
+    def _delayed(
+        self,
+        variable: sw.Variable,
+        fresh: delays.Gradient,
+        writer: Hashable,
+        checks: bool,
+        terms: tuple[int, int, int],
+    ) -> list[Any]:
+        """The updates and checks that hold a gradient back, and apply the one that is due."""
+        (delay, after, tag), rate = terms, getattr(self, "learning_rate", 0.0)
+        due = delays.Stages(variable, delay, tag < 0).advance(fresh, rate, tag, after)
+        effects = self._applied_when_due(variable, due, writer, checks, isinstance(rate, sw.Tensor))
+        return [*effects, delays.check_can_wait(fresh.values, variable)] if checks else effects
+
+    def _drain(self, variable: sw.Variable, tag: int, checks: bool, backlog: delays.Backlog) -> sw.Update:
+        def make() -> sw.Update:
+            due = delays.Stages(variable, backlog.stages, min(backlog.tags) < 0).drain()
+            varies = backlog.tags != {tag} or isinstance(getattr(self, "learning_rate", None), sw.Tensor)
+            return sw.group(self._applied_when_due(variable, due, object(), checks, varies))
+
+        with variable._nodes.scoped(**Scope()._asdict()):
+            return contextvars.Context().run(make)
+
+    def _applied_when_due(
+        self, variable: sw.Variable, due: delays.Due, writer: Hashable, checks: bool, rate_varies: bool
+    ) -> list[Any]:
+        optimizer, outer = copy.copy(self), conditions.current.get()
+        if rate_varies:
+            rate = getattr(self, "learning_rate", None)
+            optimizer.learning_rate = due.rate.astype(getattr(rate, "dtype", variable.computed_dtype))
+        # Whatever the condition, two optimizers in one step cannot share a variable's stages.
+        with setting(conditions.current, None):
+            variable.graph._state_writers.note(writer, due.effects)
+        with setting(conditions.current, due.exists if outer is None else due.exists & outer):
+            rows = _DueRows(due.gradient.ids, checks, _exists=due.exists, _outer=outer)
+            return [*due.effects, *optimizer._applied(variable, rows, due.gradient.values, writer)]
+
+    def _tag(self) -> int:
+        """A positive number that stands for its kind and its settings."""
+        settings = {name: float(it) for name, it in vars(self).items() if isinstance(it, numbers.Real)}
+        return 1 + zlib.crc32(repr((type(self).__name__, sorted(settings.items()))).encode())
 
     def state(
         self,

@@ -49,7 +49,7 @@ const KEY_UPKEEP: [&str; 6] = ["used", "sightings", "step", "admitted", "evicted
 fn is_only_for_training(state: &SavedState, variable: &Variable) -> bool {
     match variable.role {
         Role::Weight => false,
-        Role::State => true,
+        Role::State | Role::Sparse => true,
         Role::Unknown => looks_like_state(state, variable),
     }
 }

@@ -61,7 +61,9 @@ impl FedIds {
                 Op::Update(variable, UpdateKind::AssignUpload | UpdateKind::ScatterUpload) => {
                     ids[variable.index()] = None
                 }
-                Op::FindKeys(variable) | Op::AbsentKeys(variable) => ids[variable.index()] = None,
+                Op::FindKeys(variable) | Op::AbsentKeys(variable) | Op::ListRows(variable) => {
+                    ids[variable.index()] = None
+                }
                 Op::Lookup(variable)
                 | Op::Update(variable, UpdateKind::ScatterAssign | UpdateKind::ScatterAdd)
                 | Op::SumRows { variable } => {

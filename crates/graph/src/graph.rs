@@ -134,8 +134,8 @@ impl Graph {
             Op::Split { replicas } => {
                 self.shares.insert((self.type_of(inputs[0]).dims[0], replicas), outputs[0].dims[0]);
             }
-            // There is a sum for each id.
-            Op::SumRows { .. } => outputs[1].dims[0] = outputs[0].dims[0],
+            // There is a row for each id.
+            Op::SumRows { .. } | Op::ListRows(_) => outputs[1].dims[0] = outputs[0].dims[0],
             _ => {}
         }
         self.nodes.push(Node { op, inputs: inputs.to_vec(), after, outputs, replicas, constraint, origin });

@@ -32,7 +32,9 @@ impl Graph {
             |position: usize| inputs.get(position).is_some_and(|&x| self.replicas_of(x).is_some());
         match *op {
             Op::Pure(_) | Op::Input { .. } | Op::Read(_) | Op::Lookup(_) | Op::FindKeys(_) => Ok(common),
-            Op::Update(..) if common.is_some() => Err("each replica would give it a different value".into()),
+            Op::Update(..) | Op::ListRows(_) if common.is_some() => {
+                Err("each replica would give it a different value".into())
+            }
             Op::Split { .. } | Op::SplitBy if replicated(0) => {
                 Err("the tensor is already inside a replica".into())
             }
@@ -47,7 +49,12 @@ impl Graph {
             Op::SumRows { .. } | Op::AbsentKeys(_) if replicated(0) != replicated(1) => {
                 Err("ids and values must both be replicated, or neither".into())
             }
-            Op::Update(..) | Op::Join | Op::ReplicaSum | Op::SumRows { .. } | Op::AbsentKeys(_) => Ok(None),
+            Op::Update(..)
+            | Op::Join
+            | Op::ReplicaSum
+            | Op::SumRows { .. }
+            | Op::AbsentKeys(_)
+            | Op::ListRows(_) => Ok(None),
         }
     }
 
@@ -86,9 +93,34 @@ impl Graph {
             (Op::SumRows { variable }, [ids, values]) => {
                 return sum_rows_types(self.variable(*variable), ids, values);
             }
+            (Op::ListRows(variable), [] | [_, _, _]) => {
+                return self.listed_types(self.variable(*variable), inputs);
+            }
             _ => return Err(format!("it cannot take {} inputs", inputs.len())),
         };
         Ok(vec![output])
+    }
+
+    fn listed_types(&self, variable: &Variable, given: &[Value]) -> Result<Vec<TensorType>> {
+        if !variable.can_be_sparse() {
+            return Err(format!("it needs rows of float32 or float64, not {}", variable.ty()));
+        }
+        if let &[ids, values, flag] = given {
+            let are_distinct = match self.node(ids.node).op {
+                Op::SumRows { variable: source } | Op::ListRows(source) => {
+                    ids.output == 0 && self.variable(source).shape[0] == variable.shape[0]
+                }
+                _ => false,
+            };
+            if !are_distinct || *self.type_of(flag) != TensorType::fixed(DType::Bool, &[]) {
+                return Err(
+                    "it takes the distinct ids of as many rows, their values and a boolean scalar".into()
+                );
+            }
+            check_rows(table_of(variable), self.type_of(ids), self.type_of(values))?;
+        }
+        let ids = TensorType { dtype: DType::I64, dims: vec![Dim::Unknown] };
+        rows_type(table_of(variable), &ids).map(|values| vec![ids, values])
     }
 
     /// The length that a scalar is known to equal.

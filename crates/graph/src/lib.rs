@@ -2,6 +2,7 @@
 //! a graph means.
 
 mod autodiff;
+pub mod blank;
 mod error;
 mod fed_ids;
 mod fit;

@@ -53,6 +53,11 @@ pub enum Op {
     /// `(keys, int32 counts)`, both replicated or neither, to `(keys, counts, buckets)`, unreplicated: the distinct keys that
     /// [`Op::FindKeys`] would not find, in order of bucket and then of key; the sum of each one's counts; and their distinct buckets.
     AbsentKeys(VariableRef),
+    /// `()` or `(ids, values, flag)` to `(ids, values)`, all unreplicated: the variable's rows that are not [blank](crate::blank), as
+    /// they were before the step, with ascending int64 ids. If the boolean scalar `flag` holds, it passes on the given rows instead.
+    /// Their ids must come from a [`Op::SumRows`] or another of these, and as for [`crate::ops::Choose`], nothing need wait for them
+    /// otherwise.
+    ListRows(VariableRef),
 }
 
 /// How an update changes a variable.
@@ -81,6 +86,7 @@ impl Op {
             | Self::Lookup(variable)
             | Self::FindKeys(variable)
             | Self::AbsentKeys(variable)
+            | Self::ListRows(variable)
             | Self::Update(variable, _)
             | Self::SumRows { variable } => Some(*variable),
             _ => None,
@@ -94,6 +100,7 @@ impl Op {
             Self::Lookup(_) => Self::Lookup(variable),
             Self::FindKeys(_) => Self::FindKeys(variable),
             Self::AbsentKeys(_) => Self::AbsentKeys(variable),
+            Self::ListRows(_) => Self::ListRows(variable),
             Self::Update(_, kind) => Self::Update(variable, *kind),
             Self::SumRows { .. } => Self::SumRows { variable },
             other => other.clone(),
@@ -121,6 +128,7 @@ impl Op {
             Self::SumRows { variable } => on("sum_rows of", variable),
             Self::FindKeys(variable) => on("find_keys in", variable),
             Self::AbsentKeys(variable) => on("absent_keys of", variable),
+            Self::ListRows(variable) => on("list_rows of", variable),
             Self::ReplicaIndex { .. } => "replica_index".into(),
             Self::Split { .. } | Self::SplitBy => "split into replicas".into(),
             Self::Join => "join of replicas".into(),

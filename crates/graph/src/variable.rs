@@ -9,6 +9,11 @@ stepwise_tensor::id! {
     VariableRef(u32)
 }
 
+/// Placement and quotas take a sparse variable to store one part in this many of a shard. What it really stores is measured.
+const SPARSE_SHARE: u64 = 16;
+/// The most that they take it to store of one shard.
+const MOST_SPARSE_BYTES: u64 = 1 << 20;
+
 /// What a variable is for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
@@ -19,6 +24,9 @@ pub enum Role {
     Weight,
     /// Needed only for training, as an optimizer's state or a dataset's position is.
     State,
+    /// State of which nearly every row is [blank](crate::blank), as a table's pending gradient is. If it starts
+    /// blank, only the others are stored.
+    Sparse,
 }
 
 /// A graph's declaration of a named, persistent tensor.
@@ -61,6 +69,25 @@ impl Variable {
     /// The shape of one row.
     pub fn row_shape(&self) -> &[usize] {
         self.shape.get(1..).unwrap_or_default()
+    }
+
+    /// Whether it stores only the rows that are not blank.
+    pub fn is_sparse(&self) -> bool {
+        self.role == Role::Sparse
+            && self.can_be_sparse()
+            && self.import().map_or(&self.init, |it| &it.rest).is_blank()
+    }
+
+    /// Whether it has rows that can be told from blank ones.
+    pub(crate) fn can_be_sparse(&self) -> bool {
+        matches!(self.dtype, DType::F32 | DType::F64)
+            && !self.shape.is_empty()
+            && !self.row_shape().contains(&0)
+    }
+
+    /// The memory that is set aside for a shard whose rows have so many bytes.
+    pub fn stored_bytes(&self, shard_bytes: u64) -> u64 {
+        if self.is_sparse() { shard_bytes.div_ceil(SPARSE_SHARE).min(MOST_SPARSE_BYTES) } else { shard_bytes }
     }
 
     /// Where its first value is to be copied from, if it is not computed.

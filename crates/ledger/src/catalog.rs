@@ -13,7 +13,7 @@ use stepwise_protocol::keeps::Provenance;
 use stepwise_protocol::ranges::overlap;
 use stepwise_protocol::{Part, StepNumber, VariableId, Version};
 
-use super::layers::{Layers, overlapping};
+use super::layers::{Composition, Layers, overlapping};
 use super::manifest::Serial;
 use super::shard_versions::ShardVersions;
 
@@ -203,14 +203,22 @@ impl Declaration {
         (self.variable.row_shape().iter().product::<usize>() * self.variable.dtype.size()) as u64
     }
 
-    /// The size of the whole variable.
+    /// The memory that one copy of the whole variable takes.
     pub fn bytes(&self) -> u64 {
+        match self.variable.is_sparse() {
+            true => self.shard_bytes(0) * u64::from(self.variable.shards),
+            false => self.dense_bytes(),
+        }
+    }
+
+    /// The size of all its rows.
+    pub fn dense_bytes(&self) -> u64 {
         self.variable.sharding().rows as u64 * self.row_bytes()
     }
 
     /// The size of one copy of a shard.
     pub fn shard_bytes(&self, shard: u32) -> u64 {
-        self.variable.sharding().range(shard).len() as u64 * self.row_bytes()
+        self.variable.stored_bytes(self.variable.sharding().range(shard).len() as u64 * self.row_bytes())
     }
 
     /// How to make a shard, given how the variable was last saved.
@@ -223,7 +231,7 @@ impl Declaration {
         let none = Layers::default();
         let composition = saved.map_or(&none, |saved| &saved.layers).composition(rows.clone());
         let implicit = composition.implicit();
-        let parts = self.first_parts_for(&implicit).into_iter().cloned().collect();
+        let parts = self.first_parts_under(&composition).into_iter().cloned().collect();
         let source = Source { init: self.variable.init.clone(), parts };
         let (dtype, shape) = (self.variable.dtype, self.variable.shape.clone());
         Recipe {
@@ -233,7 +241,18 @@ impl Declaration {
             source,
             implicit,
             saved: composition.parts.into_iter().cloned().collect(),
+            is_sparse: self.variable.is_sparse(),
         }
+    }
+
+    /// The parts of its first value that some rows still build on. Each save of a sparse variable has all of its rows that are not blank.
+    pub fn first_parts_under(&self, composition: &Composition) -> Vec<&Part> {
+        let unsaved = composition.ranges.iter().filter(|(serial, _)| serial.is_none());
+        let ranges = match self.variable.is_sparse() {
+            true => unsaved.map(|(_, range)| range.rows.clone()).collect(),
+            false => composition.implicit(),
+        };
+        self.first_parts_for(&ranges)
     }
 
     /// The parts of its first value that hold any of these rows. The ranges ascend.

@@ -19,7 +19,7 @@ impl SavedVariable {
     /// The parts that loading these rows reads, those of the variable's first value among them.
     pub fn parts_for(&self, rows: Range<usize>) -> Vec<&Part> {
         let composition = self.layers.composition(rows);
-        let mut parts = self.declaration.first_parts_for(&composition.implicit());
+        let mut parts = self.declaration.first_parts_under(&composition);
         parts.extend(composition.parts);
         parts
     }
@@ -60,7 +60,11 @@ impl SavedState {
         let mut state = self.clone();
         for (id, saved) in &mut state.variables {
             if let Some(older) = parent.and_then(|parent| parent.variables.get(id)) {
-                saved.layers = older.layers.under(&saved.layers, saved.rows().end);
+                saved.layers = older.layers.under(
+                    &saved.layers,
+                    saved.rows().end,
+                    saved.declaration.variable.is_sparse(),
+                );
             }
         }
         state

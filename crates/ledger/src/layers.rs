@@ -90,13 +90,18 @@ impl Layers {
     }
 
     /// These layers with `newer` on top, less those that it has merged, and less the oldest ones if none of their parts is needed any more.
-    pub fn under(&self, newer: &Self, rows: usize) -> Self {
+    ///
+    /// If the variable `is_sparse`, a layer with no parts is needed too, since it says that the rows which it rewrites are blank.
+    pub fn under(&self, newer: &Self, rows: usize, is_sparse: bool) -> Self {
         let since = newer.0.first().and_then(|layer| layer.since);
         let merged = self.increments().position(|layer| since.is_some() && layer.since == since);
         let kept = &self.0[..self.len() - merged.map_or(0, |position| position + 1)];
         let mut stacked: Self = kept.iter().chain(newer.iter()).cloned().collect();
         if !newer.is_empty() {
-            let dead = stacked.composition(0..rows).oldest_layer;
+            let Composition { ranges, oldest_layer, .. } = stacked.composition(0..rows);
+            let oldest_rewrite = ranges.iter().find_map(|(serial, _)| *serial).filter(|_| is_sparse);
+            let dead =
+                stacked.iter().take(oldest_layer).take_while(|it| Some(it.serial) != oldest_rewrite).count();
             stacked.0.drain(..dead);
         }
         stacked
@@ -245,7 +250,7 @@ mod tests {
             let mut checkpoints = vec![Layers::default()];
             for (count, (back, start, length, rewrites)) in saves.into_iter().enumerate() {
                 let newer = layer(count, start..ROWS.min(start + length), rewrites);
-                checkpoints.push(checkpoints[count.saturating_sub(back)].under(&newer, ROWS));
+                checkpoints.push(checkpoints[count.saturating_sub(back)].under(&newer, ROWS, false));
             }
             for older in &checkpoints {
                 for newer in &checkpoints {

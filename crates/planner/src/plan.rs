@@ -68,6 +68,7 @@ impl Plan {
             |instruction| match &mut instruction.action {
                 Action::Read(shard)
                 | Action::ReadUnlessKept(shard)
+                | Action::ListRows(shard)
                 | Action::ReadRows(shard)
                 | Action::ReadRowsEarly(shard)
                 | Action::Write(shard, _) => Some(shard),

@@ -343,6 +343,8 @@ pub enum Action {
         /// The shape of a value.
         row: Box<[usize]>,
     },
+    /// `() -> (ids, values)`: those of a shard's rows that are not blank, at the version that the launch names.
+    ListRows(ShardRef),
 }
 
 impl Action {
@@ -352,6 +354,7 @@ impl Action {
             Self::Read(shard)
             | Self::ReadUnlessKept(shard)
             | Self::ReadRows(shard)
+            | Self::ListRows(shard)
             | Self::ReadRowsEarly(shard)
             | Self::Write(shard, _) => Some(shard),
             _ => None,
@@ -369,6 +372,7 @@ impl Action {
             Self::Receive => "receive",
             Self::Read(_) => "read",
             Self::ReadRows(_) => "read rows",
+            Self::ListRows(_) => "list rows",
             Self::ReadUpload(_) => "read upload",
             Self::Write(..) => "write",
             Self::Route(_) => "route ids",

@@ -438,7 +438,7 @@ impl PyStep {
     /// The variables that it reads, whole or by rows.
     fn read_variables(&self) -> Vec<&str> {
         self.variables_of(|op| {
-            matches!(op, Op::Read(_) | Op::Lookup(_) | Op::FindKeys(_) | Op::AbsentKeys(_))
+            matches!(op, Op::Read(_) | Op::Lookup(_) | Op::FindKeys(_) | Op::AbsentKeys(_) | Op::ListRows(_))
         })
     }
 

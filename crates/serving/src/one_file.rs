@@ -51,7 +51,7 @@ pub fn export_file(
     // The format allows no gaps, so this is how every tensor comes to be aligned.
     variables.sort_by_key(|saved| Reverse(saved.declaration.variable.dtype.size()));
     let (header, reader) = (padded_header(&checkpoint, &variables), Reader::new(&store, &runtime));
-    let bytes: u64 = variables.iter().map(|saved| saved.declaration.bytes()).sum();
+    let bytes: u64 = variables.iter().map(|saved| saved.declaration.dense_bytes()).sum();
     let (failure, length) =
         (|error| Error::File(path.display().to_string(), error), header.len() as u64 + bytes);
 
@@ -114,7 +114,7 @@ fn stretches<'a>(variables: &[&'a SavedVariable]) -> Vec<Stretch<'a>> {
     let (mut stretches, mut parts, mut at) = (Vec::<Stretch>::new(), Parts::default(), 0);
     for saved in variables {
         let (start, width) = (at, saved.declaration.row_bytes() as usize);
-        let end = start + saved.declaration.bytes() as usize;
+        let end = start + saved.declaration.dense_bytes() as usize;
         while at < end {
             stretches.extend(
                 at.is_multiple_of(STRETCH_BYTES).then(|| Stretch { bytes: at..at, stacks: Vec::new() }),

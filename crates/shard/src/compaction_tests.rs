@@ -77,7 +77,7 @@ impl Saved {
             since: Some(selection.since()),
         };
         assert!(layer.is_well_formed());
-        self.layers = self.layers.under(&[Arc::new(layer)].into_iter().collect(), self.rows);
+        self.layers = self.layers.under(&[Arc::new(layer)].into_iter().collect(), self.rows, false);
         bytes
     }
 

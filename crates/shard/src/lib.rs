@@ -14,6 +14,7 @@ mod past;
 mod scatter;
 mod selection;
 mod snapshot;
+mod sparse;
 mod spill;
 #[cfg(test)]
 mod tests;
@@ -37,6 +38,7 @@ pub use self::marks::Marks;
 use self::past::{Overwritten, SpareRoom, Wanted};
 pub use self::selection::{COMPACTION_CYCLE, COMPACTION_SLICES, Run, Selection};
 use self::snapshot::Snapshot;
+pub use self::sparse::Packing;
 pub use self::spill::SpilledWrite;
 pub use self::unsent::RowBatch;
 use self::unsent::Unsent;
@@ -49,6 +51,8 @@ const REWOUND_ID_BYTES: usize = 80;
 /// A range of one variable's rows. Row ids given to it are those of the whole variable.
 pub struct Shard {
     first_row: usize,
+    /// How many rows it has, if it is sparse. Each of its values is then a [`Packing`].
+    sparse_rows: Option<usize>,
     /// The newest version, staged or committed.
     value: Tensor,
     head: Version,
@@ -105,6 +109,7 @@ impl Shard {
         let changes = Changes::new(version, written);
         Self {
             first_row,
+            sparse_rows: None,
             value,
             head: version,
             writes: VecDeque::new(),
@@ -121,7 +126,7 @@ impl Shard {
 
     /// Its rows' ids.
     pub fn rows(&self) -> Range<usize> {
-        self.first_row..self.first_row + self.value.rows()
+        self.first_row..self.first_row + self.sparse_rows.unwrap_or(self.value.rows())
     }
 
     /// The newest version.
@@ -214,7 +219,7 @@ impl Shard {
         self.past(version).is_some()
     }
 
-    /// The whole shard as of `version`, or `None` if it does not hold that version.
+    /// The whole shard as of `version`, or `None` if it does not hold that version. If it is sparse, that is a [`Packing`].
     pub fn read(&self, version: Version) -> Option<Tensor> {
         let (newer, snapshot) = self.past(version)?;
         let mut value = self.value.clone();
@@ -222,9 +227,17 @@ impl Shard {
             overwritten.put_back(&mut value);
         }
         if let Some(snapshot) = snapshot {
-            snapshot.put_back_in(&Wanted::Range(0..value.rows()), value.bytes_mut());
+            self.go_back_to(snapshot, &mut value);
         }
         Some(value)
+    }
+
+    /// Turns the oldest unfolded value into a snapshot's.
+    fn go_back_to(&self, snapshot: &Snapshot, value: &mut Tensor) {
+        match snapshot.whole.as_ref().filter(|_| self.is_sparse()) {
+            Some(packing) => *value = packing.clone(),
+            None => snapshot.put_back_in(&Wanted::Range(0..value.rows()), value.bytes_mut()),
+        }
     }
 
     /// Some rows as of `version`, shaped as `ids` and then a row, or `None` if it does not hold that version.
@@ -236,6 +249,10 @@ impl Shard {
             let rows = self.local_rows(ids)?;
             let shape = [ids.shape(), self.value.row_shape()].concat();
             let mut out = Tensor::scratch(self.value.dtype(), &shape)?;
+            if let Some(packing) = self.sparse_rows.and_then(|_| self.read(version)) {
+                Packing::of(&packing).gather(rows.iter().map(|row| self.first_row + row), out.bytes_mut());
+                return Ok(out);
+            }
             past::gather(&self.value, &rows, out.bytes_mut());
             past::rewind_rows(self.overwritten_since(newer), snapshot, &rows, out.bytes_mut());
             Ok(out)
@@ -339,9 +356,10 @@ impl Shard {
         Probe::ShardRewound.hit_if(self.head != old);
         let mut value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));
         if let Some(snapshot) = self.snapshots.iter().find(|kept| kept.version == old) {
-            snapshot.put_back_in(&Wanted::Range(0..value.rows()), value.bytes_mut());
+            self.go_back_to(snapshot, &mut value);
         }
-        *self = Self::loaded(self.first_row, value, new, self.changes.written());
+        let restored = Self::loaded(self.first_row, value, new, self.changes.written());
+        *self = Self { sparse_rows: self.sparse_rows, ..restored };
         true
     }
 
@@ -439,6 +457,9 @@ impl Shard {
 
     /// Begins a save of `version`, and chooses the rows to write. `None` if it does not hold that version.
     pub fn begin_save(&mut self, version: Version, order: &SaveOrder) -> Option<Selection> {
+        if self.is_sparse() {
+            return Some(Selection::of_sparse(self.rows(), Packing::of(&self.read(version)?).ids(), order));
+        }
         let (newer, snapshot) = self.past(version)?;
         // Writes after `version` belong to the next save as well.
         let mut later = self.changes.blank();
@@ -464,6 +485,17 @@ impl Shard {
     }
 
     fn copy(&self, version: Version, wanted: &Wanted, out: &mut [u8]) -> Option<()> {
+        if let Some(rows) = self.sparse_rows {
+            let (packing, first) =
+                (self.read(version).filter(|_| wanted.span().end <= rows)?, self.first_row);
+            match wanted {
+                Wanted::Range(own) => Packing::of(&packing).spread(first + own.start..first + own.end, out),
+                Wanted::Ascending(own) => {
+                    Packing::of(&packing).gather(own.iter().map(|row| first + row), out)
+                }
+            }
+            return Some(());
+        }
         let (span, width) = (wanted.span(), self.value.row_bytes());
         let (newer, snapshot) =
             self.past_from(version, span.start).filter(|_| span.end <= self.value.rows())?;

@@ -94,6 +94,15 @@ impl Selection {
         Self { first_row: rows.start, since, rewritten, listed, runs }
     }
 
+    /// Rewrites all of a sparse shard, of whose `rows` only those with these `ids` are not blank.
+    pub(super) fn of_sparse(rows: Range<usize>, ids: impl Iterator<Item = usize>, order: &SaveOrder) -> Self {
+        let mut listed = Bitmap::new(rows.len(), ID_BYTES);
+        let count = ids.inspect(|id| listed.set(id - rows.start)).count();
+        let runs = Vec::from_iter((count > 0).then(|| Run { rows: rows.clone(), is_dense: false, count }));
+        let (first_row, rewritten) = (rows.start, vec![Rewrite { rows, is_dense: false }]);
+        Self { first_row, since: order.since, rewritten, listed, runs }
+    }
+
     /// It has every row that has changed since this version.
     pub fn since(&self) -> Version {
         self.since

@@ -15,11 +15,14 @@ pub(super) struct Unsent {
     stream: StreamId,
     pub(super) rows: Bitmap,
     is_in_first_pass: bool,
+    /// What a pass over a sparse shard sends, and its version unless it is partly written.
+    packing: Option<(Tensor, Option<Version>)>,
 }
 
 /// Some of the newest version's rows.
 pub struct RowBatch {
-    /// An int64 vector of their positions in the shard, or a scalar for the first if they are consecutive.
+    /// An int64 vector of their positions in the shard, or a scalar for the first if they are consecutive. For rows of a sparse
+    /// shard's packing, a matrix with the position of the first and the length of the packing.
     pub rows: Tensor,
     /// One row for each.
     pub values: Tensor,
@@ -42,7 +45,7 @@ impl Shard {
             }
             None => rows.set_all(),
         }
-        self.unsent = Some(Unsent { stream, rows, is_in_first_pass: true });
+        self.unsent = Some(Unsent { stream, rows, is_in_first_pass: true, packing: None });
     }
 
     /// Stops marking rows for a stream, or for any.
@@ -54,6 +57,16 @@ impl Shard {
     pub fn take_unsent(&mut self, stream: StreamId, start: usize, bytes: usize) -> Option<Result<RowBatch>> {
         let unsent = self.unsent.as_mut().filter(|unsent| unsent.stream == stream)?;
         let width = self.value.row_bytes();
+        if self.sparse_rows.is_some() {
+            let newest = || (self.value.clone(), (!self.is_partly_written).then_some(self.head));
+            let (packing, version) = unsent.packing.take().filter(|_| start > 0).unwrap_or_else(newest);
+            let (length, end) = (packing.rows(), packing.rows().min(start + (bytes / width).max(1)));
+            let (values, next) = (packing.slice_rows(start..end), (end < length).then_some(end));
+            let exact = version.filter(|_| next.is_none());
+            unsent.packing = next.map(|_| (packing, version));
+            let rows = Tensor::from_slice(&[1, 2], &[start as i64, length as i64]);
+            return Some(rows.map(|rows| RowBatch { rows, values, next, exact, is_of_first_pass: false }));
+        }
         let (run, (rows, next)) = match unsent.rows.take_run(start, (bytes / width.max(1)).max(1)) {
             Some((run, next)) => (Some(run), (Vec::new(), next)),
             None => (None, unsent.rows.take(start, bytes.div_ceil(width + size_of::<i64>()))),

@@ -15,6 +15,7 @@ impl Shard {
     ) -> Result<Overwritten> {
         let mut next = || inputs.next().ok_or_else(|| TensorError::Mismatch("an input is missing".into()));
         let overwritten = match kind {
+            _ if self.is_sparse() => self.update_sparse(kind, next)?,
             UpdateKind::Assign => match next()? {
                 x if x.is_spilled() => self.apply_spilled(SpilledWrite::new(None, x))?,
                 x => self.replace(x, false)?,

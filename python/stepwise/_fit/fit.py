@@ -15,6 +15,7 @@ from typing import Any
 
 from stepwise._fit.batches import by_index
 from stepwise._fit.display import Display
+from stepwise._fit.drains import Drains
 from stepwise._fit.final_save import FinalSave
 from stepwise._fit.keys import is_own
 from stepwise._fit.loop import Loop
@@ -63,6 +64,8 @@ def fit(
     undoes such a write.
 
     A dataset whose files are not those of the last night begins again at its first batch.
+
+    If the step has a delay, the loop ends with that many steps that apply the gradients still pending.
 
     Args:
         step: What to run. It must update some variable.
@@ -132,6 +135,7 @@ def fit(
             on_result=on_result,
             patience=patience,
             skips=Skips(step, skip_nonfinite),
+            drains=Drains(step, prefix),
             end=end,
             deadline=math.inf if seconds is None else time.monotonic() + seconds,
         )

@@ -6,8 +6,11 @@ import re
 
 SKIPPED = "/skipped"
 _INDEX = re.compile(r"0|[1-9][0-9]*")
-_OWN = re.compile(rf"({_INDEX.pattern})({SKIPPED})?|begin-[0-9a-f]{{8}}|restart-[0-9a-f]{{12}}-\d+-\w+-\w+")
-"""What follows the prefix in the key of a batch, of a skip, and of a step that puts a dataset in position."""
+_DRAIN = re.compile(r"pending-(\d+)-\d+")
+_OWN = re.compile(
+    rf"({_INDEX.pattern})({SKIPPED})?|{_DRAIN.pattern}|begin-[0-9a-f]{{8}}|restart-[0-9a-f]{{12}}-\d+-\w+-\w+"
+)
+"""What follows the prefix in the key of a batch, a skip, a drain, or a step that positions a dataset."""
 
 
 def index_in(key: str, prefix: str) -> int | None:
@@ -19,3 +22,14 @@ def index_in(key: str, prefix: str) -> int | None:
 def is_own(key: str, prefix: str) -> bool:
     """Whether the loop with this prefix makes such a key. Other steps' keys may begin with that too."""
     return key.startswith(prefix) and _OWN.fullmatch(key, len(prefix)) is not None
+
+
+def drain_key(prefix: str, done: int, number: int) -> str:
+    """That of one of the steps that apply pending gradients, after so many batches."""
+    return f"{prefix}pending-{done}-{number}"
+
+
+def drained_at(key: str, prefix: str) -> int | None:
+    """How many batches came before a step, if it has such a key."""
+    found = _DRAIN.fullmatch(key, len(prefix)) if key.startswith(prefix) else None
+    return int(found[1]) if found else None

@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 
 from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches, Epochs, nth_missing
 from stepwise._fit.display import Display
+from stepwise._fit.drains import Drains
 from stepwise._fit.keys import SKIPPED, index_in, is_own
 from stepwise._fit.others import Others
 from stepwise._fit.report import FitReport
@@ -65,6 +66,7 @@ class Loop:
     saver: Saver
     display: Display
     skips: Skips
+    drains: Drains
     presence: RunningLoop
     prefix: str
     in_flight: int
@@ -154,6 +156,9 @@ class Loop:
             self._recover()
             if self.fatal is None and self.done >= self.batches.first:
                 self._train()
+                # A call that finds the loop beyond its own end leaves that to the call which took it there.
+                if self.done <= self.end:
+                    self._apply_pending()
                 self._check_heard()
                 self.saver.finish()
                 self._check_heard()
@@ -214,6 +219,10 @@ class Loop:
             return False
         if not self._follows_window():
             return False
+        if index in self.drains:
+            if self.window:
+                return False
+            self._apply_pending()
         if self.skips.runs_alone(work, index):
             self.alone = index
         if not self.window:
@@ -222,6 +231,10 @@ class Loop:
         self.step.session._notes.loops.add(self.prefix)
         self.reached = max(self.reached, index + 1)
         return True
+
+    def _apply_pending(self) -> None:
+        for key in self.drains.keys(self.done):
+            self._await(self._submit_under(key, self.drains.work))
 
     def _follows_window(self) -> bool:
         """Whether a step that is submitted now cannot commit in place of one that is under way."""
@@ -372,6 +385,7 @@ class Loop:
 
     def _note(self, loss: Loss) -> None:
         lost = set(self._indices(loss.keys_to_redo))
+        self.drains.note(loss.keys_to_redo)
         self.report.losses.append(loss)
         self.report.lost_steps += len(lost)
         self.owed = max(self.owed, self.done, max(lost, default=-1) + 1)
@@ -423,6 +437,9 @@ class Loop:
         if self.reached is None or not all(loss.exact for loss in self.report.losses):
             self._check_is_same_run(history)
         if self.reached is None:
+            self.drains.note(key for _, key in history)
+            if not self._standing(history):
+                self.drains.refuse_leftovers()
             start.check_writes(history)
             start.secure(history, self.saver)
         if self.step._datasets():

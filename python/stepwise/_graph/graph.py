@@ -13,6 +13,7 @@ import numpy as np
 
 from stepwise._graph import dtypes
 from stepwise._graph.arguments import as_int, as_lengths
+from stepwise._graph.delays import Training
 from stepwise._graph.hashed_tables import refuse_other_hashes
 from stepwise._graph.nodes import Nodes, Scope, ambient, encode, native_type, setting, watchers
 from stepwise._graph.optimizer_state import StateWriters
@@ -89,6 +90,7 @@ class Graph:
         self._gradient_nodes: dict[Tensor, list[int]] = {}
         """For each table by key, the node of each gradient that has been taken of its rows."""
         self._state_writers = StateWriters(self._nodes)
+        self._trainings: list[Training] = []
         self._implied: list[Implied] = []
         self._side_effects: set[str] = set()
         """The variables that a step updates without being asked to, such as a dataset's position."""

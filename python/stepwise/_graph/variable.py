@@ -81,9 +81,10 @@ class Variable(Tensor):
         """Why optimizers must refuse to train it, if an importer knows that its gradient may be wrong."""
         self._role: str | None = None
 
-    def _used_as(self, role: Literal["Weight", "State", "Unknown"]) -> Variable:
+    def _used_as(self, role: Literal["Weight", "State", "Sparse", "Unknown"]) -> Variable:
         """Records what the package uses it for. An export of weights leaves out state, and a variable of an
-        unknown role takes that of the one that it is copied from. If nothing is said, it is a weight."""
+        unknown role takes that of the one that it is copied from. If nothing is said, it is a weight.
+        A sparse variable is state, of which only the rows that are not all -0.0 are stored."""
         if self._role not in (None, role):
             raise graph_error(
                 f"variable {self.name!r}",

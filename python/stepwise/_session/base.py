@@ -18,7 +18,7 @@ from stepwise import _core
 from stepwise._graph import hashed_tables
 from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
-from stepwise._session import claims, export, growth, running, write
+from stepwise._session import claims, export, growth, pending, running, write
 from stepwise._session.budgets import staged
 from stepwise._session.built import BuiltStep
 from stepwise._session.notes import Notes
@@ -101,6 +101,17 @@ class Session(ABC):
         if placer not in PLACERS:
             raise graph_error("compile", f"the placer must be one of {PLACERS}, not {placer!r}")
         return CompiledStep(self, fetch, updates, feed, placer)
+
+    @staged
+    def apply_pending(self, step: CompiledStep) -> int:
+        """Applies the gradients that a delay has left pending, for the variables that `step` trains.
+
+        It uses the step's optimizers, and the learning rates from when the gradients were computed. It
+        returns how many steps that took, and can be repeated after any error. `sw.fit` needs no such call.
+        """
+        if not isinstance(step, CompiledStep) or step.session is not self:
+            raise TypeError(f"apply_pending takes a training step that this session compiled, not {step!r}")
+        return pending.apply(step)
 
     @staged
     def read(self, variable: Variable | str, rows: Any = None) -> np.ndarray:

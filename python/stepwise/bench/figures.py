@@ -31,9 +31,9 @@ class Meter:
         site, options = self._site, self._site.options
         load, memory_bytes = leader(self._load, site.leader_load()), site.memory_bytes()
         site.settle()
-        echoed = ("in_flight", "placer", "input", "shard_mb", "hot", "seed", "copies")
+        echoed = ("in_flight", "placer", "input", "shard_mb", "hot", "seed", "copies", "delay")
         return {
-            "benchmark": options.name,
+            "benchmark": options.label,
             **speed(record, self._opened),
             "seconds_to_ready": round(self._opened - site.began, 3),
             "core_ms_per_step": None,

@@ -75,7 +75,7 @@ def verify_record(path: str, progress: bool | None = None) -> dict[str, Any]:
         clients = BENCHMARKS[options.name](options, recorded.tasks)
         shown = list(itertools.islice(recorded.differences(clients, progress), DIFFERENCES_SHOWN))
     return {
-        "benchmark": recorded.options.name,
+        "benchmark": recorded.options.label,
         "steps": len(recorded.steps),
         "share_of_rows_hashed": round(recorded.share_hashed(), 6),
         "differences": shown,

@@ -117,9 +117,9 @@ class Ranker:
         with self.graph.place(task=on):
             losses = sw.replicate(tower, towers)(**inputs)
         loss = losses.mean()
-        return Client(
-            {"loss": loss}, [self.optimizer(RATE, INITIAL_ACCUMULATOR).minimize(loss), *counting], feeds
-        )
+        optimizer = self.optimizer(RATE, INITIAL_ACCUMULATOR)
+        update = optimizer.minimize(loss, delay=self.options.delay, after=self.options.delay_after)
+        return Client({"loss": loss}, [update, *counting], feeds)
 
     def generating_tower(self, counter: sw.Variable) -> sw.Tensor:
         return self.tower(**self.clicks.draw(GraphDraws(self.options.seed, counter), self.examples))

@@ -6,7 +6,11 @@ import math
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from stepwise.errors import InvalidRequest
+
 TASKS_PER_MACHINE = 8
+DELAYED = ("larkspur", "heavy", "gangs", "solo")
+"""The benchmarks that take a delay."""
 
 
 @dataclass(frozen=True)
@@ -32,6 +36,8 @@ class Options:
     input: str = "generated"
     input_folder: str | None = None
     keyed: int | None = None
+    delay: int = 0
+    delay_after: int = 0
     hot: str | None = None
     hot_share: float = 0.9
     most_rows: int = 1_000_000
@@ -61,6 +67,8 @@ class Options:
     progress: bool | None = None
 
     def __post_init__(self) -> None:
+        if self.delay and self.name not in DELAYED:
+            raise InvalidRequest(f"--delay is for {', '.join(DELAYED)}, and not for {self.name}")
         if self.name in ("dlrm", "tables"):
             object.__setattr__(self, "input", "parquet")
         if (self.hostile or self.churn) and self.copies is None:
@@ -75,6 +83,11 @@ class Options:
         return replace(
             self, parameter_tasks=parameter, compute_tasks=compute, machines=self.machines or machines
         )
+
+    @property
+    def label(self) -> str:
+        """What its figures are reported as. A delay makes another job."""
+        return f"{self.name} --delay {self.delay}" if self.delay else self.name
 
     @property
     def copy_count(self) -> int:

@@ -14,7 +14,7 @@ import numpy as np
 import stepwise as sw
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.options import Options
-from stepwise.bench.training import Record, parse_key
+from stepwise.bench.training import DRAIN, Record, parse_key
 from stepwise.bench.verify import chunks, order_differences, repeatable_variables, replay, sample_stride
 
 PRIVATE_OPTIONS = {"connect", "credentials", "data", "store", "input_folder", "record", "trace"}
@@ -26,7 +26,7 @@ def write(path: str, session: sw.Session, options: Options, tasks: Tasks, record
     flaws, steps = list(order_differences(history, record)), []
     for number, key in history:
         result = seen.get(key)
-        if result is None or result.step != number:
+        if (result is None or result.step != number) and parse_key(key)[1] != DRAIN:
             flaws.append(f"step {number} committed, but its client saw {result}")
         steps.append([number, *parse_key(key), None if result is None else _fetches_hash(result)])
     settings = {
@@ -58,10 +58,10 @@ class Recording:
         yield from self._fields["flaws"]
         with sw.serial() as serial:
             order = [(client, index) for _, client, index, _ in self.steps]
-            for (number, *_, fetches), result in zip(
+            for (number, _, index, fetches), result in zip(
                 self.steps, replay(serial, clients, order, progress), strict=True
             ):
-                if _fetches_hash(result) != fetches:
+                if index != DRAIN and _fetches_hash(result) != fetches:
                     yield f"step {number} fetched other values than the serial run"
             held, expected = self._fields["variables"], _variable_hashes(serial, self.options.record_mb)
         for name in sorted(held.keys() | expected.keys()):

@@ -19,6 +19,8 @@ from stepwise.bench.prefetch import Prefetcher
 from stepwise.bench.site import Site
 from stepwise.bench.usage import Sample
 
+DRAIN = -1
+"""Stands for the index of a step that only applies a pending gradient."""
 FEED_THREADS = 4
 STEPS_BEFORE_TRACE = 100
 STEPS_BEFORE_USAGE = 20
@@ -54,9 +56,9 @@ class Record:
 
 
 def parse_key(key: str) -> tuple[int, int]:
-    """The client that ran a step, and the step's index among that client's."""
+    """The client that ran a step, and the step's index among that client's, or `DRAIN`."""
     _, client, index = key.rsplit("/", 2)
-    return int(client), int(index)
+    return int(client), DRAIN if index.startswith("pending-") else int(index)
 
 
 def train(site: Site, clients: Sequence[Client]) -> Record:

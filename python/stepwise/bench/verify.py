@@ -11,9 +11,10 @@ import numpy as np
 from tqdm.auto import tqdm
 
 import stepwise as sw
+from stepwise._session.pending import own_drain
 from stepwise.bench.job import Client
 from stepwise.bench.options import Options
-from stepwise.bench.training import Record, parse_key
+from stepwise.bench.training import DRAIN, Record, parse_key
 
 CHUNK_BYTES = 64 << 20
 LARGEST_WHOLE_MB = 4096
@@ -31,6 +32,8 @@ def differences(
         results = replay(serial, clients, [parse_key(key) for _, key in history], options.progress)
         for (number, key), expected in zip(history, results, strict=True):
             got = seen.get(key)
+            if parse_key(key)[1] == DRAIN:
+                continue
             if got is None or got.step != number:
                 yield f"step {number} committed, but its client saw {got}"
                 continue
@@ -48,7 +51,10 @@ def replay(
     hidden = None if progress is None else not progress
     for client, index in tqdm(order, "Replaying", unit="step", disable=hidden):
         make = clients[client].feeds
-        yield steps[client].run(make and make(index))
+        if index == DRAIN:
+            yield serial.compile(updates=own_drain(steps[client])[0]).run()
+        else:
+            yield steps[client].run(make and make(index))
 
 
 def repeatable_variables(session: sw.Session) -> list[sw.VariableInfo]:
@@ -91,7 +97,7 @@ def chunks(dtype: np.dtype, shape: Sequence[int], stride: int = 1) -> list[slice
 
 def order_differences(history: Sequence[tuple[int, str]], record: Record) -> Iterator[str]:
     """Each client's steps must be there once each, and in its order."""
-    order = [parse_key(key) for _, key in history]
+    order = [found for _, key in history if (found := parse_key(key))[1] != DRAIN]
     for client, report in enumerate(record.reports):
         if [index for owner, index in order if owner == client] != list(range(report.steps)):
             yield f"the history does not hold client {client}'s {report.steps} steps once each and in order"

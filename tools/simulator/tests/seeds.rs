@@ -48,6 +48,13 @@ fn the_promises_hold_when_owners_serve_the_next_step() {
 }
 
 #[test]
+fn the_promises_hold_while_gradients_are_pending() {
+    let summary = kept_promises(Delay.cases(0..300));
+    assert!(summary.steps > 10_000 && summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");
+    assert!(summary.reshards > 20 && summary.cuts > 0, "{summary:?}");
+}
+
+#[test]
 fn the_promises_hold_with_copies_moves_and_drains() {
     let summary = kept_promises(Copies.cases(1_000_000_000..1_000_000_300));
     assert!(summary.steps > 10_000 && summary.faults > 500, "{summary:?}");

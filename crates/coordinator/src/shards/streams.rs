@@ -323,6 +323,7 @@ impl Shards {
         let (rows, mut shape) = (variable.sharding().range(shard.index), variable.shape.clone());
         shape.first_mut().into_iter().for_each(|length| *length = rows.len());
         let pass = Pass {
+            is_sparse: variable.is_sparse(),
             stream: stream.id,
             from: stream.from,
             dtype: variable.dtype,

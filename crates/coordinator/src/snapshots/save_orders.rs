@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use stepwise_ledger::catalog::{Entry, SavedState, SavedVariable};
+use stepwise_ledger::catalog::{Declaration, Entry, SavedState, SavedVariable};
 use stepwise_ledger::compaction::Upkeep;
 use stepwise_ledger::layers::{Composition, Layer, Layers};
 use stepwise_ledger::manifest::{Serial, parts_of_save};
@@ -125,7 +125,7 @@ impl Orders<'_> {
         for part in &composition.parts {
             spared.remove(&part.span);
         }
-        let first_parts = entry.declaration.first_parts_for(&composition.implicit());
+        let first_parts = entry.declaration.first_parts_under(&composition);
         let damaged = first_parts.into_iter().filter(|part| self.damaged.contains_key(&part.path));
         let mut dense: Vec<_> = damaged.map(|part| part.span.clone()).collect();
         match self.demand {
@@ -134,7 +134,7 @@ impl Orders<'_> {
             Demand::Full { since, task_bytes } => {
                 let share = task_bytes as f64 / heaviest_task_bytes.max(1) as f64;
                 let mut budget = (rows.len() as f64 * share).ceil() as usize;
-                for lacking in lacking(&composition, since) {
+                for lacking in lacking(&entry.declaration, &composition, since) {
                     let count = budget.min(lacking.rows.len());
                     dense.push(lacking.rows.start..lacking.rows.start + count);
                     budget -= count;
@@ -222,16 +222,24 @@ pub fn checkpoint(
 pub fn lacking_bytes(state: &SavedState, since: Serial) -> Option<u64> {
     let of_variable = |saved: &SavedVariable| {
         let composition = saved.layers.composition(saved.rows());
-        let bytes =
-            lacking(&composition, since).map(|range| range.rows.len() as u64 * saved.declaration.row_bytes());
+        let bytes = lacking(&saved.declaration, &composition, since)
+            .map(|range| range.rows.len() as u64 * saved.declaration.row_bytes());
         bytes.reduce(u64::saturating_add)
     };
     state.variables.values().filter_map(of_variable).reduce(u64::saturating_add)
 }
 
-fn lacking<'a>(composition: &'a Composition, since: Serial) -> impl Iterator<Item = &'a Rewrite> {
-    let ranges =
-        composition.ranges.iter().filter(move |(serial, range)| !range.is_dense || *serial <= Some(since));
+fn lacking<'a>(
+    declaration: &Declaration,
+    composition: &'a Composition,
+    since: Serial,
+) -> impl Iterator<Item = &'a Rewrite> {
+    // A sparse variable's other rows are blank, and so need no initializer.
+    let is_sparse = declaration.variable.is_sparse();
+    let ranges = composition
+        .ranges
+        .iter()
+        .filter(move |(serial, range)| !(range.is_dense || is_sparse) || *serial <= Some(since));
     ranges.map(|(_, range)| range)
 }
 

@@ -227,6 +227,7 @@ impl Backpropagation<'_> {
             | Op::Lookup(_)
             | Op::FindKeys(_)
             | Op::AbsentKeys(_)
+            | Op::ListRows(_)
             | Op::Update(..)
             | Op::ReplicaIndex { .. } => {
                 return Ok(());

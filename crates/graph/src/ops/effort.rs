@@ -48,6 +48,7 @@ impl Pure {
                 Self::Constant(_)
                 | Self::Dim { .. }
                 | Self::Identity(_)
+                | Self::Choose(_)
                 | Self::StopGradient(_)
                 | Self::NoGradient(_),
                 _,

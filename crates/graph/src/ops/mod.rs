@@ -10,6 +10,7 @@
 mod backward;
 mod basic;
 mod binary;
+mod choose;
 pub(crate) mod control;
 mod data;
 mod effort;
@@ -39,6 +40,7 @@ use self::backward::Backward;
 pub use self::backward::{Builder, Call};
 pub use self::basic::{Cast, Check, Identity, NoGradient, Select, StopGradient};
 pub use self::binary::Binary;
+pub use self::choose::Choose;
 pub use self::control::{Body, Cond, Execution, Progress, Rehearsal, Scan, While};
 pub use self::data::{
     BatchAddress, Cell, Column, DataFile, Dataset, IdForm, Padding, ReadBatch, Reading, Sequence,
@@ -172,6 +174,7 @@ operations! {
     SoftmaxGradient = "softmax_gradient",
     SumOverStack = "sum_over_stack",
     ListAbsent = "list_absent",
+    Choose = "choose",
 }
 
 impl Pure {

@@ -89,6 +89,8 @@ fn run(
         Op::AbsentKeys(variable) => {
             keys::absent(variables[variable.index()], &inputs[0], &inputs[1])?.map(|it| vec![it]).into()
         }
+        Op::ListRows(_) if inputs.pop().is_some_and(|flag| flag[0].bytes() != [0]) => inputs,
+        Op::ListRows(variable) => variables[variable.index()].list_rows()?.map(|it| vec![it]).into(),
         Op::SumRows { variable } => {
             let (ids, sums) = sums::sum_rows(
                 variables[variable.index()].table_type(),

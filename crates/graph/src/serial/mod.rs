@@ -163,7 +163,7 @@ impl Interpreter {
     }
 }
 
-/// The variables that a step reads or updates whole. A read that nothing uses is there only to guide placement.
+/// The variables that a step reads or adds to whole. A read that nothing uses is there only to guide placement.
 fn used_whole(step: &Step) -> impl Iterator<Item = VariableRef> {
     let nodes = step.graph.nodes();
     let used_values = nodes.iter().flat_map(|node| &node.inputs).chain(&step.fetches);
@@ -172,7 +172,7 @@ fn used_whole(step: &Step) -> impl Iterator<Item = VariableRef> {
         _ => None,
     });
     read.chain(nodes.iter().filter_map(|node| match node.op {
-        Op::Update(variable, UpdateKind::Assign | UpdateKind::Add) => Some(variable),
+        Op::Update(variable, UpdateKind::Add) => Some(variable),
         _ => None,
     }))
 }

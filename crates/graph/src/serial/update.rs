@@ -5,8 +5,8 @@ use stepwise_tensor::{Result, Tensor, TensorError};
 use super::rows::{self, TableType};
 use super::sums;
 use super::value::VariableValue;
-use crate::UpdateKind;
 use crate::initializer::repeat;
+use crate::{Initializer, UpdateKind};
 
 /// An update that is known to fit its variable.
 pub(super) struct Update {
@@ -28,6 +28,8 @@ impl Update {
         if let Some(ids) = operands.first() {
             rows::check_values(variable, ids, &value)?;
             positions = rows::positions(variable, ids, are_slots)?;
+        } else if kind == UpdateKind::Assign && Initializer::Value(value.clone()).is_blank() {
+            // No row need be stored.
         } else if value.shape().is_empty() {
             let scalar = std::mem::replace(&mut value, Tensor::scratch(variable.dtype, variable.shape)?);
             repeat(scalar.bytes(), value.bytes_mut());
@@ -40,11 +42,14 @@ impl Update {
         Ok(Self { kind, positions, value })
     }
 
-    /// A variable that is updated whole must be dense.
+    /// A variable that is added to whole must be dense.
     pub(super) fn apply(self, variable: &mut VariableValue) {
         let (dtype, Self { kind, positions, value }) = (variable.table_type().dtype, self);
         match (kind, variable) {
             (UpdateKind::AssignUpload | UpdateKind::ScatterUpload, _) => unreachable!("it has been refused"),
+            (UpdateKind::Assign, variable) if value.shape() != variable.table_type().shape => {
+                variable.reset(&Initializer::Value(value))
+            }
             (UpdateKind::Assign, variable) => *variable = VariableValue::Dense(value),
             (UpdateKind::Add, VariableValue::Dense(whole)) => {
                 sums::add(dtype, whole.bytes_mut(), value.bytes())

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use stepwise_tensor::{DType, Result, Tensor};
 
 use super::rows::{self, TableType};
-use crate::{Initializer, Variable};
+use crate::{Initializer, Variable, blank};
 
 /// A variable up to this size is always stored whole.
 const LARGEST_DENSE_BYTES: usize = 64 << 20;
@@ -57,6 +57,40 @@ impl VariableValue {
         Ok(())
     }
 
+    /// Gives every row the initializer's value, and stores none.
+    pub(super) fn reset(&mut self, init: &Initializer) {
+        let TableType { dtype, shape } = self.table_type();
+        *self = Self::Sparse(SparseTable::new(dtype, shape, init));
+    }
+
+    /// The ascending ids and the values of the rows that are not blank.
+    pub(super) fn list_rows(&self) -> Result<[Tensor; 2]> {
+        let table_type = self.table_type();
+        let mut positions: Vec<usize> = match self {
+            Self::Sparse(table) if table.initial.init.is_blank() => {
+                table.buckets.iter().flat_map(|bucket| bucket.offsets.keys().copied()).collect()
+            }
+            _ => (0..table_type.shape[0]).collect(),
+        };
+        let mut row = vec![0; table_type.row_bytes()];
+        positions.retain(|&position| {
+            self.read_row(position, &mut row);
+            !blank::is_blank(table_type.dtype, &row)
+        });
+        positions.sort_unstable();
+        let ids = Vec::from_iter(positions.into_iter().map(|position| position as i64));
+        let ids = Tensor::from_slice(&[ids.len()], &ids)?;
+        self.gather(&ids, false).map(|rows| [ids, rows])
+    }
+
+    fn read_row(&self, position: usize, row: &mut [u8]) {
+        match self {
+            _ if position == rows::NOWHERE => row.fill(0),
+            Self::Dense(tensor) => row.copy_from_slice(&tensor.bytes()[position * row.len()..][..row.len()]),
+            Self::Sparse(table) => table.read_row(position, row),
+        }
+    }
+
     /// Some rows, shaped as the ids and then a row.
     pub(super) fn gather(&self, ids: &Tensor, are_slots: bool) -> Result<Tensor> {
         let table_type = self.table_type();
@@ -64,11 +98,7 @@ impl VariableValue {
         let (positions, width) = (rows::positions(table_type, ids, are_slots)?, table_type.row_bytes());
         let mut rows = Tensor::scratch(table_type.dtype, &[ids.shape(), table_type.row_shape()].concat())?;
         for (row, position) in rows.bytes_mut().chunks_exact_mut(width.max(1)).zip(positions) {
-            match self {
-                _ if position == rows::NOWHERE => row.fill(0),
-                Self::Dense(tensor) => row.copy_from_slice(&tensor.bytes()[position * width..][..width]),
-                Self::Sparse(table) => table.read_row(position, row),
-            }
+            self.read_row(position, row);
         }
         Ok(rows)
     }

@@ -190,6 +190,10 @@ impl Sampler {
                 operand(self, DType::Bool);
                 Check { message: "refused".into() }.into()
             }
+            5 if self.one_in(2) => {
+                inputs.splice(..0, [self.tensor(DType::Bool, &[]), self.tensor(dtype, shape)]);
+                Choose {}.into()
+            }
             4 | 5 => {
                 operand(self, dtype);
                 operand(self, DType::Bool);

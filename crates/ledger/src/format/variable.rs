@@ -69,6 +69,8 @@ pub(super) struct StoredDeclaration {
 enum StoredRole {
     Weight,
     State,
+    /// Since version 7.
+    Sparse,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -193,6 +195,7 @@ impl StoredDeclaration {
                 Role::Unknown => None,
                 Role::Weight => Some(StoredRole::Weight),
                 Role::State => Some(StoredRole::State),
+                Role::Sparse => Some(StoredRole::Sparse),
             },
         }
     }
@@ -232,6 +235,7 @@ impl StoredDeclaration {
                 None => Role::Unknown,
                 Some(StoredRole::Weight) => Role::Weight,
                 Some(StoredRole::State) => Role::State,
+                Some(StoredRole::Sparse) => Role::Sparse,
             },
         };
         variable.check().map_err(|error| error.to_string())?;

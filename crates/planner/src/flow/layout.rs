@@ -13,7 +13,7 @@ pub(crate) enum Layout {
     Single,
     /// One tensor for each replica.
     Replicated,
-    /// One row for each distinct id of this `SumRows`, kept with the shard that the id belongs to. A shard's
+    /// One row for each distinct id of this `SumRows` or `ListRows`, kept with the shard that the id belongs to. A shard's
     /// rows are in no particular order, but in the same one for all values.
     ///
     /// Or, for an `AbsentKeys`, rows in order of bucket, each kept with its bucket's shard.
@@ -40,7 +40,7 @@ impl Flow<'_> {
         match node.op {
             _ if node.replicas.is_some() => Layout::Replicated,
             Op::Read(variable) => self.layout_of_read(variable),
-            Op::SumRows { .. } | Op::AbsentKeys(_) => Layout::ByShard(id),
+            Op::SumRows { .. } | Op::AbsentKeys(_) | Op::ListRows(_) => Layout::ByShard(id),
             // Each shard of the ids looks up its own, as a replica would.
             Op::Lookup(_)
                 if let layout @ Layout::Sharded { .. } = self.layout(node.inputs[0].node)
@@ -80,7 +80,7 @@ impl Flow<'_> {
     /// `variable` too.
     pub fn shard_key(&self, ids: Value, variable: VariableRef) -> Option<NodeId> {
         let key = match (&self.node(ids.node).op, ids.output) {
-            (Op::SumRows { .. }, 0) | (Op::AbsentKeys(_), 2) => ids.node,
+            (Op::SumRows { .. } | Op::ListRows(_), 0) | (Op::AbsentKeys(_), 2) => ids.node,
             (Op::Pure(Pure::AdmitKeys(_)), 0) => self.admission_key(ids.node)?,
             _ => return None,
         };

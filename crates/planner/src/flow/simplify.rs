@@ -158,6 +158,7 @@ impl Flow<'_> {
             Op::Read(_)
             | Op::FindKeys(_)
             | Op::AbsentKeys(_)
+            | Op::ListRows(_)
             | Op::ReplicaIndex { .. }
             | Op::Split { .. } => false,
             Op::Input { .. } | Op::Lookup(_) | Op::Update(..) | Op::SplitBy | Op::SumRows { .. } => true,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stepwise_graph::ops::Cell;
-use stepwise_graph::{Dim, Graph, Node, Op, Pure, Step, Value};
+use stepwise_graph::{Dim, Graph, Node, NodeId, Op, Pure, Step, Value};
 use stepwise_tensor::{DType, Shape};
 
 /// The guess for a fed length, in each replica.
@@ -85,6 +85,12 @@ impl Sizes {
             Op::SumRows { variable } => {
                 let ids = self.shape(node.inputs[0]).iter().fold(gathered(), |ids, &n| ids.saturating_mul(n));
                 (ids / 2).min(graph.variables()[variable.index()].sharding().rows)
+            }
+            // A sparse variable holds what an earlier step has summed for a table of its shape.
+            Op::ListRows(variable) => {
+                let is_like = |&id: &NodeId| matches!(graph.node(id).op, Op::SumRows { variable: table } if graph.variable(table).shape == graph.variable(variable).shape);
+                let summed = (0..self.0.len() as u32).rev().map(NodeId).find(is_like);
+                summed.map_or(inherited, |id| self.shape(id.into())[0])
             }
             Op::AbsentKeys(_) => {
                 self.shape(node.inputs[0]).iter().fold(gathered(), |keys, &n| keys.saturating_mul(n)) / 4

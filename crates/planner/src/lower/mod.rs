@@ -6,6 +6,7 @@ mod delegate;
 mod exchange;
 mod gather;
 mod keys;
+mod listed_rows;
 mod owners;
 mod relays;
 mod routers;
@@ -143,6 +144,7 @@ impl Lowering<'_> {
             }
             Op::FindKeys(variable) => self.find_keys(*variable),
             Op::AbsentKeys(variable) => self.absent_keys(*variable),
+            Op::ListRows(variable) => self.list_rows(*variable),
             Op::Update(variable, kind) => self.update(*variable, *kind),
             Op::ReplicaIndex { .. } => self.constants(|replica| Tensor::scalar(replica as i64)),
             Op::Split { .. } => self.split(),

@@ -155,7 +155,7 @@ impl<'a> Lowering<'a> {
         self.emit(action, self.net.wire(whole).place, [whole], sizes).into_iter().map(alone).collect()
     }
 
-    fn divide_scatter(&mut self, variable: VariableRef) -> Vec<Wires> {
+    pub(super) fn divide_scatter(&mut self, variable: VariableRef) -> Vec<Wires> {
         let (ids, values, shards) = (self.input(0), self.input(1), self.homes(variable).len());
         let key = self.flow.shard_key(ids, variable);
         if key.is_some_and(|key| self.flow.layout(values.node) == Layout::ByShard(key)) {

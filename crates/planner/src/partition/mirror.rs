@@ -64,7 +64,7 @@ impl<'a> Mirror<'a> {
                     // The standby's machine may lack the files, or have other bytes in them.
                     Some(Action::Compute(Pure::ReadBatch(_))) => false,
                     Some(Action::Compute(_) | Action::Part(..) | Action::ReadUpload(_)) => true,
-                    Some(Action::Read(shard) | Action::ReadRows(shard)) => {
+                    Some(Action::Read(shard) | Action::ReadRows(shard) | Action::ListRows(shard)) => {
                         self.standbys_of(shard).contains(&standby)
                     }
                     _ => false,

@@ -33,7 +33,8 @@ pub(crate) fn row_bytes(variable: &Variable) -> u64 {
 /// The bytes of one shard of each of some variables.
 pub(crate) fn shard_bytes(variables: &[&Variable], shard: usize) -> u64 {
     let bytes = |variable: &&Variable| {
-        row_bytes(variable).saturating_mul(variable.sharding().range(shard as u32).len() as u64)
+        let rows = variable.sharding().range(shard as u32).len();
+        variable.stored_bytes(row_bytes(variable).saturating_mul(rows as u64))
     };
     variables.iter().map(bytes).fold(0, u64::saturating_add)
 }

@@ -115,6 +115,7 @@ fn shards_are_touched_only_by_their_holders(plan: &Plan, step: &Step, homes: &[H
         if let Action::Read(shard)
         | Action::ReadUnlessKept(shard)
         | Action::ReadRows(shard)
+        | Action::ListRows(shard)
         | Action::ReadRowsEarly(shard)
         | Action::Write(shard, _) = instruction.action
         {

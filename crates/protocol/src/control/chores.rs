@@ -94,6 +94,9 @@ pub struct Recipe {
     pub implicit: Vec<Range<usize>>,
     /// The parts of a checkpoint, each laid over the first value and over those before it.
     pub saved: Vec<Part>,
+    /// Whether the shard is to store only the rows that are not blank.
+    #[serde(default)]
+    pub is_sparse: bool,
 }
 
 /// What a shard is to write for a checkpoint.
@@ -150,6 +153,9 @@ pub struct Pass {
     pub first_row: usize,
     /// Whether the copy is to become a shard now. The pass then fails unless it ends at the chore's version.
     pub is_last: bool,
+    /// Whether the shard stores only the rows that are not blank.
+    #[serde(default)]
+    pub is_sparse: bool,
 }
 
 /// Where a variable's first value comes from.

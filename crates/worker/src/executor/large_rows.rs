@@ -34,10 +34,12 @@ pub(super) fn instead_of(
         (Action::ReadRows(_), [ids]) if ids.len() as f64 * row_ns > longest => {
             Some(Work::Rows(SlicedRead { ids: inputs.pop(), rows: None, done: 0 }))
         }
-        (Action::Read(_) | Action::ReadUnlessKept(_), _) if is_large && !shard.holds_whole(version) => {
+        (Action::Read(_) | Action::ReadUnlessKept(_), _)
+            if shard.is_sparse() || is_large && !shard.holds_whole(version) =>
+        {
             Some(Work::Rows(SlicedRead { ids: None, rows: None, done: 0 }))
         }
-        (Action::Write(_, updates), given) => {
+        (Action::Write(_, updates), given) if !shard.is_sparse() => {
             let is_swap = matches!((&updates[..], &*given), ([UpdateKind::Assign], [x]) if x.len() == shard.value().len());
             let is_swap = is_swap && given[0].is_exclusive();
             // A spilled write moves the whole shard to disk, however few rows it has.
@@ -79,8 +81,10 @@ pub(super) fn reserve_for_write(
     (shard, version): (&mut Shard, Version),
 ) -> Result<()> {
     let Action::Write(_, updates) = action else { return Ok(()) };
-    // Snapshots share the old value that a spilled write leaves.
-    let rows = || if inputs.iter().any(Tensor::is_spilled) { 0 } else { listed_rows(updates, inputs) };
+    // Snapshots share the old value that a spilled write leaves, and any of a sparse shard's.
+    let is_sparse = shard.is_sparse();
+    let rows =
+        || if is_sparse || inputs.iter().any(Tensor::is_spilled) { 0 } else { listed_rows(updates, inputs) };
     shard.reserve_for_snapshots(version, rows)
 }
 
@@ -214,12 +218,15 @@ impl SlicedRead {
         let (value, width) = (shard.value(), shard.value().row_bytes());
         let (count, most) = match &self.ids {
             Some(ids) => (ids.len(), rows_a_slice(value, thresholds)),
-            None => (value.rows(), thresholds.copied_bytes.div_ceil(width.max(1))),
+            None => (shard.rows().len(), thresholds.copied_bytes.div_ceil(width.max(1))),
         };
         let rows = match (&mut self.rows, &self.ids) {
             (Some(rows), _) => rows,
             (none, Some(ids)) => {
                 none.insert(Tensor::scratch(value.dtype(), &[ids.shape(), value.row_shape()].concat())?)
+            }
+            (none, None) if shard.is_sparse() => {
+                none.insert(Tensor::scratch(value.dtype(), &[&[count], value.row_shape()].concat())?)
             }
             (none, None) => none.insert(Tensor::scratch(value.dtype(), value.shape())?),
         };

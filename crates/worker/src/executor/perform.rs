@@ -40,6 +40,7 @@ impl Run {
             Action::Read(shard)
             | Action::ReadUnlessKept(shard)
             | Action::ReadRows(shard)
+            | Action::ListRows(shard)
             | Action::ReadRowsEarly(shard)
             | Action::Write(shard, _) => Some(self.shard_version(table, shard)),
             _ => None,
@@ -147,6 +148,10 @@ impl Run {
             (Action::ReadRows(shard), [ids]) => {
                 let (workspace, id, version) = self.shard_version(table, *shard);
                 shards[&(workspace, id)].read_rows(version, ids).expect(AWAITED).map(one)
+            }
+            (Action::ListRows(shard), _) => {
+                let (workspace, id, version) = self.shard_version(table, *shard);
+                shards[&(workspace, id)].list_rows(version).expect(AWAITED).map(Outputs::from_iter)
             }
             (Action::Write(shard, updates), inputs) => {
                 let (workspace, id, _) = self.shard_version(table, *shard);

@@ -410,6 +410,7 @@ fn narrowed(recipe: &Recipe, rows: Range<usize>) -> Recipe {
         implicit: recipe.implicit.iter().map(shared).filter(|range| !range.is_empty()).collect(),
         saved: needed(&recipe.saved),
         rows,
+        is_sparse: false,
     }
 }
 

@@ -8,7 +8,7 @@ use std::task::Poll;
 use stepwise_protocol::control::{ChoreError, Recipe};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Part, Piece, Rows, Version};
-use stepwise_shard::{Bitmap, Shard};
+use stepwise_shard::{Bitmap, Packing, Shard};
 use stepwise_tensor::{Tensor, TensorError};
 
 use super::TaskOutput;
@@ -60,11 +60,15 @@ impl Load {
     pub(super) fn new(recipe: Recipe) -> Result<Self, ChoreError> {
         let mut shape = recipe.shape.clone();
         shape.first_mut().into_iter().for_each(|length| *length = recipe.rows.len());
-        let value = Tensor::private(recipe.dtype, &shape).map_err(invalid)?;
+        let value = match recipe.is_sparse {
+            true => Packing::empty(recipe.dtype, &shape[1..]),
+            false => Tensor::private(recipe.dtype, &shape),
+        };
+        let value = value.map_err(invalid)?;
         let (mut unfilled, mut covered): (Vec<_>, _) =
             (recipe.implicit.iter().rev().cloned().collect(), Vec::new());
-        if recipe.source.init.is_zero() && !recipe.source.parts.is_empty() {
-            // New memory is zero already, and the parts may be about to overwrite all of it.
+        if recipe.is_sparse || recipe.source.init.is_zero() && !recipe.source.parts.is_empty() {
+            // The new value is blank or zero already, and the parts may be about to overwrite all of it.
             std::mem::swap(&mut unfilled, &mut covered);
         }
         let to_fill = unfilled.iter().map(|rows| (rows.len() * value.row_bytes()) as u64);
@@ -148,6 +152,9 @@ impl Load {
         }
         self.check_coverage()?;
         let value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));
+        if self.recipe.is_sparse {
+            return Poll::Ready(Ok(Shard::sparse(self.recipe.rows.clone(), value, version)));
+        }
         let written = std::mem::take(&mut self.written);
         Poll::Ready(Ok(Shard::loaded(self.recipe.rows.start, value, version, written)))
     }
@@ -240,6 +247,11 @@ impl Load {
         }
         self.untold_bytes += values.bytes().len();
         let (own, width) = (self.recipe.rows.clone(), values.row_bytes());
+        if self.recipe.is_sparse {
+            self.value =
+                Packing::of(&self.value).overlaid(rows, values, &own).map_err(|it| it.to_string())?;
+            return Ok(());
+        }
         let (to, from) = (self.value.bytes_mut(), values.bytes());
         match rows {
             Rows::Range(range) => {

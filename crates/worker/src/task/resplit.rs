@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use stepwise_protocol::control::ShardAssignment;
 use stepwise_protocol::{VariableId, Version, WorkspaceId};
-use stepwise_shard::{Marks, Shard};
+use stepwise_shard::{Marks, Packing, Shard};
 use stepwise_tensor::{Result, Tensor};
 
 use crate::executor::Shards;
@@ -50,6 +50,11 @@ pub(super) fn take_up(workspace: WorkspaceId, assignments: &[ShardAssignment], s
                 None => others.push(assignment),
             }
         }
+        if held.values().any(Shard::is_sparse) {
+            let made = others.into_iter().filter_map(|it| Some(((workspace, it.shard), repack(&held, it)?)));
+            shards.extend(made);
+            continue;
+        }
         let mut fragments = Fragments::of(held.into_values(), &others);
         for ShardAssignment { shard, rows, version, .. } in others {
             if let Some(Ok((value, marks))) = fragments.take(rows) {
@@ -67,6 +72,21 @@ fn bring_to_version(shard: &mut Shard, version: Version, assignments: &[&ShardAs
     // Shards may have been saved at different versions, so only its own assignment says which to go back to.
     let own = assignments.iter().find(|assignment| assignment.rows == shard.rows());
     own.and_then(|assignment| assignment.restored_from).is_some_and(|old| shard.restore(old, version))
+}
+
+/// A shard of a sparse variable, if those that are `held` have all its rows between them.
+fn repack(
+    held: &BTreeMap<usize, Shard>,
+    ShardAssignment { rows, version, .. }: &ShardAssignment,
+) -> Option<Shard> {
+    let (mut packings, mut end) = (Vec::new(), rows.start);
+    while end < rows.end {
+        let (_, shard) = held.range(..=end).next_back().filter(|(_, it)| it.rows().contains(&end))?;
+        packings.push(Packing::of(shard.value()));
+        end = shard.rows().end;
+    }
+    packings.first()?;
+    Some(Shard::sparse(rows.clone(), Packing::join(&packings, rows).ok()?, *version))
 }
 
 fn by_first_row(shards: Vec<Shard>) -> BTreeMap<usize, Shard> {

@@ -11,7 +11,7 @@ use stepwise_program::TaskId;
 use stepwise_protocol::control::{ChoreError, ChoreOutput, Pass};
 use stepwise_protocol::window::Window;
 use stepwise_protocol::{ChoreId, ShardId, StreamId, Version, WorkspaceId};
-use stepwise_shard::{Marks, RowBatch, Shard};
+use stepwise_shard::{Marks, Packing, RowBatch, Shard};
 use stepwise_tensor::{Tensor, TensorError};
 
 use super::TaskOutput;
@@ -94,6 +94,7 @@ impl Streams {
         let (stream, opens) = (pass.stream, !self.incoming.contains_key(&pass.stream));
         let fits = |copy: &Shard| copy.rows().start == pass.first_row && copy.value().shape() == pass.shape;
         let (base, value) = match (self.incoming.remove(&stream), lagging.filter(fits)) {
+            _ if pass.is_sparse => (None, Packing::empty(pass.dtype, &pass.shape[1..])),
             (Some(incoming), _) => (incoming.base, Ok(incoming.value)),
             (None, Some(copy)) => (Some(copy.head()), Ok(copy.into_value())),
             (None, None) => (None, Tensor::private(pass.dtype, &pass.shape)),
@@ -200,14 +201,21 @@ impl Streams {
                     (Ok(()), Some(Ending { exact: Some((exact, since)), tensors, .. }))
                         if exact == version =>
                     {
-                        incoming.marks(since, &tensors).map_err(invalid)
+                        (!incoming.pass.0.is_sparse)
+                            .then(|| incoming.marks(since, &tensors))
+                            .transpose()
+                            .map_err(invalid)
                     }
                     (Ok(()), Some(_)) => Err(ChoreError::Gone),
                     (Err(error), _) => Err(invalid(error)),
                 };
                 let Incoming { shard, value, pass: (pass, ..), .. } = self.incoming.remove(&stream)?;
                 let outcome = outcome.map(|marks| {
-                    shards.insert(shard, Shard::with_marks(pass.first_row, value, version, marks));
+                    let copy = match marks {
+                        Some(marks) => Shard::with_marks(pass.first_row, value, version, marks),
+                        None => Shard::sparse(pass.first_row..pass.first_row + pass.shape[0], value, version),
+                    };
+                    shards.insert(shard, copy);
                     ChoreOutput::Copied
                 });
                 Some(TaskOutput::Agent(FromTask::Chore(chore, outcome)))
@@ -241,7 +249,13 @@ impl Incoming {
         let (size, width) = (self.value.rows(), self.value.row_bytes());
         let misfit = || TensorError::Mismatch("a piece is not of this shard".into());
         let (rows, values) = match tensors {
-            [first, values, ..] if first.shape().is_empty() => {
+            [first, values, ..] if first.shape().len() != 1 => {
+                if let &[_, length] = first.values::<i64>()
+                    && length as usize != size
+                {
+                    let shape = [&[length as usize], self.value.row_shape()].concat();
+                    self.value = Tensor::private(self.value.dtype(), &shape)?;
+                }
                 let start = (first.values::<i64>()[0] as usize).saturating_mul(width);
                 let run = self.value.bytes_mut().get_mut(start..start.saturating_add(values.bytes().len()));
                 return run.map(|run| run.copy_from_slice(values.bytes())).ok_or_else(misfit);
@@ -274,7 +288,15 @@ mod tests {
         let (mut ends, mut shards) = ([(); 2].map(|()| Streams::default()), [Shards::new(), Shards::new()]);
         shards[0].insert(shard, Shard::new(0, value.clone(), version));
         let (dtype, shape) = (value.dtype(), value.shape().into());
-        let pass = Pass { stream: StreamId(1), from: task, dtype, shape, first_row: 0, is_last: true };
+        let pass = Pass {
+            stream: StreamId(1),
+            from: task,
+            dtype,
+            shape,
+            first_row: 0,
+            is_last: true,
+            is_sparse: false,
+        };
         let mut link = VecDeque::from([ends[1].begin_pass(shard, (pass, ChoreId(1), version), None)]);
         while let Some(output) = link.remove(link.len() / 2) {
             match output {

@@ -20,8 +20,15 @@ fn ask_to_load(task: &mut Task, save: u64) {
         Vec::new(),
         (0..ROWS).map(part).collect(),
     );
-    let chore =
-        Chore::Load(Recipe { dtype: DType::I64, shape: vec![ROWS], rows: 0..ROWS, source, implicit, saved });
+    let chore = Chore::Load(Recipe {
+        dtype: DType::I64,
+        shape: vec![ROWS],
+        rows: 0..ROWS,
+        source,
+        implicit,
+        saved,
+        is_sparse: false,
+    });
     give(task, (WORKSPACE, 0, Priority::Normal), ChoreId(1), chore);
 }
 

@@ -4,6 +4,7 @@
 mod assign;
 mod builder;
 mod dawdle;
+mod delayed;
 mod exchange;
 mod nudge;
 mod observe;
@@ -168,13 +169,25 @@ impl Workspace {
 
     /// A workspace with the same variables, in which most steps train and this one's programs run among them.
     pub fn with_training(&self, random: &mut Random) -> Self {
+        self.with_trainer(towers::build, nudge::build, random)
+    }
+
+    /// The same, with a delay and the variables that it needs.
+    pub fn with_delay(&self, random: &mut Random) -> Self {
+        let find = |name| self.variables.iter().find(|it| it.name == name).expect("every workspace has it");
+        let mut staged = self.with_programs(Vec::new());
+        staged.variables.extend(delayed::stages(find("table"), find("weights")));
+        staged.with_trainer(delayed::build, delayed::meddle, random)
+    }
+
+    fn with_trainer(&self, trainer: Build, other: Build, random: &mut Random) -> Self {
         let recipe = |build: Build, random: &mut Random| {
             let [flat, nested] = [ExchangeForm::Flat, ExchangeForm::Nested].map(Placer::CostWith);
             let anywhere = Placer::Random(random.bits());
             (build, Random::new(random.bits()), random.one_of([flat, nested, anywhere]))
         };
-        let mut chosen = vec![recipe(towers::build, random); random.one_of([4, 12])];
-        chosen.extend([recipe(towers::build, random), recipe(nudge::build, random)]);
+        let mut chosen = vec![recipe(trainer, random); random.one_of([4, 12])];
+        chosen.extend([recipe(trainer, random), recipe(other, random)]);
         self.with_programs(chosen)
     }
 
@@ -238,7 +251,7 @@ impl Workspace {
         let is_divided = |name| self.variables.iter().any(|it| it.name == name && it.shards > 1);
         let goes_by_ids = |(program, _): &(Program, _)| match program.name {
             "ring" => is_divided("cells"),
-            "towers" => is_divided("table"),
+            "towers" | "delayed towers" => is_divided("table"),
             _ => false,
         };
         self.rows > HOT_ROWS && self.programs.iter().any(goes_by_ids)

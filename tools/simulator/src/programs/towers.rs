@@ -12,6 +12,20 @@ pub fn build(g: Builder, random: &mut Random) -> Program {
 }
 
 pub fn with_replicas(mut g: Builder, replicas: usize) -> Program {
+    let (losses, Gradients { dense, rows }) = gradients(&mut g, replicas);
+    g.update("weights", UpdateKind::Add, &[dense]);
+    apply_rows(&mut g, rows);
+    Program { name: "towers", step: g.finish(&[losses]), least_ids: replicas - 1, is_fussy: false }
+}
+
+pub struct Gradients {
+    pub dense: Value,
+    /// The distinct ids of the table's. The next output has their values.
+    pub rows: Value,
+}
+
+/// The losses, and the sums of the replicas' gradients.
+pub fn gradients(g: &mut Builder, replicas: usize) -> (Value, Gradients) {
     let ids = g.add(Op::Split { replicas: replicas as u32 }, &[g.ids]);
     let (rows, weights) = (g.lookup("table", ids), g.read("weights"));
     let logits = g.pure(BinaryOp::Add, &[rows, weights]);
@@ -20,9 +34,11 @@ pub fn with_replicas(mut g: Builder, replicas: usize) -> Program {
 
     let own = g.sum(errors, 1);
     let dense = g.add(Op::ReplicaSum, &[own]);
-    g.update("weights", UpdateKind::Add, &[dense]);
+    let rows = g.add(Op::SumRows { variable: g.variable("table") }, &[ids, errors]);
+    (losses, Gradients { dense, rows })
+}
 
-    let distinct = g.add(Op::SumRows { variable: g.variable("table") }, &[ids, errors]);
+pub fn apply_rows(g: &mut Builder, distinct: Value) {
     let gradient = Value { output: 1, ..distinct };
     let (squared, before) = (g.pure(UnaryOp::Square, &[gradient]), g.lookup("squares", distinct));
     let after = g.pure(BinaryOp::Add, &[before, squared]);
@@ -30,5 +46,4 @@ pub fn with_replicas(mut g: Builder, replicas: usize) -> Program {
     let change = g.pure(BinaryOp::Mul, &[gradient, scale]);
     g.update("squares", UpdateKind::ScatterAssign, &[distinct, after]);
     g.update("table", UpdateKind::ScatterAdd, &[distinct, change]);
-    Program { name: "towers", step: g.finish(&[losses]), least_ids: replicas - 1, is_fussy: false }
 }
