@@ -5,4 +5,6 @@ The same error comes if the only other parameter machine is down, also at `9e9e7
 
 **Cause.** `place_move` chooses among the tasks that can host now, and calls any failure to find one `no_room`.
 
-**Still open.** It should raise `Unavailable`, and name the machine, if a task that is down or cut off could have taken the shard.
+**Fix.** It raises `Unavailable`, and names the task, if the move would fit once every fault had healed.
+
+**Test.** `test_a_move_whose_only_target_is_down_is_unavailable`, in `tests/cluster/test_copies.py`. The judge of bulk data no longer excuses the error.

@@ -8,7 +8,7 @@ In 972003574 connections broke every 4 s, and the error came after 40 s. In 9720
 **Cause.** The leader cannot see how far a step has come. It takes the time in which the step's machines answer for work, and [does not count](../one-account-of-stalls.md) an attempt of 12 s or more as a stall. The judge
 allows only for the time in which it has seen tasks compute. Nor can a client that loses its connection see that an attempt was short, [unless it followed a stall or a commit](lost_link_undoes_a_short_attempt_for_free.md).
 
-**Still open.** The step does end, at its tenth long attempt at the latest. No rule can both end it within 30 s of its best attempt and keep the other promises. Let a fault undo each attempt after `L` seconds,
+**Why it stayed open.** The step did end, at its tenth long attempt at the latest. No rule can both end it within 30 s of its best attempt and keep the other promises. Let a fault undo each attempt after `L` seconds,
 so that the first is the best. The leader must decide by `L + 30`, from the faults that it has seen by then.
 
 | `L` | Faults seen by then | What has the same past, and must not fail |
@@ -35,4 +35,9 @@ would come to over 30 s (`Stalls::repeats_in_vain`). With a fault every 12 to 29
 
 So the first row is left, and so are the steps whose tasks spend the lulls on other steps. The second need the tasks to report their progress.
 
-**Test.** In the coordinator's `tests/stalls.rs`, `a_step_that_never_gets_further_than_before_fails_within_thirty_seconds_of_its_best_attempt` passes, and `so_does_one_whose_faults_are_further_apart` is expected to fail.
+**Fix.** A step that has waited 24 s fails at the fault with which faults have undone over 15 s of its work within five minutes, not counting the first attempt. That includes every case of the rule above, and needs no guess at the next attempt.
+So the first row now fails at its second fault, which is the first moment at which it differs from a step that meets one election. A fault that ends two epochs adds next to nothing. The error costs no work, since the fault has just undone it all, and `sw.fit` submits the step again.
+An attempt of over 30 s that ends in its task's crash is not counted, or a step that slowly kills its task would never get the six attempts that blame it.
+
+**Test.** In the coordinator's `tests/stalls.rs`, `a_step_whose_faults_are_further_apart_outlasts_the_first_and_fails_at_the_second`. It replaces `so_does_one_whose_faults_are_further_apart`, which wanted the error before the second fault, as the first table shows to be impossible.
+The client's `a_long_step_whose_link_keeps_being_reset_ends` now wants the error at the second reset 35 s apart, where it wanted it between the fourth and the tenth. `a_step_that_outlasts_every_lull_between_faults_fails_in_the_end` wants it at the second fault 31 s apart, and at the tenth 301 s apart.

@@ -2,6 +2,8 @@
 
 import signal
 import subprocess
+import sys
+import time
 
 import pytest
 import signals
@@ -36,6 +38,34 @@ def test_with_no_leader_a_step_is_unknown_and_its_key_settles_it():
         signals.send(master.pid, signal.SIGCONT)
         assert step.run(key=pending.exception().key).value == 0
         assert session.read("count") == 1
+
+
+PAUSES_ITSELF = """
+import os, signal, sys
+import stepwise as sw
+
+with sw.connect(sys.argv[1], "paused") as session:
+    step = session.compile(updates=sw.Graph().variable("count", (), "int64", init=0).add(1))
+    input("compiled\\n")
+    pending, saving = step.submit(), session.start_save()
+    os.kill(os.getpid(), signal.SIGSTOP)
+    assert pending.result().step == saving.result().step == 1
+"""
+
+
+def test_a_client_that_is_paused_for_longer_than_its_patience_goes_on():
+    with sw.local(1, 1) as cluster:
+        command, master = [sys.executable, "-c", PAUSES_ITSELF, cluster.address], cluster.leader()
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as client:
+            assert client.stdout.readline() == b"compiled\n"
+            # No answer is waiting for the client when it wakes.
+            signals.send(master.pid, signal.SIGSTOP)
+            client.stdin.write(b"\n")
+            signals.await_stop(client.pid)
+            time.sleep(26)
+            for pid in (client.pid, master.pid):
+                signals.send(pid, signal.SIGCONT)
+        assert client.returncode == 0
 
 
 def test_strangers_are_denied_and_a_workspace_opens_once_shared(tmp_path):

@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import signals
-from known_issues import expect_fixed, known_issue
 from probes import state
 from trainer import Trainer, state_after
 from waiting import eventually
@@ -122,16 +121,14 @@ def test_a_variable_gains_a_copy_when_a_later_graph_asks_for_one():
         signal_machine(cluster, machine_of(cluster, holders(session)[0]), signal.SIGKILL)
 
 
-@known_issue("move_blames_room_for_an_outage")
 def test_a_move_whose_only_target_is_down_is_unavailable(tmp_path):
     with running(tmp_path, [(1, 1), (1, 1)]) as cluster, cluster.session("moved") as session:
         session.compile(updates=sw.Graph().variable("v", (4,)).add(1)).run()
         [home] = session.variables()[0].homes
         inject.kill([it for it in cluster.machines if not home.startswith(it.name)])
         eventually(lambda: not all(it["up"] for it in cluster.ask_status()["machines"]))
-        with pytest.raises((sw.PlacementError, sw.Unavailable)) as refusal:
+        with pytest.raises(sw.Unavailable, match="cannot be reached"):
             session.move("v")
-        expect_fixed(refusal.type is sw.Unavailable, refusal.value)
 
 
 def test_two_copies_need_two_machines():

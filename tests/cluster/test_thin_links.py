@@ -1,4 +1,4 @@
-"""A machine that is taking a large plan over a thin link is not silent."""
+"""A machine or a client that is taking much from the leader over a thin link is not out of reach."""
 
 import contextlib
 import os
@@ -116,3 +116,17 @@ def test_the_leader_keeps_a_machine_that_is_taking_a_large_plan(tmp_path, monkey
         eventually(lambda: losses() > before or link.plan_passed.is_set())
         was_kept = losses() == before
     assert was_kept, "the leader gave the machine up while its plan was still arriving"
+
+
+def test_a_call_outlasts_the_answers_that_are_ahead_of_it_on_its_clients_link(monkeypatch):
+    steps, fetched_bytes = 80, 60_000
+    monkeypatch.setitem(globals(), "THIN_BYTES", range(100_000, steps * fetched_bytes))
+    with sw.local(1, 1) as cluster:
+        host, port = cluster.address.split(":")
+        with contextlib.closing(ThinLink((host, int(port)))) as link, sw.connect(link.address, "w") as session:
+            counts = sw.Graph().variable("counts", (fetched_bytes // 8,), "int64", init=0)
+            step = session.compile(fetch=counts, updates=counts.add(1))
+            pending = [step.submit() for _ in range(steps)]
+            assert session.save().step == steps
+            assert [it.result().value[0] for it in pending] == list(range(steps))
+            assert link.plan_passed.is_set(), "the answers went round the link"

@@ -4,18 +4,17 @@
 mod parcels;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Output, Session, TICK};
 use stepwise_graph::{Graph, Initializer, Step, Variable};
 use stepwise_program::Placer;
 use stepwise_protocol::client::{
-    Allowance, CallId, CompiledId, Error, FIRST_UNASKED_PING, Move, Reply, Request, SessionId, SnapshotId,
-    Subject,
+    Allowance, ArrivingSteps, CallId, CompiledId, Error, FIRST_UNASKED_PING, Move, Progress, Reply, Request,
+    SessionId, SnapshotId, Subject, Work,
 };
+use stepwise_protocol::deadline::{Cause, Scope, Stalls};
 use stepwise_protocol::parcel::DepotRequest;
-use stepwise_protocol::stalls::{ArrivingSteps, Headway, Stalls, Work};
 use stepwise_protocol::{Generation, Rows, StepNumber};
 use stepwise_tensor::Tensor;
 
@@ -102,7 +101,7 @@ impl World {
                 let on_store = |progress: Option<Duration>| Work::Store(progress.map(|at| self.now - at));
                 let work = self.store_progress.map_or(Work::Machines, on_store);
                 let stalls = self.stalls.clone();
-                Some(Ok(Reply::Headway(Headway { work, stalls, now: self.now, arriving: None })))
+                Some(Ok(Reply::Progress(Progress { work, stalls, now: self.now, arriving: None })))
             }
             Request::Compile(..) => Some(self.compile_outcome.clone()),
             Request::Recompile(..) => Some(self.compile_outcome.clone().map(|_| Reply::Done)),
@@ -148,6 +147,13 @@ impl World {
         self.settle();
     }
 
+    /// More of a long answer arrives, with the unasked word that the leader put into it at this time.
+    fn receive_more(&mut self, link: LinkId, sent_at: Duration) {
+        self.session.receiving(self.now, link);
+        let progress = Progress { now: sent_at, ..Progress::default() };
+        self.session.received(self.now, link, FIRST_UNASKED_PING, Ok(Reply::Progress(progress)));
+    }
+
     /// Freezes the leader and elects another.
     fn fail_over(&mut self) {
         self.frozen.push(std::mem::replace(&mut self.leader, "c"));
@@ -165,7 +171,7 @@ impl World {
     /// Lets seconds pass in which the leader says that a call is stalled.
     fn stall(&mut self, call: CallId, seconds: u64) {
         for _ in 0..seconds {
-            self.stalls.note_stall(call, self.now..self.now + Duration::from_secs(1));
+            self.stalls.charge(Scope::From(call), Cause::Outage, self.now..self.now + Duration::from_secs(1));
             self.pass(1);
         }
     }
@@ -230,7 +236,7 @@ fn a_lone_call_waits_for_as_long_as_its_answer_is_arriving() {
         world.frozen.push("a");
         for _ in 0..60 / pause {
             world.pass(pause);
-            world.session.receiving(world.now, link);
+            world.receive_more(link, world.now);
         }
         world.answer(step, committed());
         assert_eq!(world.outcomes[&step], outcome);
@@ -238,7 +244,6 @@ fn a_lone_call_waits_for_as_long_as_its_answer_is_arriving() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: buffered_answer_puts_off_the_error")]
 fn a_call_fails_in_time_though_its_frozen_leaders_kernel_goes_on_sending() {
     let mut world = World::new();
     let step = world.submit("large");
@@ -249,11 +254,10 @@ fn a_call_fails_in_time_though_its_frozen_leaders_kernel_goes_on_sending() {
         world.session.receiving(world.now, link);
     }
     world.pass(15);
-    assert!(world.outcomes.contains_key(&step), "known issue: buffered_answer_puts_off_the_error");
+    assert!(world.outcomes.contains_key(&step));
 }
 
 #[test]
-#[should_panic(expected = "known issue: calls_behind_a_long_answer_run_out")]
 fn two_calls_wait_for_as_long_as_their_answers_are_arriving() {
     let mut world = World::new();
     let steps = ["large", "next"].map(|key| world.submit(key));
@@ -261,16 +265,32 @@ fn two_calls_wait_for_as_long_as_their_answers_are_arriving() {
     world.frozen.push("a");
     for _ in 0..60 {
         world.pass(1);
-        world.session.receiving(world.now, link);
+        world.receive_more(link, world.now);
     }
-    assert!(!world.outcomes.contains_key(&steps[0]), "known issue: calls_behind_a_long_answer_run_out");
+    assert!(steps.iter().all(|step| !world.outcomes.contains_key(step)));
+}
+
+#[test]
+fn a_call_fails_in_time_from_its_leaders_freeze_however_long_the_networks_queue_has_grown() {
+    let mut world = World::new();
+    let (step, began) = (world.submit("large"), world.now);
+    let link = world.seen[0].0;
+    world.frozen.push("a");
+    // The link delivers in a minute what the leader had sent when it froze, after 45 s.
+    for _ in 0..60 {
+        world.pass(1);
+        world.receive_more(link, began + (world.now - began) * 3 / 4);
+    }
+    assert!(world.outcomes.is_empty());
+    world.pass(10);
+    assert_eq!(world.outcomes[&step], unknown("large"));
 }
 
 /// What has come of a step whose pings go unanswered for so many seconds, in each of which an unasked ping's answer comes.
-/// `headway` makes that from the time since the step was submitted.
+/// `progress` makes that from the time since the step was submitted.
 fn outcome_with_unasked_pings(
     seconds: u64,
-    headway: impl Fn(CallId, Duration) -> Headway,
+    progress: impl Fn(CallId, Duration) -> Progress,
 ) -> Option<Outcome> {
     let mut world = World::new();
     let (step, began) = (world.submit("large"), world.now);
@@ -278,7 +298,7 @@ fn outcome_with_unasked_pings(
     world.frozen.push("a");
     for second in 0..seconds {
         world.pass(1);
-        let answer = Ok(Reply::Headway(headway(step, world.now - began)));
+        let answer = Ok(Reply::Progress(progress(step, world.now - began)));
         world.session.received(world.now, link, CallId(FIRST_UNASKED_PING.0 + second), answer);
     }
     world.outcomes.remove(&step)
@@ -286,14 +306,14 @@ fn outcome_with_unasked_pings(
 
 #[test]
 fn unasked_pings_vouch_for_a_step_as_of_when_they_were_answered() {
-    let well = |now| Headway { work: Work::Machines, stalls: Stalls::default(), now, arriving: None };
+    let well = |now| Progress { work: Work::Machines, stalls: Stalls::default(), now, arriving: None };
     assert_eq!(outcome_with_unasked_pings(60, |_, time| well(time)), None);
     let long_on_their_way = |_, time| well(time / 100);
     assert_eq!(outcome_with_unasked_pings(30, long_on_their_way), Some(unknown("large")));
     let stalled = |step, time| {
-        let mut headway = well(time);
-        headway.stalls.note_stall(step, Duration::ZERO..time);
-        headway
+        let mut progress = well(time);
+        progress.stalls.charge(Scope::From(step), Cause::Outage, Duration::ZERO..time);
+        progress
     };
     assert_eq!(outcome_with_unasked_pings(30, stalled), Some(unknown("large")));
 }
@@ -310,7 +330,7 @@ fn an_arriving_step_fails_in_time_for_a_shard_of_its_own_and_for_no_other() {
                 stalled_since: [(compiled, since)].into(),
                 snapshots_stalled_since: since,
             });
-            Headway { now, arriving, ..Headway::default() }
+            Progress { now, arriving, ..Progress::default() }
         })
     };
     assert_eq!(outcome(26, own, 0), Some(unknown("large")));
@@ -333,7 +353,8 @@ fn a_save_or_a_read_behind_an_arriving_step_fails_in_time_for_any_shard() {
             let snapshots_stalled_since = now.saturating_sub(Duration::from_secs(10));
             let arriving =
                 ArrivingSteps { first: CallId(0), stalled_since: [].into(), snapshots_stalled_since };
-            let answer = Ok(Reply::Headway(Headway { now, arriving: Some(arriving), ..Headway::default() }));
+            let answer =
+                Ok(Reply::Progress(Progress { now, arriving: Some(arriving), ..Progress::default() }));
             world.session.received(world.now, link, CallId(FIRST_UNASKED_PING.0 + second), answer);
         }
         world.outcomes.contains_key(&call)
@@ -559,7 +580,7 @@ fn unanswered_steps_are_bounded() {
 fn a_drop_whose_answer_went_with_the_leader_succeeds() {
     let mut world = World::new();
     let (dropping, after) = (world.call(Request::DropWorkspace), world.call(Request::Save));
-    world.open_refusal = Some(Error::workspace_is_gone("w"));
+    world.open_refusal = Some(Error::WorkspaceIsGone("w".into()));
     world.fail_over();
     assert_eq!(world.outcomes[&dropping], Ok(Reply::Done));
     assert!(
@@ -750,7 +771,7 @@ fn a_backlog_outlasts_any_number_of_faults_while_its_steps_commit() {
 
 #[test]
 fn a_long_step_whose_link_keeps_being_reset_ends() {
-    for (period, outlasted, most_resets) in [(5, 3, 5), (13, 2, 3), (20, 1, 2), (35, 3, 10), (600, 9, 10)] {
+    for (period, outlasted, most_resets) in [(5, 3, 5), (13, 2, 3), (20, 1, 2), (35, 1, 2), (600, 9, 10)] {
         let mut world = World::new();
         let step = world.submit("long");
         for resets in 0..most_resets {
@@ -770,20 +791,24 @@ fn a_long_step_whose_link_keeps_being_reset_ends() {
 
 #[test]
 fn a_short_attempt_that_a_lost_link_undoes_is_a_stall_however_old_the_link() {
-    let fails = |note: fn(&mut Stalls, CallId, Range<Duration>), stalled: usize, attempt| {
+    let fails = |cause, stalled: usize, attempt| {
         let mut world = World::new();
         let steps = [world.submit("first"), world.submit("second")];
         world.pass(30);
-        note(&mut world.stalls, steps[stalled], world.now - Duration::from_secs(6)..world.now);
+        world.stalls.charge(
+            Scope::From(steps[stalled]),
+            cause,
+            world.now - Duration::from_secs(6)..world.now,
+        );
         world.pass(attempt);
         world.reset_link();
         world.stall(steps[0], 10);
         !world.outcomes.is_empty()
     };
-    assert!(fails(Stalls::note_stall, 0, 10));
-    assert!(!fails(Stalls::note_stall, 0, 13), "it was a long attempt");
-    assert!(!fails(Stalls::note_silence, 0, 10), "the attempt outlasted the silence");
-    assert!(!fails(Stalls::note_stall, 1, 10), "only the later step had waited");
+    assert!(fails(Cause::Outage, 0, 10));
+    assert!(!fails(Cause::Outage, 0, 13), "it was a long attempt");
+    assert!(!fails(Cause::Silence, 0, 10), "the attempt outlasted the silence");
+    assert!(!fails(Cause::Outage, 1, 10), "only the later step had waited");
 }
 
 #[test]
@@ -909,7 +934,7 @@ fn the_stalls_of_one_stage_of_a_call_count_against_the_next() {
         world.session.note_stall(world.now, budget, Duration::from_secs(5));
         let pin = world.call(Request::Pin);
         world.session.charge_to(world.now, budget, pin);
-        world.stalls.note_stall(pin, world.now..world.now + Duration::from_secs(10));
+        world.stalls.charge(Scope::From(pin), Cause::Outage, world.now..world.now + Duration::from_secs(10));
         world.pass(11);
         world.answer(pin, Ok(Reply::Done));
         if !is_same_call {

@@ -96,7 +96,7 @@ impl Default for Settings {
             inline_bytes: stepwise_protocol::parcel::INLINE_BYTES,
             silence: Duration::from_secs(3),
             most_relays: 128,
-            patience: Duration::from_secs(12),
+            patience: stepwise_protocol::timing::LEADER_PATIENCE,
             shard_grace: Duration::from_secs(45),
             has_parameter_tasks: true,
             checkpoints_kept: 5,

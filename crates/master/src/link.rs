@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -17,6 +18,7 @@ use stepwise_protocol::client::{
 };
 use stepwise_protocol::control::{Command, Report};
 use stepwise_protocol::limits::{Exceeded, Limit};
+use stepwise_protocol::timing::PING_AFTER;
 use stepwise_transport::{
     Connection, Error, LEAST_PROGRESS_BYTES, LaneReceiver, LaneRules, LaneSender, Receiver, frame,
 };
@@ -43,8 +45,6 @@ const STALL: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A client is dropped if no more of a large request comes for this long, since its user's other large requests wait behind it.
 const LARGE_MESSAGE_STALL: Duration = Duration::from_secs(3);
-/// A client's ping is answered unasked each time that its requests have spent this long arriving.
-const UNASKED_PING_AFTER: Duration = Duration::from_millis(400);
 /// How long a connection that is being closed may take over its last words.
 const FAREWELL: Duration = Duration::from_secs(2);
 
@@ -71,7 +71,8 @@ impl From<Input> for Arrival {
     }
 }
 
-const ANSWERS: LaneRules<Answer> = LaneRules { lane_of: |_| None, supersedes: |_, _| false, excuse };
+const ANSWERS: LaneRules<Answer> =
+    LaneRules { lane_of: |(call, _)| call.lane(), supersedes: |_, _| false, excuse };
 const COMMANDS: LaneRules<Command> =
     LaneRules { lane_of: Command::lane, supersedes: Command::supersedes, excuse: |_, _| None };
 
@@ -134,7 +135,15 @@ pub(crate) async fn carry_client(
     let is_taking = || delivery.look().is_moving();
     let (sender, receiver) = connection.split();
     let ((backlogged, held_back), mut backlog) = (watch::channel(false), Backlog::new(share.clone()));
+    let next = AtomicU64::new(FIRST_UNASKED_PING.0);
+    let (pings, mut full_since) =
+        (UnaskedPings { connection: id, inputs: &inputs, share: &share, next }, None);
     let note_backlog = |bytes: usize| {
+        if bytes == 0 {
+            full_since = None;
+        } else if full_since.get_or_insert_with(Instant::now).elapsed() >= PING_AFTER && pings.ask() {
+            full_since = Some(Instant::now());
+        }
         let is_behind = bytes > BACKLOG_BYTES;
         backlogged.send_if_modified(|was| std::mem::replace(was, is_behind) != is_behind);
         match backlog.update(bytes) {
@@ -144,9 +153,9 @@ pub(crate) async fn carry_client(
     };
     let mut carry = pin!(async {
         tokio::select! {
-            ended = write(LaneSender::new(sender, ANSWERS), outbox, note_backlog, is_taking) => ended,
+            ended = write(LaneSender::to_client(sender, ANSWERS), outbox, note_backlog, is_taking) => ended,
             ended = tell_of_backlog(id, &inputs, held_back.clone()) => ended,
-            ended = read_requests(id, receiver, &inputs, held_back.clone(), &share) => ended,
+            ended = read_requests(id, receiver, &inputs, held_back.clone(), &share, &pings) => ended,
             // A client that has renewed its certificate connects again, and notices nothing.
             () = tokio::time::sleep(time_left.unwrap_or_default()), if time_left.is_some() => Ok(()),
         }
@@ -184,29 +193,19 @@ async fn tell_of_backlog(
     }
 }
 
-/// Asks in a client's place while its own pings wait behind its requests, on a thin link. A trickle earns no answer.
+/// Asks in a client's place while its link is full in either direction, so that its own pings or their answers are late.
 struct UnaskedPings<'a> {
     connection: ConnectionId,
     inputs: &'a mpsc::Sender<Arrival>,
     share: &'a Arc<Share>,
-    next: CallId,
-    /// What has arrived since the last, and how long it was waited for.
-    bytes: u64,
-    waited: Duration,
+    next: AtomicU64,
 }
 
 impl UnaskedPings<'_> {
-    fn note_read(&mut self, bytes: u64, waited: Duration) {
-        self.bytes += bytes;
-        self.waited += waited;
-        if self.waited < UNASKED_PING_AFTER || self.bytes < LEAST_PROGRESS_BYTES {
-            return;
-        }
-        let ping = Input::Request(self.connection, self.next, Request::Ping);
-        if self.inputs.try_send(Arrival { share: Some(self.share.clone()), ..ping.into() }).is_ok() {
-            (self.bytes, self.waited) = Default::default();
-            self.next.0 += 1;
-        }
+    /// False if the coordinator has no room for it just now.
+    fn ask(&self) -> bool {
+        let ping = Input::Request(self.connection, CallId(self.next.fetch_add(1, Relaxed)), Request::Ping);
+        self.inputs.try_send(Arrival { share: Some(self.share.clone()), ..ping.into() }).is_ok()
     }
 }
 
@@ -216,17 +215,17 @@ async fn read_requests(
     inputs: &mpsc::Sender<Arrival>,
     mut held_back: watch::Receiver<bool>,
     share: &Arc<Share>,
+    pings: &UnaskedPings<'_>,
 ) -> Result<(), Error> {
-    let mut pings = UnaskedPings {
-        connection: id,
-        inputs,
-        share,
-        next: FIRST_UNASKED_PING,
-        bytes: 0,
-        waited: Duration::ZERO,
-    };
+    // What has arrived since the last unasked ping, and how long it was waited for. A trickle earns none.
+    let (mut arrived, mut waited) = (0, Duration::ZERO);
     loop {
-        let note_read = |bytes, waited| pings.note_read(bytes, waited);
+        let note_read = |bytes, time| {
+            (arrived, waited) = (arrived + bytes, waited + time);
+            if waited >= PING_AFTER && arrived >= LEAST_PROGRESS_BYTES && pings.ask() {
+                (arrived, waited) = Default::default();
+            }
+        };
         held_back.wait_for(|held_back| !held_back).await.map_err(|_| Error::Closed)?;
         let bytes = receiver.next_size().await?;
         let is_large = bytes > LARGE_MESSAGE_BYTES;
@@ -345,7 +344,19 @@ mod tests {
         outbox: mpsc::UnboundedSender<Answer>,
         inbox: mpsc::Receiver<Arrival>,
         requests: Sender<(CallId, Request)>,
-        answers: Receiver<Answer>,
+        answers: Answers,
+    }
+
+    struct Answers(LaneReceiver<Answer>);
+
+    impl Answers {
+        async fn recv(&mut self) -> Result<Answer, Error> {
+            loop {
+                if let Some(answer) = self.0.recv_or_progress().await? {
+                    return Ok(answer);
+                }
+            }
+        }
     }
 
     async fn link() -> Ends {
@@ -356,11 +367,11 @@ mod tests {
         let ((outbox, queued), (inputs, inbox)) = (mpsc::unbounded_channel(), mpsc::channel(1));
         tokio::spawn(carry_client(ConnectionId(1), master, queued, inputs, Arc::new(Share::new(1 << 20))));
         let (requests, answers) = client.unwrap().split();
-        Ends { outbox, inbox, requests, answers }
+        Ends { outbox, inbox, requests, answers: Answers(LaneReceiver::new(answers, ANSWERS.lane_of)) }
     }
 
     fn large_answer() -> Answer {
-        (CallId(0), Err(client::Error::Invalid("x".repeat(3 * BACKLOG_BYTES))))
+        (CallId(2), Err(client::Error::Invalid("x".repeat(3 * BACKLOG_BYTES))))
     }
 
     #[tokio::test]
@@ -386,13 +397,33 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn pings_are_asked_in_the_place_of_a_client_that_is_behind_and_overtake_its_answers() {
+        let mut ends = link().await;
+        let later = (CallId(3), Ok(Reply::Done));
+        [large_answer(), later.clone()].into_iter().for_each(|answer| ends.outbox.send(answer).unwrap());
+        while !matches!(
+            ends.inbox.recv().await.unwrap().input,
+            Input::Request(_, FIRST_UNASKED_PING, Request::Ping)
+        ) {}
+        let pong = (FIRST_UNASKED_PING, Ok(Reply::Done));
+        ends.outbox.send(pong.clone()).unwrap();
+        for answer in [pong, large_answer(), later] {
+            assert!(ends.answers.recv().await.unwrap() == answer);
+        }
+    }
+
+    #[tokio::test]
     async fn a_client_that_never_reads_is_dropped() {
         let mut ends = link().await;
         ends.outbox.send(large_answer()).unwrap();
         tokio::time::pause();
         let began = Instant::now();
         assert!(matches!(ends.inbox.recv().await.map(|it| it.input), Some(Input::Backlogged(_, true))));
-        assert!(matches!(ends.inbox.recv().await.map(|it| it.input), Some(Input::Disconnected(_))));
+        let mut input = ends.inbox.recv().await.unwrap().input;
+        while matches!(input, Input::Request(_, _, Request::Ping)) {
+            input = ends.inbox.recv().await.unwrap().input;
+        }
+        assert!(matches!(input, Input::Disconnected(_)));
         assert!(began.elapsed() >= STALL);
     }
 
@@ -408,7 +439,7 @@ mod tests {
         tokio::time::pause();
         let began = Instant::now();
         let is_taking = || began.elapsed() <= 3 * STALL;
-        let ended = write(LaneSender::new(sender, ANSWERS), queued, |_| Ok(()), is_taking).await;
+        let ended = write(LaneSender::to_client(sender, ANSWERS), queued, |_| Ok(()), is_taking).await;
         assert!(matches!(ended, Err(Error::TimedOut)) && began.elapsed() > 3 * STALL);
     }
 
@@ -456,7 +487,7 @@ mod tests {
             for piece in frames.chunks(piece_bytes) {
                 ends.requests.queue_frames(piece.to_vec());
                 ends.requests.flush().await.unwrap();
-                tokio::time::sleep(UNASKED_PING_AFTER * 5 / 4).await;
+                tokio::time::sleep(PING_AFTER * 5 / 4).await;
             }
             let first = ends.inbox.recv().await.unwrap().input;
             assert_eq!(matches!(first, Input::Request(_, FIRST_UNASKED_PING, Request::Ping)), is_asked);

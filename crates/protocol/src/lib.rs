@@ -3,6 +3,7 @@
 pub mod client;
 pub mod control;
 pub mod coverage;
+pub mod deadline;
 mod ids;
 pub mod keeps;
 pub mod limits;
@@ -11,7 +12,6 @@ pub mod parcel;
 mod part;
 pub mod ranges;
 mod slack;
-pub mod stalls;
 pub mod step;
 pub mod store_identity;
 pub mod succession;

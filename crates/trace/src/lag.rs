@@ -13,8 +13,10 @@ const KEPT: usize = 10;
 const LATE: usize = 6;
 /// A delay of this length or more shows something that hardly runs, or hardly gets through.
 pub const CRAWLING_LAG: Duration = Duration::from_millis(200);
-/// This many such delays running count as the lag too, since `LATE` of them would take seconds.
+/// This many such delays close together count as the lag too, since `LATE` of them would take seconds.
 const CRAWLS: usize = 3;
+/// They must be among the last so many. What runs only between long stops is prompt whenever it is timed just after one.
+const CRAWLS_AMONG: usize = 2 * CRAWLS - 1;
 
 /// Whether a lag is so much longer than the others that it would pay to avoid what has it.
 pub fn stands_out(lag: Duration, others: Duration) -> bool {
@@ -36,14 +38,23 @@ impl RecentDelays {
             self.delays.pop_front();
         }
         self.delays.push_back(delay);
-        let mut sorted = Vec::from(self.delays.clone());
+        let crawl = self.reached_by(CRAWLS, CRAWLS_AMONG).filter(|&it| it >= CRAWLING_LAG);
+        self.lag = self.usual().max(crawl);
+    }
+
+    /// The length that `count` of the last `among` delays have reached.
+    fn reached_by(&self, count: usize, among: usize) -> Option<Duration> {
+        let mut sorted = Vec::from_iter(self.delays.iter().rev().take(among).copied());
         sorted.sort_unstable();
-        let newest = self.delays.iter().rev().take(CRAWLS).copied().min();
-        let crawl = newest.filter(|&it| it >= CRAWLING_LAG && self.delays.len() >= CRAWLS);
-        self.lag = sorted.into_iter().rev().nth(LATE - 1).max(crawl);
+        sorted.into_iter().rev().nth(count - 1)
     }
 
     /// The delay that most of them have reached. There is none until there have been enough.
+    pub fn usual(&self) -> Option<Duration> {
+        self.reached_by(LATE, KEPT)
+    }
+
+    /// The same, unless a few very long ones have shown more.
     pub fn lag(&self) -> Option<Duration> {
         self.lag
     }

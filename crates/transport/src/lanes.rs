@@ -16,12 +16,14 @@ use crate::{Encoding, Error, Receiver, Result, Sender};
 /// Tells one lane from the others on its connection.
 pub type Lane = u64;
 
-/// A larger message is sent in fragments.
-const LARGEST_WHOLE_BYTES: usize = 1 << 20;
 /// What a lane sends in one turn.
-const FRAGMENT_BYTES: usize = 256 << 10;
-/// While less than this is waiting for the socket, a message whose lane is empty need not wait for a turn.
-const WINDOW_BYTES: usize = 2 << 20;
+const TURN_BYTES: usize = 256 << 10;
+/// The same, toward a client. Its link may be so thin that this takes half a second.
+const CLIENT_TURN_BYTES: usize = 32 << 10;
+/// A message that would fill more turns is sent in fragments.
+const LARGEST_WHOLE_TURNS: usize = 4;
+/// While less than so many turns' worth is waiting for the socket, a message whose lane is empty need not wait for a turn.
+const WINDOW_TURNS: usize = 8;
 
 /// How one kind of message uses lanes.
 pub struct LaneRules<T> {
@@ -41,18 +43,34 @@ pub struct LaneSender<T> {
     /// The lanes that have something to send, apart from those whose first message is being encoded.
     turns: VecDeque<Lane>,
     encoding: JoinSet<(Lane, Result<Vec<u8>>)>,
+    turn_bytes: usize,
+    encodes_at_once: bool,
+    /// What the lanes hold of frames.
+    encoded_bytes: usize,
 }
 
 struct Outgoing<T> {
     /// The frame that is going in fragments, and how much of it has gone.
     large: Option<(Vec<u8>, usize)>,
-    waiting: VecDeque<T>,
+    waiting: VecDeque<Held<T>>,
+}
+
+/// A message that waits in a lane, at either end.
+enum Held<T> {
+    Decoded(T),
+    Encoded(Vec<u8>),
 }
 
 impl<T: Serialize + Send + 'static> LaneSender<T> {
     /// Unless no message has a lane, the other end must use a [`LaneReceiver`].
     pub fn new(sender: Sender<T>, rules: LaneRules<T>) -> Self {
-        Self { sender, rules, lanes: HashMap::new(), turns: VecDeque::new(), encoding: JoinSet::new() }
+        let (lanes, turns, encoding, encodes_at_once, encoded_bytes) = Default::default();
+        Self { sender, rules, lanes, turns, encoding, turn_bytes: TURN_BYTES, encodes_at_once, encoded_bytes }
+    }
+
+    /// One that takes short turns, and encodes each message at once, so that all of it is in [`queued_bytes`](Self::queued_bytes).
+    pub fn to_client(sender: Sender<T>, rules: LaneRules<T>) -> Self {
+        Self { turn_bytes: CLIENT_TURN_BYTES, encodes_at_once: true, ..Self::new(sender, rules) }
     }
 
     /// Adds a message to the next [`flush`](Self::flush).
@@ -63,21 +81,34 @@ impl<T: Serialize + Send + 'static> LaneSender<T> {
                 None => Err(error),
             });
         };
-        if let Some(Outgoing { waiting, .. }) = self.lanes.get_mut(&lane) {
-            waiting.retain(|earlier| !(self.rules.supersedes)(&message, earlier));
-            waiting.push_back(message);
-        } else if self.queued_bytes() >= WINDOW_BYTES
-            || !self.sender.queue_within(&message, LARGEST_WHOLE_BYTES)
-        {
-            self.lanes.insert(lane, Outgoing { large: None, waiting: [message].into() });
-            self.turns.push_back(lane);
+        let is_clear =
+            !self.lanes.contains_key(&lane) && self.sender.queued_bytes() < WINDOW_TURNS * self.turn_bytes;
+        if is_clear && self.sender.queue_within(&message, LARGEST_WHOLE_TURNS * self.turn_bytes) {
+            return Ok(());
         }
+        if let Some(Outgoing { waiting, .. }) = self.lanes.get_mut(&lane).filter(|_| !self.encodes_at_once) {
+            waiting.retain(
+                |it| !matches!(it, Held::Decoded(earlier) if (self.rules.supersedes)(&message, earlier)),
+            );
+        }
+        let held = if self.encodes_at_once {
+            let frame = encode_or_excuse(self.sender.encoding, message, self.rules.excuse)?;
+            self.encoded_bytes += frame.len();
+            Held::Encoded(frame)
+        } else {
+            Held::Decoded(message)
+        };
+        let outgoing = self.lanes.entry(lane).or_insert_with(|| {
+            self.turns.push_back(lane);
+            Outgoing { large: None, waiting: VecDeque::new() }
+        });
+        outgoing.waiting.push_back(held);
         Ok(())
     }
 
-    /// How much a new message of no lane would wait behind.
+    /// How much has been encoded, and waits for the socket.
     pub fn queued_bytes(&self) -> usize {
-        self.sender.queued_bytes()
+        self.sender.queued_bytes() + self.encoded_bytes
     }
 
     /// How much the socket has ever taken.
@@ -98,10 +129,12 @@ impl<T: Serialize + Send + 'static> LaneSender<T> {
                 self.encoding.try_join_next()
             };
             if let Some((lane, frame)) = encoded.transpose().map_err(from_panic)? {
-                self.lanes.get_mut(&lane).expect("a lane outlasts its encoding").large = Some((frame?, 0));
+                let frame = frame?;
+                self.encoded_bytes += frame.len();
+                self.lanes.get_mut(&lane).expect("a lane outlasts its encoding").large = Some((frame, 0));
                 self.turns.push_back(lane);
             }
-            while self.queued_bytes() < FRAGMENT_BYTES
+            while self.sender.queued_bytes() < self.turn_bytes
                 && let Some(lane) = self.turns.pop_front()
             {
                 self.take_turn(lane);
@@ -113,19 +146,28 @@ impl<T: Serialize + Send + 'static> LaneSender<T> {
 
     fn take_turn(&mut self, lane: Lane) {
         let outgoing = self.lanes.get_mut(&lane).expect("only a lane that has something has a turn");
+        let largest_whole = LARGEST_WHOLE_TURNS * self.turn_bytes;
+        match outgoing.waiting.pop_front_if(|_| outgoing.large.is_none()) {
+            Some(Held::Encoded(frame)) if frame.len() <= largest_whole => {
+                self.encoded_bytes -= frame.len();
+                self.sender.queue_frames(frame);
+            }
+            Some(Held::Encoded(frame)) => outgoing.large = Some((frame, 0)),
+            Some(Held::Decoded(message)) if !self.sender.queue_within(&message, largest_whole) => {
+                tracing::debug!(target: "coverage", "reached MessageSentInFragments 1 times");
+                let (encoding, excuse) = (self.sender.encoding, self.rules.excuse);
+                self.encoding.spawn_blocking(move || (lane, encode_or_excuse(encoding, message, excuse)));
+                return;
+            }
+            Some(Held::Decoded(_)) | None => {}
+        }
         if let Some((frame, sent)) = &mut outgoing.large {
-            let end = frame.len().min(*sent + FRAGMENT_BYTES);
+            let end = frame.len().min(*sent + self.turn_bytes);
             let is_last = end == frame.len();
             self.sender.queue_fragment(&Fragment { lane, is_last, bytes: &frame[*sent..end] });
+            self.encoded_bytes -= end - *sent;
             *sent = end;
             outgoing.large.take_if(|_| is_last);
-        } else if let Some(message) = outgoing.waiting.pop_front()
-            && !self.sender.queue_within(&message, LARGEST_WHOLE_BYTES)
-        {
-            tracing::debug!(target: "coverage", "reached MessageSentInFragments 1 times");
-            let (encoding, excuse) = (self.sender.encoding, self.rules.excuse);
-            self.encoding.spawn_blocking(move || (lane, encode_or_excuse(encoding, message, excuse)));
-            return;
         }
         if outgoing.large.is_none() && outgoing.waiting.is_empty() {
             self.lanes.remove(&lane);
@@ -160,13 +202,8 @@ pub struct LaneReceiver<T> {
     partial: HashMap<Lane, Vec<u8>>,
     decoding: JoinSet<(Lane, Result<Option<T>>)>,
     /// For each lane whose first message is being decoded, those that have come after it.
-    held: HashMap<Lane, VecDeque<Incoming<T>>>,
+    held: HashMap<Lane, VecDeque<Held<T>>>,
     ready: VecDeque<T>,
-}
-
-enum Incoming<T> {
-    Decoded(T),
-    Encoded(Vec<u8>),
 }
 
 impl<T: DeserializeOwned + Send + 'static> LaneReceiver<T> {
@@ -214,22 +251,22 @@ impl<T: DeserializeOwned + Send + 'static> LaneReceiver<T> {
                 return Err(Error::TooLarge(whole.len()));
             }
             if let Some(whole) = is_last.then(|| self.partial.remove(&lane)).flatten() {
-                self.accept(lane, Incoming::Encoded(whole));
+                self.accept(lane, Held::Encoded(whole));
             }
         } else if let Some(message) = self.receiver.try_recv()? {
             match (self.lane_of)(&message).filter(|_| !self.held.is_empty()) {
-                Some(lane) => self.accept(lane, Incoming::Decoded(message)),
+                Some(lane) => self.accept(lane, Held::Decoded(message)),
                 None => self.ready.push_back(message),
             }
         }
         Ok(())
     }
 
-    fn accept(&mut self, lane: Lane, incoming: Incoming<T>) {
+    fn accept(&mut self, lane: Lane, incoming: Held<T>) {
         match (self.held.entry(lane), incoming) {
             (Entry::Occupied(held), incoming) => held.into_mut().push_back(incoming),
-            (Entry::Vacant(_), Incoming::Decoded(message)) => self.ready.push_back(message),
-            (Entry::Vacant(held), Incoming::Encoded(bytes)) => {
+            (Entry::Vacant(_), Held::Decoded(message)) => self.ready.push_back(message),
+            (Entry::Vacant(held), Held::Encoded(bytes)) => {
                 held.insert(VecDeque::new());
                 let encoding = self.receiver.encoding;
                 self.decoding.spawn_blocking(move || (lane, decode_whole(encoding, &bytes)));

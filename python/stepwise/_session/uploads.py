@@ -112,8 +112,8 @@ class Upload:
         total = sum(assignment.nbytes for assignment in assignments)
         id_bytes = sum(8 * len(it.rows) for it in assignments if not isinstance(it.rows, range))
         parts: dict[int, Part] = {}
-        folder, progress_at, has_failed = None, time.monotonic(), False
         silence = _Silence(self._connection)
+        folder, progress_at, has_failed = None, silence.now(), False
         with bytes_bar("Sending", total, progress) as bar:
             while len(parts) < len(pieces):
                 targets = control.begin_upload(self._connection, self._id, total + id_bytes)
@@ -129,7 +129,7 @@ class Upload:
                     progress_at, has_failed = sender.progress_at, False
                 if failure and len(parts) < len(pieces):
                     # One silent agent can use up all of the patience, before another has been tried.
-                    is_hopeless = has_failed and time.monotonic() - progress_at >= PATIENCE_SECONDS
+                    is_hopeless = has_failed and silence.now() - progress_at >= PATIENCE_SECONDS
                     if is_hopeless or silence.is_too_long():
                         raise failure
                     has_failed = True
@@ -170,11 +170,14 @@ class _Silence:
         self._native, self._has_stalled = connection.native, False
         self.begin()
 
+    def now(self) -> float:
+        return self._native.awake_seconds()
+
     def begin(self) -> None:
-        self._since = time.monotonic()
+        self._since = self.now()
 
     def seconds(self) -> float:
-        return time.monotonic() - self._since
+        return self.now() - self._since
 
     def charge(self) -> None:
         self._native.note_stall(self.seconds())
@@ -200,7 +203,7 @@ class _Sender:
         self._assignments, self._pieces, self._parts, self._bar = assignments, pieces, parts, bar
         self._left = [index for index in reversed(range(len(pieces))) if index not in parts]
         self._lock, self._silence = threading.Lock(), silence
-        self.progress_at = time.monotonic()
+        self.progress_at = silence.now()
 
     def run(self, routes: list[Route]) -> Unavailable | None:
         """Gives a route's failure, if any failed."""
@@ -231,7 +234,7 @@ class _Sender:
                 if failures[-1] is not None:
                     self._silence.charge()
             now, unanswered = (
-                time.monotonic(),
+                self._silence.now(),
                 [it for it in probes if not (probes[it].done() and probes[it].result())],
             )
             if self.progress_at < probed_at <= now - PROBE_SECONDS and not carrying.keys().isdisjoint(
@@ -259,6 +262,6 @@ class _Sender:
             except Unavailable as failure:
                 return failure
             with self._lock:
-                self._parts[index], self.progress_at = part, time.monotonic()
+                self._parts[index], self.progress_at = part, self._silence.now()
                 self._silence.begin()
                 self._bar.update(values.nbytes)

@@ -37,9 +37,6 @@ class Checker:
             self.require("bounded", call["end"] - call["start"] <= BOUND_SECONDS, call)
         for call in self.of(*CALLS, "move", "stored"):
             error, faults = call.get("error"), self.during(call)
-            if faults and (call["op"], error) == ("move", "PlacementError"):
-                self.cases["known issue: move_blames_room_for_an_outage"] += 1
-                continue
             self.require("errors_have_causes", not error or (error in FOR_A_FAULT and faults), call)
             may_lose = call["workspace"] == "one" and any(it.startswith("kill_holder") for it in faults)
             self.require("losses_have_causes", error != "StepsLost" or may_lose, call)

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use rayon::prelude::*;
 use stepwise_coordinator::Settings;
 use stepwise_graph::TaskKind;
 
@@ -97,15 +98,22 @@ fn regains_its_pace(seed: u64) -> bool {
 
 #[test]
 fn with_a_quarter_of_the_compute_machines_very_slow_the_job_has_its_pace_back_within_3_s() {
-    for seed in [0, 1, 2, 3, 5] {
-        assert!(regains_its_pace(seed), "seed {seed}");
-    }
+    let late: Vec<u64> = (0..40).into_par_iter().filter(|&seed| !regains_its_pace(seed)).collect();
+    assert!(late.is_empty(), "seeds {late:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: several_stragglers_are_found_late")]
-fn so_it_has_when_only_one_of_them_is_found_at_first() {
-    assert!(regains_its_pace(4), "known issue: several_stragglers_are_found_late");
+fn no_machine_is_left_out_for_the_stalls_of_an_ordinary_host() {
+    // Each machine is stopped for 7% of the time.
+    let spells = [[(1, 4), (1, 65)], [(1, 12), (1, 170)], [(1, 25), (1, 345)]];
+    (0..6).into_par_iter().for_each(|seed| {
+        let mut job = Job::start(seed as u64, true).unwrap();
+        let stalling = if seed < 3 { COMPUTE_MACHINES } else { COMPUTE_MACHINES / 4 };
+        for _ in 0..4 {
+            job.steps_in(10, stalling, spells[seed % 3]).unwrap();
+            assert_eq!(job.machines_in_plans(), COMPUTE_MACHINES, "seed {seed}");
+        }
+    });
 }
 
 #[test]

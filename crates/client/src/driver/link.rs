@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stepwise_protocol::client::{CallId, Error, Request};
 use stepwise_transport::{
-    Receiver, Sender, Service, {self as transport},
+    LaneReceiver, Receiver, Sender, Service, {self as transport},
 };
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -53,11 +53,8 @@ async fn write(
     Ok(())
 }
 
-async fn read(
-    shared: &Shared,
-    link: LinkId,
-    mut answers: Receiver<(CallId, Outcome)>,
-) -> transport::Result<()> {
+async fn read(shared: &Shared, link: LinkId, answers: Receiver<(CallId, Outcome)>) -> transport::Result<()> {
+    let mut answers = LaneReceiver::new(answers, |(call, _)| call.lane());
     loop {
         let answer = answers.recv_or_progress().await?;
         shared.update(|state, now| match answer {

@@ -1,5 +1,6 @@
 //! Sockets, a clock and a thread for a [`Session`].
 
+mod clock;
 mod depot_link;
 mod link;
 mod socket;
@@ -7,7 +8,7 @@ mod socket;
 use std::collections::HashMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak, mpsc};
 use std::thread::{self, ThreadId};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 pub use socket::sockets;
 use stepwise_graph::Step;
@@ -46,6 +47,7 @@ pub fn random() -> u64 {
 type Waiter = Box<dyn FnOnce(CallId, Outcome) + Send>;
 
 struct State {
+    clock: clock::Clock,
     session: Session,
     waiters: HashMap<CallId, Waiter>,
     links: HashMap<LinkId, (UnboundedSender<(CallId, Request)>, AbortHandle)>,
@@ -68,7 +70,6 @@ struct Shared {
     room: Condvar,
     security: Security,
     runtime: Handle,
-    started: Instant,
     this: Weak<Self>,
 }
 
@@ -81,7 +82,8 @@ impl Shared {
     fn update<T>(&self, change: impl FnOnce(&mut State, Duration) -> T) -> T {
         let mut state = self.lock();
         let was_full = !state.session.has_room();
-        let result = change(&mut state, self.started.elapsed());
+        let now = state.clock.now();
+        let result = change(&mut state, now);
         if state.closed {
             state.session.give_up("the session is closed".into());
         }
@@ -138,6 +140,7 @@ impl Client {
         let session = Session::new(config.masters, config.identity, config.limits);
         let shared = Arc::new_cyclic(|this| Shared {
             state: Mutex::new(State {
+                clock: clock::Clock::new(),
                 session,
                 waiters: HashMap::new(),
                 links: HashMap::new(),
@@ -149,7 +152,6 @@ impl Client {
             room: Condvar::new(),
             security: config.security,
             runtime: runtime.handle().clone(),
-            started: Instant::now(),
             this: this.clone(),
         });
         let ticked = shared.clone();
@@ -225,6 +227,11 @@ impl Client {
             }
             is_new
         })
+    }
+
+    /// The time by which its calls' waits are measured. It stands still while the process is paused.
+    pub fn now(&self) -> Duration {
+        self.0.lock().clock.now()
     }
 
     /// See [`Session::note_stall`]. It is charged to this thread's budget.

@@ -5,12 +5,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use stepwise_protocol::client::CallId;
-use stepwise_protocol::stalls::{EVERY_CALL, Headway, Stalls, Work};
-use stepwise_protocol::timing::{LONG_ATTEMPT, UNNOTICED};
-
-/// This much of each link after the first goes on taking up the calls again, whatever its leader says.
-const RESUMING: Duration = Duration::from_millis(2500);
+use stepwise_protocol::client::{CallId, Progress, Work};
+use stepwise_protocol::deadline::{Cause, Scope, Stalls};
+use stepwise_protocol::timing::{LONG_ATTEMPT, RESUMING, UNNOTICED};
 
 /// What one session's calls have been charged with.
 #[derive(Debug, Default)]
@@ -34,9 +31,9 @@ impl Account {
     /// The leader could not see the calls until now, and what kept the session shut was no honest work.
     pub fn note_opened(&mut self, now: Duration) {
         self.own.forget_old(now);
-        self.own.note_stall(EVERY_CALL, self.vouched_at..now);
+        self.own.charge(Scope::Session, Cause::NoLeader, self.vouched_at..now);
         if self.has_lost_link {
-            self.own.note_stall(EVERY_CALL, now..now + RESUMING);
+            self.own.charge(Scope::Session, Cause::NoLeader, now..now + RESUMING);
         }
         self.vouched_at = now;
         self.opened_at = Some(now);
@@ -49,54 +46,41 @@ impl Account {
         // A step's attempt is no older than its last restart, however old the link is.
         // A wait from before the step ahead ended does not date it, since the time in between was that one's work.
         if let Some(step) = first_step
-            && let Some(since) = self.reported.last_kept_from_running(step)
+            && let waits = self.reported.times(Scope::From(step), &[Cause::Outage, Cause::ShortAttempt])
+            && let Some(since) = waits.map(|wait| wait.end).max()
             && self.committed_at.max(self.failed_at) <= Some(since)
             && heard_at < since + LONG_ATTEMPT
         {
-            self.own.note_stall(step, since..heard_at);
+            self.own.charge(Scope::From(step), Cause::ShortAttempt, since..heard_at);
         }
         self.own.add(&std::mem::take(&mut self.reported), |time| time);
-        self.own.note_undone(EVERY_CALL, opened_at..heard_at);
+        self.own.charge(Scope::Session, Cause::of_undone(&(opened_at..heard_at)), opened_at..heard_at);
         if let Some(step) = first_step {
-            self.own.note_restart_by_fault(step, opened_at + RESUMING..heard_at);
+            self.own.charge(Scope::Only(step), Cause::Restart, opened_at + RESUMING..heard_at);
         }
         // The step after that one has had only a short attempt, and is charged as the leader would charge it.
         if let Some(committed_at) = self.committed_at.filter(|&at| heard_at < at + LONG_ATTEMPT) {
-            self.own.note_stall(EVERY_CALL, committed_at.max(heard_at.saturating_sub(UNNOTICED))..heard_at);
+            self.own.charge(
+                Scope::Session,
+                Cause::ShortAttempt,
+                committed_at.max(heard_at.saturating_sub(UNNOTICED))..heard_at,
+            );
         }
     }
 
-    /// The leader has spoken again, on the same link.
-    pub fn note_silence(&mut self, since: Duration, now: Duration) {
-        self.own.forget_old(now);
-        self.own.note_silence(EVERY_CALL, since..now);
-    }
-
-    /// Something that a call needs was silent for this time, and the leader could not charge it for that.
-    pub fn note_silence_of(&mut self, call: CallId, time: Range<Duration>) {
+    /// Charges what only the client can see.
+    pub fn charge(&mut self, scope: Scope, cause: Cause, time: Range<Duration>) {
         self.own.forget_old(time.end);
-        self.own.note_silence(call, time);
+        self.own.charge(scope, cause, time);
     }
 
     /// A parcel that was under way for this time has to begin again.
     pub fn note_parcel_lost(&mut self, call: CallId, time: Range<Duration>) {
-        self.own.forget_old(time.end);
-        self.own.note_undone(call, time);
-    }
-
-    /// A save or a pin that is behind a step on its way to the leader may need a shard which was out of reach. No later call has to follow it.
-    pub fn note_arriving_snapshot_stalled(&mut self, call: CallId, time: Range<Duration>) {
-        self.own.forget_old(time.end);
-        self.own.note_lone_silence(call, time);
+        self.charge(Scope::From(call), Cause::of_undone(&time), time);
     }
 
     /// Notes that no call has been waiting until now. An idle session seeks no leader, so it is no stall to have had none.
     pub fn note_idle(&mut self, now: Duration) {
-        self.vouched_at = now;
-    }
-
-    /// The only call or read that is waiting has been answered, and more of its answer has come.
-    pub fn note_answer_arriving(&mut self, now: Duration) {
         self.vouched_at = now;
     }
 
@@ -111,7 +95,7 @@ impl Account {
     }
 
     /// Takes in the answer to a ping that was sent at `pinged_at`.
-    pub fn note_headway(&mut self, Headway { work, stalls, now, .. }: &Headway, pinged_at: Duration) {
+    pub fn note_progress(&mut self, Progress { work, stalls, now, .. }: &Progress, pinged_at: Duration) {
         if self.opened_at.is_none() {
             return;
         }
@@ -131,18 +115,12 @@ impl Account {
         now.saturating_sub(self.vouched_at)
     }
 
-    /// All that counts against the calls now.
-    pub fn charges(&self, now: Duration) -> Stalls {
+    /// All that counts against the calls now. If the session is open, its leader has been silent since the given time.
+    pub fn charges(&self, silent_since: Option<Duration>, now: Duration) -> Stalls {
         let mut charges = self.known_stalls();
-        charges.note_stall(EVERY_CALL, self.vouched_at..now);
+        charges.charge(Scope::Session, Cause::NoLeader, silent_since.unwrap_or(self.vouched_at)..now);
+        charges.charge(Scope::Session, Cause::Unvouched, self.vouched_at..now);
         charges
-    }
-
-    /// The known stalls, and the time for which the leader has been silent or the session has had none.
-    pub fn outages(&self, silent_since: Option<Duration>, now: Duration) -> Stalls {
-        let mut outages = self.known_stalls();
-        outages.note_stall(EVERY_CALL, silent_since.unwrap_or(self.vouched_at)..now);
-        outages
     }
 
     /// All that counts against the calls, but for the time that a leader may yet vouch for.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stepwise_protocol::client::{CallId, CompiledId, Consequence, Error, Reply, Request, SnapshotId, Submit};
+use stepwise_protocol::deadline::{CallKind, Waiter};
 use stepwise_protocol::limits::Limit;
 use stepwise_protocol::parcel::{self, FeedOutline};
-use stepwise_protocol::stalls::Waiter;
 use stepwise_protocol::work::Meaning;
 use stepwise_tensor::Tensor;
 
@@ -58,7 +58,10 @@ impl Call {
     /// looked up a step's key, which it does unless it turns the caller or the request away unread.
     fn refused(&self, refusal: Error) -> Error {
         let covers_all = self.step().is_some()
-            && !matches!(refusal, Error::Denied(_) | Error::Invalid(_) | Error::Limit(_));
+            && !matches!(
+                refusal,
+                Error::Denied(_) | Error::Invalid(_) | Error::WorkspaceIsGone(_) | Error::Limit(_)
+            );
         match (&refusal, &self.streak_error) {
             _ if self.attempts > 1 && !covers_all => self.in_doubt(refusal),
             (_, None | Some(Error::OutcomeUnknown(_))) => refusal,
@@ -187,18 +190,22 @@ impl Calls {
     }
 
     /// The calls that may have the most against them, given those at which a charge begins.
-    pub(super) fn most_charged(
-        &self,
-        firsts: impl Iterator<Item = CallId>,
-    ) -> impl Iterator<Item = (Waiter, &Request)> {
+    pub(super) fn most_charged(&self, firsts: impl Iterator<Item = CallId>) -> impl Iterator<Item = Waiter> {
         let mut ids: BTreeSet<_> =
             firsts.filter_map(|first| Some(*self.pending.range(first..).next()?.0)).collect();
         ids.extend(self.pending.iter().find(|(_, call)| call.step().is_some()).map(|(&id, _)| id));
         ids.extend(self.pending.iter().filter(|(_, call)| call.step().is_none()).map(|(&id, _)| id));
-        ids.into_iter().map(|id| {
-            let call = &self.pending[&id];
-            (Waiter { call: id, began: call.began, is_step: call.step().is_some() }, &call.request)
-        })
+        ids.into_iter().filter_map(|id| self.waiter(id))
+    }
+
+    pub(super) fn waiter(&self, call: CallId) -> Option<Waiter> {
+        let Call { request, began, .. } = self.pending.get(&call)?;
+        let kind = match request {
+            Request::Submit(_) => CallKind::Step,
+            _ if request.is_save() => CallKind::Save,
+            _ => CallKind::Other,
+        };
+        Some(Waiter { call, began: *began, kind })
     }
 
     /// The earliest step that has no outcome.

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use stepwise_protocol::client::{CallId, MOST_COLLECTED, Request};
+use stepwise_protocol::deadline::{Cause, Scope};
 use stepwise_protocol::parcel::{
     self, DepotAnswer, DepotRequest, Filling, Layout, PIECE_BYTES, Parcel, ParcelId,
 };
@@ -210,7 +211,10 @@ impl Courier {
     pub fn link_failed(&mut self, now: Duration, link: LinkId, account: &mut Account) {
         let mut silent_since = self.depots.give_up(now, link, &mut self.outputs);
         for (&key, transfer) in self.transfers.iter_mut().filter(|(_, it)| it.link == Some(link)) {
-            silent_since.take().into_iter().for_each(|since| account.note_silence_of(key.0, since..now));
+            silent_since
+                .take()
+                .into_iter()
+                .for_each(|since| account.charge(Scope::From(key.0), Cause::Silence, since..now));
             self.window.note_given_up(transfer.asked - transfer.arrived);
             (transfer.link, transfer.asked) = (None, transfer.arrived);
             self.unasked.insert(key);
@@ -228,7 +232,7 @@ impl Courier {
         let mut overdue =
             self.transfers.iter().filter(|(_, it)| is_awaited(it) && now >= it.heard_at + OVERDUE);
         if let Some((&(call, _), transfer)) = overdue.next() {
-            account.note_silence_of(call, transfer.heard_at..now);
+            account.charge(Scope::From(call), Cause::Silence, transfer.heard_at..now);
         }
         self.send(now);
     }

@@ -26,31 +26,25 @@ use stages::{Stage, Stages};
 use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{
-    CallId, CompiledId, Error, FIRST_UNASKED_PING, NEWS, Open, Reply, Request, SnapshotId, WorkspaceIdentity,
+    CallId, CompiledId, Error, FIRST_UNASKED_PING, NEWS, Open, PING, Progress, Reply, Request, SnapshotId,
+    Work, WorkspaceIdentity,
 };
-use stepwise_protocol::stalls::{Headway, Stalls, Waiter, Work};
+use stepwise_protocol::deadline::{Cause, Deadline, Scope, Stalls, Waiter};
+use stepwise_protocol::timing::{CLIENT_MOST_STALLED, CLIENT_PATIENCE, PING_AFTER, PROMPT};
 use stepwise_protocol::{Generation, StepNumber};
 use stepwise_tensor::Tensor;
 
 /// How often a session with unanswered calls wants a [`Session::tick`].
 pub const TICK: Duration = Duration::from_millis(50);
 
-const PING: CallId = CallId(0);
 const OPEN: CallId = CallId(1);
 
-/// After this much silence the leader is asked whether it still leads. A step may honestly take minutes.
-const PING_AFTER: Duration = Duration::from_millis(400);
 /// Once a call has waited this long, the leader is asked about it even while other answers keep coming.
 const NEWS_AFTER: Duration = Duration::from_secs(2);
 /// After this much silence the other masters are asked too. The link is kept, in case it is only slow.
 const SEARCH_AFTER: Duration = Duration::from_millis(600);
-/// A leader that has been silent for this long does not count as answering.
-const PROMPT: Duration = Duration::from_millis(1500);
 /// After this much, plus the time that feeds take to send, a new link to the same master is tried as well.
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
-/// A leader vouches for a call until it notices a fault, which takes it 0.5 s, or up to 9 s in the largest clusters. So only this
-/// share of a call's patience may go on known stalls, and the call still ends within 30 s of the fault.
-const SHARE_FOR_STALLS: f64 = 0.8;
 /// The slowest link that feeds are assumed to cross. A silent leader is trusted for as much longer as they would take on it.
 const SLOWEST_BYTES_PER_SECOND: f64 = 10e6;
 
@@ -72,10 +66,10 @@ struct Link {
 
 impl Link {
     /// The earliest time at which the leader can have given an answer that came no earlier than `asked_at`. It may have been long on its way.
-    fn date(&mut self, headway: &Headway, asked_at: Duration) -> Duration {
-        let by_clock = self.clock.map(|(leaders, own)| (own + headway.now).saturating_sub(leaders));
+    fn date(&mut self, progress: &Progress, asked_at: Duration) -> Duration {
+        let by_clock = self.clock.map(|(leaders, own)| (own + progress.now).saturating_sub(leaders));
         let earliest = asked_at.max(by_clock.unwrap_or_default());
-        self.clock = self.open.then_some((headway.now, earliest));
+        self.clock = self.open.then_some((progress.now, earliest));
         earliest
     }
 }
@@ -255,13 +249,13 @@ impl Session {
     pub fn tick(&mut self, now: Duration) {
         self.courier.tick(now, &mut self.account);
         let Some(oldest) = self.calls.waiting_since() else { return self.search.stop(&mut self.outputs) };
-        if self.has_run_out(oldest, now) || self.has_stage_run_out(now) {
+        if self.has_expired(oldest, now) || self.has_stage_expired(now) {
             let waited = self.limits.patience;
             if let Some(link) =
                 self.link.as_ref().filter(|link| link.open && now < link.silent_since + PROMPT)
             {
                 // A save that has spent its patience on faults may only just have come to the store.
-                let has_waited = self.account.unvouched_for(now) >= waited.mul_f64(SHARE_FOR_STALLS / 2.0);
+                let has_waited = self.account.unvouched_for(now) >= self.deadline().most_stalled / 2;
                 let what = match link.awaits_store && has_waited {
                     true => "the checkpoint store, or a warm start's file, made no headway",
                     false => "the cluster met one fault after another",
@@ -299,25 +293,21 @@ impl Session {
             leader.into_iter().for_each(|address| self.search.learn(address));
             return self.link_failed(now, from, "it does not lead", false);
         }
+        self.receiving(now, from);
         let Some(link) = self.link.as_mut().filter(|link| link.id == from) else {
             return self.adopt(now, from);
         };
-        let silent_since = std::mem::replace(&mut link.silent_since, now);
-        if now >= silent_since + PROMPT && self.calls.len() > 0 {
-            self.account.note_silence(silent_since, now);
-        }
-        self.search.stop(&mut self.outputs);
         match call {
             PING => {
                 link.pinged = false;
-                let headway = match outcome {
-                    Ok(Reply::Headway(headway)) => headway,
-                    Ok(_) => Headway::default(),
+                let progress = match outcome {
+                    Ok(Reply::Progress(progress)) => progress,
+                    Ok(_) => Progress::default(),
                     Err(_) => return,
                 };
-                link.awaits_store = matches!(headway.work, Work::Store(_));
-                self.account.note_headway(&headway, link.pinged_at);
-                link.date(&headway, link.pinged_at);
+                link.awaits_store = matches!(progress.work, Work::Store(_));
+                self.account.note_progress(&progress, link.pinged_at);
+                link.date(&progress, link.pinged_at);
             }
             NEWS => match outcome {
                 Ok(Reply::Parcel(call, parcel)) => self.hear_of_parcel(now, call, parcel),
@@ -325,11 +315,11 @@ impl Session {
                 _ => {}
             },
             _ if call >= FIRST_UNASKED_PING => {
-                if let (Ok(Reply::Headway(headway)), Some(oldest)) = (outcome, self.calls.waiting_since()) {
-                    link.awaits_store = matches!(headway.work, Work::Store(_));
-                    let answered_at = link.date(&headway, oldest).min(now);
-                    self.account.note_headway(&headway, answered_at);
-                    self.charge_arriving_steps(&headway, answered_at);
+                if let (Ok(Reply::Progress(progress)), Some(oldest)) = (outcome, self.calls.waiting_since()) {
+                    link.awaits_store = matches!(progress.work, Work::Store(_));
+                    let answered_at = link.date(&progress, oldest).min(now);
+                    self.account.note_progress(&progress, answered_at);
+                    self.charge_arriving_steps(&progress, answered_at);
                 }
             }
             OPEN => {
@@ -357,16 +347,13 @@ impl Session {
         }
     }
 
-    /// Hears that more of a long answer has arrived, so that its link is not taken for dead.
+    /// Hears that more of an answer has arrived, so that its link is not taken for dead. That vouches for no call, since a network
+    /// goes on delivering what a frozen leader had sent.
     pub fn receiving(&mut self, now: Duration, from: LinkId) {
         if let Some(link) = self.link.as_mut().filter(|link| link.id == from) {
             let silent_since = std::mem::replace(&mut link.silent_since, now);
-            // The answers to pings wait behind it. A lone call needs none, since this is its own answer.
-            if link.open && self.calls.len() == 1 {
-                if now >= silent_since + PROMPT {
-                    self.account.note_silence(silent_since, now);
-                }
-                self.account.note_answer_arriving(now);
+            if now >= silent_since + PROMPT && self.calls.len() > 0 {
+                self.account.charge(Scope::Session, Cause::Silence, silent_since..now);
             }
             self.search.stop(&mut self.outputs);
         }
@@ -401,38 +388,39 @@ impl Session {
         self.outputs.pop_front().or_else(|| self.courier.outputs.pop_front()).or_else(finished)
     }
 
-    fn charge_arriving_steps(&mut self, headway: &Headway, answered_at: Duration) {
-        let Some(arriving) = &headway.arriving else { return };
-        let time = |since| answered_at.saturating_sub(headway.now.saturating_sub(since))..answered_at;
+    fn charge_arriving_steps(&mut self, progress: &Progress, answered_at: Duration) {
+        let Some(arriving) = &progress.arriving else { return };
+        let time = |since| answered_at.saturating_sub(progress.now.saturating_sub(since))..answered_at;
         for (compiled, step) in self.calls.first_steps(arriving.first) {
             if let Some(&since) = arriving.stalled_since.get(&compiled) {
-                self.account.note_silence_of(step, time(since));
+                self.account.charge(Scope::From(step), Cause::Silence, time(since));
             }
         }
         for call in self.calls.snapshots_behind_steps(arriving.first) {
-            self.account.note_arriving_snapshot_stalled(call, time(arriving.snapshots_stalled_since));
+            self.account.charge(Scope::Only(call), Cause::Silence, time(arriving.snapshots_stalled_since));
         }
     }
 
-    /// Whether some call has been stalled for too long, or set back too often. A save keeps its work, so nothing sets it back.
-    fn has_run_out(&self, oldest: Duration, now: Duration) -> bool {
-        let patience = self.limits.patience;
-        if now < oldest + patience {
-            return false;
+    fn deadline(&self) -> Deadline {
+        let least_wait = self.limits.patience;
+        Deadline {
+            least_wait,
+            most_stalled: CLIENT_MOST_STALLED.mul_f64(least_wait.div_duration_f64(CLIENT_PATIENCE)),
         }
-        let charges = self.account.charges(now);
-        // Steps commit while a save waits for the store, or a ping behind feeds. Neither leaves a step stuck.
-        let sending = self.sending_time();
-        let silent_since =
-            self.link.as_ref().filter(|link| link.open).map(|link| link.silent_since + sending);
-        let outages = self.account.outages(silent_since, now);
-        self.calls.most_charged(charges.firsts()).any(|(waiter, request)| {
-            let keeps_its_work = request.is_save();
-            let stalled = || charges.stalled_for(waiter, now).max(outages.stuck_for(waiter, now));
-            now >= waiter.began + patience
-                && (stalled() >= patience.mul_f64(SHARE_FOR_STALLS)
-                    || !keeps_its_work && charges.is_worn_out(waiter))
-        })
+    }
+
+    /// Whether it is time to give some call up.
+    fn has_expired(&self, oldest: Duration, now: Duration) -> bool {
+        now >= oldest + self.limits.patience && {
+            let charges = self.charges(now);
+            self.calls.most_charged(charges.firsts()).any(|it| charges.has_expired(it, self.deadline(), now))
+        }
+    }
+
+    fn charges(&self, now: Duration) -> Stalls {
+        // A ping may be waiting behind feeds.
+        let link = self.link.as_ref().filter(|link| link.open);
+        self.account.charges(link.map(|link| link.silent_since + self.sending_time()), now)
     }
 
     /// How long the unanswered feeds may take to reach the leader.
@@ -440,10 +428,10 @@ impl Session {
         Duration::from_secs_f64(self.calls.inline_feed_bytes() as f64 / SLOWEST_BYTES_PER_SECOND)
     }
 
-    fn has_stage_run_out(&self, now: Duration) -> bool {
+    fn has_stage_expired(&self, now: Duration) -> bool {
         let mut late =
             self.stages.iter().filter(|(_, it)| now >= it.earlier.began + self.limits.patience).peekable();
-        let Some(charges) = late.peek().map(|_| self.account.charges(now)) else { return false };
+        let Some(charges) = late.peek().map(|_| self.charges(now)) else { return false };
         late.any(|(call, stage)| {
             let earlier = stage.earlier.stalled_for(now);
             stage_stalled_for(&self.calls, &charges, call, stage, now)
@@ -452,7 +440,7 @@ impl Session {
     }
 
     fn is_too_long(&self, began: Duration, stalled: Duration, now: Duration) -> bool {
-        now >= began + self.limits.patience && stalled >= self.limits.patience.mul_f64(SHARE_FOR_STALLS)
+        self.deadline().is_reached(now.saturating_sub(began), stalled)
     }
 
     /// Comes before a call can end with anything but a failure, so that the next stage is charged with its stalls.
@@ -536,8 +524,7 @@ impl Session {
                 self.drop_link();
                 let nonsense = || Error::Invalid("the leader did not open the session".into());
                 let refusal = other.err().unwrap_or_else(nonsense);
-                if self.identity.as_ref().is_some_and(|it| refusal == Error::workspace_is_gone(&it.workspace))
-                {
+                if matches!(refusal, Error::WorkspaceIsGone(_)) {
                     self.calls.confirm_drop();
                 }
                 self.calls.abandon_all(&refusal, &refusal);
@@ -564,6 +551,5 @@ fn stage_stalled_for(
     stage: &Stage,
     now: Duration,
 ) -> Option<Duration> {
-    let is_step = matches!(calls.request(call)?, Request::Submit(_));
-    Some(stalls.stalled_for(Waiter { call, began: stage.began, is_step }, now))
+    Some(stalls.stalled_for(Waiter { began: stage.began, ..calls.waiter(call)? }, now))
 }

@@ -8,9 +8,9 @@ use stepwise_ledger::manifest::{new_folder, stem_of_folder, stem_of_name};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{
-    Allowance, CallId, Error, FIRST_UNASKED_PING, NEWS, Open, Reply, Request, SessionId, Subject,
+    Allowance, CallId, Error, FIRST_UNASKED_PING, NEWS, Open, Progress, Reply, Request, SessionId, Subject,
+    Work,
 };
-use stepwise_protocol::stalls::{Headway, Work};
 
 use crate::Coordinator;
 use crate::connections::access::{Access, describe_damage};
@@ -166,18 +166,19 @@ impl Coordinator {
 
     fn answer_ping(&self, Caller { connection, call }: Caller) -> Reply {
         let client = &self.clients[&connection];
-        let headway = match client.binding {
+        let progress = match client.binding {
             Binding::Session(id, session) => self.workspaces.get(&id).map(|workspace| {
                 let first = (call >= FIRST_UNASKED_PING).then_some(client.next_step);
                 let arriving = first.and_then(|first| workspace.arriving_steps(&self.cx, session, first));
-                Headway { arriving, ..workspace.headway(&self.cx, connection) }
+                Progress { arriving, ..workspace.progress(&self.cx, connection) }
             }),
             Binding::None | Binding::Opening(..) | Binding::Unshared(_) => None,
         };
+        let mut progress = progress.unwrap_or_else(|| Progress { now: self.cx.now, ..Progress::default() });
         if self.durability.holds_request(&self.cx, connection) {
-            return Reply::Headway(Headway { work: Work::Store(None), ..headway.unwrap_or_default() });
+            progress.work = Work::Store(None);
         }
-        headway.map_or(Reply::Done, Reply::Headway)
+        Reply::Progress(progress)
     }
 
     pub(crate) fn backlogged(&mut self, connection: ConnectionId, is_behind: bool) {
@@ -316,7 +317,7 @@ impl Coordinator {
         // Rule: a session never passes to another workspace of the same name. It would lose its steps in silence, and a drop that
         // it sends again would take the new one.
         if open.identity.as_ref().is_some_and(|known| known.folder != self.cx.metadata(id).folder) {
-            return Err(Error::workspace_is_gone(&open.workspace));
+            return Err(Error::WorkspaceIsGone(open.workspace.clone()));
         }
         // Its answer would be withheld, and the client would never learn why.
         if self.cx.store_error.is_some() && workspace.durability.needs_store_as_witness(&self.cx) {
@@ -364,7 +365,7 @@ impl Coordinator {
         }
         if open.generation.is_some() {
             // To go on in an empty workspace of the same name would drop the session's steps in silence.
-            return Err(Error::workspace_is_gone(&name));
+            return Err(Error::WorkspaceIsGone(name));
         }
         if ledger.workspaces.values().any(|state| stem_of_folder(&state.metadata.folder) == stem) {
             return Err(Error::Invalid(format!(

@@ -494,7 +494,8 @@ impl Context {
         // Both ends of a failing link flap alike, so neither would stand out.
         let evacuated = health.links.evacuated().as_ref().map(flapping);
         findings.extend(evacuated.map(|(machine, lag)| Finding { machine, symptom: Symptom::Flapping, lag }));
-        let ping_lags = health.pings.lags();
+        let longest_trip = health.pings.typical_longest_trip();
+        let ping_lags = health.pings.lags(longest_trip);
         let task_lag = |&(id, _): &(MachineId, _)| (id, self.members.machines[id.index()].health.task_lag);
         findings.extend(outliers(
             Symptom::StalledTasks,
@@ -504,11 +505,7 @@ impl Context {
         findings.append(&mut health.traced);
         let stalled = findings.iter().map(|finding| finding.machine).collect();
         // In an overloaded cluster every machine is late now and then, and a few often are by chance.
-        let mut longest_trips = health.pings.longest_trips();
-        longest_trips.sort_unstable();
-        let noise =
-            longest_trips.get(longest_trips.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |&it| it / 2);
-        findings.extend(outliers(Symptom::LateAnswers, ping_lags, noise));
+        findings.extend(outliers(Symptom::LateAnswers, ping_lags, longest_trip / 2));
         let signs = findings.iter().filter_map(|finding| health.sign_of_stutter(finding)).collect();
         let has_taken_back = health.stragglers.review(findings, connected.len(), now);
         health.stutters.review(signs, |machine| health.stragglers.get(machine).is_some(), now);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
-use stepwise_trace::lag::RecentDelays;
+use stepwise_trace::lag::{CRAWLING_LAG, RecentDelays, stands_out};
 
 use crate::TICK;
 
@@ -126,17 +126,25 @@ impl Pings {
         waiting.map(|(&machine, record)| (machine, record.pinged_at))
     }
 
-    /// The longest of its recent round trips, for each machine that has answered often enough to have a lag.
-    pub fn longest_trips(&self) -> Vec<Duration> {
+    /// The longest recent round trip of the median machine, among those that have answered often enough to have a lag.
+    pub fn typical_longest_trip(&self) -> Duration {
         let timed = self.machines.values().filter(|record| record.round_trips.lag().is_some());
-        timed.map(|record| record.round_trips.longest()).collect()
+        let mut longest: Vec<_> = timed.map(|record| record.round_trips.longest()).collect();
+        longest.sort_unstable();
+        longest.get(longest.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
-    /// The lag of each machine that has answered often enough to have one.
-    pub fn lags(&self) -> Vec<(MachineId, Duration)> {
+    /// The lag of each machine that has one. A lag that rests on only its few longest trips must stand out from others' longest.
+    pub fn lags(&self, typical_longest: Duration) -> Vec<(MachineId, Duration)> {
+        let lag = |trips: &RecentDelays| {
+            trips
+                .lag()
+                .filter(|&lag| lag < CRAWLING_LAG || stands_out(lag, typical_longest))
+                .or_else(|| trips.usual())
+        };
         self.machines
             .iter()
-            .filter_map(|(&machine, record)| Some((machine, record.round_trips.lag()?)))
+            .filter_map(|(&machine, record)| Some((machine, lag(&record.round_trips)?)))
             .collect()
     }
 }

@@ -368,16 +368,20 @@ impl Plans {
         }
     }
 
-    /// Plans again the steps that use a draining machine, even those that no one is running just now, and the running steps that a
-    /// straggler holds up, whose next launch may be long in coming.
-    pub fn leave_unfit_machines(&mut self, cx: &mut Context, shards: &Shards, budget: Budget) {
-        let lingers = |entry: &PlanEntry| {
-            let (Some(route), Some(layout)) = (entry.route(), &entry.layout) else { return false };
-            route.machines.iter().any(|&machine| cx.is_draining(machine))
-                || Arc::strong_count(route) > 1 && entry.tuning.must_leave_straggler(cx, layout)
+    /// Plans again the steps that use a draining machine, even those that no one is running just now, and the awaited steps that a
+    /// straggler holds up. Their next launch may be long in coming, since it also holds up their plan's installation.
+    pub fn leave_unfit_machines(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        budget: Budget,
+        is_awaited: impl Fn(Fingerprint) -> bool,
+    ) {
+        let lingers = |&(&step, entry): &(&Fingerprint, &PlanEntry)| {
+            entry.route().is_some_and(|route| route.machines().any(|machine| cx.is_draining(machine)))
+                || self.must_leave_straggler(cx, step) && is_awaited(step)
         };
-        let lingering: Vec<_> =
-            self.entries.iter().filter(|(_, entry)| lingers(entry)).map(|(&id, _)| id).collect();
+        let lingering: Vec<_> = self.entries.iter().filter(lingers).map(|(&step, _)| step).collect();
         lingering.into_iter().for_each(|fingerprint| self.improve(cx, shards, budget, fingerprint));
     }
 

@@ -164,8 +164,7 @@ impl Plans {
         budget: Budget,
         fingerprint: Fingerprint,
     ) {
-        let entry = self.entry(fingerprint);
-        if entry.layout.as_ref().is_some_and(|it| entry.tuning.must_leave_straggler(cx, it)) {
+        if self.must_leave_straggler(cx, fingerprint) {
             let _ = self.plan(cx, shards, budget, fingerprint, Purpose::Needed);
             return;
         }

@@ -142,18 +142,6 @@ impl Tuning {
         cx.stragglers_to_leave(self.usual_seconds.unwrap_or(0.0))
     }
 
-    /// Whether a new straggler so clearly holds a plan up that no forecast is needed.
-    pub fn must_leave_straggler(&self, cx: &Context, layout: &Layout) -> bool {
-        // A large plan's forecast can be several times too low, and its machines lag while they make their first connections.
-        let Some(usual_seconds) = self.usual_seconds else { return false };
-        let holds_up = |it: &Finding| {
-            let hardly_runs = cx.health.is_stuttering(it.machine, cx.now);
-            layout.plan.machines.contains_key(&it.machine)
-                && (hardly_runs || 2.0 * it.lag.as_secs_f64() >= usual_seconds)
-        };
-        self.verdicts != cx.health.verdicts() && self.stragglers_to_leave(cx).iter().any(holds_up)
-    }
-
     /// Whether a plan uses a straggler that has been found since it was made, or is due a search for another reason.
     pub fn wants_search(&self, cx: &Context, placer: Placer, layout: &Layout, is_rested: bool) -> bool {
         let forecast = &layout.plan.forecast;
@@ -185,6 +173,24 @@ fn slow_machines(cx: &Context, layout: &Layout) -> usize {
 }
 
 impl Plans {
+    /// Whether a new straggler so clearly holds a step's plan up that no forecast is needed.
+    pub(super) fn must_leave_straggler(&self, cx: &Context, step: Fingerprint) -> bool {
+        let entry = &self.entries[&step];
+        let has_news = entry.tuning.verdicts != cx.health.verdicts();
+        let Some(layout) = entry.layout.as_ref().filter(|it| has_news && slow_machines(cx, it) > 0) else {
+            return false;
+        };
+        // A large plan's forecast can be several times too low, and its machines lag while they make their first connections. So it
+        // takes a measured pace, which for a step that seldom runs is that of the slowest beside it.
+        let others = || self.entries.values().filter_map(|it| it.tuning.usual_seconds).reduce(f64::max);
+        let Some(usual_seconds) = entry.tuning.usual_seconds.or_else(others) else { return false };
+        entry.tuning.stragglers_to_leave(cx).iter().any(|it| {
+            let hardly_runs = cx.health.is_stuttering(it.machine, cx.now);
+            layout.plan.machines.contains_key(&it.machine)
+                && (hardly_runs || 2.0 * it.lag.as_secs_f64() >= usual_seconds)
+        })
+    }
+
     /// Notes whether a step that has just been launched continues a succession.
     pub fn note_launch(&mut self, fingerprint: Fingerprint, has_predecessor: bool) {
         self.entry(fingerprint).tuning.note_launch(has_predecessor);

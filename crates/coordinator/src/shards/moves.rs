@@ -7,11 +7,11 @@ use stepwise_graph::TaskKind;
 use stepwise_ledger::catalog::Entry;
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::workspace::Metadata;
-use stepwise_planner::{Task, place_copies};
+use stepwise_planner::{Cluster, Task, place_copies};
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{Error, Move, Reply};
+use stepwise_protocol::deadline::{CallKind, Waiter};
 use stepwise_protocol::limits::Limit;
-use stepwise_protocol::stalls::Waiter;
 use stepwise_protocol::{ShardId, WorkspaceId};
 
 use super::Shards;
@@ -152,16 +152,7 @@ impl Shards {
         let shards = request.shards.iter().map(find).collect::<Result<Vec<_>, _>>()?;
         let tasks = match &request.to {
             Some(name) => vec![named_task(cx, self.id, &shards, name)?; shards.len()],
-            None => {
-                let mut hosts = cx.leaving_room(cx.hosts(), self.id, 0);
-                hosts.tasks.retain(|task| task.spec.kind == TaskKind::Parameter);
-                let sites = Sites::new(cx, self.id);
-                let describe = |&shard: &ShardId| {
-                    sites
-                        .missing_copy(shard, metadata.catalog[&shard.variable].holders(shard.index).collect())
-                };
-                place_copies(&Vec::from_iter(shards.iter().map(describe)), &hosts)
-            }
+            None => emptiest_tasks(cx, self.id, &shards)?,
         };
         let pair = |(shard, task): (ShardId, Option<TaskId>)| {
             Ok((shard, task.ok_or_else(|| no_room(metadata, shard))?))
@@ -296,8 +287,10 @@ impl Shards {
             };
             waits.extend(progress.clone().err().map(|wait| (waiting.caller, wait)));
             let Caller { connection, call } = waiting.caller;
-            let spent =
-                verdict(connection, Waiter { call, began: waiting.patience.arrived(), is_step: false });
+            let spent = verdict(
+                connection,
+                Waiter { call, began: waiting.patience.arrived(), kind: CallKind::Other },
+            );
             match progress.map_err(|wait| waiting.patience.wait_or_fail(wait, cx).or(spent)) {
                 Ok(()) => cx.out.reply(waiting.caller, Ok(Reply::Done)),
                 Err(None) => self.moves.waiting.push(waiting),
@@ -358,6 +351,29 @@ fn no_room(metadata: &Metadata, shard: ShardId) -> Error {
     Error::Placement(
         variable.blame(format!("no parameter task there has room for its shard {}", shard.index)),
     )
+}
+
+/// The emptiest parameter task for each shard, on a machine that has no copy of it. None if no task has room, even of those that are away.
+fn emptiest_tasks(cx: &Context, id: WorkspaceId, shards: &[ShardId]) -> Result<Vec<Option<TaskId>>, Error> {
+    let (metadata, sites) = (cx.metadata(id), Sites::new(cx, id));
+    let describe = |&shard: &ShardId| {
+        sites.missing_copy(shard, metadata.catalog[&shard.variable].holders(shard.index).collect())
+    };
+    let copies = Vec::from_iter(shards.iter().map(describe));
+    let place = |cluster: Cluster| {
+        let mut hosts = cx.leaving_room(cluster, id, 0);
+        hosts.tasks.retain(|task| task.spec.kind == TaskKind::Parameter && !cx.is_draining(task.id.machine));
+        place_copies(&copies, &hosts)
+    };
+    let tasks = place(cx.hosts());
+    if tasks.contains(&None)
+        && let Some(if_healed) = place(cx.whole_cluster()).into_iter().collect::<Option<Vec<_>>>()
+        && let Some(away) = if_healed.into_iter().find(|&task| !cx.can_host(task))
+    {
+        let name = cx.task_name(away);
+        return Err(Error::Unavailable(format!("the move needs {name}, which cannot be reached")));
+    }
+    Ok(tasks)
 }
 
 /// The task of this name, or the best parameter task on the machine of this name. None if there is no room for the shards.

@@ -117,6 +117,11 @@ impl Steps {
         }
     }
 
+    /// Whether a task has crashed in this epoch under a running step.
+    pub fn has_met_crash(&self) -> bool {
+        self.crashes.crashed_task.is_some()
+    }
+
     /// Counts this epoch's crash, if there was one, against each step that was using the task. Fails a step that had the
     /// task to itself, and gives its error.
     pub fn charge_crash(&mut self, cx: &mut Context) -> Option<GraphError> {

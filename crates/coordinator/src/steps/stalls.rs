@@ -8,7 +8,7 @@ use std::time::Duration;
 use stepwise_program::MachineId;
 use stepwise_protocol::Rows;
 use stepwise_protocol::client::{CallId, Error, Request, SessionId};
-use stepwise_protocol::stalls::Waiter;
+use stepwise_protocol::deadline::{CallKind, Waiter};
 use stepwise_tensor::DType;
 
 use super::Steps;
@@ -18,6 +18,7 @@ use crate::cluster::faults::Suspect;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
+use crate::planner::Fingerprint;
 use crate::plans::{Adopted, InstalledPlan, Plans, Route};
 use crate::shards::AbsentShard;
 use crate::wait::Stall;
@@ -83,6 +84,13 @@ impl Steps {
         is_stalled && is_cheap
     }
 
+    /// Whether a step that has this plan is running, or is its session's next.
+    pub fn is_awaiting(&self, planned: Fingerprint) -> bool {
+        let next = self.sessions.values().filter_map(|session| session.queue.front());
+        let pending = self.order.slots.iter().map(|slot| &slot.pending).chain(next);
+        pending.filter_map(PendingRequest::step).any(|step| step.planned.fingerprint == planned)
+    }
+
     /// Whether the running steps would end sooner if they started again, now that a plan does without some stragglers.
     pub fn gain_by_starting_again(&self, adopted: &Adopted, now: Duration) -> bool {
         let one_step = Duration::try_from_secs_f64(adopted.seconds).unwrap_or(Duration::MAX);
@@ -90,7 +98,7 @@ impl Steps {
         for Slot { pending, attempt } in &self.order.slots {
             let Some((step, attempt)) = pending.step().zip(attempt.as_ref()) else { continue };
             let left_out = adopted.left_out.iter().filter(|it| attempt.route.has(it.machine));
-            let lag = left_out.map(|it| it.lag).max().filter(|_| step.compiled.fingerprint == adopted.step);
+            let lag = left_out.map(|it| it.lag).max().filter(|_| step.planned.fingerprint == adopted.step);
             gain += lag.filter(|_| attempt.outcome.is_none()).unwrap_or_default();
             // One that a straggler holds up has spent the rest of its time waiting.
             loss =
@@ -205,12 +213,12 @@ impl Steps {
 
     /// The steps, saves and pins for which `verdict` gives an error, as far as each session's first such step. It asks about a step
     /// only if `firsts` says that a charge begins there.
-    pub fn spent_calls<I: Iterator<Item = CallId>>(
+    pub fn expired_calls<I: Iterator<Item = CallId>>(
         &self,
         firsts: impl Fn(ConnectionId) -> I,
         verdict: impl Fn(ConnectionId, Waiter) -> Option<Error>,
-    ) -> Vec<(SessionId, CallId, Error)> {
-        let mut spent = Vec::new();
+    ) -> Vec<(SessionId, Caller, Error)> {
+        let mut expired = Vec::new();
         for (&id, session) in &self.sessions {
             let mut firsts = BTreeSet::from_iter(firsts(session.connection)).into_iter().peekable();
             if firsts.peek().is_none() {
@@ -228,21 +236,21 @@ impl Steps {
                     None if takes_snapshot(pending) => pending.patience.arrived(),
                     _ => continue,
                 };
-                let is_step = pending.step().is_some();
-                let Some(error) = verdict(session.connection, Waiter { call, began, is_step }) else {
+                let kind = if pending.step().is_some() { CallKind::Step } else { CallKind::Other };
+                let Some(error) = verdict(session.connection, Waiter { call, began, kind }) else {
                     continue;
                 };
-                spent.push((id, call, error));
-                if is_step {
+                expired.push((id, pending.caller, error));
+                if kind == CallKind::Step {
                     break;
                 }
             }
         }
-        spent
+        expired
     }
 
-    /// Fails one of the [`Self::spent_calls`].
-    pub fn refuse_spent(&mut self, cx: &mut Context, id: SessionId, call: CallId, error: Error) {
+    /// Fails one of the [`Self::expired_calls`].
+    pub fn refuse_expired(&mut self, cx: &mut Context, id: SessionId, call: CallId, error: Error) {
         let is_barrier =
             |it: &PendingRequest| it.session == id && it.caller.call == call && takes_snapshot(it);
         let barrier = match self.order.slots.iter().position(|slot| is_barrier(&slot.pending)) {

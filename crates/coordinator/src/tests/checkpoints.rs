@@ -390,10 +390,10 @@ fn a_dropped_workspace_leaves_only_a_tombstone_and_never_comes_back() {
     world.store.extend(before);
     world.ledger = Ledger::default();
     world.elect();
-    assert!(matches!(world.open(&mut client), Err(Error::Invalid(_))));
+    assert!(matches!(world.open(&mut client), Err(Error::WorkspaceIsGone(_))));
     let mut fresh = world.client("run");
     assert_eq!(world.run(&mut fresh, "b"), Ok(1));
-    assert!(matches!(world.open(&mut client), Err(Error::Invalid(_))));
+    assert!(matches!(world.open(&mut client), Err(Error::WorkspaceIsGone(_))));
 }
 
 #[test]

@@ -90,7 +90,7 @@ fn a_session_does_not_come_back_to_a_new_workspace_with_its_dropped_ones_name() 
     let mut newcomer = world.client("newcomer");
     world.run(&mut newcomer, "b").unwrap();
     world.elect();
-    assert_eq!(world.open(&mut dropper), Err(Error::workspace_is_gone("w")));
+    assert_eq!(world.open(&mut dropper), Err(Error::WorkspaceIsGone("w".into())));
 }
 
 #[test]

@@ -3,9 +3,8 @@
 use stepwise_graph::{Graph, Import, ImportSource, Initializer, Op, Step, UpdateKind, Variable, VariableRef};
 use stepwise_program::Placer;
 use stepwise_protocol::Part;
-use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, Submit};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, Submit, Work};
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOutput, ImportFrom, Liveness, Report};
-use stepwise_protocol::stalls::Work;
 use stepwise_protocol::upload::UploadId;
 use stepwise_tensor::Tensor;
 
@@ -221,7 +220,7 @@ fn many_tiny_ranges_are_copied_together_and_their_progress_renews_patience() {
     let (machine, order) = world.loads.as_mut().unwrap().remove(0);
     world.chore(machine, order);
     world.pass(seconds(1));
-    let ping = world.headway(&mut client).work;
+    let ping = world.progress(&mut client).work;
     assert!(matches!(ping, Work::Store(Some(age)) if age <= seconds(1)), "{ping:?}");
     world.release_loads();
     assert!(world.wait(&client, call).is_ok());
@@ -235,13 +234,13 @@ fn a_tiny_warm_start_renews_patience_once_its_file_has_answered() {
     world.loads = Some(Vec::new());
     world.send(&mut client, tiny_imports(10));
     world.pass(seconds(8));
-    assert_eq!(world.headway(&mut client).work, Work::Store(None));
+    assert_eq!(world.progress(&mut client).work, Work::Store(None));
 
     let (machine, order) = world.loads.as_mut().unwrap().remove(0);
     let output = ChoreOutput::Imported { parts: Vec::new(), stamp: Some(7) };
     world.report(machine, Report::Chore(order.id, Ok(output)));
     world.pass(seconds(1));
-    let ping = world.headway(&mut client).work;
+    let ping = world.progress(&mut client).work;
     assert!(matches!(ping, Work::Store(Some(age)) if age <= seconds(1)), "{ping:?}");
 }
 
@@ -263,7 +262,7 @@ fn a_warm_start_outwaits_the_headers_of_its_users_others() {
     };
     refuse_for(&mut world, 40, ChoreError::Crowded);
     assert!(world.reply(&client, call).is_none());
-    let ping = world.headway(&mut client).work;
+    let ping = world.progress(&mut client).work;
     assert!(matches!(ping, Work::Store(Some(age)) if age <= seconds(3)), "{ping:?}");
 
     refuse_for(&mut world, 15, ChoreError::Store("the room no longer changes hands".into()));
@@ -431,7 +430,7 @@ fn a_step_that_reads_an_upload_is_waiting_for_the_store() {
     world.send(&mut client, Request::Submit(Submit { feeds: Vec::new(), ..submit }));
     world.pass(seconds(14));
     assert_eq!(world.take_launches().len(), 1);
-    assert_eq!(world.headway(&mut client).work, Work::Store(None));
+    assert_eq!(world.progress(&mut client).work, Work::Store(None));
 }
 
 #[test]

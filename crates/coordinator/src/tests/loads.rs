@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use stepwise_protocol::client::{Error, Reply, Request};
+use stepwise_protocol::client::{Error, Reply, Request, Work};
 use stepwise_protocol::control::{ChoreError, Report};
-use stepwise_protocol::stalls::Work;
 
 use super::world::{Client, PARAMETER, World, seconds};
 
@@ -71,7 +70,7 @@ fn a_load_is_honest_work_again_once_it_gets_further() {
     world.pass(seconds(15));
     fail_a_load(&mut world);
     world.pass(seconds(2));
-    assert_eq!(world.headway(&mut client).work, Work::Store(None));
+    assert_eq!(world.progress(&mut client).work, Work::Store(None));
     assert!(!world.dump().contains("cannot be loaded"), "one failure is taken for a fault");
     world.pass(seconds(5));
     assert!(world.dump().contains("cannot be loaded") && world.stalled_for(&mut client, call) >= seconds(20));

@@ -71,7 +71,7 @@ fn a_backlog_of_steps_that_fit_between_faults_outlasts_any_number_of_them() {
 
 #[test]
 fn a_step_that_outlasts_every_lull_between_faults_fails_in_the_end() {
-    for (lull, attempts) in [(20, 2), (31, 10)] {
+    for (lull, attempts) in [(20, 2), (31, 2), (301, 10)] {
         let mut world = World::new();
         let mut client = world.client("run");
         world.run(&mut client, "a").unwrap();

@@ -7,9 +7,9 @@ use stepwise_ledger::history::{Request as Asked, RunId};
 use stepwise_ledger::manifest::{initializers_of, new_folder};
 use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_program::{MachineId, Placer};
-use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Progress, Reply, Request, Work};
 use stepwise_protocol::coverage::take_work;
-use stepwise_protocol::stalls::{Headway, Waiter, Work};
+use stepwise_protocol::deadline::{CallKind, Cause, Scope, Waiter};
 use stepwise_protocol::{Part, StepNumber, Ticket, WorkspaceId};
 use stepwise_tensor::{DType, Tensor};
 
@@ -363,11 +363,11 @@ fn wait_as_client(
     for second in 1..200 {
         world.pass(seconds(1));
         act(world, second);
-        let Headway { mut stalls, work, now, .. } = world.headway(client);
+        let Progress { mut stalls, work, now, .. } = world.progress(client);
         let age = if let Work::Store(age) = work { age } else { Some(seconds(0)) };
         vouched_at = vouched_at.max(age.map_or(began, |age| now - age));
-        stalls.note_stall(call, vouched_at..now);
-        let stalled = stalls.stalled_for(Waiter { call, began, is_step: false }, now);
+        stalls.charge(Scope::From(call), Cause::Unvouched, vouched_at..now);
+        let stalled = stalls.stalled_for(Waiter { call, began, kind: CallKind::Other }, now);
         match world.reply(client, call) {
             Some(outcome) => return (outcome.map(drop).map_err(|error| format!("{error:?}")), second),
             None if second >= 25 && stalled >= seconds(20) => return (Err("given up".into()), second),

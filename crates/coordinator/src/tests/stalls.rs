@@ -7,10 +7,11 @@ use stepwise_graph::{Constraint, Graph, NodeId, Op, Step, TensorType};
 use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::Rows;
 use stepwise_protocol::client::{
-    CallId, CompiledId, Error, FIRST_UNASKED_PING, Move, Reply, Request, Submit,
+    ArrivingSteps, CallId, CompiledId, Error, FIRST_UNASKED_PING, Move, Progress, Reply, Request, Submit,
+    Work,
 };
 use stepwise_protocol::control::{Health, Report};
-use stepwise_protocol::stalls::{ArrivingSteps, Headway, Waiter, Work};
+use stepwise_protocol::deadline::{CallKind, Deadline, Waiter};
 use stepwise_protocol::step::{Failure, Launch};
 use stepwise_tensor::{DType, Tensor};
 
@@ -201,7 +202,7 @@ fn a_long_step_is_charged_nothing_for_a_shard_that_it_does_not_use() {
     }
     assert!(world.stalled_for(&mut far, CallId(u64::MAX)) > seconds(20));
     assert!(world.stalled_for(&mut near, long) < seconds(1));
-    assert_eq!(world.headway(&mut near).work, Work::Machines);
+    assert_eq!(world.progress(&mut near).work, Work::Machines);
 }
 
 /// Gives the outcome of a step that needs a minute to itself, while `trouble` comes every 15 seconds.
@@ -818,18 +819,20 @@ fn a_long_search_for_a_plan_outlasts_a_few_faults_but_not_ten() {
     world.pass(seconds(20));
     world.plans = Some(Vec::new());
     let compile = world.send(&mut near, Request::Compile(CompiledId(1), Box::new(reading_v()), Placer::Cost));
-    let waiter = Waiter { call: compile, began: world.now, is_step: false };
+    let waiter = Waiter { call: compile, began: world.now, kind: CallKind::Other };
     for faults in 0..10 {
-        let Headway { stalls, now, .. } = world.headway(&mut near);
+        let Progress { stalls, now, .. } = world.progress(&mut near);
         assert!(
-            stalls.stalled_for(waiter, now) < seconds(15) && !stalls.is_worn_out(waiter),
+            stalls.stalled_for(waiter, now) < seconds(15)
+                && !stalls.has_expired(waiter, Deadline::LEADER, now),
             "after {faults}"
         );
         world.disconnect(1);
         world.join(1);
         world.pass(seconds(60));
     }
-    assert!(world.reply(&near, compile).is_none() && world.headway(&mut near).stalls.is_worn_out(waiter));
+    let Progress { stalls, now, .. } = world.progress(&mut near);
+    assert!(world.reply(&near, compile).is_none() && stalls.has_expired(waiter, Deadline::LEADER, now));
 }
 
 /// Runs a step that needs so many seconds to itself, while `pester` is called every second. Gives its outcome, and how long that took.
@@ -1199,7 +1202,7 @@ fn a_step_fails_in_time_on_a_frozen_machine_whose_kernel_goes_on_taking_its_feed
 }
 
 /// The answer to the last of the pings that are asked in a client's place for 22 s.
-fn unasked_headway(world: &mut World, client: &Client) -> Headway {
+fn unasked_progress(world: &mut World, client: &Client) -> Progress {
     let calls = (0..22).map(|second| {
         world.pass(seconds(1));
         let call = CallId(FIRST_UNASKED_PING.0 + second);
@@ -1207,8 +1210,8 @@ fn unasked_headway(world: &mut World, client: &Client) -> Headway {
         call
     });
     let last = Vec::from_iter(calls).pop().unwrap();
-    let Some(Ok(Reply::Headway(headway))) = world.reply(client, last) else { panic!("it has no answer") };
-    headway
+    let Some(Ok(Reply::Progress(progress))) = world.reply(client, last) else { panic!("it has no answer") };
+    progress
 }
 
 #[test]
@@ -1219,8 +1222,8 @@ fn a_step_that_is_still_arriving_is_stalled_while_a_shard_that_it_may_need_is_ou
     assert!(matches!(world.reply(&near, earlier), Some(Ok(_))));
     world.call(&mut near, Request::Compile(far, Box::new(adding_to("far")), Placer::Cost)).unwrap();
     world.agents[1].stalled = Some(Vec::new());
-    let Headway { stalls, now, arriving, .. } = unasked_headway(&mut world, &near);
-    let other = Waiter { call: CallId(1000), began: now - seconds(22), is_step: true };
+    let Progress { stalls, now, arriving, .. } = unasked_progress(&mut world, &near);
+    let other = Waiter { call: CallId(1000), began: now - seconds(22), kind: CallKind::Step };
     assert_eq!(stalls.stalled_for(other, now), Duration::ZERO, "its other steps need no such shard");
     let (first, since) = (earlier.next(), now - seconds(10));
     let stalled_since = [(far, since)].into();
@@ -1235,7 +1238,7 @@ fn an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows() {
     let first = set_first_row(&mut world, &mut client, "first");
     world.wait(&client, first).unwrap();
     world.agents[1].stalled = Some(Vec::new());
-    let arriving = unasked_headway(&mut world, &client).arriving;
+    let arriving = unasked_progress(&mut world, &client).arriving;
     let step = set_first_row(&mut world, &mut client, "near");
     world.pass(seconds(1));
     assert_eq!(world.reply(&client, step).map(|outcome| outcome.map(drop)), Some(Ok(())));
@@ -1295,9 +1298,34 @@ fn a_step_that_never_gets_further_than_before_fails_within_thirty_seconds_of_its
 }
 
 #[test]
-#[should_panic(expected = "known issue: step_that_faults_keep_restarting_fails_late")]
-fn so_does_one_whose_faults_are_further_apart() {
-    assert!(fails_in_time_between_faults(35), "known issue: step_that_faults_keep_restarting_fails_late");
+fn a_step_whose_faults_are_further_apart_outlasts_the_first_and_fails_at_the_second() {
+    for lull in [30, 35, 60, 290] {
+        let (mut world, mut client) = started();
+        let call = world.submit(&mut client, "long");
+        for _ in 0..2 {
+            world.pass(seconds(lull));
+            assert_eq!(world.reply(&client, call), None, "every {lull} s");
+            world.disconnect(PARAMETER);
+            world.join(PARAMETER);
+        }
+        assert!(matches!(world.reply(&client, call), Some(Err(Error::Unavailable(_)))), "every {lull} s");
+    }
+}
+
+#[test]
+fn a_save_that_has_waited_for_a_steps_failed_attempts_fails_with_it_and_a_recent_one_does_not() {
+    let (mut world, mut client) = started();
+    let (step, mut saves) = (world.submit(&mut client, "long"), Vec::new());
+    for _ in 0..2 {
+        saves.push(world.send(&mut client, Request::Save));
+        world.pass(seconds(18));
+        world.disconnect(PARAMETER);
+        world.join(PARAMETER);
+    }
+    for call in [step, saves[0]] {
+        assert!(matches!(world.reply(&client, call), Some(Err(Error::Unavailable(_)))));
+    }
+    assert!(matches!(world.wait(&client, saves[1]), Ok(Reply::Saved(_))));
 }
 
 /// A step that uses no variable, and computes on the second machine.

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Error, Reply, Request, SaveProgress};
+use stepwise_protocol::client::{CompiledId, Error, Reply, Request, SaveProgress, Work};
 use stepwise_protocol::control::{ChoreError, Report};
-use stepwise_protocol::stalls::Work;
 use stepwise_protocol::timing::STEADY;
 use stepwise_tensor::Tensor;
 
@@ -17,7 +16,7 @@ const NO_PROGRESS: Work = Work::Store(None);
 
 fn ping_after(world: &mut World, client: &mut Client, time: Duration) -> Work {
     world.pass(time);
-    world.headway(client).work
+    world.progress(client).work
 }
 
 /// A busy world, long after any fault, whose workspace also has a variable of so many rows.

@@ -4,10 +4,11 @@
 //! Each part owns its state. Whatever one decides that concerns a part above it comes back as a value, and is passed on
 //! here. `inputs` hands out what arrives, and [`Workspace::advance`] then gives each part its turn. `turns` is a step's way
 //! from its queue to its answer, `barriers` are the requests that happen between two commits, and `recovery` ends epochs and
-//! rolls back. `headway` and `store_waits` tell clients whether a wait is getting anywhere.
+//! rolls back. `deadlines` and `store_waits` find the waits that are getting nowhere, and charge them to `accounts`.
 
+mod accounts;
 mod barriers;
-mod headway;
+mod deadlines;
 mod inputs;
 mod recovery;
 mod store_waits;
@@ -21,7 +22,7 @@ use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::control::{Command, NewEpoch};
 use stepwise_protocol::{Epoch, WorkspaceId};
 
-use self::headway::Accounts;
+use self::accounts::Accounts;
 use self::store_waits::StoreWaits;
 use crate::context::Context;
 use crate::durability::{Unrecorded, WorkspaceDurability};
@@ -51,6 +52,8 @@ pub(super) struct Workspace {
     store_bytes: usage::StoreBytes,
     /// When its tasks may next be told their share of the store.
     store_share_due_at: Duration,
+    /// When its queued calls were last checked for shards that are out of reach.
+    queues_checked_at: Duration,
     /// Who has dropped the workspace.
     dropped_by: Option<Caller>,
     /// The connections whose sessions it has ended, because it is no longer shared with their users.
@@ -72,6 +75,7 @@ impl Workspace {
             metadata_bytes: 0,
             store_bytes: usage::StoreBytes::default(),
             store_share_due_at: Duration::ZERO,
+            queues_checked_at: Duration::ZERO,
             dropped_by: None,
             unshared: Vec::new(),
         }
@@ -153,12 +157,12 @@ impl Workspace {
         }
         self.review_usage(cx);
         self.share_store(cx);
-        self.plans.leave_unfit_machines(cx, &self.shards, self.budget());
+        self.plans.leave_unfit_machines(cx, &self.shards, self.budget(), |step| self.steps.is_awaiting(step));
         self.steps.spread_watermark(cx, &self.shards, &self.snapshots);
         self.appoint_witnesses(cx);
         self.note_store_waits(cx);
         self.watch_for_stalls(cx);
-        self.give_up_spent_calls(cx);
+        self.give_up_expired_calls(cx);
     }
 
     fn advance_shards(&mut self, cx: &mut Context) {

@@ -73,12 +73,13 @@ impl Workspace {
             return;
         }
         self.accounts.note_interruption(cx.now);
+        let is_crash = self.steps.has_met_crash();
         if let Some(error) = self.steps.charge_crash(cx) {
             self.monitor.note_failure(&error);
         }
-        self.note_restarts_by_fault(cx);
+        self.note_restarts_by_fault(cx, is_crash);
         self.end_epoch(cx);
-        self.give_up_spent_calls(cx);
+        self.give_up_expired_calls(cx);
     }
 
     /// Drops all uncommitted work, and charges the running steps with that. They go back to their queues.

@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_protocol::client::CallId;
+use stepwise_protocol::client::{CallId, Work};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
-use stepwise_protocol::stalls::{EVERY_CALL, Work};
+use stepwise_protocol::deadline::{Cause, Scope};
 use stepwise_protocol::timing::STEADY;
 
 use super::Workspace;
@@ -152,11 +152,8 @@ impl Workspace {
         for (&(connection, call), &since) in long {
             let has_history = self.store_waits.history_moved_at.contains_key(&(connection, call));
             let until = if is_small && !has_history { cx.now } else { since + BRIEF };
-            let stalls = self.accounts.store_stalls_of(connection);
-            match call {
-                Some(call) => stalls.note_lone_stall(call, since..until),
-                None => stalls.note_stall(EVERY_CALL, since..until),
-            }
+            let scope = call.map_or(Scope::Session, Scope::Only);
+            self.accounts.store_stalls_of(connection).charge(scope, Cause::Store, since..until);
         }
     }
 }

@@ -62,6 +62,9 @@ pub enum Error {
     /// The request would take its user beyond a limit, and waiting will not help. Not applied.
     #[error(transparent)]
     Limit(Exceeded),
+    /// The session has come back to a workspace, of this name, that has been dropped for good.
+    #[error("the workspace '{0}' no longer exists")]
+    WorkspaceIsGone(String),
 }
 
 impl From<Exceeded> for Error {
@@ -72,12 +75,5 @@ impl From<Exceeded> for Error {
             }
             _ => Self::Limit(exceeded),
         }
-    }
-}
-
-impl Error {
-    /// What a session is told when it comes back to a workspace that has been dropped for good.
-    pub fn workspace_is_gone(name: &str) -> Self {
-        Self::Invalid(format!("the workspace '{name}' no longer exists"))
     }
 }

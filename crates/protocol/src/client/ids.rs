@@ -8,11 +8,20 @@ id! {
     CallId(u64)
 }
 
+/// The id of every ping that a client sends.
+pub const PING: CallId = CallId(0);
 /// No request has this id. What the leader says unasked does.
 pub const NEWS: CallId = CallId(u64::MAX);
 
-/// Nor has any an id from here on. A client's pings wait behind requests that are slow to arrive, so the leader answers pings of these ids meanwhile.
+/// Nor has any an id from here on. A client's pings and their answers are late on a full link, so the leader answers pings of these ids meanwhile.
 pub const FIRST_UNASKED_PING: CallId = CallId(1 << 63);
+
+impl CallId {
+    /// The lane of its answer. Answers stay in order, but those to pings overtake them.
+    pub fn lane(self) -> Option<u64> {
+        (self != PING && !(FIRST_UNASKED_PING..NEWS).contains(&self)).then_some(0)
+    }
+}
 
 id! {
     /// A session, across all its connections: random.

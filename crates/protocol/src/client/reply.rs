@@ -11,6 +11,7 @@ use super::error::Error;
 use super::ids::{CallId, SnapshotId};
 use super::loops::BegunLoop;
 use super::opening::WorkspaceIdentity;
+use super::progress::Progress;
 use super::status::Status;
 use crate::keeps::{Beginning, CheckpointContents, Provenance};
 use crate::lost_steps::Loss;
@@ -60,7 +61,7 @@ pub enum Reply {
     /// The cluster.
     Status(Status),
     /// What the session's calls are waiting for.
-    Headway(crate::stalls::Headway),
+    Progress(Progress),
     /// How the workspaces are doing.
     VitalsReport(VitalsReport),
     /// A workspace's installed plans.

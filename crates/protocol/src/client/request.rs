@@ -25,7 +25,7 @@ pub const MOST_COLLECTED: usize = 1024;
 pub enum Request {
     /// Binds the connection to a session. Answered by [`Reply::Opened`](super::Reply::Opened).
     Open(Open),
-    /// Answered by [`Reply::Headway`](super::Reply::Headway), or by [`Reply::Done`](super::Reply::Done) if there is no session, and only while this master still leads a quorum.
+    /// Answered by [`Reply::Progress`](super::Reply::Progress), and only while this master still leads a quorum.
     Ping,
     /// Creates any variables that are new, and plans the step. Answered by [`Reply::Compiled`](super::Reply::Compiled).
     Compile(CompiledId, Box<Step>, Placer),

@@ -303,6 +303,11 @@ impl Connection {
         self.own_client().is_some_and(Client::open_budget)
     }
 
+    /// The time by which the session's waits are measured.
+    fn awake_seconds(&self) -> f64 {
+        self.own_client().map_or(0.0, |client| client.now().as_secs_f64())
+    }
+
     /// Charges them with a stall of so many seconds, which has just ended.
     fn note_stall(&self, seconds: f64) {
         self.own_client().inspect(|client| client.note_stall(Duration::from_secs_f64(seconds.max(0.0))));

@@ -35,7 +35,7 @@ pub(super) fn value(py: Python<'_>, outcome: Outcome) -> PyResult<Bound<'_, PyAn
             trace.align_clocks();
             py.detach(|| (trace.summary(), trace.to_perfetto())).into_bound_py_any(py)
         }
-        Reply::Done | Reply::Headway(_) => Ok(py.None().into_bound(py)),
+        Reply::Done | Reply::Progress(_) => Ok(py.None().into_bound(py)),
         other => Ok(plain(py, &other)?.call_method0("popitem")?.get_item(1)?),
     }
 }
@@ -62,7 +62,7 @@ pub(crate) fn exception(py: Python<'_>, mut error: Error) -> PyErr {
             Error::Checkpoint(_) => errors.call_method1("CheckpointError", (&text,)),
             Error::SaveUnfinished(_) => errors.call_method1("SaveUnfinished", (&text,)),
             Error::Denied(_) => errors.call_method1("Denied", (&text,)),
-            Error::Invalid(_) => errors.call_method1("InvalidRequest", (&text,)),
+            Error::Invalid(_) | Error::WorkspaceIsGone(_) => errors.call_method1("InvalidRequest", (&text,)),
             Error::Cancelled => errors.call_method1("Cancelled", (&text,)),
             // Only a read gets this, and it starts again.
             Error::NotLeader(_) => Err(PyConnectionResetError::new_err("the snapshot went with its leader")),

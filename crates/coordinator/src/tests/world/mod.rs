@@ -12,12 +12,14 @@ use stepwise_graph::{Graph, Initializer, Op, Step, TaskKind, TensorType, UpdateK
 use stepwise_ledger::manifest::{FENCES, MANIFESTS};
 use stepwise_ledger::{Ledger, Record};
 use stepwise_program::{MachineId, MachinePlan, Placer, TaskSpec};
-use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
+use stepwise_protocol::client::{
+    CallId, CompiledId, Error, Open, Progress, Reply, Request, SessionId, Submit,
+};
 use stepwise_protocol::control::{
     Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Host, InstalledPart, Join, Liveness, Memo,
     NewEpoch, Recipe, Report, SaveOrder, SlowLink, TaskHealth,
 };
-use stepwise_protocol::stalls::{Headway, Waiter};
+use stepwise_protocol::deadline::{CallKind, Waiter};
 use stepwise_protocol::step::Launch;
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{
@@ -498,17 +500,17 @@ impl World {
         self.wait(client, call)
     }
 
-    pub fn headway(&mut self, client: &mut Client) -> Headway {
-        let Ok(Reply::Headway(headway)) = self.call(client, Request::Ping) else {
+    pub fn progress(&mut self, client: &mut Client) -> Progress {
+        let Ok(Reply::Progress(progress)) = self.call(client, Request::Ping) else {
             panic!("it has no session")
         };
-        headway
+        progress
     }
 
     /// How long the leader says that a call has been stalled, or would have been if it had been made at the start.
     pub fn stalled_for(&mut self, client: &mut Client, call: CallId) -> Duration {
-        let Headway { stalls, now, .. } = self.headway(client);
-        stalls.stalled_for(Waiter { call, began: Duration::ZERO, is_step: true }, now)
+        let Progress { stalls, now, .. } = self.progress(client);
+        stalls.stalled_for(Waiter { call, began: Duration::ZERO, kind: CallKind::Step }, now)
     }
 
     /// Runs a step, and gives its number.
