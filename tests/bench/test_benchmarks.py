@@ -237,6 +237,14 @@ def test_churn_takes_a_parameter_machine_every_fourth_time_and_the_leader_every_
     assert [at for at, kind in strikes if kind != "wave"] == list(range(10, 210, 10))
 
 
+def test_a_rolling_restart_of_every_node_loses_no_step_and_equals_its_replay(capsys):
+    size = ["--parameter-tasks=3", "--compute-tasks=2", "--machines=5", "--shard-mb=0.5"]
+    assert main(["larkspur", *size, "--rolling", "--seconds=27", "--verify", "--json"]) == 0
+    found = json.loads(capsys.readouterr().out.splitlines()[-1])
+    assert (found["verified"], found["lost_steps"], found["copies"]) == (True, 0, 2)
+    assert set(found["pauses_s"]) == {"master", "parameter", "compute"}
+
+
 def test_churn_replaces_what_it_kills_loses_no_step_and_equals_its_replay(capsys, monkeypatch):
     def read_and_note_machines(meter, record):
         machines.extend(meter._site.session.status()["machines"])

@@ -123,7 +123,10 @@ def test_a_call_outlasts_the_answers_that_are_ahead_of_it_on_its_clients_link(mo
     monkeypatch.setitem(globals(), "THIN_BYTES", range(100_000, steps * fetched_bytes))
     with sw.local(1, 1) as cluster:
         host, port = cluster.address.split(":")
-        with contextlib.closing(ThinLink((host, int(port)))) as link, sw.connect(link.address, "w") as session:
+        with (
+            contextlib.closing(ThinLink((host, int(port)))) as link,
+            sw.connect(link.address, "w") as session,
+        ):
             counts = sw.Graph().variable("counts", (fetched_bytes // 8,), "int64", init=0)
             step = session.compile(fetch=counts, updates=counts.add(1))
             pending = [step.submit() for _ in range(steps)]

@@ -119,6 +119,12 @@ def parser() -> argparse.ArgumentParser:
         help="preemptible machines, for 300 s unless told: one is killed every 10 s and replaced 5 s later, "
         "and a fifth of the compute machines half way through; with --connect, that is up to you",
     )
+    add_night(
+        "--rolling",
+        action="store_true",
+        help="restart every machine and master in turn, with SIGTERM, over 300 s unless told; "
+        "with --connect, that is up to you",
+    )
     add("--final-save", action="store_true", help="save once more, after the timed run")
     add("--verify", action="store_true", help="replay serially, and compare every fetch and variable")
     add("--hash", action="store_true", help="give a hash of the final variables, as nights and --verify do")

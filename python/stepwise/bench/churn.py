@@ -19,6 +19,7 @@ import numpy as np
 
 import stepwise as sw
 from stepwise.bench.night import busy_machines, processes, send_signal
+from stepwise.bench.rolling import restart_in_turn
 from stepwise.bench.site import Site
 
 KILL_EVERY_SECONDS = 10.0
@@ -30,7 +31,7 @@ MOST_JOINING = 64
 
 
 class Strike(NamedTuple):
-    """What is killed, so many seconds into the run: `compute`, `parameter`, `leader` or `wave`."""
+    """What is stopped, so many seconds into the run: `compute`, `parameter`, `master`, `leader` or `wave`."""
 
     seconds: float
     kind: str
@@ -50,14 +51,16 @@ def schedule(seconds: float) -> list[Strike]:
 
 @contextlib.contextmanager
 def churn(site: Site, began: float, struck: list[Strike]) -> Iterator[None]:
-    """Strikes during the block, if the options ask for churn and the cluster is the benchmark's own."""
-    if not site.options.churn or site.cluster is None:
+    """Strikes during the block, if the options ask for that and the cluster is the benchmark's own."""
+    if not site.options.has_strikes or site.cluster is None:
         yield
         return
     assert site.options.time_limit is not None, "a night of churn has a time limit"
     with ThreadPoolExecutor(1 + MOST_JOINING) as threads:
         night = _Churn(site.cluster, began, site.options.seed, threads)
-        striking = threads.submit(night.run, schedule(site.options.time_limit), struck)
+        striking = threads.submit(
+            night.roll if site.options.rolling else night.run, site.options.time_limit, struck
+        )
         try:
             yield
         finally:
@@ -84,8 +87,12 @@ class _Churn:
         self._replacements: list[Future[None]] = []
         self.over = threading.Event()
 
-    def run(self, strikes: Sequence[Strike], struck: list[Strike]) -> None:
-        for seconds, kind in strikes:
+    def roll(self, length: float, struck: list[Strike]) -> None:
+        kinds = restart_in_turn(self._cluster, self._began, length, self.over)
+        struck.extend(Strike(time.monotonic() - self._began, kind) for kind in kinds)
+
+    def run(self, length: float, struck: list[Strike]) -> None:
+        for seconds, kind in schedule(length):
             if self.over.wait(self._began + seconds - time.monotonic()):
                 break
             pids, replacements = self._leader() if kind == "leader" else self._machines(kind)

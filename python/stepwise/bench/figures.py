@@ -101,7 +101,7 @@ def night(record: Record, options: Options) -> dict[str, Any]:
     """Each fault's longest pause, and how many results came in each second."""
     times = np.array([seen.time for seen in record.seen])
     commits = {"commits_per_second": np.bincount((times - record.began).astype(int)).tolist()}
-    if options.churn:
+    if options.has_strikes:
         strikes = [[round(seconds, 1), kind] for seconds, kind in record.struck]
         return {"pauses_s": churn.pauses(times, record.began, record.struck), "strikes": strikes, **commits}
     assert options.time_limit is not None, "a night has a time limit"

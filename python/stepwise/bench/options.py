@@ -56,6 +56,7 @@ class Options:
     save_every: float = 30.0
     faults: bool = False
     churn: bool = False
+    rolling: bool = False
     final_save: bool = False
     verify: bool = False
     hash: bool = False
@@ -71,7 +72,7 @@ class Options:
             raise InvalidRequest(f"--delay is for {', '.join(DELAYED)}, and not for {self.name}")
         if self.name in ("dlrm", "tables"):
             object.__setattr__(self, "input", "parquet")
-        if (self.hostile or self.churn) and self.copies is None:
+        if (self.hostile or self.has_strikes) and self.copies is None:
             object.__setattr__(self, "copies", 2)
         for name, calm, at_night in (("copies", 1, 2), ("spares", 0, 2)):
             if getattr(self, name) is None:
@@ -102,9 +103,14 @@ class Options:
         return parameter, compute, self.machines or math.ceil((parameter + compute) / TASKS_PER_MACHINE)
 
     @property
+    def has_strikes(self) -> bool:
+        """Whether nodes keep going and coming."""
+        return self.churn or self.rolling
+
+    @property
     def is_night(self) -> bool:
         """Whether machines fail during the run."""
-        return self.faults or self.churn
+        return self.faults or self.has_strikes
 
     @property
     def time_limit(self) -> float | None:
