@@ -108,7 +108,7 @@ fn the_promises_hold_when_steps_overtake_each_other() {
 
 #[test]
 fn the_promises_hold_when_variables_are_resharded() {
-    let summary = kept_promises(Reshards.cases(10_000_000_000..10_000_000_900));
+    let summary = kept_promises(Reshards.cases(10_000_000_000..10_000_000_960));
     assert!(summary.steps > 12_000 && summary.faults > 1_800 && summary.reshards > 3_000, "{summary:?}");
 }
 
