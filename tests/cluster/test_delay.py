@@ -266,3 +266,11 @@ def test_what_cannot_be_delayed_is_refused():
     with pytest.raises(sw.GraphError, match="may depend on a batch"):
         sw.fit(model.step(session, Fed(1), delay=1), batch, steps=1)
     assert not session.history()
+
+
+@pytest.mark.parametrize("kind", OPTIMIZERS)
+def test_nothing_in_the_graph_keeps_delayed_steps_from_overlapping(cluster, kind):
+    with cluster.session(f"overlap-{kind}") as session:
+        step = Model().step(session, OPTIMIZERS[kind][0](0.05), delay=2, after=3, clip_norm=0.5)
+        step.submit(batch(0)).result()
+        assert "for 3 steps at once" in step.explain()

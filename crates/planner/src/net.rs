@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
-use stepwise_graph::{NodeId, Part};
+use stepwise_graph::{NodeId, Part, Pure};
 use stepwise_program::{Action, MachineId, Place};
 
 use crate::MemoryLimit;
@@ -144,6 +144,10 @@ pub(crate) struct Net {
     pub wires: Vec<Wire>,
     /// The nodes whose tensors share messages only with each other.
     pub large_nodes: FxHashSet<NodeId>,
+    /// The nodes whose choices usually give their last input, and do not wait for the other.
+    pub bypasses: FxHashSet<NodeId>,
+    /// How many steps can be on the chain at once.
+    pub overlap: u32,
     /// About the memory that it and the plan which is made of it will take.
     planned_bytes: u64,
     limit: MemoryLimit,
@@ -155,6 +159,8 @@ impl Net {
             work: Vec::new(),
             wires: Vec::new(),
             large_nodes: FxHashSet::default(),
+            bypasses: FxHashSet::default(),
+            overlap: 1,
             planned_bytes: 0,
             limit,
         }
@@ -170,6 +176,17 @@ impl Net {
 
     pub fn bytes(&self, wires: impl IntoIterator<Item = WireId>) -> u64 {
         wires.into_iter().map(|id| self.wire(id).size.bytes).fold(0, u64::saturating_add)
+    }
+
+    /// Those of an instruction's needs that it waits for in most steps.
+    pub fn usual<T, I: Iterator<Item = T>>(
+        &self,
+        action: &Action,
+        node: NodeId,
+        needs: I,
+    ) -> impl Iterator<Item = T> + use<T, I> {
+        let has_bypass = matches!(action, Action::Compute(Pure::Choose(_))) && self.bypasses.contains(&node);
+        needs.enumerate().filter(move |&(position, _)| !has_bypass || position != 1).map(|(_, need)| need)
     }
 
     /// The work at some positions.

@@ -116,6 +116,9 @@ class Stages:
                 return graph.variable(name, *form, trainable=False, copies=variable.copies)  # type: ignore[misc]
 
         self._record = declare(variable.name + RECORD, RECORD_SHAPE, "float64")._used_as("State")
+        with graph.place(near=self._record):
+            # An index into the variable itself would be a lookup, and its flags could not run ahead.
+            self._entries = sw.identity(self._record)
         form = variable.shape, variable.computed_dtype, _BLANK, variable.shards
         self._stages = [
             declare(f"{stem}_{number + 1}", *form)._used_as("Sparse" if is_sparse else "State")
@@ -124,9 +127,9 @@ class Stages:
 
     def advance(self, fresh: Gradient, rate: Any, tag: int, after: int) -> Due:
         """Takes a new gradient in. For the first `after` steps it is due at once."""
-        record, count, outer = self._record, len(self._stages), conditions.current.get()
+        record, count, outer = self._entries, len(self._stages), conditions.current.get()
         fresh = self._distinct(fresh)
-        with record.graph.place(near=record):
+        with self._record.graph.place(near=self._record):
             is_empty = record[1::2] == 0
             is_early = (record[0] < after) & is_empty.all()
             entry = sw.where(is_early, 0, sw.stack([sw.asarray(it, "float64") for it in (tag, rate)]))
@@ -147,8 +150,8 @@ class Stages:
 
     def drain(self) -> Due:
         """Takes nothing in."""
-        record, count = self._record, len(self._stages)
-        with record.graph.place(near=record):
+        record, count = self._entries, len(self._stages)
+        with self._record.graph.place(near=self._record):
             signs, moved = sw.sign(record[1::2]), self._moved_record(record[:1], np.zeros(2))
             known = self._check(((signs == 0) | (signs == self._for_stages(1 - 2 * self._is_sparse))).all())
             exists, rate = signs[count - 1] != 0, record[2 * count]
@@ -161,7 +164,7 @@ class Stages:
     def _moved_record(self, steps: Tensor, entry: Any) -> Tensor:
         count = len(self._stages)
         return sw.concatenate(
-            [steps, entry, self._record[1 : 2 * count - 1], np.zeros(2 * (MOST_DELAY - count))]
+            [steps, entry, self._entries[1 : 2 * count - 1], np.zeros(2 * (MOST_DELAY - count))]
         )
 
     def _check(self, is_known: Tensor) -> Tensor:

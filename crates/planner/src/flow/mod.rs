@@ -43,6 +43,8 @@ pub(crate) struct Flow<'a> {
     in_transit: Vec<bool>,
     /// For each variable, whether its next version takes long enough to hold the next step up.
     pub late_variables: Vec<bool>,
+    /// How many steps can be on the chain at once.
+    pub overlap: u32,
     pub bags: Baggings,
     /// See [`Graph::takers_of_slots`].
     pub takes_slots: Vec<bool>,
@@ -65,6 +67,7 @@ impl<'a> Flow<'a> {
             distributions: FxHashMap::default(),
             in_transit: vec![false; step.graph.nodes().len()],
             late_variables: Vec::new(),
+            overlap: 1,
             bags: Baggings::default(),
             takes_slots: step.graph.takers_of_slots(),
         };
@@ -76,6 +79,7 @@ impl<'a> Flow<'a> {
         flow.find_bags();
         flow.in_transit = flow.find_operations_in_transit();
         flow.late_variables = flow.find_late_variables();
+        flow.overlap = flow.find_overlap();
         flow
     }
 

@@ -89,6 +89,8 @@ pub(crate) fn lower(
             lowering.net.large_nodes.extend(node.inputs.iter().map(|term| term.node).chain([id]));
         }
     }
+    lowering.net.bypasses = flow.nodes().map(|(id, _)| id).filter(|&id| flow.has_bypass(id)).collect();
+    lowering.net.overlap = flow.overlap;
     lowering.net
 }
 

@@ -58,12 +58,13 @@ fn least_leads(net: &Net, is_ahead: &[bool]) -> Vec<u32> {
             // The step REACH before this one stops waiting for it when its own lead is REACH.
             Some(Action::Keep(register)) if previewed.contains(&register) => 2 * REACH as u32 + 1,
             Some(Action::ReadRowsEarly(_)) => REACH as u32,
-            _ => 1,
+            _ => net.overlap,
         };
         let outputs = work.outputs().filter(|wire| is_ahead[wire.index()]);
         let later = outputs.map(|wire| leads[wire.index()]).fold(own, u32::max);
         let from_agent = work.action.is_none() && matches!(net.wire(work.inputs[0]).place, Place::Agent(_));
-        let is_allowed_a_step = from_agent && (matches!(work.place, Place::Agent(_)) || later > REACH as u32);
+        let is_allowed_a_step =
+            from_agent && (matches!(work.place, Place::Agent(_)) || later >= REACH as u32 + net.overlap);
         let lead = later + u32::from(is_allowed_a_step);
         work.needs().for_each(|wire| leads[wire.index()] = leads[wire.index()].max(lead));
     }

@@ -79,7 +79,7 @@ impl Writer {
         // hands out those of the step.
         let mut received = duties.receives.iter().flat_map(|&position| &messages[position].received);
         if !received.any(|&wire| net.wire(wire).dispatch == Dispatch::Apart) {
-            put_off_reads(&mut program);
+            put_off_reads(&mut program, net);
         }
         program
     }

@@ -63,11 +63,33 @@ impl Affinity {
                 state.into_iter().for_each(|other| sets.join(variable.index(), other.index()));
             }
         }
+        add_checks(flow, &mut updaters);
         let mut families = vec![Vec::new(); variables.len()];
         (0..variables.len())
             .for_each(|variable| families[sets.find(variable)].push(VariableRef(variable as u32)));
         families.retain(|family| !family.is_empty());
         Self { families, updaters }
+    }
+}
+
+/// Keeps the cheap operations that only check a sum over replicas with the update that uses it, so that it travels once.
+fn add_checks(flow: &Flow, updaters: &mut FxHashMap<NodeId, VariableRef>) {
+    for (sum, _) in flow.nodes().filter(|(_, node)| node.op == Op::ReplicaSum) {
+        let Some(&variable) = flow.readers(sum).iter().find_map(|reader| updaters.get(reader)) else {
+            continue;
+        };
+        for &reader in flow.readers(sum) {
+            let path = std::iter::successors(Some(reader), |&id| flow.readers(id).first().copied());
+            let is_simple = |id: NodeId| {
+                flow.needs_task(id)
+                    && flow.is_cheap(id)
+                    && flow.readers(id).len() <= 1
+                    && flow.shape(id.into()) == flow.shape(sum.into())
+            };
+            if path.clone().all(is_simple) {
+                updaters.extend(path.map(|id| (id, variable)));
+            }
+        }
     }
 }
 

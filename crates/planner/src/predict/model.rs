@@ -21,6 +21,8 @@ pub struct Model {
     pub(super) jobs: Arc<Vec<Job>>,
     pub(super) places: Vec<Place>,
     pub(super) most_in_flight: u32,
+    /// How many steps can be on the chain at once.
+    pub(super) overlap: u32,
     pub(super) has_owners: bool,
     /// Whether rows have owners, which need the ids of later steps.
     pub(super) looks_ahead: bool,
@@ -54,7 +56,7 @@ pub(super) enum Kind {
 
 impl Model {
     pub(crate) fn new(net: &Net, messages: &[Message], order: &[u32], most_in_flight: u32) -> Self {
-        let model = Self::without_jobs(most_in_flight);
+        let model = Self { overlap: net.overlap, ..Self::without_jobs(most_in_flight) };
         let (processes, needs, stores, owned) = Default::default();
         let jobs = Vec::with_capacity(2 * messages.len() + net.work.len());
         let mut builder =
@@ -70,6 +72,7 @@ impl Model {
             jobs: Arc::default(),
             places: Vec::new(),
             most_in_flight,
+            overlap: 1,
             has_owners: false,
             looks_ahead: false,
         }
@@ -166,7 +169,7 @@ impl Builder {
             let kind = Kind::Work { node: work.node, name: action.name(), seconds: work.seconds, cold_bytes };
             let job = self.add(work.place, kind, work.chained);
             work.outputs().for_each(|wire| self.makers[wire.index()] = job);
-            self.needs.extend(work.needs().map(|wire| (wire, job)));
+            self.needs.extend(net.usual(action, work.node, work.needs()).map(|wire| (wire, job)));
             self.note_stores(work.place, action, job);
         }
     }

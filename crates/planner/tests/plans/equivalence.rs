@@ -83,7 +83,7 @@ fn so_do_their_copies_and_split_ranges_once_they_are_fused() {
 fn training_equals_the_serial_run() {
     let (serial, mut rng) = (Interpreter::new(), Rng(1));
     for (towers, per_machine, is_fed) in [(40, 8, false), (37, 5, true), (70, 1, true), (70, 1, false)] {
-        let step = Ranker { towers, rows: 5000, shards: 16, hidden: 64, is_fed }.step();
+        let step = Ranker { towers, rows: 5000, shards: 16, hidden: 64, is_fed, delay: None }.step();
         for placer in [Placer::Cost, Placer::Random(1)] {
             let cluster = cluster(16, 70, per_machine);
             let (plan, homes) = plan_with(&step, &cluster, placer, &Costs::default()).unwrap();
@@ -97,7 +97,7 @@ fn training_equals_the_serial_run() {
 fn so_does_training_when_tasks_route_and_sum_in_place_of_their_agents() {
     let (serial, mut rng) = (Interpreter::new(), Rng(1));
     for (towers, tasks, machines, is_fed) in [(16, 16, 1, false), (37, 12, 1, true), (21, 21, 4, false)] {
-        let step = Ranker { towers, rows: 5000, shards: 12, hidden: 64, is_fed }.step();
+        let step = Ranker { towers, rows: 5000, shards: 12, hidden: 64, is_fed, delay: None }.step();
         let mut cluster = cluster(8, tasks, 8);
         if machines == 1 {
             let ids = (0..).map(|index| TaskId { machine: MachineId(0), index });

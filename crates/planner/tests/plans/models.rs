@@ -6,6 +6,7 @@ use stepwise_graph::ops::{
 use stepwise_graph::{Context, Gradient, Initializer, Op, Step, UpdateKind, Value, VariableRef};
 use stepwise_tensor::{DType, Tensor};
 
+use crate::delay::Delay;
 use crate::random_graph::Rng;
 use crate::sketch::Sketch;
 
@@ -20,10 +21,12 @@ pub struct Ranker {
     pub hidden: usize,
     /// Whether the batch is fed, with a size that varies, or made from a counter.
     pub is_fed: bool,
+    pub delay: Option<Delay>,
 }
 
 impl Ranker {
-    pub const FULL: Self = Self { towers: 400, rows: 31_250_000, shards: 80, hidden: 64, is_fed: false };
+    pub const FULL: Self =
+        Self { towers: 400, rows: 31_250_000, shards: 80, hidden: 64, is_fed: false, delay: None };
     pub const FEATURES: usize = 26;
 
     pub fn step(self) -> Step {
@@ -59,10 +62,12 @@ impl Ranker {
         let trained: Vec<VariableRef> = [table].into_iter().chain(layers.into_iter().flatten()).collect();
         let reads: Vec<Value> = trained.iter().map(|&variable| s.read(variable)).collect();
         let gradients = s.graph.gradients(loss, &reads, Context::default()).unwrap();
-        trained
-            .into_iter()
-            .zip(gradients)
-            .for_each(|(variable, gradient)| adagrad(&mut s, variable, gradient));
+        for (variable, mut gradient) in trained.into_iter().zip(gradients) {
+            if let Some(delay) = self.delay {
+                gradient = delay.due(&mut s, variable, gradient);
+            }
+            adagrad(&mut s, variable, gradient);
+        }
         s.step(&[loss])
     }
 

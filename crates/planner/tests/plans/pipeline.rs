@@ -22,6 +22,9 @@ use crate::validate::programs;
 /// One step to run: the position of its plan, and its feeds.
 pub type Request = (usize, Vec<Tensor>);
 
+/// A receiver and a sender. Launches have no sender.
+type Link = (Place, Option<Place>);
+
 enum Message {
     Launch(Box<Launch>, Vec<Tensor>),
     Transfer(Transfer),
@@ -40,8 +43,8 @@ pub struct Pipeline<'a> {
     plans: &'a [Plan],
     homes: &'a [Homes],
     processes: BTreeMap<Place, (Executor, Shards)>,
-    /// What is on its way, by receiver and then sender. Launches have no sender.
-    links: BTreeMap<(Place, Option<Place>), VecDeque<Message>>,
+    /// What is on its way.
+    links: BTreeMap<Link, VecDeque<Message>>,
     flights: VecDeque<Flight>,
     epoch: Epoch,
     /// The variables' versions after the last step that has committed, and after the last that was launched.
@@ -101,6 +104,32 @@ impl<'a> Pipeline<'a> {
                 self.commit();
             }
         }
+        self.check(requests);
+    }
+
+    /// The same, on a network in which every frame between machines takes one tick and nothing else takes any time. Gives the
+    /// tick at which each step committed.
+    pub fn run_in_ticks(mut self, requests: &[Request], window: usize) -> Vec<usize> {
+        let (mut commits, mut tick) = (Vec::new(), 0);
+        let is_remote = |&(to, from): &Link| from.is_some_and(|from| from.machine() != to.machine());
+        while self.fetched.len() < requests.len() {
+            let launched = self.fetched.len() + self.flights.len();
+            requests[launched..].iter().take(window - self.flights.len()).for_each(|it| self.launch(it));
+            while let Some((&link, queue)) = self.links.iter().find(|(link, _)| !is_remote(link)) {
+                self.deliver(link, queue.len());
+            }
+            let frames = Vec::from_iter(self.links.iter().map(|(&link, queue)| (link, queue.len())));
+            self.commit();
+            assert!(!frames.is_empty() || self.flights.is_empty(), "step {} hangs", self.fetched.len());
+            commits.resize(self.fetched.len(), tick);
+            frames.into_iter().for_each(|(link, count)| self.deliver(link, count));
+            tick += 1;
+        }
+        self.check(requests);
+        commits
+    }
+
+    fn check(mut self, requests: &[Request]) {
         let mut serial = Interpreter::new();
         serial.declare(self.step.graph.variables()).unwrap();
         for (number, ((_, feeds), fetched)) in requests.iter().zip(&self.fetched).enumerate() {
@@ -139,10 +168,14 @@ impl<'a> Pipeline<'a> {
     fn deliver_some(&mut self, rng: &mut Rng) {
         // Preferring the first links starves the processes at the end, for many steps at a time.
         let among = rng.pick(&[self.links.len().min(3), self.links.len()]);
-        let link @ (place, _) = *self.links.keys().nth(rng.below(among)).unwrap();
+        let (&link, queue) = self.links.iter().nth(rng.below(among)).unwrap();
+        self.deliver(link, 1 + rng.below(queue.len()));
+    }
+
+    fn deliver(&mut self, link @ (place, _): Link, count: usize) {
         let (executor, shards) = self.processes.get_mut(&place).unwrap();
         let queue = self.links.get_mut(&link).unwrap();
-        for message in queue.drain(..=rng.below(queue.len())) {
+        for message in queue.drain(..count) {
             match message {
                 Message::Transfer(transfer) => executor.deliver(transfer),
                 Message::Launch(launch, feeds) => {

@@ -16,7 +16,7 @@ use crate::validate::instructions;
 use crate::{cluster, plan, plan_with};
 
 const PLACERS: [Placer; 4] = [Placer::Cost, Placer::Greedy, Placer::RoundRobin, Placer::Random(3)];
-const SMALL: Ranker = Ranker { towers: 25, rows: 1000, shards: 4, hidden: 8, is_fed: false };
+const SMALL: Ranker = Ranker { towers: 25, rows: 1000, shards: 4, hidden: 8, is_fed: false, delay: None };
 
 /// How many operations of this name each task runs.
 fn running(plan: &Plan, name: &str) -> BTreeMap<TaskId, usize> {

@@ -8,7 +8,7 @@ use stepwise_planner::Plan;
 use stepwise_program::{Homes, MachineId, Place, ShardRef};
 use stepwise_protocol::step::{Launch, Watermark};
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, Ticket, VariableId, Version, WorkspaceId};
-use stepwise_shard::Shard;
+use stepwise_shard::{Packing, Shard};
 use stepwise_tensor::Tensor;
 use stepwise_worker::{Event, Executor, Shards};
 
@@ -49,7 +49,14 @@ pub fn first_shards(step: &Step, plan: &Plan, homes: &[Homes]) -> BTreeMap<Place
         let value = variable.init.rows(variable.dtype, &variable.shape, rows.clone()).unwrap();
         let value = value.reshaped(shape_of(variable, &value)).unwrap();
         for holder in holders(plan, homes, shard) {
-            let copy = Shard::new(rows.start, value.clone(), Version::default());
+            let copy = match variable.is_sparse() {
+                true => Shard::sparse(
+                    rows.clone(),
+                    Packing::empty(variable.dtype, variable.row_shape()).unwrap(),
+                    Version::default(),
+                ),
+                false => Shard::new(rows.start, value.clone(), Version::default()),
+            };
             processes.entry(holder).or_default().1.insert(shard_id(shard), copy);
         }
     }
@@ -69,8 +76,9 @@ pub fn assert_shards_equal(
             (serial.read(&variable.name).unwrap().unwrap(), variable.sharding().range(shard.index));
         let expected = &whole.bytes()[rows.start * whole.row_bytes()..rows.end * whole.row_bytes()];
         for holder in holders(plan, homes, shard) {
-            let held = processes[&holder].1[&shard_id(shard)].value();
-            assert!(held.bytes() == expected, "'{}' differs on {holder:?}", variable.name);
+            let (copy, mut held) = (&processes[&holder].1[&shard_id(shard)], vec![0; expected.len()]);
+            copy.copy_range(copy.head(), rows.clone(), &mut held).unwrap();
+            assert!(copy.rows() == rows && held == expected, "'{}' differs on {holder:?}", variable.name);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use stepwise_graph::ops::{BinaryOp, Reduce, ReduceOp};
 use stepwise_graph::{
-    Context, Dim, Graph, Initializer, NodeId, Op, Origin, Pure, Step, TensorType, UpdateKind, Value,
+    Context, Dim, Graph, Initializer, NodeId, Op, Origin, Pure, Role, Step, TensorType, UpdateKind, Value,
     Variable, VariableRef,
 };
 use stepwise_tensor::{DType, Tensor};
@@ -14,6 +14,8 @@ pub struct Sketch {
     pub context: Context,
     /// Whether the variables declared next have a second copy.
     pub is_copied: bool,
+    /// The role of the variables declared next.
+    pub role: Role,
     updates: Vec<NodeId>,
 }
 
@@ -62,7 +64,7 @@ impl Sketch {
             shards,
             cuts: Default::default(),
             copies: 1 + u32::from(self.is_copied),
-            role: Default::default(),
+            role: self.role,
             init,
             constraint,
             origin,

@@ -80,12 +80,7 @@ impl Frame {
     /// The inputs of an instruction that is ready and has not yet taken them.
     #[inline]
     pub fn inputs<'a>(&'a self, table: &'a Table, instruction: u32) -> impl Iterator<Item = &'a Tensor> {
-        table.inputs(instruction).map(|operand| match operand {
-            Operand::Constant(index) => &table.constants[index],
-            Operand::Moved(slot) | Operand::Shared(slot) | Operand::Unread(slot) => {
-                self.slots[slot].as_ref().expect(FILLED)
-            }
-        })
+        table.inputs(instruction).map(|operand| self.peek(table, operand).expect(FILLED))
     }
 
     pub fn input_bytes(&self, table: &Table, instruction: u32) -> usize {
@@ -95,16 +90,41 @@ impl Frame {
     /// The last reader of a slot gets the tensor itself, so that it can be overwritten or freed at once.
     #[inline]
     pub fn take_inputs(&mut self, table: &Table, instruction: u32, inputs: &mut Vec<Tensor>) {
-        inputs.extend(table.inputs(instruction).map(|operand| match operand {
-            Operand::Constant(index) => table.constants[index].clone(),
+        inputs.extend(table.inputs(instruction).map(|operand| self.take(table, operand).expect(FILLED)));
+    }
+
+    /// Takes the input that a choice's flag chooses. If either has yet to come, the choice is ready again when its next input does.
+    pub fn take_chosen(&mut self, table: &Table, choice: u32) -> Option<Tensor> {
+        let mut operands = table.inputs(choice);
+        let [flag, a, b] = std::array::from_fn(|_| operands.next().expect("a choice has three inputs"));
+        let waits = self.slots.len() + choice as usize;
+        self.counters[waits] = 1;
+        let [chosen, other] = if self.peek(table, flag)?.bytes() == [0] { [b, a] } else { [a, b] };
+        self.peek(table, chosen)?;
+        self.counters[waits] = u32::MAX;
+        self.take(table, flag);
+        self.take(table, other);
+        self.take(table, chosen)
+    }
+
+    #[inline(always)]
+    fn peek<'a>(&'a self, table: &'a Table, operand: Operand) -> Option<&'a Tensor> {
+        match operand {
+            Operand::Constant(index) => Some(&table.constants[index]),
+            Operand::Moved(slot) | Operand::Shared(slot) | Operand::Unread(slot) => self.slots[slot].as_ref(),
+        }
+    }
+
+    #[inline(always)]
+    fn take(&mut self, table: &Table, operand: Operand) -> Option<Tensor> {
+        match operand {
+            Operand::Constant(index) => Some(table.constants[index].clone()),
             Operand::Shared(slot) if self.counters[slot] > 1 => {
                 self.counters[slot] -= 1;
-                self.slots[slot].clone().expect(FILLED)
+                self.slots[slot].clone()
             }
-            Operand::Moved(slot) | Operand::Shared(slot) | Operand::Unread(slot) => {
-                self.slots[slot].take().expect(FILLED)
-            }
-        }));
+            Operand::Moved(slot) | Operand::Shared(slot) | Operand::Unread(slot) => self.slots[slot].take(),
+        }
     }
 
     /// Fills a finished instruction's slots, and readies whatever waited only for it.
@@ -120,7 +140,8 @@ impl Frame {
         }
         for &successor in table.successors(instruction) {
             let waits = &mut self.counters[self.slots.len() + successor as usize];
-            *waits -= 1;
+            // A choice that is ready may hear of further inputs.
+            *waits = waits.wrapping_sub(1);
             if *waits == 0 {
                 self.make_ready(successor);
             }

@@ -47,6 +47,8 @@ pub(super) enum Kind {
     Block(Box<Block>),
     /// It may have to wait for a version of a shard, or for another step's register.
     Stateful,
+    /// It gives its second or its third input, and waits only for the one that its first chooses.
+    Choice,
     /// By its action, as soon as it has its inputs.
     Other,
 }
@@ -113,7 +115,7 @@ impl Table {
             }
             words.extend(successors);
             bounds[3] = words.len() as u32;
-            entries.push(Entry { kind: Kind::of(&instruction.action), bounds });
+            entries.push(Entry { kind: Kind::of(instruction), bounds });
             ready[index / 32] |=
                 u32::from(waits[index] == 0 && as_constant(instruction).is_none()) << (index % 32);
         }
@@ -158,8 +160,9 @@ impl Table {
 }
 
 impl Kind {
-    fn of(action: &Action) -> Self {
+    fn of(Instruction { action, after, .. }: &Instruction) -> Self {
         match *action {
+            Action::Compute(Pure::Choose(_)) if after.is_empty() => Self::Choice,
             Action::Receive => Self::Receive,
             Action::Send { to, edge } => Self::Send(to, edge),
             _ if action.shard().is_some() || Registers::are_used_by(action) => Self::Stateful,
@@ -176,7 +179,8 @@ pub(super) fn as_constant(instruction: &Instruction) -> Option<(Slot, &Tensor)> 
     }
 }
 
-/// For each instruction, how many things it waits for, and the instructions that wait for it. A receive waits for its transfer.
+/// For each instruction, how many things it waits for, and the instructions that wait for it. A receive waits for its transfer,
+/// and a choice for any one thing.
 fn dependencies(instructions: &[Instruction], slots: usize) -> (Vec<u32>, Vec<Vec<u32>>) {
     let mut fillers = vec![None; slots];
     for (index, instruction) in instructions.iter().enumerate().filter(|(_, it)| as_constant(it).is_none()) {
@@ -191,7 +195,7 @@ fn dependencies(instructions: &[Instruction], slots: usize) -> (Vec<u32>, Vec<Ve
                 count += 1;
             }
         }
-        waits.push(count);
+        waits.push(if matches!(Kind::of(instruction), Kind::Choice) { count.min(1) } else { count });
     }
     (waits, successors)
 }

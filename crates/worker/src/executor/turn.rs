@@ -152,6 +152,10 @@ impl Turn<'_> {
             if matches!(kind, Kind::Stateful) && self.must_wait(index) {
                 continue;
             }
+            if matches!(kind, Kind::Choice) {
+                self.choose(index);
+                continue;
+            }
             if !matches!(kind, Kind::Send(..))
                 && (self.events.len() > events_before && self.is_long(index) || self.has_been_deaf(began))
             {
@@ -176,6 +180,16 @@ impl Turn<'_> {
             }
         }
         Ok(Stop::NothingIsReady)
+    }
+
+    /// A choice waits only for the input that it gives. That is what lets the steps of a delayed optimizer overlap.
+    #[inline(never)]
+    fn choose(&mut self, index: u32) {
+        let Some(chosen) = self.run.frame.take_chosen(self.table, index) else { return };
+        self.run.finish(index, [chosen]);
+        if let Some(trace) = self.run.trace {
+            self.run.record(index, (trace, 0, self.recorder.now()), self.recorder);
+        }
     }
 
     /// Whether an instruction lacks a version or a register. If so, it is woken when it is worth asking again.
@@ -224,7 +238,7 @@ impl Turn<'_> {
                 })
             }
             Kind::Stateful | Kind::Other => return self.start_action(index),
-            Kind::Receive => unreachable!("its transfer completes it"),
+            Kind::Receive | Kind::Choice => unreachable!("what it waits for completes it"),
         })
     }
 

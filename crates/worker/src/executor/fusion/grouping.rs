@@ -73,6 +73,10 @@ impl<'a> Grouping<'a> {
         if let Pure::Constant(tensor) = pure {
             return (tensor.bytes().len() <= MOST_CONSTANT_BYTES).then_some(Role::Constant);
         }
+        // A block would wait for both of a choice's inputs.
+        if let Pure::Choose(_) = pure {
+            return None;
+        }
         let form =
             |slot: Slot, most: usize| self.forms[slot.index()].as_ref().filter(|form| form.bytes() <= most);
         let known =
