@@ -25,6 +25,7 @@ use super::leader::{
 use super::names::Resolver;
 use super::notice::Notice;
 use super::side_links::{SideEvent, SideLinks};
+use super::steal::StealWatch;
 use super::upload_server::UploadServer;
 use super::{AgentConfig, Forks, TICK, WorkerError, host, new_incarnation};
 
@@ -71,6 +72,7 @@ struct AgentProcess {
     slack: Slack,
     delays: DelayLog,
     halts: HaltWatch,
+    steal: StealWatch,
     notice: Notice,
 }
 
@@ -147,6 +149,7 @@ impl AgentProcess {
             slack: Slack::NONE,
             delays: DelayLog::new(task_count, next_tick),
             halts: HaltWatch::default(),
+            steal: StealWatch::default(),
             notice,
         })
     }
@@ -430,6 +433,7 @@ impl AgentProcess {
             stalled,
             silences,
             is_halting,
+            stolen_share: self.steal.share(),
             round_trips,
             delays,
             ..health
@@ -463,6 +467,7 @@ fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
         stalled: Vec::new(),
         silences: Vec::new(),
         is_halting: false,
+        stolen_share: 0.0,
         slow_link: None,
         round_trips: Vec::new(),
         delays: Vec::new(),

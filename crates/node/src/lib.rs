@@ -19,6 +19,7 @@ mod names;
 mod notice;
 mod pace;
 mod side_links;
+mod steal;
 mod store;
 mod store_shares;
 mod task;

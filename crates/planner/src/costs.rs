@@ -9,12 +9,14 @@ use stepwise_tensor::Shape;
 
 use crate::EarlierTasks;
 
-/// The costs of frames were fitted to runs on about this many machines, and so include the wait for the latest of those.
-const FITTED_MACHINES: f64 = 64.0;
-/// The wait for the latest machine grows as this power of their number.
+/// What a step loses to one machine whose unsteadiness is 1, which is that of a host that steals 38% of its time.
+const STALL_SECONDS: f64 = 1.2e-3;
+/// The wait for the latest machine grows as this power of the sum of their unsteadiness.
 const LATENESS_POWER: f64 = 0.6;
-/// The most seconds that a forecast expects a step to wait for a stall of one machine alone.
-const LONGEST_USUAL_STALL: f64 = 1e-3;
+/// A machine whose host steals nothing is taken to be this unsteady, or less so on a network of under a millisecond.
+const LEAST_UNSTEADINESS: f64 = 0.1;
+/// A forecast takes no host to steal more than this share of a machine's time.
+const MOST_STOLEN_SHARE: f64 = 0.85;
 
 /// What moving and running things costs. Operations estimate their own time.
 #[derive(Clone, Debug, PartialEq)]
@@ -58,6 +60,8 @@ pub struct Costs {
     pub machine_cores: Option<u32>,
     /// The machines that are slow, and how long each holds a step up. Plans avoid them where they can.
     pub lags: BTreeMap<MachineId, f64>,
+    /// For each machine by its id, the share of the time that it wants and that its host gives to others.
+    pub stolen_shares: Vec<f32>,
     /// The tasks that a batch has shown to be too small. Plans avoid those too.
     pub cramped: BTreeSet<TaskId>,
     /// The share of each task's time that other plans want. Work there takes that much longer.
@@ -129,6 +133,7 @@ impl Default for Costs {
             shared_cores: None,
             machine_cores: None,
             lags: BTreeMap::new(),
+            stolen_shares: Vec::new(),
             cramped: BTreeSet::new(),
             contention: BTreeMap::new(),
             is_hasty: false,
@@ -197,15 +202,20 @@ impl Costs {
         self.shared_cores.is_none() && self.machine_cores.is_some()
     }
 
-    /// What the chain loses to the latest of so many machines. Any may stall, and the longest of their stalls grows with their
-    /// number. A network that is quick is taken to have steady machines.
-    pub(crate) fn lateness(&self, machines: usize) -> f64 {
-        let growth = (machines as f64).powf(LATENESS_POWER) - FITTED_MACHINES.powf(LATENESS_POWER);
-        if self.has_late_machines() {
-            growth.max(0.0) * self.frame_latency_seconds.min(LONGEST_USUAL_STALL)
-        } else {
-            0.0
+    /// How much a machine's stalls weigh. A host that steals more does so more often, and also for longer.
+    pub(crate) fn unsteadiness(&self, machine: MachineId) -> f64 {
+        let share =
+            self.stolen_shares.get(machine.index()).map_or(0.0, |&it| MOST_STOLEN_SHARE.min(it.abs().into()));
+        let odds = share / (1.0 - share);
+        odds + odds * odds + LEAST_UNSTEADINESS * (self.frame_latency_seconds / 1e-3).min(1.0)
+    }
+
+    /// What the chain loses to the latest of these machines.
+    pub(crate) fn lateness(&self, machines: &BTreeSet<MachineId>) -> f64 {
+        if !self.has_late_machines() || machines.len() < 2 {
+            return 0.0;
         }
+        STALL_SECONDS * machines.iter().map(|&it| self.unsteadiness(it)).sum::<f64>().powf(LATENESS_POWER)
     }
 
     /// From end to end, between a task and its agent. The bytes stay where they are, in shared memory.

@@ -22,8 +22,8 @@ const WORTH_OWNERS: f64 = 0.95;
 /// A nested exchange replaces a flat one only if it cuts a step to this share. Each of its further hops waits for the slowest
 /// of many frames, which a forecast leaves out.
 const WORTH_NESTING: f64 = 0.65;
-/// Replicas go on fewer machines if that should cut a step to this share.
-const WORTH_PACKING: f64 = 0.97;
+/// Replicas go on more machines only if that should cut a step to this share.
+const WORTH_MORE_MACHINES: f64 = 0.95;
 
 /// What all of one step's drafts share.
 pub(crate) struct Drafter<'a> {
@@ -44,7 +44,7 @@ struct Placed {
 
 /// One form of exchange, worked out in full.
 struct Draft {
-    form: ExchangeForm,
+    choices: Choices,
     net: Net,
     messages: Vec<Message>,
     /// The positions of the net's work, the most urgent first.
@@ -78,10 +78,16 @@ impl<'a> Drafter<'a> {
         let placed = Placed { ownable: Ownable::find(flow, &placement), placement, standbys };
         let forms = self.forms(&placed, precedent);
         let is_search = precedent.is_none() && matches!(placer, Placer::Cost | Placer::CostWith(_));
-        let packings =
-            if is_search && costs.has_late_machines() { self.packings(&placed) } else { Vec::new() };
+        let packings = if is_search && placer == Placer::Cost && costs.has_late_machines() {
+            self.packings(&placed)
+        } else {
+            Vec::new()
+        };
         let (draft, judged, placed) = match forms[..] {
-            [form] if packings.is_empty() => (self.draft(&placed, form)?, None, placed),
+            [form] if packings.is_empty() && !(is_search && self.may_prefer_relays(&placed, form)) => {
+                let prefers_relays = precedent.is_some_and(|it| it.choices.prefers_relays);
+                (self.draft(&placed, Choices { form, prefers_relays })?, None, placed)
+            }
             _ => {
                 let ((draft, judged), placed) =
                     self.best_width(packings.into_iter().rev().chain([placed]), &forms)?;
@@ -93,7 +99,7 @@ impl<'a> Drafter<'a> {
             let forecast = precedent.map_or_else(|| model.forecast(self.cluster, costs), Precedent::forecast);
             (model, forecast)
         };
-        let (Placed { placement, standbys, ownable }, Draft { form, net, messages, order, .. }) =
+        let (Placed { placement, standbys, ownable }, Draft { choices, net, messages, order, .. }) =
             (placed, &draft);
         let (((model, forecast), traffic), machines) = self.threads.join(
             || self.threads.join(|| judged.unwrap_or_else(judge), || Traffic::new(flow, net, messages)),
@@ -107,8 +113,8 @@ impl<'a> Drafter<'a> {
             standbys,
             operations,
             description: report.describe_plan(placer, operations, model.places())
-                + &ownable.describe(flow, *form),
-            precedent: Precedent::new(&placement, Choices { form: *form }, &forecast).into(),
+                + &ownable.describe(flow, choices.form),
+            precedent: Precedent::new(&placement, *choices, &forecast).into(),
             forecast,
             model: model.into(),
             searched_tasks: (!costs.is_hasty).then(|| EarlierTasks::new(flow, &placement.tasks).into()),
@@ -138,9 +144,11 @@ impl<'a> Drafter<'a> {
                 let has_links = self.request.costs.shared_cores.is_none();
                 possible.retain(|form| match form {
                     ExchangeForm::Direct => true,
-                    // Stripes put more bytes on the links that are the busiest already, unless relays have summed them first.
+                    // Stripes put more bytes on the links that are the busiest already, unless relays have summed them first. Those
+                    // are worth their hops if steps overlap.
                     ExchangeForm::Striped => {
                         (!self.request.costs.has_slower_wire()
+                            || self.flow.overlap > 1
                             || placed.ownable.ends().any(Ends::need_relays))
                             && placed.ownable.has_more_readers_than_holders()
                     }
@@ -160,10 +168,11 @@ impl<'a> Drafter<'a> {
             placement,
             standbys: placed.standbys.clone(),
         };
-        std::iter::successors(placed.placement.packed(), Placement::packed).map(with_owners).collect()
+        let pack = |placement: &Placement| placement.packed(self.flow, self.cluster);
+        std::iter::successors(pack(&placed.placement), pack).map(with_owners).collect()
     }
 
-    /// Tries placements on ever more machines, until a step would be slower for it.
+    /// Tries placements on ever more machines, until a step would gain too little.
     fn best_width(
         &self,
         widths: impl Iterator<Item = Placed>,
@@ -173,7 +182,9 @@ impl<'a> Drafter<'a> {
         let mut best: Option<Result<(Judged, Placed), GraphError>> = None;
         for placed in widths {
             match (&best, self.best(&placed, forms)) {
-                (Some(Ok((known, _))), Ok(wider)) if seconds(known) < WORTH_PACKING * seconds(&wider) => {
+                (Some(Ok((known, _))), Ok(wider))
+                    if seconds(&wider) > WORTH_MORE_MACHINES * seconds(known) =>
+                {
                     break;
                 }
                 (_, wider) => best = Some(wider.map(|judged| (judged, placed))),
@@ -183,32 +194,52 @@ impl<'a> Drafter<'a> {
     }
 
     fn best(&self, placed: &Placed, forms: &[ExchangeForm]) -> Result<Judged, GraphError> {
-        let judge = |&form: &ExchangeForm| {
-            let draft = self.draft(placed, form)?;
+        let judge = |&choices: &Choices| {
+            let draft = self.draft(placed, choices)?;
             let model = draft.model();
             let forecast = model.forecast(self.cluster, self.request.costs);
             Ok((draft, model, forecast))
         };
-        let mut drafts = self.threads.map(forms, &judge).into_iter();
+        let choices = forms
+            .iter()
+            .flat_map(|&form| [false, true].map(|prefers_relays| Choices { form, prefers_relays }));
+        let choices = Vec::from_iter(
+            choices.filter(|it| !it.prefers_relays || self.may_prefer_relays(placed, it.form)),
+        );
+        let mut drafts = self.threads.map(&choices, &judge).into_iter();
         let (mut draft, mut model, mut forecast) =
             drafts.next().expect("the direct exchange is always possible")?;
         for other in drafts.flatten() {
-            let worth = match (draft.form, other.0.form) {
+            let worth = match (draft.choices.form, other.0.choices.form) {
                 (_, ExchangeForm::Striped) => WORTH_STRIPES,
                 (ExchangeForm::Flat, _) => WORTH_NESTING,
                 _ => WORTH_OWNERS,
             };
-            if other.2.seconds < worth * forecast.seconds {
+            // All forms wait for the same machines.
+            if other.2.seconds - other.2.lateness < worth * (forecast.seconds - forecast.lateness) {
                 (draft, model, forecast) = other;
             }
         }
         Ok((draft, (model, forecast)))
     }
 
-    fn draft(&self, placed: &Placed, form: ExchangeForm) -> Result<Draft, GraphError> {
+    /// Whether a plan would differ for relays, which save frames, and frames are dear.
+    fn may_prefer_relays(&self, placed: &Placed, form: ExchangeForm) -> bool {
+        form == ExchangeForm::Striped
+            && self.request.costs.link_frame_seconds > 0.0
+            && placed.ownable.ends().any(|ends| ends.have_relays(true) && !ends.need_relays())
+    }
+
+    fn draft(&self, placed: &Placed, choices: Choices) -> Result<Draft, GraphError> {
         let (&Self { flow, cluster, links, .. }, costs) = (self, self.request.costs);
-        let mut net =
-            lower::lower(flow, cluster, &placed.placement, &placed.ownable, form, self.request.memory_limit);
+        let mut net = lower::lower(
+            flow,
+            cluster,
+            &placed.placement,
+            &placed.ownable,
+            choices,
+            self.request.memory_limit,
+        );
         let free_bytes = |task| cluster.position(task).map_or(0, |at| placed.placement.free_bytes[at]);
         lower::delegate_to_tasks(&mut net, costs, free_bytes);
         let net = partition::insert_transfers(net, links, costs);
@@ -219,6 +250,6 @@ impl<'a> Drafter<'a> {
         };
         let (fit, messages) = self.threads.join(fit, || partition::bundle(&net));
         let (order, most_in_flight) = fit?;
-        Ok(Draft { form, net, messages, order, most_in_flight })
+        Ok(Draft { choices, net, messages, order, most_in_flight })
     }
 }

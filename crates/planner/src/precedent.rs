@@ -25,6 +25,9 @@ pub struct Precedent {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Choices {
     pub form: ExchangeForm,
+    /// Whether there are relays wherever there can be, and not only where they are needed.
+    #[serde(default)]
+    pub prefers_relays: bool,
 }
 
 impl Precedent {
@@ -53,6 +56,6 @@ impl Precedent {
     pub(crate) fn forecast(&self) -> Forecast {
         let time = crate::explain::time(self.seconds);
         let text = format!("Predicted cost: {time} a step, as for the plan that this one was repaired from.");
-        Forecast { seconds: self.seconds, utilization: Vec::new(), text }
+        Forecast { seconds: self.seconds, lateness: 0.0, utilization: Vec::new(), text }
     }
 }

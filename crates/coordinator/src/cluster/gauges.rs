@@ -100,6 +100,7 @@ impl Context {
         if hosts.len() > 1 {
             costs.machine_cores =
                 quantile(shares.collect(), 0.5).map(|cores| cores as u32).filter(|&cores| cores > 0);
+            costs.stolen_shares = self.members.machines.iter().map(|it| it.health.stolen_share).collect();
             costs.link_frame_seconds = LINK_FRAME_SECONDS;
             round_trip = round_trip.or(Some(ASSUMED_ROUND_TRIP_SECONDS));
             let wire = gauges.wire_bytes_per_second().unwrap_or(ASSUMED_BYTES_PER_SECOND);

@@ -80,6 +80,8 @@ pub(super) struct Tuning {
     succession_starts: f64,
     /// The forecast after the last search for a better plan, if that knew the measured costs.
     searched_seconds: Option<f64>,
+    /// What stalls were forecast to cost it then.
+    searched_lateness: f64,
     /// How many verdicts on stragglers the last search knew of.
     verdicts: u64,
     /// The best pace of the last plan that has had one measured.
@@ -135,6 +137,7 @@ impl Tuning {
 
     pub fn end_search(&mut self, forecast: &Forecast) {
         self.searched_seconds = (self.pace.reviews >= REVIEWS_BEFORE_SEARCH).then_some(forecast.seconds);
+        self.searched_lateness = forecast.lateness;
     }
 
     /// The stragglers that it pays this step to do without. Until its pace is known, that is all of them.
@@ -148,8 +151,10 @@ impl Tuning {
         let has_new_straggler = self.verdicts != cx.health.verdicts()
             && self.stragglers_to_leave(cx).iter().any(|it| layout.plan.machines.contains_key(&it.machine));
         let has_drifted = |then: f64| forecast.seconds > DRIFT * then || then > DRIFT * forecast.seconds;
-        let knows_better =
-            self.pace.reviews >= REVIEWS_BEFORE_SEARCH && self.searched_seconds.is_none_or(has_drifted);
+        let least_gain = f64::from(cx.settings.least_gain_percent.abs()) / 100.0 * forecast.seconds;
+        let has_more_stalls = forecast.lateness > self.searched_lateness + least_gain;
+        let knows_better = self.pace.reviews >= REVIEWS_BEFORE_SEARCH
+            && (self.searched_seconds.is_none_or(has_drifted) || has_more_stalls);
         // The placers that are kept for comparison stay as they are.
         !matches!(placer, Placer::Greedy | Placer::RoundRobin)
             && (has_new_straggler || is_rested && knows_better && self.trial.is_none())
@@ -250,6 +255,7 @@ impl Plans {
             );
             tuning.failed_trials += 1;
             tuning.searched_seconds = Some(old.plan.forecast.seconds);
+            tuning.searched_lateness = old.plan.forecast.lateness;
             entry.precedent = entry.precedent.take().map(|_| (old.plan.precedent.clone(), old.growth));
             entry.layout = Some(old);
             self.retire(fingerprint);

@@ -325,7 +325,8 @@ impl<'l, 'a> Builder<'l, 'a> {
     ) -> Vec<&'h [Holding]> {
         let ends = Ends { sources: BTreeSet::from_iter(hosts).len(), holders: holdings.len() };
         let bytes = (ids / ends.sources as u64).saturating_mul(self.row_bytes);
-        let is_relayed = ends.need_relays() || ends.gain_from_relays(bytes, self.lowering.flow.costs);
+        let is_relayed = ends.have_relays(self.lowering.prefers_relays)
+            || ends.gain_from_relays(bytes, self.lowering.flow.costs);
         even_parts(holdings, if is_relayed { ends.sets() } else { ends.holders }).collect()
     }
 

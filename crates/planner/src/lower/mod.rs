@@ -33,6 +33,7 @@ use variables::Writes;
 use crate::flow::{Flow, Layout};
 use crate::net::{Net, Size, WireId, Wires, Work};
 use crate::place::Placement;
+use crate::precedent::Choices;
 use crate::{Cluster, MemoryLimit};
 
 /// A tensor up to this size may wait for others to share a message, whatever made it.
@@ -45,13 +46,14 @@ pub(crate) fn lower(
     cluster: &Cluster,
     placement: &Placement,
     ownable: &Ownable,
-    form: ExchangeForm,
+    Choices { form, prefers_relays }: Choices,
     limit: &MemoryLimit,
 ) -> Net {
     let mut lowering = Lowering {
         flow,
         cluster,
         placement,
+        prefers_relays,
         net: Net::new(limit.clone()),
         node: NodeId(0),
         gate: Wires::new(),
@@ -98,6 +100,7 @@ struct Lowering<'a> {
     flow: &'a Flow<'a>,
     cluster: &'a Cluster,
     placement: &'a Placement,
+    prefers_relays: bool,
     net: Net,
     /// The node being lowered.
     node: NodeId,

@@ -14,6 +14,8 @@ use crate::fan::aligned_parts;
 
 /// Beyond this there are relays whatever a hop costs, so that no machine's connections grow with the cluster.
 pub(super) const MOST_PEERS: usize = 128;
+/// The planner compares plans with and without relays if replicas are on at least this many machines.
+const FEWEST_RELAYED: usize = 20;
 
 /// The numbers of machines at the two ends of an exchange.
 #[derive(Clone, Copy)]
@@ -26,6 +28,11 @@ impl Ends {
     /// Whether one level would give some machine too many peers.
     pub fn need_relays(self) -> bool {
         self.can_have_relays() && self.sources.max(self.holders) > MOST_PEERS
+    }
+
+    /// Whether they need relays, or else are many and are in a plan that prefers them.
+    pub fn have_relays(self, are_preferred: bool) -> bool {
+        self.need_relays() || are_preferred && self.can_have_relays() && self.sources >= FEWEST_RELAYED
     }
 
     /// Whether there are relays, after whose sums a holder gets no more of a dense gradient than a node of a binary tree would.

@@ -136,3 +136,15 @@ fn on_hundreds_of_machines_a_delay_adds_few_frames_and_is_forecast_to_double_the
     assert!(delayed.forecast.text.contains("for 3 steps at once"), "{}", delayed.forecast.text);
     assert!(2.0 * delayed.forecast.seconds < plain.forecast.seconds, "{}", delayed.forecast.text);
 }
+
+#[test]
+fn a_delay_makes_relays_worth_their_hops_on_dozens_of_machines() {
+    let step = Ranker { rows: 400_000, delay: Some(Delay { steps: 2, after: 1 }), ..Ranker::FULL }.step();
+    let (plan, homes) = plan_with(&step, &cluster(80, 400, 8), Placer::Cost, &between_hosts()).unwrap();
+    assert!(
+        plan.machines.len() > 34 && plan.machines[&homes[0][15].machine].peers.len() < 24,
+        "{}",
+        plan.description
+    );
+    Pipeline::new(&step, &[plan], &homes).run(&vec![(0, Vec::new()); 5], 5, Vec::new(), &mut Rng(1));
+}

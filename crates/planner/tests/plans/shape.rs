@@ -369,16 +369,21 @@ fn on_one_host_a_step_has_one_frame_each_way_between_two_machines_and_one_messag
     assert_eq!(frames, 2 * 50 * 10 + 2 * 9);
 }
 
-/// The plan for ten times the main job, on machines of two cores.
-fn tenfold(per_machine: usize) -> Plan {
+/// The same, on hosts that steal time as those of a crowded cloud were seen to.
+pub fn on_crowded_hosts(cores: u32) -> Costs {
+    let stolen_shares = [0.17, 0.01, 0.45, 0.07, 0.33, 0.03, 0.56, 0.12, 0.24, 0.40, 0.02].repeat(100);
+    Costs { machine_cores: Some(cores), stolen_shares, ..between_hosts() }
+}
+
+/// The plan for ten times the main job.
+fn tenfold(per_machine: usize, costs: Costs) -> Plan {
     let model = Ranker { towers: 4000, shards: 800, rows: 1 << 24, ..Ranker::FULL };
-    let costs = Costs { machine_cores: Some(2), ..between_hosts() };
     plan_with(&model.step(), &cluster(800, 4000, per_machine), Placer::Cost, &costs).unwrap().0
 }
 
 #[test]
 fn on_hundreds_of_machines_all_relay_alike_and_dense_stripes_share_the_frames_of_rows() {
-    let plan = tenfold(16);
+    let plan = tenfold(16, Costs { machine_cores: Some(2), ..between_hosts() });
     assert!(plan.description.contains("striped"), "{}", plan.description);
     let sent = |machine| plan.machines[&MachineId(machine)].sent_bytes.values().sum::<u64>();
     // The last group is short.
@@ -397,8 +402,29 @@ fn on_hundreds_of_machines_all_relay_alike_and_dense_stripes_share_the_frames_of
 
 #[test]
 fn light_replicas_leave_most_of_a_thousand_machines_out_and_heavy_ones_do_not() {
-    assert_eq!(tenfold(5).machines.len(), 160 + 250);
-    let costs = Costs { machine_cores: Some(2), compute_scale: 1000.0, ..between_hosts() };
+    assert_eq!(tenfold(5, on_crowded_hosts(2)).machines.len(), 160 + 250);
+    let costs = Costs { compute_scale: 1000.0, ..on_crowded_hosts(2) };
     let step = Ranker { towers: 1200, ..Ranker::FULL }.step();
     assert_eq!(plan_with(&step, &cluster(80, 1200, 4), Placer::Cost, &costs).unwrap().0.machines.len(), 320);
+}
+
+#[test]
+fn replicas_go_on_the_machines_whose_hosts_steal_least_and_a_repair_leaves_them_there() {
+    let (step, cluster, costs) = (&Ranker::FULL.step(), &cluster(80, 400, 8), &on_crowded_hosts(4));
+    let (plan, homes) = plan_with(step, cluster, Placer::Cost, costs).unwrap();
+    let (used, idle): (Vec<_>, Vec<_>) = (10..60).partition(|&id| plan.machines.contains_key(&MachineId(id)));
+    let share = |&id: &u32| costs.stolen_shares[id as usize];
+    assert!(used.len() == 25 && used.iter().all(|it| idle.iter().all(|other| share(it) <= share(other))));
+    let homes = &Vec::from_iter(homes.into_iter().map(Some));
+    let request = Request {
+        step,
+        cluster,
+        homes,
+        standbys: &[],
+        placer: Placer::Cost,
+        costs,
+        memory_limit: &Default::default(),
+    };
+    let (repaired, _) = stepwise_planner::repair(&request, &plan.precedent).unwrap();
+    assert!(repaired.machines == plan.machines);
 }

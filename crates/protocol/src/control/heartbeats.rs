@@ -79,6 +79,9 @@ pub struct Health {
     pub slow_link: Option<SlowLink>,
     /// The longest delays that the agent has seen since then.
     pub delays: Vec<Delay>,
+    /// The share of the time that its cores have lately wanted, for which its host has run something else.
+    #[serde(default)]
+    pub stolen_share: f32,
 }
 
 /// A time for which something kept an agent waiting.
