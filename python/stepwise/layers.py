@@ -7,6 +7,7 @@ it twice shares its weights. All of these are in `sw.nn` too.
 from __future__ import annotations
 
 import dataclasses
+import itertools
 import math
 import zlib
 from typing import Any, Literal
@@ -14,7 +15,10 @@ from typing import Any, Literal
 import numpy as np
 
 import stepwise as sw
-from stepwise._ops.base import promoted, pure, tensor
+from stepwise._graph.arguments import as_int
+from stepwise._graph.origin import graph_error
+from stepwise._graph.tensor import transferred
+from stepwise._ops.base import indices, promoted, pure, tensor
 
 __all__ = [
     "Dropout", "Embedding", "EmbeddingBag", "Layer", "LayerNorm", "Linear", "MultiHeadAttention", "attention",
@@ -31,27 +35,78 @@ def embedding_bag(
     *,
     mode: Pooling = "sum",
     weights: Any = None,
+    parts: int = 1,
 ) -> sw.Tensor:
     """Pools the rows of `table` in each bag of ids. An empty bag gives zeroes.
 
     The bags are the last axis of `ids`. Or, with `lengths`, they lie end to end in a vector of ids. `weights`
     has the shape of `ids` and scales each row.
+
+    `parts` is for a table that is too large for one machine. It divides the shards into so many equal groups,
+    and a bag's sum is that of its ids in the first group, plus that of its ids in the second, and so on. Each
+    group then gets a machine, which sends one vector for each bag instead of the rows.
     """
     if mode not in ("sum", "mean"):
         raise sw.GraphError(f"embedding_bag: the mode is 'sum' or 'mean', not {mode!r}", "embedding_bag")
-    rows, within_row = table[ids], (None,) * (table.ndim - 1)
-    id_axes = rows.ndim - len(within_row)
+    if parts == 1:
+        sums = _sum_bags(table[ids], table.ndim - 1, lengths, weights)
+    else:
+        sums = _sum_bags_in_parts(table, parts, indices(ids, "embedding_bag"), lengths, weights)
+    if mode == "sum":
+        return sums
+    if lengths is None:
+        return sums / sw.asarray(sw.size(ids, -1), sums.dtype).clip(1)
+    return sums / _beside_rows(sw.asarray(lengths, sums.dtype).clip(1), table.ndim - 1)
+
+
+def _check_bags(id_axes: int, lengths: Any) -> None:
     if id_axes < 1 or (lengths is not None and id_axes > 1):
         wanted = "at least one axis" if lengths is None else "just one axis if there are lengths"
         raise sw.GraphError(f"embedding_bag: the ids need {wanted}, and have {id_axes}", "embedding_bag")
+
+
+def _beside_rows(numbers: sw.Tensor, row_axes: int) -> sw.Tensor:
+    return numbers[(..., *(None,) * row_axes)]
+
+
+def _sum_bags(rows: sw.Tensor, row_axes: int, lengths: Any, weights: Any) -> sw.Tensor:
+    _check_bags(rows.ndim - row_axes, lengths)
     if weights is not None:
-        rows = rows * sw.asarray(weights, rows.dtype)[(..., *within_row)]
+        rows = rows * _beside_rows(sw.asarray(weights, rows.dtype), row_axes)
     if lengths is None:
-        sums = rows.sum(id_axes - 1)
-        return sums if mode == "sum" else sums / sw.asarray(sw.size(ids, -1), rows.dtype).clip(1)
+        return transferred(rows.sum(rows.ndim - row_axes - 1))
     count = sw.size(lengths, 0)
-    sums = sw.segment_sum(rows, sw.repeat(sw.arange(count), lengths), count)
-    return sums if mode == "sum" else sums / sw.asarray(lengths, rows.dtype).clip(1)[(..., *within_row)]
+    return transferred(sw.segment_sum(rows, sw.repeat(sw.arange(count), lengths), count))
+
+
+def _sum_bags_in_parts(table: Any, parts: int, ids: sw.Tensor, lengths: Any, weights: Any) -> sw.Tensor:
+    parts = as_int(parts, "embedding_bag", "the number of parts", range(1, 2**32))
+    if not isinstance(table, sw.Variable) or table.shards % parts:
+        raise graph_error(
+            "embedding_bag", f"{parts} parts need a variable whose shards they divide, not {table!r}"
+        )
+    _check_bags(ids.ndim, lengths)
+    outer = sw.shape(ids)[:-1] if lengths is None else (sw.size(lengths, 0),)
+    count, flat = math.prod(outer), ids.ravel()
+    bags = sw.repeat(sw.arange(count), sw.asarray(sw.size(ids, -1)) if lengths is None else lengths)
+    if weights is not None:
+        weights = sw.broadcast_to(sw.asarray(weights, table.computed_dtype), sw.shape(ids)).ravel()
+    if lengths is not None:
+        bags = sw.check(sw.size(bags, 0) == sw.size(flat, 0), "the lengths do not add up to the ids", bags)
+    each, longer = divmod(len(table), table.shards)
+    starts = [shard * each + min(shard, longer) for shard in range(0, table.shards, table.shards // parts)][
+        1:
+    ]
+    flat = flat.astype("int64") if starts[-1] >= 2**31 else flat
+    # An id that is out of range falls to the first part or the last, whose lookup refuses it.
+    middles = ((flat >= start) & (flat < end) for start, end in itertools.pairwise(starts))
+    sums = []
+    for mask in (flat < starts[0], *middles, flat >= starts[-1]):
+        own = sw.flatnonzero(mask)
+        rows = table[flat[own]]
+        rows = rows if weights is None else rows * _beside_rows(weights[own], table.ndim - 1)
+        sums.append(transferred(sw.segment_sum(rows, bags[own], count)))
+    return sum(sums[1:], sums[0]).reshape(*outer, *table.shape[1:])
 
 
 def _inverse_deviation(variance: sw.Tensor, epsilon: float) -> sw.Tensor:
@@ -225,13 +280,21 @@ class EmbeddingBag(Embedding):
     """An `Embedding` whose rows are pooled by `embedding_bag`."""
 
     def __init__(
-        self, graph: sw.Graph, name: str, rows: int, width: int, *, mode: Pooling = "sum", **table: Any
+        self,
+        graph: sw.Graph,
+        name: str,
+        rows: int,
+        width: int,
+        *,
+        mode: Pooling = "sum",
+        parts: int = 1,
+        **table: Any,
     ) -> None:
         super().__init__(graph, name, rows, width, **table)
-        self.mode = mode
+        self.mode, self.parts = mode, parts
 
     def __call__(self, ids: Any, lengths: Any = None, weights: Any = None) -> sw.Tensor:
-        return embedding_bag(self.weight, ids, lengths, mode=self.mode, weights=weights)
+        return embedding_bag(self.weight, ids, lengths, mode=self.mode, weights=weights, parts=self.parts)
 
 
 class LayerNorm(Layer):

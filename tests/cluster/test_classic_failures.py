@@ -1,11 +1,11 @@
 """The three ways in which engines of this kind usually go wrong."""
 
 import signal
-import time
 
 import numpy as np
 import pytest
 from probes import send, task_status
+from traffic import settled_traffic
 from waiting import eventually
 
 import stepwise as sw
@@ -44,23 +44,6 @@ def test_a_receive_gets_only_its_own_steps_send_and_never_waits_for_one_not_made
             assert [fetch.tolist() for fetch in future.result()] == [expected, expected_total]
             expected_total += sum(expected)
         assert session.read(total) == expected_total
-
-
-def settled_traffic(cluster) -> dict[str, np.ndarray]:
-    """Each machine's socket counts, once its heartbeats have stopped bringing news of tensors."""
-
-    def counts():
-        return {
-            m["name"]: np.array([m["sent_bytes"], m["received_bytes"]]) for m in cluster.status()["machines"]
-        }
-
-    def quiet():
-        before = counts()
-        time.sleep(2)
-        return all((now - before[name]).max() < 4096 for name, now in counts().items())
-
-    eventually(quiet)
-    return counts()
 
 
 def test_a_variable_read_by_400_tasks_crosses_to_each_machine_once():

@@ -4,8 +4,11 @@
     python tools/peers/pytorch_dlrm.py tables --tables 400 --compare 10
 
 It needs PyTorch, FBGEMM and Stepwise, from which it takes the benchmark's first weights and batches. Those
-are in memory before the clock starts. Each replica has a thread, and all threads then share the sum of the
-dense gradients and its update. Try each choice of `--products` and `--lookups`, and take the fastest.
+are in memory, and divided among the workers, before the clock starts.
+
+Each core has a worker, which looks up one replica's bags and runs its network. The workers then share the
+sum of the dense gradients and all updates, and a busy table is divided among several by its rows. Try each
+choice of `--products` and `--workers`, and take the fastest.
 """
 
 from __future__ import annotations
@@ -14,16 +17,19 @@ import argparse
 import ctypes
 import itertools
 import json
+import math
+import mmap
+import multiprocessing
 import os
+import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
+import fbgemm_gpu  # noqa: F401
 import numpy as np
 import torch
 import torch.nn.functional as F
-from fbgemm_gpu import split_table_batched_embeddings_ops_training as fbgemm
 
 import stepwise as sw
 from stepwise.bench import Options, dlrm, files
@@ -31,8 +37,12 @@ from stepwise.bench.job import Tasks
 
 BATCHES = 16
 WARM_UP_STEPS = 3
-PIECE = 1 << 17
+PIECE = 1 << 16
 """So many dense weights are summed and updated at once, within a core's cache."""
+SHARES_A_WORKER = 3
+"""No share of a table has more than a third of one worker's ids, unless a single row does."""
+SUM, ON_HOST = 0, torch.tensor([3], dtype=torch.int32)
+"""FBGEMM's codes."""
 
 
 def onednn_product(x: torch.Tensor, y: torch.Tensor, bias: torch.Tensor | None = None) -> torch.Tensor:
@@ -53,119 +63,200 @@ class OneDnnLinear(torch.autograd.Function):
     def backward(context: Any, grad: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
         (x, weight), (needs_x, _, needs_bias) = context.saved_tensors, context.needs_input_grad
         of_x = onednn_product(grad, weight.T) if needs_x else None
-        return of_x, onednn_product(x.T, grad), grad.sum(0) if needs_bias else None
+        of_weight = onednn_product(x.T, grad) if weight.is_contiguous() else onednn_product(grad.T, x).T
+        return of_x, of_weight, grad.sum(0) if needs_bias else None
 
 
-class Batch(NamedTuple):
+def as_stored(x: torch.Tensor) -> torch.Tensor:
+    """A weight or its gradient, with the shorter axis first. oneDNN then transposes the smaller factor."""
+    return x.T if x.ndim == 2 and x.shape[0] > x.shape[1] else x
+
+
+class Bags(NamedTuple):
+    ids: torch.Tensor
+    offsets: torch.Tensor
+
+    @staticmethod
+    def of(ids: np.ndarray, lengths: np.ndarray) -> Bags:
+        return Bags(torch.tensor(ids).long(), torch.tensor(np.append(0, lengths.cumsum())))
+
+
+class Work(NamedTuple):
+    """One worker's part of a batch."""
+
     numbers: torch.Tensor
     labels: torch.Tensor
-    bags: list[tuple[torch.Tensor, torch.Tensor]]
-    """The ids and offsets of each group of tables."""
+    lookups: Bags
+    """Its own examples' bags, for each table in turn."""
+    updates: list[tuple[int, Bags]]
+    """Tables, and for each the bags of all examples, with only the rows that this worker updates."""
+
+
+class Tables:
+    """All the tables, end to end, behind FBGEMM's kernels. Its module cannot divide one table's update."""
+
+    def __init__(self, ranker: dlrm.Ranker, shape: dlrm.Shape, shared: Callable[..., torch.Tensor]) -> None:
+        rows, widths = np.array([it[:2] for it in shape.tables]).T
+        self.starts, self.rows, columns = (
+            torch.tensor(np.append(0, it.cumsum())) for it in (rows * widths, rows, widths)
+        )
+        self.columns, self.width = columns.int(), int(widths.sum())
+        self.weights = shared(int(self.starts[-1]))
+        self.totals = shared(int(rows.sum())).fill_(dlrm.INITIAL_ACCUMULATOR)
+        for table, weights in zip(ranker.tables, self.weights.split((rows * widths).tolist()), strict=True):
+            weights.copy_(first_value(table.weight).ravel())
+        self.layouts = [
+            (
+                ON_HOST,
+                self.starts[at : at + 1],
+                self.columns[at : at + 2],
+                it.width,
+                torch.tensor([0, it.rows]),
+                it.rows.bit_length(),
+            )
+            for at, it in enumerate(shape.tables)
+        ]
+        self.states = [(self.totals, ON_HOST, first, torch.tensor(dlrm.RATE)) for first in self.rows.split(1)]
+
+    def look_up(self, bags: Bags) -> torch.Tensor:
+        return torch.ops.fbgemm.split_embedding_codegen_forward_cpu(
+            self.weights, self.starts[:-1], self.columns, self.width, self.rows, *bags, SUM, None, 0
+        )
+
+    def update(self, table: int, bags: Bags, gradient: torch.Tensor) -> None:
+        torch.ops.fbgemm.split_embedding_backward_codegen_rowwise_adagrad_cpu(
+            gradient, self.weights, *self.layouts[table], *bags, SUM, None, False, *self.states[table]
+        )
 
 
 class Trainer:
-    def __init__(self, ranker: dlrm.Ranker, shape: dlrm.Shape, products: str, lookups: str) -> None:
-        self.shape, self.replicas = shape, ranker.towers
+    def __init__(self, ranker: dlrm.Ranker, shape: dlrm.Shape, products: str, workers: str) -> None:
+        self.shape, self.replicas, self.forks = shape, ranker.towers, workers == "processes"
         self.linear: Callable[..., torch.Tensor] = OneDnnLinear.apply
         if products == "mkl":
             self.linear = lambda x, weight, bias: F.linear(x, weight.T, bias)
-        self.threads = ThreadPoolExecutor(self.replicas, initializer=self.use_one_core)
-        self.groups = self.group_tables(self.replicas if lookups == "grouped" else 1)
-        self.for_groups: Callable[..., Any] = self.threads.map if lookups == "grouped" else map
-        self.tables = [self.batched_tables(ranker, group) for group in self.groups]
+        self.tables = Tables(ranker, shape, self.shared)
         layers = [*ranker.bottom, *itertools.chain(*ranker.cross), *ranker.top]
         self.layers = [
-            [None if it is None else first_value(it).requires_grad_() for it in (layer.weight, layer.bias)]
-            for layer in layers
+            [None if it is None else self.weight(it) for it in (layer.weight, layer.bias)] for layer in layers
         ]
         self.weights = [it for layer in self.layers for it in layer if it is not None]
-        self.totals = [torch.full_like(it, dlrm.INITIAL_ACCUMULATOR) for it in self.weights]
-
-    @staticmethod
-    def use_one_core() -> None:
-        # A thread's first call would otherwise reset its count.
-        torch.get_num_threads()
-        torch.set_num_threads(1)
-
-    def group_tables(self, count: int) -> list[list[int]]:
-        """Divides the tables so that each group has about as much to look up."""
-        work = [(it.bag + 1) * it.width for it in self.shape.tables]
-        groups: list[list[int]] = [[] for _ in range(count)]
-        for table in sorted(range(len(work)), key=work.__getitem__, reverse=True):
-            min(groups, key=lambda group: sum(work[it] for it in group)).append(table)
-        return [sorted(group) for group in groups if group]
-
-    def batched_tables(self, ranker: dlrm.Ranker, group: list[int]) -> torch.nn.Module:
-        place = fbgemm.EmbeddingLocation.HOST, fbgemm.ComputeDevice.CPU
-        tables = fbgemm.SplitTableBatchedEmbeddingBagsCodegen(
-            [(*self.shape.tables[at][:2], *place) for at in group],
-            optimizer=fbgemm.OptimType.EXACT_ROWWISE_ADAGRAD,
-            learning_rate=dlrm.RATE,
-            eps=0.0,
+        self.values = [as_stored(it.detach()).view(-1) for it in self.weights]
+        self.totals = [self.shared(len(it)).fill_(dlrm.INITIAL_ACCUMULATOR) for it in self.values]
+        self.gradients = [[self.shared(len(it)) for it in self.values] for _ in range(self.replicas)]
+        self.of_pooled, self.losses = (
+            self.shared(ranker.batch_size, self.tables.width),
+            self.shared(self.replicas),
         )
-        for at, weight in zip(group, tables.split_embedding_weights(), strict=True):
-            weight.copy_(first_value(ranker.tables[at].weight))
-        for (totals,) in tables.split_optimizer_states():
-            totals.fill_(dlrm.INITIAL_ACCUMULATOR)
-        return tables
+        piece = min(PIECE, sum(map(len, self.values)) // self.replicas)
+        self.pieces = [
+            (at, slice(start, start + piece))
+            for at, it in enumerate(self.values)
+            for start in range(0, len(it), piece)
+        ]
+        self.barrier = (multiprocessing if self.forks else threading).Barrier(self.replicas)
 
-    def batch(self, columns: dict[str, np.ndarray]) -> Batch:
-        def bags(group: list[int]) -> tuple[torch.Tensor, torch.Tensor]:
-            ids = np.concatenate([columns[f"ids{at}"].ravel() for at in group])
-            full = (np.full(len(columns["labels"]), self.shape.tables[at].bag) for at in group)
-            lengths = [columns.get(f"ids{at} lengths", it) for at, it in zip(group, full, strict=True)]
-            return torch.tensor(ids).long(), torch.tensor(np.concatenate([[0], *lengths]).cumsum())
+    def shared(self, *shape: int) -> torch.Tensor:
+        """Zeroes that all workers see, on huge pages if the system has them."""
+        memory = mmap.mmap(-1, 4 * math.prod(shape), mmap.MAP_SHARED if self.forks else mmap.MAP_PRIVATE)
+        memory.madvise(mmap.MADV_HUGEPAGE)
+        return torch.frombuffer(memory, dtype=torch.float32).view(shape)
 
-        numbers, labels = (torch.tensor(columns[name]) for name in ("numbers", "labels"))
-        return Batch(numbers, labels, [bags(group) for group in self.groups])
+    def weight(self, variable: sw.Variable) -> torch.Tensor:
+        first = as_stored(first_value(variable))
+        stored = self.shared(*first.shape).copy_(first)
+        return (stored if stored.shape == variable.shape else stored.T).requires_grad_()
 
-    def step(self, batch: Batch) -> float:
-        pooled = list(self.for_groups(lambda tables, bags: tables(*bags), self.tables, batch.bags))
-        of_pooled = [torch.empty_like(it) for it in pooled]
+    def divide(self, columns: dict[str, np.ndarray]) -> list[Work]:
+        examples, tables = len(columns["labels"]), list(enumerate(self.shape.tables))
+        ids = [columns[f"ids{at}"].ravel() for at, _ in tables]
+        lengths = np.stack([columns.get(f"ids{at} lengths", np.full(examples, it.bag)) for at, it in tables])
+        ends = lengths.cumsum(1)[:, examples // self.replicas - 1 :: examples // self.replicas]
+        own_ids = list(zip(*map(np.split, ids, ends), strict=True))
+        numbers, labels = (torch.tensor(columns[name]).chunk(self.replicas) for name in ("numbers", "labels"))
+        works = [
+            Work(numbers[at], labels[at], Bags.of(np.concatenate(own_ids[at]), own.ravel()), [])
+            for at, own in enumerate(np.split(lengths, self.replicas, 1))
+        ]
+        shares, loads = [], np.zeros(self.replicas)
+        for at, table in tables:
+            count = math.ceil(SHARES_A_WORKER * self.replicas * len(ids[at]) / lengths.sum())
+            owners, bags = ids[at] % max(count, 1), np.repeat(np.arange(examples), lengths[at])
+            for is_own in (owners == owner for owner in range(count)):
+                own = ids[at][is_own]
+                # An id is sorted and summed, and a distinct row is also fetched and updated.
+                cost = (len(own) + 2 * len(np.unique(own))) * (64 + table.width)
+                shares.append((cost, at, Bags.of(own, np.bincount(bags[is_own], minlength=examples))))
+        for cost, at, share in sorted(shares, key=lambda it: -it[0]):
+            works[loads.argmin()].updates.append((at, share))
+            loads[loads.argmin()] += cost
+        return works
 
-        def replica(index: int) -> tuple[float, list[torch.Tensor]]:
-            count = len(batch.labels) // self.replicas
-            own = slice(index * count, (index + 1) * count)
-            parts = [it.detach()[own].requires_grad_() for it in pooled]
-            loss = self.loss(batch.numbers[own], parts, batch.labels[own]) / self.replicas
-            gradients = torch.autograd.grad(loss, parts + self.weights)
-            for whole, part in zip(of_pooled, gradients, strict=False):
-                whole[own] = part
-            return loss.item(), [it.reshape(-1) for it in gradients[len(parts) :]]
-
-        losses, gradients = zip(*self.threads.map(replica, range(self.replicas)), strict=True)
-
-        def update(at: int, start: int) -> None:
-            piece = slice(start, start + PIECE)
-            summed = gradients[0][at][piece]
-            for other in gradients[1:]:
+    def step(self, worker: int, work: Work) -> float:
+        """One worker's part of a step. It gives the whole step's loss."""
+        pooled = self.tables.look_up(work.lookups).requires_grad_()
+        loss = self.loss(work.numbers, pooled, work.labels) / self.replicas
+        of_pooled, *gradients = torch.autograd.grad(loss, [pooled, *self.weights])
+        self.of_pooled[worker * len(pooled) :][: len(pooled)] = of_pooled
+        self.losses[worker] = loss.detach()
+        gradients = [as_stored(it).reshape(-1) for it in gradients]
+        if self.forks:
+            torch._foreach_copy_(self.gradients[worker], gradients)
+        else:
+            self.gradients[worker] = gradients
+        self.barrier.wait()
+        for at, piece in self.pieces[worker :: self.replicas]:
+            summed = self.gradients[0][at][piece]
+            for other in self.gradients[1:]:
                 summed += other[at][piece]
-            total = self.totals[at].view(-1)[piece].addcmul_(summed, summed)
-            self.weights[at].data.view(-1)[piece].addcdiv_(summed, total.sqrt(), value=-dlrm.RATE)
+            total = self.totals[at][piece].addcmul_(summed, summed)
+            self.values[at][piece].addcdiv_(summed, total.sqrt(), value=-dlrm.RATE)
+        for table, bags in work.updates:
+            self.tables.update(table, bags, self.of_pooled)
+        whole_loss = float(self.losses.sum())
+        self.barrier.wait()
+        return whole_loss
 
-        sparse = self.for_groups(torch.autograd.backward, pooled, of_pooled)
-        pieces = [(at, start) for at, it in enumerate(self.weights) for start in range(0, it.numel(), PIECE)]
-        list(self.threads.map(update, *zip(*pieces, strict=True)))
-        list(sparse)
-        return sum(losses)
-
-    def loss(self, x: torch.Tensor, pooled: list[torch.Tensor], labels: torch.Tensor) -> torch.Tensor:
+    def loss(self, x: torch.Tensor, pooled: torch.Tensor, labels: torch.Tensor) -> torch.Tensor:
         layers = iter(self.layers)
         for _ in self.shape.bottom:
             x = self.linear(x, *next(layers)).relu_()
-        if len(self.groups) > 1:
-            by_table = {}
-            for group, rows in zip(self.groups, pooled, strict=True):
-                by_table.update(
-                    zip(group, rows.split([self.shape.tables[at].width for at in group], 1), strict=True)
-                )
-            pooled = [by_table[at] for at in sorted(by_table)]
-        x = first = torch.cat([x, *pooled], 1)
+        x = first = torch.cat([x, pooled], 1)
         for _ in self.shape.cross:
             x = torch.addcmul(x, first, self.linear(self.linear(x, *next(layers)), *next(layers)))
         for _ in self.shape.top[:-1]:
             x = self.linear(x, *next(layers)).relu_()
         return F.binary_cross_entropy_with_logits(self.linear(x, *next(layers)).ravel(), labels)
+
+    def train(self, batches: list[list[Work]], steps: int) -> tuple[list[float], list[float]]:
+        """Each step's loss, and the seconds after which it ended."""
+        found, began = self.shared(2, steps).numpy(), time.monotonic()
+
+        def run(worker: int, core: int) -> None:
+            os.sched_setaffinity(0, {core})
+            use_one_core()
+            try:
+                for step, works in zip(range(steps), itertools.cycle(batches)):
+                    found[:, step] = self.step(worker, works[worker]), time.monotonic() - began
+            except BaseException:
+                self.barrier.abort()
+                raise
+
+        kind: Any = multiprocessing.get_context("fork").Process if self.forks else threading.Thread
+        cores = itertools.cycle(sorted(os.sched_getaffinity(0)))
+        workers = [kind(target=run, args=it) for it in zip(range(self.replicas), cores, strict=False)]
+        for worker in workers:
+            worker.start()
+        for worker in workers:
+            worker.join()
+        assert not self.barrier.broken, "a worker has failed"
+        return found[0].tolist(), found[1].tolist()
+
+
+def use_one_core() -> None:
+    # A thread's first call would otherwise reset its count.
+    torch.get_num_threads()
+    torch.set_num_threads(1)
 
 
 def first_value(variable: sw.Variable) -> torch.Tensor:
@@ -190,7 +281,7 @@ def first_batches(ranker: dlrm.Ranker, count: int) -> list[dict[str, np.ndarray]
 
 def compare(ranker: dlrm.Ranker, trainer: Trainer, steps: int) -> dict[str, Any]:
     """The first losses, here and in Stepwise's serial interpreter, to which a cluster's are equal."""
-    theirs = [trainer.step(trainer.batch(it)) for it in first_batches(ranker, steps)]
+    theirs = trainer.train([trainer.divide(it) for it in first_batches(ranker, steps)], steps)[0]
     with sw.serial() as session:
         client = ranker.client()
         step = session.compile(client.fetch, client.updates)
@@ -203,13 +294,12 @@ def compare(ranker: dlrm.Ranker, trainer: Trainer, steps: int) -> dict[str, Any]
 
 
 def measure(ranker: dlrm.Ranker, trainer: Trainer, seconds: float) -> dict[str, Any]:
-    batches = itertools.cycle([trainer.batch(it) for it in first_batches(ranker, BATCHES)])
-    first_losses = [trainer.step(next(batches)) for _ in range(WARM_UP_STEPS)]
-    steps, began = 0, time.monotonic()
-    while (elapsed := time.monotonic() - began) < seconds:
-        trainer.step(next(batches))
-        steps += 1
-    return {"examples_per_second": round(steps * ranker.batch_size / elapsed), "first_losses": first_losses}
+    batches = [trainer.divide(it) for it in first_batches(ranker, BATCHES)]
+    first_losses, times = trainer.train(batches, WARM_UP_STEPS)
+    steps = math.ceil(seconds / (times[-1] - times[-2]))
+    _, times = trainer.train(batches, WARM_UP_STEPS + steps)
+    rate = steps * ranker.batch_size / (times[-1] - times[WARM_UP_STEPS - 1])
+    return {"examples_per_second": round(rate), "first_losses": first_losses}
 
 
 def main(arguments: list[str] | None = None) -> dict[str, Any]:
@@ -221,22 +311,18 @@ def main(arguments: list[str] | None = None) -> dict[str, Any]:
         parser.add_argument(f"--{flag.replace('_', '-')}", type=int, default=getattr(Options, flag))
     parser.add_argument("--replicas", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--products", choices=["onednn", "mkl"], default="onednn")
-    parser.add_argument(
-        "--lookups",
-        choices=["batched", "grouped"],
-        default="batched",
-        help="one FBGEMM module on all cores, or one for each thread",
-    )
+    parser.add_argument("--workers", choices=["threads", "processes"], default="threads")
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument(
         "--compare", type=int, metavar="STEPS", help="compare so many losses, and time nothing"
     )
     given = parser.parse_args(arguments)
+    use_one_core()
     wanted = Options(given.name, most_rows=given.most_rows, tables=given.tables, examples=given.examples)
     with files.with_folder(wanted) as options:
-        shape = {"dlrm": dlrm.dlrm_shape, "tables": dlrm.tables_shape}[given.name](options)
+        shape = dlrm.SHAPES[given.name](options)
         ranker = dlrm.Ranker(shape, options, Tasks(["parameter"], ["compute"] * given.replicas))
-        trainer = Trainer(ranker, shape, given.products, given.lookups)
+        trainer = Trainer(ranker, shape, given.products, given.workers)
         return (
             compare(ranker, trainer, given.compare)
             if given.compare

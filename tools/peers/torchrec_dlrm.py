@@ -27,7 +27,7 @@ def loaded(options: Options, tasks: Tasks) -> list[Client]:
     ones = torch.ones(4 * len(tables), dtype=torch.int64)
     example = torch.ones(4, dlrm.NUMBERS), torchrec.KeyedJaggedTensor(list(tables), ones.int(), lengths=ones)
     shards = {
-        f"sparse_arch.embedding_bag_collection.embedding_bags.{name}.weight": it.shards(tasks)
+        f"sparse_arch.embedding_bag_collection.embedding_bags.{name}.weight": it.shards(options, tasks)
         for name, it in tables.items()
     }
     init = {name: sw.init.uniform(-0.01, 0.01, seed=at) for at, name in enumerate(shards)}

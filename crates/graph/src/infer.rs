@@ -81,7 +81,7 @@ impl Graph {
                 let replicas = self.replicas_of(inputs[0]).expect("replicas are inferred first");
                 with_rows(&self.outside_replicas(x), self.total(first_dim(x)?, replicas)?)
             }
-            (Op::ReplicaSum, [x]) => check_summable(x.dtype).map(|()| self.outside_replicas(x))?,
+            (Op::ReplicaSum, [x]) => check_summable(x.dtype.widened()).map(|()| self.outside_replicas(x))?,
             (Op::FindKeys(variable), [keys]) => {
                 check_keys(self.variable(*variable), keys).map(|()| (*keys).clone())?
             }

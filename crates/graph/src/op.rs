@@ -38,7 +38,8 @@ pub enum Op {
     /// `(x)`: the replicas' tensors, concatenated along the first axis.
     Join,
     /// `(x)`: the sum of the replicas' tensors, along the binary tree over their indices: 0 with 1, 2 with 3,
-    /// then those two sums, and so on. A subtree with no sibling passes up unchanged.
+    /// then those two sums, and so on. A subtree with no sibling passes up unchanged. Two 16-bit values are
+    /// added as float32, and their sum is rounded to the nearest.
     ReplicaSum,
     /// `(ids, values)`, both replicated or neither, to `(distinct ids, sums)`, unreplicated. The ids come
     /// out as ascending int64. A replica's duplicates are summed in order of position, and then the replicas

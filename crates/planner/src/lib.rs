@@ -39,7 +39,7 @@ use draft::Drafter;
 pub use earlier::EarlierTasks;
 pub use memory_limit::MemoryLimit;
 pub use patch::{Change, Patch, patch};
-pub use place::{MissingCopy, place_copies, place_shards, standby_beside};
+pub use place::{MissingCopy, crowded_share, place_copies, place_shards, standby_beside};
 pub use plan::Plan;
 pub use precedent::Precedent;
 pub use predict::{Calibration, Forecast, Model, Observation, Overheads, Spent, Timing, quantile};

@@ -106,6 +106,7 @@ class Nodes:
         self.outlined: list[Outlined] = []
         # The ids of the sparse gradients that `sw.grad` has given, which need no merging.
         self.distinct_ids: set[Value] = set()
+        self._outside: set[int] = set()
         # Drafts that meet become one.
         self.moved: tuple[Nodes, int] | None = None
 
@@ -116,6 +117,12 @@ class Nodes:
             return self._append(op, inputs, self.scope, origin)
         sources = [(self._draft[node], output) for node, output in inputs]
         return self._copy(_DraftNode(op.copy() if isinstance(op, np.ndarray) else op, sources, origin))
+
+    def add_outside(self, op: Operation, inputs: list[Value]) -> Described:
+        """Appends a node to a graph as if no block or branch were open."""
+        described = self._append(op, inputs, None, user_line())
+        self._outside.add(described[0])
+        return described
 
     def _append(self, op: Operation, inputs: list[Value], scope: Scope | None, origin: str) -> Described:
         described = self.native.add(op, inputs, scope, origin)
@@ -139,7 +146,8 @@ class Nodes:
             )  # A draft that was made in a branch is part of it, though it comes in only now.
         end = len(self.native)
         drafts = (node for node in range(first, end) if node in self._draft)
-        return first, end, [node for node in drafts if self._draft[node].serial < watcher.serial]
+        older = [node for node in drafts if self._draft[node].serial < watcher.serial]
+        return first, end, older + [node for node in range(first, end) if node in self._outside]
 
     def refuse_if_outlined(self, tensor: Tensor, roots: list[int], operation: str) -> None:
         """Refuses a tensor that `roots` use by a body's copy of it, which no gradient or feed reaches."""

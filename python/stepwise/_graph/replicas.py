@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any, NamedTuple
 
-from stepwise._graph import dtypes, trees
+from stepwise._graph import dtypes, transfers, trees
 from stepwise._graph.arguments import as_int
 from stepwise._graph.nodes import ambient, encode, setting, watchers
 from stepwise._graph.origin import graph_error
@@ -33,7 +33,7 @@ class Ragged(NamedTuple):
     lengths: Any
 
 
-def replicate(f: Callable[..., Any], n: int) -> Callable[..., Any]:
+def replicate(f: Callable[..., Any], n: int, *, transfer_dtype: Any = "float32") -> Callable[..., Any]:
     """`f`, run on `n` slices of a batch. It is traced once, however many replicas there are.
 
     Each argument's first axis is split as `numpy.array_split` does, and the results are concatenated; scalar
@@ -45,7 +45,14 @@ def replicate(f: Callable[..., Any], n: int) -> Callable[..., Any]:
 
     Values cross between replicas through `sw.all_sum` and `sw.all_gather`, or by passing the results of one
     replicated function to the next.
+
+    A `transfer_dtype` of "bfloat16" halves what crosses between machines. `f` then sees each trainable
+    float32 variable that it reads whole, and each sum of `sw.nn.embedding_bag`, rounded to the nearest
+    bfloat16. Their gradients are rounded too, and so is each addition in a weight's sum over the replicas.
     """
+    dtype = dtypes.as_dtype(transfer_dtype, "replicate", stored=True)
+    if dtype.name not in ("float32", "bfloat16"):
+        raise graph_error("replicate", f"the transfer_dtype is float32 or bfloat16, not {dtype}")
     n = as_int(n, "replicate", "the number of replicas", range(1, 2**32))
     split = encode({"Split": {"replicas": n}})
 
@@ -54,7 +61,8 @@ def replicate(f: Callable[..., Any], n: int) -> Callable[..., Any]:
         if current.get() is not None:
             raise graph_error("replicate", "replicas cannot be nested")
         args, kwargs = _split(lambda x: emit(split, [x]), (args, kwargs))
-        with setting(current, n):
+        half = transfers.HalfTransfers(n) if dtype.name == "bfloat16" else None
+        with setting(current, n), setting(transfers.current, half):
             return _map(all_gather, f(*args, **kwargs))
 
     return replicated

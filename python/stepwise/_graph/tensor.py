@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph import dtypes
+from stepwise._graph import dtypes, transfers
 from stepwise._graph.nodes import Described, Nodes, Operation, encode, host
 from stepwise._graph.origin import graph_error
 
@@ -209,8 +209,23 @@ _CASTS = {dtype: encode({"Pure": {"cast": {"dtype": name}}}) for name, dtype in 
 
 
 def widened(x: Tensor) -> Tensor:
-    """`x` as operations read it: in float32, if it has 16 bits."""
+    """`x` as operations read it: in float32, if it has 16 bits, and rounded, if replicas receive it so."""
+    if (
+        (half := transfers.current.get())
+        and isinstance(x, sw.Variable)
+        and x.trainable
+        and x.dtype == dtypes.float32
+    ):
+        return Tensor(x._nodes, half.weight(x._nodes, x._nodes.value(x)))
     return cast(x, dtypes.float32) if x.dtype.itemsize == 2 else x
+
+
+def transferred(x: Tensor) -> Tensor:
+    """The sums of some bags, as replicas receive them."""
+    if transfers.current.get() is None or x.dtype != dtypes.float32:
+        return x
+    nodes = host([x])
+    return Tensor(nodes, transfers.rounded_both_ways(nodes, nodes.value(x)))
 
 
 def emit_all(op: Operation, inputs: Sequence[Tensor], nodes: Nodes | None = None) -> list[Tensor]:

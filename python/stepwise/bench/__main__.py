@@ -75,6 +75,8 @@ def parser() -> argparse.ArgumentParser:
         help="made in the towers (default), fed by the client, or read by the towers from files",
     )
     add("--input-folder", metavar="FOLDER", help="where to write those files for the run; default: temporary")
+    add("--write-input", action="store_true", help="only write the files of dlrm or tables in --input-folder")
+    add("--keep-input", action="store_true", help="use the files that --write-input has put on every machine")
     add("--keyed", type=COUNT, metavar="N", help="use a table by key, which admits a key after N sightings")
     add("--delay", type=WHOLE, metavar="K", help="apply each gradient K steps late, which is another job")
     add("--delay-after", type=WHOLE, metavar="N", help="the steps before that delay begins; default 0")
@@ -83,6 +85,8 @@ def parser() -> argparse.ArgumentParser:
     add("--most-rows", type=COUNT, metavar="N", help="in a table of dlrm or tables; default %(default)s")
     add("--tables", type=COUNT, metavar="N", help="how many the benchmark tables has; default %(default)s")
     add("--examples", type=COUNT, metavar="N", help="in a tower of dlrm or tables; default %(default)s")
+    add("--parts", action="store_true", help="sum the bags of dlrm's five largest tables in parts")
+    add("--transfer-dtype", choices=["float32", "bfloat16"], help="of dlrm or tables; default %(default)s")
     add("--family", choices=FAMILIES, help="of irregular; default %(default)s")
     add("--seed", type=WHOLE, help="of the data and the first weights; default %(default)s")
     add(

@@ -5,6 +5,7 @@ from __future__ import annotations
 import itertools
 import math
 import os
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -22,6 +23,8 @@ INITIAL_ACCUMULATOR = 0.1
 ZIPF = 1.1
 LEAST_SHARD_BYTES, MOST_SHARD_BYTES = 64 << 20, 1 << 30
 """A table is divided among one machine's tasks as long as its shards are of about these sizes."""
+PARAMETER_MACHINES = 10
+"""Each part of a table has a shard for each task of one of so many machines."""
 FILES = 16
 FEWEST_BATCHES, MOST_BATCHES, STORED_IDS = 16, 128, 2**25
 """The files hold about so many ids, within those bounds, and are read over and over, shuffled each time."""
@@ -35,12 +38,16 @@ class Table(NamedTuple):
     bag: int
     """The ids in an example; or if it `is_ragged`, their mean."""
     is_ragged: bool = False
+    parts: int = 1
 
-    def shards(self, tasks: Tasks) -> int:
+    def shards(self, options: Options, tasks: Tasks) -> int:
         most, fewest = (
             math.ceil(4 * self.rows * self.width / it) for it in (LEAST_SHARD_BYTES, MOST_SHARD_BYTES)
         )
-        return min(max(TASKS_PER_MACHINE, fewest), most, len(tasks.parameter))
+        if not options.parts:
+            return min(max(TASKS_PER_MACHINE, fewest), most, len(tasks.parameter))
+        on_a_machine = math.ceil(len(tasks.parameter) / PARAMETER_MACHINES)
+        return self.parts * on_a_machine if self.parts > 1 else min(most, on_a_machine)
 
 
 class Shape(NamedTuple):
@@ -58,6 +65,11 @@ def dlrm_shape(options: Options) -> Shape:
     rows += [11_938, 155, 4, 976, 14, large, large, large, 590_152, 12_973, 108, 36]
     bags = [3, 2, 1, 2, 6, 1, 1, 1, 1, 7, 3, 8, 1, 6, 9, 5, 1, 1, 1, 12, 100, 27, 10, 3, 1, 1]
     each = [Table(min(count, options.most_rows), 128, bag) for count, bag in zip(rows, bags, strict=True)]
+    # The busiest table has four parts, which then share their machines with those of the idlest.
+    each = [
+        it._replace(parts=4 if it.bag in (3, 100) else 2) if count == large and options.parts else it
+        for count, it in zip(rows, each, strict=True)
+    ]
     return Shape(each, [512, 256, 128], [512] * 3, [1024, 1024, 512, 256, 1])
 
 
@@ -70,6 +82,9 @@ def tables_shape(options: Options) -> Shape:
     )
     each = (Table(min(rows, options.most_rows), width, bag, bag > 1) for rows, width, bag in kinds)
     return Shape(list(itertools.islice(each, options.tables)), [64], [], [128, 64, 1])
+
+
+SHAPES = {"dlrm": dlrm_shape, "tables": tables_shape}
 
 
 def dlrm(options: Options, tasks: Tasks) -> list[Client]:
@@ -103,19 +118,40 @@ def examples(shape: Shape, count: int, random: np.random.Generator) -> dict[str,
     return columns | {"labels": (random.logistic(size=count) < odds).astype(np.float32)}
 
 
-def dataset(graph: sw.Graph, shape: Shape, batch_size: int, options: Options) -> sw.data.Dataset:
-    """Writes the files, and opens them."""
+def write_files(shape: Shape, batch_size: int, options: Options) -> Path:
+    """Writes the files that are not there yet. They are the same on every machine, to their dates."""
     assert options.input_folder is not None, "Parquet input needs a folder"
-    folder = Path(options.input_folder)
+    content = repr(([it[:4] for it in shape.tables], batch_size, options.seed))
+    folder = Path(options.input_folder, f"{options.name}-{zlib.crc32(content.encode()):08x}")
+    folder.mkdir(parents=True, exist_ok=True)
     batches = STORED_IDS // (batch_size * sum(it.bag for it in shape.tables))
     rows = min(max(batches, FEWEST_BATCHES), MOST_BATCHES) // FILES * batch_size
 
     def write(file: int) -> None:
-        random = np.random.default_rng([options.seed, file])
-        files.write_examples(folder / f"{file:03}.parquet", examples(shape, rows, random))
+        if not (path := folder / f"{file:03}.parquet").exists():
+            random, unfinished = np.random.default_rng([options.seed, file]), path.with_suffix(".tmp")
+            files.write_examples(unfinished, examples(shape, rows, random))
+            os.utime(unfinished, (0, 0))
+            unfinished.rename(path)
 
     with ThreadPoolExecutor(8) as threads:
         list(threads.map(write, range(FILES)))
+    return folder
+
+
+def write_input(options: Options) -> dict[str, Any]:
+    """Writes one machine's copy of the files, for a cluster that shares no folder."""
+    if options.name not in SHAPES or not (options.input_folder and options.compute_tasks):
+        raise sw.InvalidRequest(
+            "--write-input is for dlrm and tables, and needs --input-folder and --compute-tasks"
+        )
+    folder = write_files(SHAPES[options.name](options), options.compute_tasks * options.examples, options)
+    return {"folder": str(folder), "verified": None}
+
+
+def dataset(graph: sw.Graph, shape: Shape, batch_size: int, options: Options) -> sw.data.Dataset:
+    """Writes the files, and opens them."""
+    folder = write_files(shape, batch_size, options)
     columns = {"numbers": sw.data.vector(NUMBERS, "float32"), "labels": "float32"} | {
         f"ids{at}": sw.data.bag("int32") if it.is_ragged else sw.data.vector(it.bag, "int32")
         for at, it in enumerate(shape.tables)
@@ -139,14 +175,20 @@ class Ranker:
 
     def __init__(self, shape: Shape, options: Options, tasks: Tasks) -> None:
         self.graph, self.towers = sw.Graph(copies=options.copy_count), len(tasks.compute)
-        self.batch_size = self.towers * options.examples
+        self.batch_size, self.transfer_dtype = self.towers * options.examples, options.transfer_dtype
         self.data = dataset(self.graph, shape, self.batch_size, options)
         seeds = itertools.count(options.seed << 16)
 
         def table(name: str, it: Table) -> sw.layers.EmbeddingBag:
             init = sw.init.uniform(-0.01, 0.01, seed=next(seeds))
             return sw.layers.EmbeddingBag(
-                self.graph, name, it.rows, it.width, shards=it.shards(tasks), init=init
+                self.graph,
+                name,
+                it.rows,
+                it.width,
+                shards=it.shards(options, tasks),
+                parts=it.parts,
+                init=init,
             )
 
         def linear(name: str, inputs: int, outputs: int, bias: bool = True) -> sw.layers.Linear:
@@ -168,7 +210,7 @@ class Ranker:
         ]
 
     def client(self) -> Client:
-        loss = sw.replicate(self.tower, self.towers)().mean()
+        loss = sw.replicate(self.tower, self.towers, transfer_dtype=self.transfer_dtype)().mean()
         sparse = [table.weight for table in self.tables]
         return Client({"loss": loss}, updates(self.graph, loss, sparse), examples=self.batch_size)
 

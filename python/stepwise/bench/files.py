@@ -28,8 +28,8 @@ Values = np.ndarray | tuple[np.ndarray, np.ndarray]
 
 @contextlib.contextmanager
 def with_folder(options: Options) -> Iterator[Options]:
-    """The options, with `input_folder` naming a new, temporary folder if the benchmark reads files."""
-    if options.input != "parquet":
+    """The options, with `input_folder` naming a new, temporary folder for any files that are not kept."""
+    if options.input != "parquet" or (options.keep_input and options.input_folder):
         yield options
         return
     if options.connect and not options.input_folder:

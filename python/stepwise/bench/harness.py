@@ -12,7 +12,7 @@ from stepwise.bench import figures, files, recording, sequence, verify
 from stepwise.bench.bulk import bulk
 from stepwise.bench.checkpoints import checkpoints
 from stepwise.bench.crowd import crowd
-from stepwise.bench.dlrm import box_size, dlrm, tables
+from stepwise.bench.dlrm import box_size, dlrm, tables, write_input
 from stepwise.bench.engine import executor, planning
 from stepwise.bench.irregular import irregular
 from stepwise.bench.job import Client, Tasks
@@ -56,6 +56,8 @@ DIFFERENCES_SHOWN = 5
 
 def run(options: Options) -> dict[str, Any]:
     """Runs a benchmark. Among its figures, `verified` is None unless the options asked for that."""
+    if options.write_input:
+        return write_input(options)
     if options.name in STUDIES:
         return STUDIES[options.name](options)
     if options.name == "solo" and options.connect is None:

@@ -35,6 +35,8 @@ class Options:
     copies: int | None = None
     input: str = "generated"
     input_folder: str | None = None
+    write_input: bool = False
+    keep_input: bool = False
     keyed: int | None = None
     delay: int = 0
     delay_after: int = 0
@@ -43,6 +45,8 @@ class Options:
     most_rows: int = 1_000_000
     tables: int = 200
     examples: int = 256
+    parts: bool = False
+    transfer_dtype: str = "float32"
     family: str = "layered"
     seed: int = 1
     placer: str = "cost"

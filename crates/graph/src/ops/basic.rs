@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::cancel::stretches;
-use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure, kernels};
+use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure, kernels, mismatch};
 
 use super::Outputs;
 use super::backward::{Backward, Gradient};
@@ -79,6 +79,29 @@ impl Operation for Cast {
 
     fn gradient(&self, back: &Backward<'_>, _: usize) -> Gradient {
         back.cast(back.grad, back.dtype(back.inputs[0]).widened()).map(Some)
+    }
+}
+
+/// `(x)` or `(x, replica index)`: a 16-bit `x` as float32, in each replica if the index is given.
+///
+/// Unlike a [`Cast`], it rounds its gradient to the type of `x`, so that 16 bits travel in both directions. Gradients of that type
+/// are only ever summed over replicas, so nothing else that has a gradient may read `x`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Widen {}
+
+impl Operation for Widen {
+    fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
+        let ([x] | [x, _]) = inputs.types else { return Err(mismatch!("takes one or two inputs")) };
+        typed(x.dtype.widened(), &x.dims[..])
+    }
+
+    fn eval(&self, inputs: &mut [Tensor]) -> Result<Outputs> {
+        let ([x] | [x, _]) = inputs else { return Err(mismatch!("takes one or two inputs")) };
+        one(kernels::cast(x, x.dtype().widened())?)
+    }
+
+    fn gradient(&self, back: &Backward<'_>, input: usize) -> Gradient {
+        (input == 0).then(|| back.cast(back.grad, back.dtype(back.inputs[0]))).transpose()
     }
 }
 

@@ -38,7 +38,7 @@ use stepwise_tensor::{DType, MAX_RANK, Result, Tensor, ensure};
 
 use self::backward::Backward;
 pub use self::backward::{Builder, Call};
-pub use self::basic::{Cast, Check, Identity, NoGradient, Select, StopGradient};
+pub use self::basic::{Cast, Check, Identity, NoGradient, Select, StopGradient, Widen};
 pub use self::binary::Binary;
 pub use self::choose::Choose;
 pub use self::control::{Body, Cond, Execution, Progress, Rehearsal, Scan, While};
@@ -175,6 +175,7 @@ operations! {
     SumOverStack = "sum_over_stack",
     ListAbsent = "list_absent",
     Choose = "choose",
+    Widen = "widen",
 }
 
 impl Pure {

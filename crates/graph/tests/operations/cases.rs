@@ -175,6 +175,7 @@ impl Sampler {
                 dtype: if self.values == Values::Smooth { dtype } else { self.pick(&DType::COMPUTED) },
             }
             .into(),
+            1 if self.one_in(2) => Widen {}.into(),
             1 => Identity {}.into(),
             2 if self.values == Values::Hostile && self.one_in(2) => {
                 NoGradient { message: "no".into() }.into()

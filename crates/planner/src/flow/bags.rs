@@ -2,12 +2,15 @@
 //!
 //! The operations between such a sum and its exchange need never run, since the exchange can do their work a row at a time.
 
+use std::ops::Range;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_graph::ops::{Binary, BinaryOp, Cast, Concat, Gather, Reduce, ReduceOp, SegmentSum};
-use stepwise_graph::{Dim, Node, NodeId, Op, Pure, Value};
+use stepwise_graph::{Dim, Node, NodeId, Op, Pure, Value, VariableRef};
 use stepwise_program::{BagPart, Bags};
-use stepwise_tensor::Shape;
+use stepwise_tensor::{DType, Shape};
 
+use super::selections::Selection;
 use super::{Flow, Layout};
 
 /// How the ids of a lookup, or of a sum of rows, fall into bags.
@@ -34,8 +37,17 @@ impl Bagging {
     }
 }
 
+/// Bags whose ids name only some of a table's shards. They have an exchange of their own.
+pub(crate) struct Section {
+    pub ids: Value,
+    pub shards: Range<u32>,
+    pub bagging: Bagging,
+}
+
 #[derive(Default)]
 pub(crate) struct Baggings {
+    /// The section of a `Lookup`, or those of a `SumRows`, which have all the shards in turn.
+    pub sections: FxHashMap<NodeId, Vec<Section>>,
     /// By the `Lookup` or the `SumRows`.
     pub of: FxHashMap<NodeId, Bagging>,
     /// For each operation that sums bags, their lookup.
@@ -46,6 +58,12 @@ pub(crate) struct Baggings {
     pub joins: FxHashMap<NodeId, Vec<(BagPart, Vec<Value>)>>,
 }
 
+impl Baggings {
+    pub fn section(&self, id: NodeId, position: usize) -> Option<&Section> {
+        self.sections.get(&id).map(|sections| &sections[position])
+    }
+}
+
 impl Flow<'_> {
     pub(super) fn find_bags(&mut self) {
         let (mut found, fetched) =
@@ -54,9 +72,19 @@ impl Flow<'_> {
         for (id, node) in self.nodes() {
             let mut skipped = Vec::new();
             let bagging = match node.op {
-                Op::Lookup(_) => finder
-                    .pooling(id, &mut skipped)
-                    .inspect(|it| _ = found.lookups.insert(it.pooled.node, id)),
+                Op::Lookup(variable) => finder.pooling(id, &mut skipped).inspect(|&bagging| {
+                    found.lookups.insert(bagging.pooled.node, id);
+                    if let Some(shards) = finder.shards_named(node.inputs[0], variable) {
+                        found.sections.insert(id, vec![Section { ids: node.inputs[0], shards, bagging }]);
+                    }
+                }),
+                Op::SumRows { variable }
+                    if let Some((sections, skipped)) = finder.sections(node, variable) =>
+                {
+                    found.sections.insert(id, sections);
+                    found.skipped.extend(skipped);
+                    None
+                }
                 Op::SumRows { .. } if let [ids, values] = node.inputs[..] => {
                     match finder.parts(ids, values.node, &mut skipped) {
                         Some(parts) => {
@@ -167,6 +195,40 @@ impl Finder<'_> {
         })
     }
 
+    fn shards_named(&self, ids: Value, variable: VariableRef) -> Option<Range<u32>> {
+        Selection::of(&self.flow.nodes, ids)?.shards(&self.flow.graph.variable(variable).sharding())
+    }
+
+    /// The sections of a sum of rows, and the nodes that they make needless. All of a row's terms are then in one section, so they
+    /// keep their order.
+    fn sections(&self, sum: &Node, variable: VariableRef) -> Option<(Vec<Section>, Vec<NodeId>)> {
+        let &[ids, values] = &sum.inputs[..] else { return None };
+        let (mut sections, mut skipped, mut end) = (Vec::new(), vec![ids.node, values.node], 0);
+        for (&(mut ids), &values) in self.concatenated(ids, values.node)? {
+            let node = self.flow.node(ids.node);
+            if node.op == Op::Pure(Cast { dtype: DType::I64 }.into()) {
+                skipped.push(ids.node);
+                ids = node.inputs[0];
+            }
+            let shards = self.shards_named(ids, variable).filter(|shards| shards.start == end)?;
+            let bagging = self.row_after(ids, values).and(self.spreading(ids, values, &mut skipped))?;
+            end = shards.end;
+            sections.push(Section { ids, shards, bagging });
+        }
+        (end == self.flow.graph.variable(variable).sharding().shards).then_some((sections, skipped))
+    }
+
+    /// Each part of some ids with the same part of their values, if both are concatenations.
+    fn concatenated(&self, ids: Value, values: NodeId) -> Option<impl Iterator<Item = (&Value, &Value)>> {
+        let [id_parts, value_parts] = [ids.node, values].map(|id| {
+            let node = self.flow.node(id);
+            (node.op == Op::Pure(Concat { axis: 0 }.into())).then_some(&node.inputs)
+        });
+        let (id_parts, value_parts) =
+            id_parts.zip(value_parts).filter(|(a, b)| a.len() == b.len() && self.dims(ids).len() == 1)?;
+        Some(id_parts.iter().zip(value_parts))
+    }
+
     /// The parts of a concatenation of values for these ids, with the inputs of each, if any part has bags.
     fn parts(
         &self,
@@ -174,12 +236,7 @@ impl Finder<'_> {
         join: NodeId,
         skipped: &mut Vec<NodeId>,
     ) -> Option<Vec<(BagPart, Vec<Value>)>> {
-        let [id_parts, value_parts] = [ids.node, join].map(|id| {
-            let node = self.flow.node(id);
-            (node.op == Op::Pure(Concat { axis: 0 }.into())).then_some(&node.inputs)
-        });
-        let (id_parts, value_parts) =
-            id_parts.zip(value_parts).filter(|(a, b)| a.len() == b.len() && self.dims(ids).len() == 1)?;
+        let pairs = self.concatenated(ids, join)?;
         self.only_reader(join)?;
         let unflattened = |value: Value| match self.flow.node(value.node) {
             Node { op: Op::Pure(Pure::Reshape(_)), inputs, .. } if let [shaped] = inputs[..] => shaped,
@@ -204,7 +261,7 @@ impl Finder<'_> {
                 vec![segments.unwrap_or(ids), pooled],
             )
         };
-        let parts = id_parts.iter().zip(value_parts).map(part).collect();
+        let parts = pairs.map(part).collect();
         (!skipped.is_empty()).then_some(parts)
     }
 

@@ -3,16 +3,19 @@
 
 mod bags;
 mod chain;
+mod crossing;
 mod in_transit;
 mod layout;
 mod narrow;
+mod selections;
 mod sharded;
 mod ship;
 mod simplify;
 mod sink;
 mod sizes;
 
-pub(crate) use bags::{Bagging, Baggings};
+pub(crate) use bags::{Bagging, Baggings, Section};
+pub(crate) use crossing::distinct_rows;
 pub(crate) use layout::Layout;
 use rustc_hash::FxHashMap;
 pub(crate) use sharded::Distribution;

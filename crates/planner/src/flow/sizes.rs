@@ -6,6 +6,8 @@ use stepwise_graph::ops::Cell;
 use stepwise_graph::{Dim, Graph, Node, NodeId, Op, Pure, Step, Value};
 use stepwise_tensor::{DType, Shape};
 
+use super::selections::Selection;
+
 /// The guess for a fed length, in each replica.
 const FED_LENGTH: usize = 64;
 /// The guess for the ids in a bag that a dataset has.
@@ -27,6 +29,16 @@ impl Sizes {
         for length in graph.nodes().iter().filter_map(|node| mask_length(graph, node)) {
             *masks.entry(length).or_default() += 1;
         }
+        // The positions by which ids are picked for each range of a table, and how many ranges each vector of ids has.
+        let (mut picks, mut ranges) = (BTreeMap::new(), BTreeMap::<Value, usize>::new());
+        for (id, node) in graph.ids().zip(graph.nodes()) {
+            if let Some(Selection { source, .. }) = Selection::of(graph.nodes(), id.into())
+                && let (Op::Pure(Pure::Gather(_)), [_, positions]) = (&node.op, &node.inputs[..])
+            {
+                picks.insert(positions.node, source);
+                *ranges.entry(source).or_default() += 1;
+            }
+        }
         let mut sizes = Self(Vec::with_capacity(graph.nodes().len()));
         for (id, node) in graph.ids().zip(graph.nodes()) {
             let length = |output: usize, (axis, dim): (usize, &Dim)| match *dim {
@@ -34,6 +46,9 @@ impl Sizes {
                 _ if let Some(shape) = fed.get(&id) => shape[axis].clamp(1, LONGEST_GUESS),
                 Dim::Of(value, axis) if value.node.index() < sizes.0.len() => {
                     sizes.shape(value)[usize::from(axis)]
+                }
+                _ if let Some(source) = picks.get(&id) => {
+                    sizes.shape(*source)[0].div_ceil(ranges[source].max(2))
                 }
                 _ => sizes
                     .guess(graph, node, (output, axis), replicas as usize, &masks)
@@ -79,6 +94,9 @@ impl Sizes {
                     .iter()
                     .flat_map(|it| (it.cell == Cell::Bag).then_some(BAG_LENGTH).into_iter().chain([1]));
                 read.dataset.batch_rows as usize * outputs.nth(output).unwrap_or(1)
+            }
+            Op::Pure(Pure::Reshape(_)) if node.outputs[0].dims.len() == 1 => {
+                self.shape(node.inputs[0]).iter().fold(1, |elements, &n| elements.saturating_mul(n))
             }
             Op::Split { .. } | Op::SplitBy => inherited / node.replicas.unwrap_or(1) as usize,
             Op::Join if axis == 0 => inherited.saturating_mul(gathered()),

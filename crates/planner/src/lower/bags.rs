@@ -5,18 +5,18 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_graph::ops::Cast;
-use stepwise_graph::{NodeId, Pure, Value, VariableRef};
-use stepwise_program::{Action, BagPart, BagSums, Place, Pooling};
+use stepwise_graph::{NodeId, Op, Pure, Value, VariableRef};
+use stepwise_program::{Action, BagPart, BagSums, Place, Pooling, TaskId};
 
-use super::Lowering;
 use super::exchange::{Exchange, ID_BYTES, Junction, count, sizes};
-use crate::flow::Bagging;
+use super::{LAYER_BYTES, Lowering};
+use crate::flow::{Bagging, Section};
 use crate::net::{Dispatch, Size, WireId, Wires, Work};
 
 /// A task that shares a junction's sums holds all of its rows, which may take only one part in this many of the task's free memory.
-const MEMORY_PARTS: u64 = 8;
+const MEMORY_PARTS: u64 = 3;
 
 /// The size of one of a replica's [`Action::Runs`].
 const RUN_BYTES: u64 = 2 * ID_BYTES;
@@ -27,6 +27,37 @@ pub(super) struct Pools {
     pub waiting: FxHashMap<NodeId, Vec<(Junction, Wires)>>,
     /// The runs of each vector of segment ids.
     runs: FxHashMap<WireId, WireId>,
+    /// Which of the current node's sections is being lowered.
+    pub section: usize,
+    /// The most bytes that the sums of one exchange take between machines.
+    pub most_crossing_bytes: u64,
+}
+
+impl<'a> Lowering<'a> {
+    fn section(&self) -> Option<&'a Section> {
+        self.flow.bags.section(self.node, self.pools.section)
+    }
+
+    /// The ids that are being exchanged.
+    pub(super) fn ids(&self) -> Value {
+        self.section().map_or_else(|| self.input(0), |section| section.ids)
+    }
+
+    /// How those ids fall into bags.
+    pub(super) fn bagging(&self) -> Option<Bagging> {
+        self.section().map(|section| section.bagging).or(self.flow.bags.of.get(&self.node).copied())
+    }
+
+    /// The shards that those ids can name.
+    pub(super) fn shards_named(&self, variable: VariableRef) -> Range<u32> {
+        self.section().map_or(0..self.homes(variable).len() as u32, |section| section.shards.clone())
+    }
+
+    /// The homes of those shards.
+    pub(super) fn homes_named(&self, variable: VariableRef) -> &'a [TaskId] {
+        let Range { start, end } = self.shards_named(variable);
+        &self.placement.homes[variable.index()][start as usize..end as usize]
+    }
 }
 
 impl Lowering<'_> {
@@ -114,12 +145,13 @@ impl Lowering<'_> {
         let inputs: Wires =
             [map].into_iter().chain(sources.iter().flat_map(|lane| &own[lane.index])).copied().collect();
         let arrivals = exchange.arrivals.values().map(|lane| lane.index);
-        let parts: Vec<(Range<usize>, Place)> =
-            if matches!(place, Place::Task(_)) && targets.iter().map(|lane| lane.index).eq(arrivals) {
-                self.homes(variable).enumerate().map(|(shard, home)| (shard..shard + 1, home)).collect()
-            } else {
-                vec![(0..targets.len(), *place)]
-            };
+        let parts: Vec<(Range<usize>, Place)> = if matches!(place, Place::Task(_))
+            && targets.iter().map(|lane| lane.index).eq(arrivals)
+        {
+            (0..).zip(self.homes_named(variable)).map(|(at, &home)| (at..at + 1, Place::Task(home))).collect()
+        } else {
+            vec![(0..targets.len(), *place)]
+        };
         for lane in sources.iter().filter(|lane| lane.dispatch == Dispatch::Apart) {
             self.net.set_dispatch(own[lane.index][own[lane.index].len() - 1], lane.dispatch);
         }
@@ -130,13 +162,49 @@ impl Lowering<'_> {
                 leaves: sources.iter().map(|lane| lane.first_replica).collect(),
                 row: flow.graph.variable(variable).row_shape().into(),
                 targets: part.start as u32..part.end as u32,
-                bags: flow.bags.of[&self.node].kind(),
+                bags: self.bagging().expect("it has bags").kind(),
             }));
             let work =
                 Work { seconds: flow.costs.pool(ids, row_bytes), ..self.work(action, place, inputs.clone()) };
             self.push(work, sizes(&targets[part], row_bytes), true)
         };
         parts.into_iter().flat_map(combine).collect()
+    }
+
+    /// If many sums cross between machines, each table's travel alone, and straight to each machine that wants them. A link can then
+    /// carry one table's sums for the next step while it brings another's gradients.
+    pub(super) fn send_tables_apart(&mut self) {
+        if self.pools.most_crossing_bytes >= LAYER_BYTES {
+            let nodes = self.nodes_of_tables();
+            self.net
+                .wires
+                .iter_mut()
+                .filter(|it| nodes.contains(&it.node))
+                .for_each(|it| it.dispatch = Dispatch::Apart);
+            self.net.large_nodes.extend(nodes);
+        }
+    }
+
+    /// The nodes whose tensors are the replicas' sums of bags or their gradients of rows.
+    fn nodes_of_tables(&self) -> FxHashSet<NodeId> {
+        let (flow, mut nodes) = (self.flow, FxHashSet::default());
+        for &sums in flow.bags.lookups.keys() {
+            nodes.extend(
+                flow.readers(sums).iter().filter(|&&reader| flow.is_narrowing(reader)).chain([&sums]),
+            );
+        }
+        let before = |&id: &NodeId| {
+            let node = flow.node(id);
+            matches!(node.op, Op::Pure(Pure::Cast(_) | Pure::ExpandDims(_) | Pure::Reshape(_)))
+                .then(|| node.inputs[0].node)
+        };
+        for (id, node) in flow.nodes().filter(|(_, node)| matches!(node.op, Op::SumRows { .. })) {
+            let sections = flow.bags.sections.get(&id).into_iter().flatten().map(|it| it.bagging.pooled);
+            for gradient in sections.chain([flow.bags.of.get(&id).map_or(node.inputs[1], |it| it.pooled)]) {
+                nodes.extend(std::iter::successors(Some(gradient.node), before));
+            }
+        }
+        nodes
     }
 
     /// Lowers the current node, which is one of the [`joins`](crate::flow::Baggings::joins).

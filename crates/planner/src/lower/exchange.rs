@@ -12,7 +12,7 @@ use stepwise_program::{Action, Homes, MachineId, Place, Routing};
 use super::Lowering;
 use super::relays::Ends;
 use crate::fan::{even_parts, local_subtrees};
-use crate::flow::Layout;
+use crate::flow::{Layout, distinct_rows};
 use crate::net::{Dispatch, Size, WireId, Wires};
 
 /// The size of a row's id, when the size of a transfer is estimated.
@@ -21,7 +21,7 @@ pub(super) const ID_BYTES: u64 = 8;
 pub(super) const DISTINCT_SHARE: f64 = 0.65;
 
 /// The exchanges built so far, by their ids, whether those are keys, who has them, and the shards at the other end.
-pub(super) type Exchanges = FxHashMap<(Value, bool, Sources, Sharding, Homes), Rc<Exchange>>;
+pub(super) type Exchanges = FxHashMap<(Value, bool, Sources, Sharding, Homes, Range<u32>), Rc<Exchange>>;
 
 /// Who has the ids of an exchange.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -87,9 +87,17 @@ impl Lowering<'_> {
         if self.flow.is_dealt_on_shards(self.node) {
             return self.sum_dealt_rows(variable);
         }
-        let exchange = self.exchange(variable);
-        let sums = self.combine_forward(&exchange, variable);
-        exchange.arrivals.values().map(|lane| Wires::from_slice(&[lane.ids, sums[lane.index]])).collect()
+        let mut pieces = Vec::new();
+        for section in 0..self.flow.bags.sections.get(&self.node).map_or(1, Vec::len) {
+            self.pools.section = section;
+            let exchange = self.exchange(variable);
+            let sums = self.combine_forward(&exchange, variable);
+            pieces.extend(
+                exchange.arrivals.values().map(|lane| Wires::from_slice(&[lane.ids, sums[lane.index]])),
+            );
+        }
+        self.pools.section = 0;
+        pieces
     }
 
     /// Outside replicas a row's terms add in order of position, so none may be summed before its shard has them all.
@@ -127,7 +135,7 @@ impl Lowering<'_> {
 
     /// The sums of the current node's values on every lane.
     pub(super) fn combine_forward(&mut self, exchange: &Exchange, variable: VariableRef) -> Vec<WireId> {
-        let pooled = self.flow.bags.of.get(&self.node).map(|&bagging| self.pooled_values(bagging));
+        let pooled = self.bagging().map(|bagging| self.pooled_values(bagging));
         let mut sums = if pooled.is_some() { Vec::new() } else { self.exchanged(self.input(1)) };
         let row_bytes = self.exchanged_bytes(variable);
         sums.resize(exchange.lanes, WireId(0));
@@ -193,9 +201,10 @@ impl Lowering<'_> {
 
     /// The exchange for the current node's ids.
     pub(super) fn exchange(&mut self, variable: VariableRef) -> Rc<Exchange> {
-        let (ids, homes) = (self.input(0), &self.placement.homes[variable.index()]);
+        let (ids, homes) = (self.ids(), &self.placement.homes[variable.index()]);
         let sharding = self.flow.graph.variables()[variable.index()].sharding();
-        let key = (ids, self.is_by_key(), self.sources(), sharding, homes.clone());
+        let key =
+            (ids, self.is_by_key(), self.sources(), sharding, homes.clone(), self.shards_named(variable));
         if let Some(exchange) = self.exchanges.get(&key) {
             return exchange.clone();
         }
@@ -217,11 +226,11 @@ impl Lowering<'_> {
         exchange
     }
 
-    /// The machines that hold a variable's shards, in order.
+    /// The machines that hold those of a variable's shards which the current ids can name, in order.
     pub(super) fn holdings(&self, variable: VariableRef) -> Vec<Holding> {
         let mut holdings: BTreeMap<MachineId, Vec<u32>> = BTreeMap::new();
-        for (home, shard) in self.homes(variable).zip(0..) {
-            holdings.entry(home.machine()).or_default().push(shard);
+        for (home, shard) in self.homes_named(variable).iter().zip(self.shards_named(variable)) {
+            holdings.entry(home.machine).or_default().push(shard);
         }
         holdings.into_iter().collect()
     }
@@ -274,7 +283,7 @@ impl<'l, 'a> Builder<'l, 'a> {
 
     /// Adds a source for the current node's ids in each replica, or on each shard that has a piece of them.
     pub fn sources(&mut self) -> Vec<Lane> {
-        let (flow, ids) = (self.lowering.flow, self.lowering.input(0));
+        let (flow, ids) = (self.lowering.flow, self.lowering.ids());
         let count = flow.bytes(ids) / flow.type_of(ids).dtype.size() as u64;
         let wires = self.lowering.exchanged(ids);
         let is_divided = matches!(self.lowering.sources(), Sources::Shards(_));
@@ -389,6 +398,12 @@ impl<'l, 'a> Builder<'l, 'a> {
     /// Adds a junction, and gives the lane to each set of shards.
     pub fn route(&mut self, sources: &[Lane], place: Place, targets: &[Vec<u32>]) -> Vec<Lane> {
         let distinct = count(sources) as f64 * if sources.len() > 1 { DISTINCT_SHARE } else { 1.0 };
+        let is_of_bags = sources[0].is_replica && self.lowering.bagging().is_some();
+        let distinct = if is_of_bags {
+            distinct_rows(count(sources) as f64, self.sharding.rows as f64)
+        } else {
+            distinct
+        };
         let (action, counts) = (Action::Route(self.routing(targets)), self.counts(distinct, targets));
         self.junction(action, place, sources.iter().map(|lane| lane.ids).collect(), sources, counts)
     }

@@ -5,6 +5,7 @@ mod bags;
 mod delegate;
 mod exchange;
 mod gather;
+mod halves;
 mod keys;
 mod listed_rows;
 mod owners;
@@ -86,13 +87,18 @@ pub(crate) fn lower(
         let value = lowering.whole(fetch, root);
         lowering.net.push(Work::new(Action::Fetch(position), root, [value], fetch.node), [], false);
     }
-    for (id, node) in flow.nodes().filter(|(_, node)| matches!(node.op, Op::Read(_) | Op::ReplicaSum)) {
-        if flow.bytes(id.into()) >= LAYER_BYTES {
+    halves::convert_at_the_far_end(flow, &mut lowering.net);
+    for (id, node) in flow.nodes() {
+        let is_rounded = flow.is_narrowing(id) && node.replicas.is_none();
+        if (is_rounded || matches!(node.op, Op::Read(_) | Op::ReplicaSum))
+            && flow.bytes(id.into()) >= LAYER_BYTES
+        {
             lowering.net.large_nodes.extend(node.inputs.iter().map(|term| term.node).chain([id]));
         }
     }
     lowering.net.bypasses = flow.nodes().map(|(id, _)| id).filter(|&id| flow.has_bypass(id)).collect();
     lowering.net.overlap = flow.overlap;
+    lowering.send_tables_apart();
     lowering.net
 }
 

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use stepwise_graph::Op;
+use stepwise_graph::{NodeId, Op};
 use stepwise_program::{Place, TaskId};
 
-use super::exchange::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Lane, count};
+use super::exchange::{Builder, Exchange, Lane, count};
 use crate::flow::{Flow, Layout};
 use crate::net::Dispatch;
 use crate::place::{Placement, row_bytes};
@@ -64,7 +64,12 @@ impl Builder<'_, '_> {
             [(machine, _)] if tasks.iter().all(|task| task.machine == machine) => {
                 self.is_one_of_many(&sources, suits_tasks)
             }
-            [_] => self.pooling_saves_bytes(&sources, tasks),
+            [_] => pooling_saves_bytes(
+                self.lowering.flow,
+                self.lowering.node,
+                self.lowering.pools.section,
+                tasks,
+            ),
             _ => false,
         };
         if suits_holder {
@@ -82,7 +87,7 @@ impl Builder<'_, '_> {
     fn is_one_of_many(&self, sources: &[Lane], suits_tasks: bool) -> bool {
         let (flow, load, ids) = (self.lowering.flow, &self.lowering.load, count(sources));
         let seconds = flow.costs.exchange(ids, self.row_bytes);
-        if flow.bags.of.contains_key(&self.lowering.node) {
+        if self.lowering.bagging().is_some() {
             // Bags are summed on other tasks if they are many, so only the routing must be quick.
             return !suits_tasks || ids as f64 * flow.costs.row_seconds <= ROUTING_SHARE * load.core_seconds;
         }
@@ -91,32 +96,24 @@ impl Builder<'_, '_> {
             && (!suits_tasks || seconds <= ROUTING_SHARE * load.core_seconds)
     }
 
-    /// Whether all the ids and the bags' sums are fewer bytes than each machine's distinct ids and their rows.
-    fn pooling_saves_bytes(&self, sources: &[Lane], tasks: &[TaskId]) -> bool {
-        let flow = self.lowering.flow;
-        let Some(bagging) = flow.bags.of.get(&self.lowering.node) else { return false };
-        let machines = tasks.chunk_by(|a, b| a.machine == b.machine).count();
-        let most = flow.graph.variable(self.variable).sharding().rows as f64 * machines as f64;
-        let distinct = most.min(count(sources) as f64 * DISTINCT_SHARE);
-        let one_way = [self.lowering.input(0)]
-            .into_iter()
-            .chain(bagging.weights)
-            .map(|value| flow.bytes(value))
-            .sum::<u64>();
-        let pooled = (one_way + 2 * flow.bytes(bagging.pooled)) as f64 * sources.len() as f64;
-        pooled < distinct * (ID_BYTES as f64 + 2.0 * self.row_bytes as f64)
-    }
-
     /// One junction for all the sources, on a task that holds a shard. Each table's is on another.
     fn route_on_holder(mut self, mut sources: Vec<Lane>, tasks: &[TaskId]) -> Exchange {
-        let (homes, holdings) =
-            (&self.lowering.placement.homes[self.variable.index()], self.holdings.clone());
+        let (homes, holdings) = (self.lowering.homes_named(self.variable), self.holdings.clone());
         let router = homes[self.lowering.exchanges.len() % homes.len()];
         // Between machines, that would cost more frames.
         if tasks.iter().all(|task| task.machine == router.machine) {
             sources.iter_mut().for_each(|lane| lane.dispatch = Dispatch::Apart);
+        } else if let Some(bagging) = self.lowering.bagging() {
+            let bytes = self.lowering.flow.bytes(bagging.pooled).saturating_mul(tasks.len() as u64);
+            self.lowering.pools.most_crossing_bytes = self.lowering.pools.most_crossing_bytes.max(bytes);
         }
         self.hand_to_shards(&sources, Place::Task(router), &holdings[0].1);
         self.finish()
     }
+}
+
+/// Whether all of a node's ids and its bags' sums are fewer bytes than the distinct ids and rows of each machine of these tasks.
+pub(super) fn pooling_saves_bytes(flow: &Flow, id: NodeId, section: usize, tasks: &[TaskId]) -> bool {
+    let machines = tasks.chunk_by(|a, b| a.machine == b.machine).count();
+    flow.crossing(id, section, tasks.len().div_ceil(machines)).is_some_and(|it| it.pooled < it.distinct)
 }

@@ -78,7 +78,8 @@ impl Builder<'_, '_> {
     /// The shards of each task that holds any.
     fn holders(&self) -> BTreeMap<TaskId, Vec<u32>> {
         let mut holders: BTreeMap<TaskId, Vec<u32>> = BTreeMap::new();
-        for (&home, shard) in self.lowering.placement.homes[self.variable.index()].iter().zip(0..) {
+        let homes = self.lowering.homes_named(self.variable);
+        for (&home, shard) in homes.iter().zip(self.lowering.shards_named(self.variable)) {
             holders.entry(home).or_default().push(shard);
         }
         holders

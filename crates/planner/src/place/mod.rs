@@ -27,6 +27,7 @@ pub(crate) use shards::{row_bytes, shard_bytes};
 use singles::Setting;
 use stepwise_graph::{GraphError, Origin};
 use stepwise_program::{Homes, MachineId, Placer, TaskId};
+pub use tables::crowded_share;
 
 use crate::Cluster;
 use crate::flow::Flow;

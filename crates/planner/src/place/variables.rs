@@ -8,7 +8,7 @@ use stepwise_program::{Homes, TaskId};
 use super::Room;
 use super::affinity::Affinity;
 use super::constraints::{Allowed, Anchor, Constraints, NOT_NEAR};
-use super::shards::{fill, shard_bytes};
+use super::shards::{fill, row_bytes, shard_bytes};
 use super::tables::Tables;
 use crate::flow::{Flow, Layout};
 
@@ -30,8 +30,10 @@ pub(super) fn place(
         }
     }
     let allowed = allowed_tasks(flow, room, constraints, homes)?;
-    let mut home_chooser =
-        HomeChooser { flow, room, allowed, homes: homes.to_vec(), pack: None, tables: Tables::new(flow) };
+    let new = variables.iter().zip(homes).filter(|(_, homes)| homes.is_none());
+    let tables =
+        Tables::new(flow, room, new.map(|(it, _)| row_bytes(it) as f64 * it.sharding().rows as f64).sum());
+    let mut home_chooser = HomeChooser { flow, room, allowed, homes: homes.to_vec(), pack: None, tables };
     let mut families: Vec<&Vec<VariableRef>> = affinity.families.iter().collect();
     // Those that already have a home start the pack. Then the largest go first, while there is room.
     families.sort_by_key(|family| {

@@ -1,13 +1,14 @@
 //! Lookups whose rows are summed in bags.
 
-use stepwise_graph::ops::{BinaryOp, ReduceOp, SegmentSum, UnaryOp};
+use stepwise_graph::ops::{Arange, BinaryOp, Cast, Gather, ReduceOp, Repeat, SegmentSum, UnaryOp, Widen};
 use stepwise_graph::serial::Interpreter;
-use stepwise_graph::{Context, Gradient, Initializer, Op, Step, UpdateKind};
+use stepwise_graph::{Context, Gradient, Initializer, Op, Sharding, Step, UpdateKind, Value, VariableRef};
 use stepwise_planner::{Cluster, Plan};
 use stepwise_program::{Action, MachineId, Place, Placer};
 use stepwise_tensor::{DType, Tensor, kernels};
 
 use crate::equivalence::{odd_costs, random_cluster, seeds};
+use crate::models::adagrad;
 use crate::patch::Planned;
 use crate::pipeline::Pipeline;
 use crate::random_graph::Rng;
@@ -30,6 +31,10 @@ struct Model {
     reduce: Option<ReduceOp>,
     is_weighted: bool,
     is_copied: bool,
+    /// Whether the sums, their gradients and a dense weight cross as bfloat16.
+    is_halved: bool,
+    /// The row at which the second part begins, if each bag is summed in two.
+    cut: Option<i64>,
 }
 
 impl Model {
@@ -43,6 +48,8 @@ impl Model {
         reduce: Some(ReduceOp::Sum),
         is_weighted: false,
         is_copied: false,
+        is_halved: false,
+        cut: None,
     };
 
     fn random(rng: &mut Rng) -> Self {
@@ -56,6 +63,8 @@ impl Model {
             reduce: rng.pick(&[None, None, Some(ReduceOp::Sum), Some(ReduceOp::Mean)]),
             is_weighted: rng.below(3) == 0,
             is_copied: false,
+            is_halved: false,
+            cut: None,
         }
     }
 
@@ -85,12 +94,26 @@ impl Model {
             });
             let init = Initializer::Uniform { low: -1.0, high: 1.0, seed, zero_row: Some(1) };
             let table = s.declare(&format!("table {seed}"), self.dtype, &self.shape, self.shards, init);
-            let rows = s.add(Op::Lookup(table), &[ids]);
-            let rows = if self.is_weighted { s.op(BinaryOp::Mul, &[rows, weights]) } else { rows };
-            let sums = match self.reduce {
-                Some(op) => s.reduce(op, rows, &[1], false),
-                None => s.op(SegmentSum { segments: Some(self.bags[0]) }, &[rows, segments]),
+            let mut sums = match self.cut {
+                None => self.sum(&mut s, table, [ids, segments, weights]),
+                Some(cut) => {
+                    let parts = [BinaryOp::Lt, BinaryOp::Ge].map(|side| {
+                        let own = self.positions(&mut s, ids, side, cut);
+                        let picked =
+                            [ids, segments, weights].map(|all| s.op(Gather { axis: 0 }, &[all, own]));
+                        self.sum(&mut s, table, picked)
+                    });
+                    s.op(BinaryOp::Add, &parts)
+                }
             };
+            let scale = self.is_halved.then(|| s.variable(&format!("scale {seed}"), &self.shape[1..], 1));
+            if let Some(scale) = scale {
+                let (read, index) =
+                    (s.read(scale), s.add(Op::ReplicaIndex { replicas: self.replicas as u32 }, &[]));
+                let rounded = s.op(Cast { dtype: DType::BF16 }, &[read]);
+                let seen = s.op(Widen {}, &[rounded, index]);
+                sums = s.op(BinaryOp::Mul, &[sums, seen]);
+            }
             let sines = s.op(UnaryOp::Sin, &[sums]);
             let all = s.add(Op::Join, &[sines]);
             let (loss, read) = (s.reduce(ReduceOp::Sum, all, &[0, 1], false), s.read(table));
@@ -99,9 +122,39 @@ impl Model {
             {
                 s.update(table, UpdateKind::ScatterAdd, &[ids, values]);
             }
+            if let Some(scale) = scale {
+                let read = s.read(scale);
+                let gradient = s.graph.gradients(loss, &[read], Context::default()).unwrap()[0];
+                adagrad(&mut s, scale, gradient);
+            }
             fetches.push(all);
         }
         s.step(&fetches)
+    }
+
+    fn sum(self, s: &mut Sketch, table: VariableRef, [ids, segments, weights]: [Value; 3]) -> Value {
+        let rows = s.add(Op::Lookup(table), &[ids]);
+        let rows = if self.is_weighted { s.op(BinaryOp::Mul, &[rows, weights]) } else { rows };
+        let sums = match self.reduce {
+            Some(op) => s.reduce(op, rows, &[1], false),
+            None => s.op(SegmentSum { segments: Some(self.bags[0]) }, &[rows, segments]),
+        };
+        if !self.is_halved {
+            return sums;
+        }
+        let rounded = s.op(Cast { dtype: DType::BF16 }, &[sums]);
+        s.op(Widen {}, &[rounded])
+    }
+
+    /// Those of the ids that are on one side of a row.
+    fn positions(self, s: &mut Sketch, ids: Value, side: BinaryOp, row: i64) -> Value {
+        let (row, all) = (
+            s.constant(Tensor::scalar(row)),
+            s.op(Arange { length: Some(self.bags[0] * self.bags[1]) }, &[]),
+        );
+        let mask = s.op(side, &[ids, row]);
+        let counts = s.op(Cast { dtype: DType::I64 }, &[mask]);
+        s.op(Repeat {}, &[all, counts])
     }
 
     /// Segments come in runs, in no order, and some weights are negative.
@@ -225,4 +278,45 @@ fn on_one_machine_the_holders_of_many_tables_route_their_ids() {
     let step = Model { tables: 40, shape: [1000, 32], bags: [256, 1], ..Model::LONG_BAGS }.step();
     let routers = places_of(&plan(&step, &one_machine(4, 8)).0, "route ids");
     assert!(routers.len() == 4 && routers.iter().all(|it| matches!(it, Place::Task(_))), "{routers:?}");
+}
+
+#[test]
+fn bags_in_parts_and_in_sixteen_bits_equal_the_serial_run_even_after_a_patch() {
+    let mut patches = 0;
+    for seed in seeds(200) {
+        let mut rng = Rng(seed);
+        let model =
+            Model { dtype: DType::F32, is_copied: true, is_halved: seed % 3 > 0, ..Model::random(&mut rng) };
+        let last_shard = Sharding::even(model.shape[0], model.shards).range(model.shards - 1);
+        let cut = rng.pick(&[None, Some(3), Some(last_shard.start as i64), Some(last_shard.start as i64)]);
+        let model = Model { cut, reduce: model.reduce.filter(|_| cut.is_none()), ..model };
+        println!("seed {seed}, {model:?}");
+        let placer = rng.pick(&[Placer::Cost, Placer::Random(seed)]);
+        let mut planned = Planned::new(model.step(), cluster(6, 12, 2), placer, &odd_costs(&mut rng));
+        let lost = planned.homes[0][0].machine;
+        patches += usize::from(seed % 2 == 0 && planned.lose(&[lost.0]).is_some());
+        let requests = Vec::from_iter((0..6).map(|_| (0, model.feeds(&planned.step, &mut rng))));
+        Pipeline::new(&planned.step, &[planned.plan], &planned.homes).run(
+            &requests,
+            16,
+            Vec::new(),
+            &mut rng,
+        );
+    }
+    assert!(patches > 20, "only {patches} patches");
+}
+
+#[test]
+fn each_part_of_a_table_has_a_machine_even_if_memory_is_short() {
+    let model = Model {
+        tables: 2,
+        shape: [10_000_000, 64],
+        shards: 4,
+        reduce: None,
+        cut: Some(5_000_000),
+        ..Model::LONG_BAGS
+    };
+    let (plan, homes) = plan(&model.step(), &cluster(8, 8, 2));
+    assert_eq!(Vec::from_iter(homes.iter().flatten().map(|home| home.machine.0)), [0, 0, 1, 1, 2, 2, 3, 3]);
+    assert!(places_of(&plan, "pool rows").iter().all(|place| place.machine().0 < 4));
 }

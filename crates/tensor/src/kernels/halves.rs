@@ -10,14 +10,15 @@ use super::random::hash;
 use crate::DType;
 
 macro_rules! halves {
-    ($($type:ty),*) => {$(
+    ($($type:ty: $plus:expr),*) => {$(
         impl Number for $type {
             const ZERO: Self = Self::ZERO;
             const ONE: Self = Self::ONE;
             const LEAST: Self = Self::NEG_INFINITY;
             const GREATEST: Self = Self::INFINITY;
 
-            fn plus(self, other: Self) -> Self { self + other }
+            #[inline(always)]
+            fn plus(self, other: Self) -> Self { $plus(self, other) }
             fn minus(self, other: Self) -> Self { self - other }
             fn times(self, other: Self) -> Self { self * other }
             fn sort_key(self) -> u64 { self.to_f32().sort_key() }
@@ -28,7 +29,15 @@ macro_rules! halves {
         }
     )*};
 }
-halves!(f16, bf16);
+halves!(f16: std::ops::Add::add, bf16: add_bfloat16);
+
+/// `a + b`, with no branch to keep a loop from being vectorized. A sum that is NaN has no low bits, so rounding leaves it one.
+#[inline(always)]
+fn add_bfloat16(a: bf16, b: bf16) -> bf16 {
+    let widened = |x: bf16| f32::from_bits(u32::from(x.to_bits()) << 16);
+    let sum = (widened(a) + widened(b)).to_bits();
+    bf16::from_bits((sum.wrapping_add(0x7FFF + (sum >> 16 & 1)) >> 16) as u16)
+}
 
 /// The cast between float32 and a 16-bit type, if these are such. It rounds to the nearest, and ties to even.
 pub(super) fn loop_of_cast(from: DType, to: DType) -> Option<EachLoop> {
@@ -79,5 +88,20 @@ pub(super) fn dither_to_float16(x: f32, key: f32) -> f32 {
         small
     } else {
         keep_digits(x, noise, f16::MANTISSA_DIGITS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bfloat16_sums_are_rounded_to_the_nearest() {
+        let specials = [bf16::INFINITY, bf16::NEG_INFINITY, bf16::MAX, bf16::NEG_ZERO];
+        for a in (0..=u16::MAX).step_by(257).map(bf16::from_bits).chain(specials) {
+            for b in (0..=u16::MAX).map(bf16::from_bits) {
+                assert_eq!(a.plus(b).canonical().to_bits(), (a + b).canonical().to_bits());
+            }
+        }
     }
 }

@@ -6,14 +6,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use stepwise_planner::crowded_share;
 use stepwise_program::TaskId;
 use stepwise_protocol::VariableId;
 use stepwise_protocol::coverage::count_work;
 
 /// Nothing smaller is moved for the sake of memory.
 const LEAST_LEVELLED_BYTES: u64 = 8 << 20;
-/// A task is crowded once shards take this share of its memory.
-const CROWDED: f64 = 0.5;
 /// How many of the emptiest tasks are tried for a copy. Its zone or its other copy may rule some out.
 const MOST_TRIED: usize = 64;
 
@@ -154,7 +153,7 @@ impl<'a> Leveller<'a> {
             targets.pop_first();
             let (source, target) = (self.hosts[&from], self.hosts[&to]);
             let fits = unit.bytes <= target.room
-                && target.fullness_with(unit.bytes) <= source.fullness().max(CROWDED.to_bits());
+                && target.fullness_with(unit.bytes) <= source.fullness().max(crowded_share(0.0).to_bits());
             if fits && counts.get(&to).is_none_or(|&count| count == least) {
                 homes.entry(from).and_modify(|units| _ = units.pop());
                 shift_count(&mut counts, &mut sources, from, to);
@@ -215,7 +214,7 @@ impl<'a> Leveller<'a> {
         let (mut moved, mut moved_bytes) = (BTreeSet::new(), 0);
         while let Some((Reverse(fullness), from)) = sources.pop_first() {
             let Some((group, unit)) = copies.get_mut(&from).and_then(Vec::pop) else { continue };
-            let (is_home, is_crowded) = (from == unit.home, fullness > CROWDED.to_bits());
+            let (is_home, is_crowded) = (from == unit.home, fullness > crowded_share(mean).to_bits());
             let homes_on = |task| homes.get(&(group.variables[0], task)).copied().unwrap_or(0);
             let target = self.emptiest.iter().take(MOST_TRIED).map(|&(_, to)| to).find(|&to| {
                 (is_crowded || !is_for_crowded_only && behind.contains(&to))

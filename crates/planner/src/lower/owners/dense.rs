@@ -5,20 +5,22 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use stepwise_graph::{NodeId, VariableRef};
+use stepwise_graph::{NodeId, Op, VariableRef};
 use stepwise_program::{Action, MachineId, Place, Register, ShardRef};
 
 use super::nest::{Nest, NestNode};
-use super::ownable::{Family, Rows};
+use super::ownable::{Family, Rows, served_variable};
 use super::{Division, Member, Owned, Team};
 use crate::fan::aligned_groups;
 use crate::lower::Lowering;
-use crate::net::{Dispatch, Size, WireId, Wires};
+use crate::net::{Dispatch, Size, Wire, WireId, Wires};
 
 /// Each stripe costs every machine a tensor in and a tensor out, so a small variable has few.
 const LEAST_STRIPE_BYTES: u64 = 1 << 10;
 /// Nor is a stripe much smaller than one part in this many of all that its owner has.
 const MOST_STRIPES_FOR_AN_OWNER: u64 = 4;
+/// But a stripe of this size is always worth its costs, so large variables load all owners' links alike.
+const AMPLE_STRIPE_BYTES: u64 = 32 << 10;
 /// An owner adds the terms of about this many machines at a time.
 const TERMS_AT_ONCE: usize = 8;
 /// It waits for all of them if they are smaller than this.
@@ -35,7 +37,8 @@ impl Stripes {
     /// `next_owner` is where the last small family ended, so that they do not all burden the first owners.
     fn new(nest: Rc<Nest>, rows: usize, bytes: u64, share_bytes: u64, next_owner: &mut usize) -> Self {
         let owners = nest.owners().len();
-        let least_bytes = LEAST_STRIPE_BYTES.max(share_bytes / MOST_STRIPES_FOR_AN_OWNER);
+        let least_bytes =
+            (share_bytes / MOST_STRIPES_FOR_AN_OWNER).clamp(LEAST_STRIPE_BYTES, AMPLE_STRIPE_BYTES);
         let stripes = ((bytes / least_bytes) as usize).clamp(1, owners.min(rows));
         let first = if *next_owner + stripes <= owners { *next_owner } else { 0 };
         if stripes < owners {
@@ -102,8 +105,21 @@ impl Lowering<'_> {
         }
         for &read in &family.served {
             self.node = read;
-            let variable = self.flow.node(read).op.variable().expect("it reads a variable");
-            self.all_gather(&stripes, &team.variables[&variable].before, read);
+            let mut kept = team.variables[&served_variable(self.flow, read)].before.clone();
+            if let Op::Pure(rounding) = &self.flow.node(read).op {
+                for stripe in &mut kept {
+                    let (action, Wire { place, size, .. }) =
+                        (Action::Compute(rounding.clone()), *self.net.wire(*stripe));
+                    *stripe = self.emit_pass(
+                        action,
+                        place,
+                        Wires::from_slice(&[*stripe]),
+                        &[Size::of(size.bytes / 2)],
+                        0,
+                    )[0];
+                }
+            }
+            self.all_gather(&stripes, &kept, read);
         }
         team
     }

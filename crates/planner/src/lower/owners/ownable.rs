@@ -9,6 +9,7 @@ use stepwise_program::{ExchangeForm, MachineId, TaskId};
 use super::nest::{Nest, count_machines};
 use crate::flow::{Flow, Layout};
 use crate::lower::relays::Ends;
+use crate::lower::routers::pooling_saves_bytes;
 use crate::place::Placement;
 
 /// The most variables that a plan's description names.
@@ -32,7 +33,7 @@ pub(super) struct Family {
     pub variables: BTreeMap<VariableRef, NodeId>,
     /// The nodes that owners repeat: sums, reads, operations and updates.
     pub nodes: BTreeSet<NodeId>,
-    /// The replicas' lookups, or the reads of whole variables that they use.
+    /// The replicas' lookups, or the reads of whole variables that they use, or what rounds those to 16 bits.
     pub served: Vec<NodeId>,
 }
 
@@ -124,7 +125,7 @@ impl Ownable {
             ExchangeForm::Flat => ("replicas", "flat"),
             ExchangeForm::Nested => ("replicas", "nested"),
         };
-        let variables: BTreeSet<_> = served.filter_map(|&id| flow.node(id).op.variable()).collect();
+        let variables: BTreeSet<_> = served.map(|&id| served_variable(flow, id)).collect();
         let named = variables
             .iter()
             .take(MOST_NAMED)
@@ -151,6 +152,11 @@ fn join(families: &mut Vec<Family>, new: Family) {
         }
         _ => {}
     }
+}
+
+/// The variable behind one of [`Family::served`].
+pub(super) fn served_variable(flow: &Flow, id: NodeId) -> VariableRef {
+    flow.node(id).op.variable().unwrap_or_else(|| served_variable(flow, flow.node(id).inputs[0].node))
 }
 
 fn sources<'a>(flow: &'a Flow, id: NodeId) -> impl Iterator<Item = NodeId> + 'a {
@@ -200,6 +206,15 @@ impl<'a> Finder<'a> {
         spread.iter().any(|task| task.machine != spread[0].machine).then_some(spread)
     }
 
+    /// Whether only the sums of a node's bags need cross between machines, where owners would send their rows.
+    fn is_pooled_beside_shards(&self, id: NodeId) -> bool {
+        let (flow, variable) = (self.flow, self.flow.node(id).op.variable().expect("it has ids"));
+        let homes = &self.placement.homes[variable.index()];
+        flow.bags.sections.contains_key(&id)
+            || homes.iter().all(|home| home.machine == homes[0].machine)
+                && self.spread(id).is_some_and(|spread| pooling_saves_bytes(flow, id, 0, spread))
+    }
+
     /// The family of the tables that are updated with the sums of `key`, if it is a `SumRows`.
     fn table(&self, key: NodeId) -> Option<Family> {
         let flow = self.flow;
@@ -207,7 +222,10 @@ impl<'a> Finder<'a> {
         let has_early_ids = |id: NodeId| {
             let node = flow.node(id);
             let ids = node.inputs[0].node;
-            node.after.is_empty() && self.is_early[ids.index()] && flow.layout(ids) == Layout::Replicated
+            !self.is_pooled_beside_shards(id)
+                && node.after.is_empty()
+                && self.is_early[ids.index()]
+                && flow.layout(ids) == Layout::Replicated
         };
         let spread = self.spread(key).filter(|_| has_early_ids(key))?.clone();
         let holders: BTreeSet<_> =
@@ -247,16 +265,27 @@ impl<'a> Finder<'a> {
         let flow = self.flow;
         let Op::Read(variable) = flow.node(read).op else { return None };
         let rows = self.striped[read.index()].filter(|_| flow.late_variables[variable.index()])?;
-        let mut replicated =
-            flow.readers(read).iter().filter(|&&reader| flow.layout(reader) == Layout::Replicated);
-        let spread = replicated.find_map(|&reader| self.spread(reader))?;
+        let served = flow
+            .readers(read)
+            .iter()
+            .copied()
+            .find(|&it| flow.is_narrowing(it) && self.replicas_of(it).is_some());
+        let served = served.filter(|_| self.replicas_of(read).is_none()).unwrap_or(read);
+        let spread = self.replicas_of(served)?;
         let is_sum = |id: NodeId| flow.node(id).op == Op::ReplicaSum;
         let is_inside = |id: NodeId| {
             self.striped[id.index()] == Some(rows) && (!is_sum(id) || self.spread(id) == Some(spread))
         };
         let (variables, nodes) = self.closure(&[read], is_inside);
-        let family = Family { spread: spread.clone(), rows, variables, nodes, served: vec![read] };
+        let family = Family { spread: spread.clone(), rows, variables, nodes, served: vec![served] };
         family.nodes.iter().any(|&id| is_sum(id)).then_some(family)
+    }
+
+    /// The tasks of the replicas that read an unreplicated node, if they are on several machines.
+    fn replicas_of(&self, id: NodeId) -> Option<&'a Arc<[TaskId]>> {
+        let is_replicated = |id: &NodeId| self.flow.layout(*id) == Layout::Replicated;
+        let mut readers = self.flow.readers(id).iter().copied().filter(is_replicated);
+        readers.find_map(|reader| self.spread(reader)).filter(|_| !is_replicated(&id))
     }
 
     /// All that owners need in order to update the variables that `reads` read: their updates, and as much of what
