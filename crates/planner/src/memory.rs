@@ -1,6 +1,7 @@
 //! Holds a plan to its tasks' memory.
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use stepwise_graph::ops::Ending;
 use stepwise_graph::{GraphError, NodeId, Op, UpdateKind};
 use stepwise_program::{Action, Place, TaskId};
 
@@ -123,7 +124,8 @@ fn peaks(flow: &Flow, net: &Net, order: &[u32]) -> Vec<(TaskId, Usage)> {
         let is_in_place = matches!(work.action, Some(Action::Read(_)))
             && !work.outputs().any(|wire| copied.contains(&wire));
         // A task spills an upload's rows to disk if it has no room for them.
-        let can_spill = matches!(work.action, Some(Action::ReadUpload(_)));
+        let can_spill = matches!(work.action, Some(Action::ReadUpload(_)))
+            || matches!(&work.action, Some(Action::InSlices(formula)) if formula.ending == Ending::Spilled);
         if !is_in_place && !can_spill {
             // Nothing is refused on a guess at a length.
             let certain = work.outputs().filter(|wire| is_certain[wire.index()]);

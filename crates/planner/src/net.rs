@@ -113,6 +113,7 @@ impl Work {
                     | TreeSum { .. }
                     | SumOf { .. }
                     | Combine { .. }
+                    | Action::InSlices(_)
                     | Action::Pool(_)
                     | Action::CombineBags(_)
             )

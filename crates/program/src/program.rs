@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stepwise_graph::ops::{Matmul, ShardedOp};
+use stepwise_graph::ops::{Formula, Matmul, ShardedOp};
 use stepwise_graph::{NodeId, Part, Pure, Sharding, UpdateKind, VariableRef};
 use stepwise_tensor::DType;
 
@@ -345,6 +345,8 @@ pub enum Action {
     },
     /// `() -> (ids, values)`: those of a shard's rows that are not blank, at the version that the launch names.
     ListRows(ShardRef),
+    /// `(its inputs) -> (what it ends with)`: see [`Formula::eval`].
+    InSlices(Box<Formula>),
 }
 
 impl Action {
@@ -396,6 +398,7 @@ impl Action {
             Self::RouteToOwners(_) => "route ids to owners",
             Self::Find => "find rows",
             Self::JoinBags { .. } => "join bags",
+            Self::InSlices(_) => "compute in slices",
             Self::Runs => "find bags",
             Self::Pool(_) => "pool rows",
             Self::CombineBags(_) => "combine bags",

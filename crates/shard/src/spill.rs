@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use stepwise_protocol::Version;
 use stepwise_protocol::coverage::Probe;
-use stepwise_tensor::{Result, Tensor, TensorError};
+use stepwise_tensor::{Result, Tensor, TensorError, sum};
 
 use super::past::{Overwritten, copy_row};
 use super::update::expect;
@@ -19,11 +19,13 @@ use super::{Shard, Write};
 /// How many rows go at a time, when nothing runs between slices.
 const ROWS_AT_ONCE: usize = 1 << 16;
 
-/// An assignment of rows that are on disk, part of the way through.
+/// A write of rows that are on disk, part of the way through.
 pub struct SpilledWrite {
     /// With none, it assigns the whole shard, and the file of new rows becomes that of the old ones.
     ids: Option<Tensor>,
     x: Tensor,
+    /// Whether it adds to the whole shard instead.
+    adds: bool,
     has_begun: bool,
     /// How many of `ids` have been written.
     done: usize,
@@ -32,7 +34,12 @@ pub struct SpilledWrite {
 impl SpilledWrite {
     /// Takes `x`, which is to be assigned to the rows with these `ids`, or with none to the whole shard.
     pub fn new(ids: Option<Tensor>, x: &mut Tensor) -> Self {
-        Self { ids, x: std::mem::replace(x, Tensor::scalar(0u8)), has_begun: false, done: 0 }
+        Self { ids, x: std::mem::replace(x, Tensor::scalar(0u8)), adds: false, has_begun: false, done: 0 }
+    }
+
+    /// Takes `x`, which is to be added to the whole shard.
+    pub fn adding(x: &mut Tensor) -> Self {
+        Self { adds: true, ..Self::new(None, x) }
     }
 }
 
@@ -109,6 +116,9 @@ impl Shard {
             let end = all.min(*rows + most);
             let span = *rows * width..end * width;
             let on_disk = &mut old.bytes_mut()[span.clone()];
+            if write.adds {
+                sum::add_bytes(self.value.dtype(), on_disk, &self.value.bytes()[span.clone()]);
+            }
             match write.ids {
                 Some(_) => on_disk.copy_from_slice(&self.value.bytes()[span]),
                 None => on_disk.swap_with_slice(&mut self.value.bytes_mut()[span]),

@@ -20,7 +20,10 @@ impl Shard {
                 x if x.is_spilled() => self.apply_spilled(SpilledWrite::new(None, x))?,
                 x => self.replace(x, false)?,
             },
-            UpdateKind::Add => self.replace(next()?, true)?,
+            UpdateKind::Add => match next()? {
+                x if x.is_spilled() => self.apply_spilled(SpilledWrite::adding(x))?,
+                x => self.replace(x, true)?,
+            },
             UpdateKind::ScatterAssign => match (next()?, next()?) {
                 (ids, x) if x.is_spilled() => self.apply_spilled(SpilledWrite::new(Some(ids.clone()), x))?,
                 (ids, x) => self.scatter(ids, x, false)?,

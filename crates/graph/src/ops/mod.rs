@@ -61,7 +61,7 @@ pub use self::ragged::{Repeat, SegmentMax, SegmentSum, Unique};
 pub use self::random::{RandomIntegers, RandomNormal, RandomUniform};
 pub use self::reduce::{Argmax, Argmin, Argsort, Cumsum, Reduce, TopK};
 pub use self::reshape::{Arange, BroadcastTo, ExpandDims, Reshape, Squeeze, SumTo};
-pub use self::sharded::{InputAxes, ShardedAxis, ShardedOp};
+pub use self::sharded::{Ending, Formula, InputAxes, ShardedAxis, ShardedOp};
 pub use self::unary::Unary;
 use crate::{Dim, GraphError, TensorType, Value};
 

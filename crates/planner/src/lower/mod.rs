@@ -12,6 +12,7 @@ mod owners;
 mod relays;
 mod routers;
 mod sharded;
+mod slices;
 mod split;
 mod tasks;
 mod variables;
@@ -26,6 +27,7 @@ use owners::Owners;
 pub(crate) use relays::Ends;
 use routers::Load;
 use rustc_hash::FxHashMap;
+use slices::Candidates;
 use stepwise_graph::{NodeId, Op, Pure, Value};
 use stepwise_program::{Action, ExchangeForm, MachineId, Place, TaskId};
 use stepwise_tensor::Tensor;
@@ -66,6 +68,7 @@ pub(crate) fn lower(
         summed_bytes: gather::summed_bytes(flow),
         exchanges: Exchanges::default(),
         pools: Pools::default(),
+        candidates: Candidates::default(),
         load: Load::of(flow, placement),
         found_keys: FxHashMap::default(),
         writes: Writes::new(flow),
@@ -87,6 +90,7 @@ pub(crate) fn lower(
         let value = lowering.whole(fetch, root);
         lowering.net.push(Work::new(Action::Fetch(position), root, [value], fetch.node), [], false);
     }
+    lowering.run_in_slices();
     halves::convert_at_the_far_end(flow, &mut lowering.net);
     for (id, node) in flow.nodes() {
         let is_rounded = flow.is_narrowing(id) && node.replicas.is_none();
@@ -121,6 +125,7 @@ struct Lowering<'a> {
     summed_bytes: FxHashMap<u32, u64>,
     exchanges: Exchanges,
     pools: Pools,
+    candidates: Candidates,
     load: Load,
     /// By the variable of the buckets, and a shard's keys.
     found_keys: FxHashMap<(stepwise_graph::VariableRef, WireId), keys::Found>,

@@ -37,7 +37,9 @@ impl Lowering<'_> {
             let action =
                 pure.for_piece(&along, shard).map_or_else(|op| Action::Part(op, shard), Action::Compute);
             let size = self.size_of_range(self.output(), axis, along.range(shard));
-            self.push(Work { seconds, ..self.work(action, home, inputs) }, [size], true)
+            let outputs = self.push(Work { seconds, ..self.work(action, home, inputs) }, [size], true);
+            self.consider_slices(pure, shard);
+            outputs
         };
         (0..).zip(homes.into_iter().zip(inputs)).map(piece).collect()
     }
@@ -59,6 +61,7 @@ impl Lowering<'_> {
         for (shard, (home, inputs)) in (0..).zip(homes.zip(inputs)) {
             let work = Work { seconds, ..self.work(Action::Part(op.clone(), shard), home, inputs) };
             parts.extend(self.push(work, vec![Size::of(size.bytes); op.part_outputs()], true));
+            self.consider_slices(pure, shard);
         }
         if op.merge_reads_ids() {
             parts.push(self.whole(self.input(1), self.site()));

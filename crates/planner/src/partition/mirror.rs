@@ -63,7 +63,9 @@ impl<'a> Mirror<'a> {
                 let is_repeatable = match self.net.work[maker].action {
                     // The standby's machine may lack the files, or have other bytes in them.
                     Some(Action::Compute(Pure::ReadBatch(_))) => false,
-                    Some(Action::Compute(_) | Action::Part(..) | Action::ReadUpload(_)) => true,
+                    Some(
+                        Action::Compute(_) | Action::Part(..) | Action::InSlices(_) | Action::ReadUpload(_),
+                    ) => true,
                     Some(Action::Read(shard) | Action::ReadRows(shard) | Action::ListRows(shard)) => {
                         self.standbys_of(shard).contains(&standby)
                     }

@@ -128,6 +128,7 @@ fn can_move(action: &Action) -> bool {
                 | Deal(_)
                 | Divide { .. }
                 | DivideBy
+                | Action::InSlices(_)
                 | Merge(_)
                 | Part(..)
                 | ReadUpload(_)

@@ -47,7 +47,8 @@ pub(super) fn instead_of(
             if is_swap && !is_spilled {
                 return None;
             }
-            let is_in_place = is_swap || updates.iter().all(|&kind| is_scatter(kind));
+            let is_in_place =
+                is_swap || first_inputs(updates, given).all(|(kind, x)| is_scatter(kind) || x.is_spilled());
             if is_large && (!is_in_place || shard.is_value_shared()) {
                 let stand_in = Shard::new(shard.rows().start, shard.value().clone(), Version::default());
                 return Some(Work::NewValue(Some(Box::new(stand_in)), std::mem::take(inputs)));
@@ -65,12 +66,19 @@ pub(super) fn instead_of(
 
 /// How many ids the scatters of a write have in all.
 fn listed_rows(updates: &[UpdateKind], inputs: &[Tensor]) -> usize {
-    let (mut position, mut rows) = (0, 0);
-    for &kind in updates {
-        rows += inputs.get(position).filter(|_| is_scatter(kind)).map_or(0, Tensor::len);
-        position += 1 + usize::from(is_scatter(kind));
-    }
-    rows
+    first_inputs(updates, inputs).filter(|&(kind, _)| is_scatter(kind)).map(|(_, ids)| ids.len()).sum()
+}
+
+/// Each update of a write, with its ids if it is a scatter, and otherwise with its value.
+fn first_inputs<'a>(
+    updates: &[UpdateKind],
+    inputs: &'a [Tensor],
+) -> impl Iterator<Item = (UpdateKind, &'a Tensor)> {
+    updates.iter().scan(0, |position, &kind| {
+        let first = inputs.get(*position)?;
+        *position += 1 + usize::from(is_scatter(kind));
+        Some((kind, first))
+    })
 }
 
 /// Reserves the room that the shard's snapshots will need for a write that makes `version`.
@@ -177,6 +185,7 @@ impl SlicedWrite {
         let mut inputs: Vec<_> = self.inputs.drain(..count).collect();
         self.spilled = match (kind, &mut inputs[..]) {
             (UpdateKind::Assign, [x]) if x.is_spilled() => Some(Box::new(SpilledWrite::new(None, x))),
+            (UpdateKind::Add, [x]) if x.is_spilled() => Some(Box::new(SpilledWrite::adding(x))),
             (UpdateKind::ScatterAssign, [ids, x]) if x.is_spilled() => {
                 Some(Box::new(SpilledWrite::new(Some(ids.clone()), x)))
             }

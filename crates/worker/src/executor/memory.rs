@@ -333,6 +333,10 @@ impl Account for Holder {
         debug_assert!(before >= bytes, "only what was charged is refunded");
         self.budget.used.fetch_sub(bytes, Relaxed);
     }
+
+    fn disk(&self) -> Option<Arc<dyn Account>> {
+        self.writes.disk()
+    }
 }
 
 impl Account for Folds {

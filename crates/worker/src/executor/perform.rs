@@ -211,6 +211,7 @@ pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs>
         (Action::DivideBy, [x, lengths @ ..]) => exchange::divide_by(x, lengths).map(Outputs::from_vec),
         (Action::Concat, parts) => exchange::concat(parts).map(one),
         (Action::Part(sharded, shard), inputs) => sharded.part(*shard, inputs),
+        (Action::InSlices(formula), inputs) => formula.eval(inputs),
         (Action::Merge(sharded), parts) => sharded.merge(parts).map(one),
         (_, inputs) => Err(TensorError::Mismatch(format!("the plan gave it {} inputs", inputs.len()))),
     }
@@ -247,6 +248,7 @@ pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
         (Action::CombineBags(sums), [map, ..]) => exchange::bytes_to_combine(sums, map) * BYTE_NS,
         (Action::Runs | Action::JoinBags { .. }, _) => bytes() * BYTE_NS,
         (Action::Part(sharded, _), _) => sharded.op.effort(inputs),
+        (Action::InSlices(formula), _) => (bytes() + formula.passed_bytes()) * BYTE_NS,
         (Action::Merge(_), _) => bytes() * BYTE_NS,
         (
             Action::Route(_)

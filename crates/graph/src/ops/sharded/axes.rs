@@ -121,7 +121,7 @@ impl Pure {
         }
     }
 
-    fn depends_on_position(&self, axis: usize) -> bool {
+    pub(super) fn depends_on_position(&self, axis: usize) -> bool {
         match self {
             Self::Arange(_) | Self::RandomUniform(_) | Self::RandomNormal(_) | Self::RandomIntegers(_) => {
                 true

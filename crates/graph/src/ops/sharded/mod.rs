@@ -5,6 +5,7 @@
 //! whatever the number of shards. `axes` says which case applies to an operation.
 
 mod axes;
+mod formula;
 mod pick;
 mod sums;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use stepwise_tensor::kernels::{self, Stride};
 use stepwise_tensor::{Result, Tensor, mismatch};
 
 pub use self::axes::InputAxes;
+pub use self::formula::{Ending, Formula};
 use super::{BinaryOp, Outputs, Pure};
 use crate::Sharding;
 
@@ -94,7 +96,7 @@ impl ShardedOp {
             (Pure::SegmentSum(_), [values, ids, sums]) => {
                 Ok([kernels::add_to_segments(sums, values, ids)?].into())
             }
-            (_, inputs) => Ok([self.generate(along.range(shard), inputs)?].into()),
+            (_, inputs) => Ok([generate(&self.op, along.range(shard), inputs)?].into()),
         }
     }
 
@@ -113,36 +115,32 @@ impl ShardedOp {
             (op, _) => Err(mismatch!("the parts of {} cannot be merged", op.name())),
         }
     }
+}
 
-    /// Some rows of a tensor whose elements are a function of their positions.
-    fn generate(&self, rows: Range<usize>, keys: &[Tensor]) -> Result<Tensor> {
-        let prepare = |seed, dtype, shape: &[Option<usize>]| {
-            let mut shape: Vec<usize> = shape.iter().flatten().copied().collect();
-            shape[0] = rows.len();
-            let first = rows.start as u64 * shape[1..].iter().product::<usize>() as u64;
-            let keyed = |stream: Stream, key| kernels::integer_scalar(key).map(|key| stream.keyed(key));
-            Result::Ok((
-                keys.iter().try_fold(Stream::new(seed), keyed)?,
-                Tensor::scratch(dtype, &shape)?,
-                first,
-            ))
-        };
-        match &self.op {
-            Pure::Arange(_) => shifted(kernels::arange(rows.len())?, rows.start),
-            Pure::RandomUniform(op) => {
-                let (stream, mut output, first) = prepare(op.seed, op.dtype, &op.shape)?;
-                stream.fill_uniform(&mut output, first, 0.0, 1.0).map(|()| output)
-            }
-            Pure::RandomNormal(op) => {
-                let (stream, mut output, first) = prepare(op.seed, op.dtype, &op.shape)?;
-                stream.fill_normal(&mut output, first, 0.0, 1.0).map(|()| output)
-            }
-            Pure::RandomIntegers(op) => {
-                let (stream, mut output, first) = prepare(op.seed, op.dtype, &op.shape)?;
-                stream.fill_integers(&mut output, first, op.low, op.high).map(|()| output)
-            }
-            op => Err(mismatch!("{} cannot be computed in parts", op.name())),
+/// Some rows of a tensor whose elements are a function of their positions.
+fn generate(op: &Pure, rows: Range<usize>, keys: &[Tensor]) -> Result<Tensor> {
+    let prepare = |seed, dtype, shape: &[Option<usize>]| {
+        let mut shape: Vec<usize> = shape.iter().flatten().copied().collect();
+        shape[0] = rows.len();
+        let first = rows.start as u64 * shape[1..].iter().product::<usize>() as u64;
+        let keyed = |stream: Stream, key| kernels::integer_scalar(key).map(|key| stream.keyed(key));
+        Result::Ok((keys.iter().try_fold(Stream::new(seed), keyed)?, Tensor::scratch(dtype, &shape)?, first))
+    };
+    match op {
+        Pure::Arange(_) => shifted(kernels::arange(rows.len())?, rows.start),
+        Pure::RandomUniform(op) => {
+            let (stream, mut output, first) = prepare(op.seed, op.dtype, &op.shape)?;
+            stream.fill_uniform(&mut output, first, 0.0, 1.0).map(|()| output)
         }
+        Pure::RandomNormal(op) => {
+            let (stream, mut output, first) = prepare(op.seed, op.dtype, &op.shape)?;
+            stream.fill_normal(&mut output, first, 0.0, 1.0).map(|()| output)
+        }
+        Pure::RandomIntegers(op) => {
+            let (stream, mut output, first) = prepare(op.seed, op.dtype, &op.shape)?;
+            stream.fill_integers(&mut output, first, op.low, op.high).map(|()| output)
+        }
+        op => Err(mismatch!("{} cannot be computed in parts", op.name())),
     }
 }
 

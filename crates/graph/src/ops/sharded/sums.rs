@@ -70,22 +70,20 @@ impl Terms<'_> {
         visit(Visit::StraddlingLeaf(runs))
     }
 
-    /// A shard's subtree results, stacked, and then its unsummed terms of each operand. Each operand comes with the
-    /// axis along which its terms lie.
+    /// A shard's subtree results, stacked, and then its unsummed terms of each operand, which lie along these axes. `take` gives
+    /// some of the shard's terms of each operand, and `sum` the result of one of its subtrees.
     fn part<const N: usize>(
         &self,
         shard: u32,
-        operands: [(&Tensor, usize); N],
-        sum: impl Fn(&[Tensor]) -> Result<Tensor>,
+        axes: [usize; N],
+        take: impl Fn(&Range<usize>) -> Result<Vec<Tensor>>,
+        sum: impl Fn(Range<usize>) -> Result<Tensor>,
     ) -> Result<Outputs> {
-        let take = |local: &Range<usize>| -> Result<Vec<Tensor>> {
-            operands.iter().map(|&(x, axis)| cut(x, axis, local.clone())).collect()
-        };
         let (mut sums, mut unsummed) = (Vec::new(), vec![take(&(0..0))?]);
         self.walk(0..self.count(), &mut |visit| {
             match visit {
                 Visit::Subtree(run) if run.shard == shard => {
-                    let result = sum(&take(&run.local)?)?;
+                    let result = sum(run.local)?;
                     sums.push(result.reshaped(&[&[1], result.shape()].concat())?);
                 }
                 Visit::StraddlingLeaf(runs) => {
@@ -99,10 +97,10 @@ impl Terms<'_> {
         })?;
         let mut outputs = Outputs::new();
         outputs.push(match sums.is_empty() {
-            true => Tensor::scratch(operands[0].0.dtype(), &[0])?,
+            true => Tensor::scratch(unsummed[0][0].dtype(), &[0])?,
             false => kernels::concat(&sums, 0)?,
         });
-        outputs.extend(join(&unsummed, operands.map(|(_, axis)| axis))?);
+        outputs.extend(join(&unsummed, axes)?);
         Ok(outputs)
     }
 
@@ -182,6 +180,42 @@ impl<'a> Group<'a> {
         }
     }
 
+    /// Reduces the later groups, and lays the terms along this one's first axis.
+    fn terms_in(&self, reduce: &Reduce, x: &Tensor) -> Result<Tensor> {
+        let later: Vec<usize> = reduce.axes.iter().copied().filter(|&axis| axis >= self.axes.end).collect();
+        let x = kernels::reduce(self.op, x, &later, true)?;
+        let mut shape = x.shape().to_vec();
+        let length = shape[self.axes.clone()].iter().product();
+        shape[self.axes.clone()].fill(1);
+        shape[self.axes.start] = length;
+        x.reshaped(&shape)
+    }
+
+    /// What joins the results of two subtrees.
+    fn combiner(&self) -> BinaryOp {
+        match self.op {
+            ReduceOp::Sum | ReduceOp::Mean => BinaryOp::Add,
+            ReduceOp::Prod => BinaryOp::Mul,
+            ReduceOp::Min | ReduceOp::All => BinaryOp::Min,
+            ReduceOp::Max | ReduceOp::Any => BinaryOp::Max,
+        }
+    }
+
+    /// The result of a subtree, for which it takes no more than a leaf or else `most` terms at a time.
+    fn sum_by_halves(
+        &self,
+        terms: Range<usize>,
+        most: usize,
+        take: &impl Fn(&Range<usize>) -> Result<Vec<Tensor>>,
+    ) -> Result<Tensor> {
+        let Some(first) = self.terms.tree.split(terms.len()).filter(|_| terms.len() > most) else {
+            return self.sum(&take(&terms)?);
+        };
+        let mut left = self.sum_by_halves(terms.start..terms.start + first, most, take)?;
+        let mut right = self.sum_by_halves(terms.start + first..terms.end, most, take)?;
+        kernels::binary(self.combiner(), &mut left, &mut right)
+    }
+
     /// Reduces terms that lie along the group's first axis.
     fn sum(&self, terms: &[Tensor]) -> Result<Tensor> {
         kernels::reduce(self.op, &terms[0], &[self.axes.start], true)
@@ -194,14 +228,32 @@ pub(super) fn reduce_part(reduce: &Reduce, along: &ShardedAxis, shard: u32, x: &
     if x.is_empty() {
         return Ok(vec![outline; 3].into());
     }
-    let later: Vec<usize> = reduce.axes.iter().copied().filter(|&axis| axis >= group.axes.end).collect();
-    let x = kernels::reduce(group.op, x, &later, true)?;
-    let mut shape = x.shape().to_vec();
-    let length = shape[group.axes.clone()].iter().product();
-    shape[group.axes.clone()].fill(1);
-    shape[group.axes.start] = length;
-    let mut outputs =
-        group.terms.part(shard, [(&x.reshaped(&shape)?, group.axes.start)], |terms| group.sum(terms))?;
+    let (x, axis) = (group.terms_in(reduce, x)?, group.axes.start);
+    let take = |terms: &Range<usize>| Ok(vec![cut(&x, axis, terms.clone())?]);
+    let mut outputs = group.terms.part(shard, [axis], take, |terms| group.sum(&take(&terms)?))?;
+    outputs.push(outline);
+    Ok(outputs)
+}
+
+/// [`reduce_part`] along the first axis of a tensor that has elements, of which about so many rows are made at a time.
+pub(super) fn reduce_in_slices(
+    reduce: &Reduce,
+    along: &ShardedAxis,
+    shard: u32,
+    slice_rows: usize,
+    make: impl Fn(Range<usize>) -> Result<Tensor>,
+) -> Result<Outputs> {
+    let outline = make(0..0)?;
+    let group = Group::new(reduce, along, outline.shape());
+    let width = group.terms.width;
+    let take = |terms: &Range<usize>| {
+        // A reduction of no rows may be an error.
+        let rows = terms.start / width..terms.end.div_ceil(width).max(1);
+        let first = terms.start % width;
+        Ok(vec![group.terms_in(reduce, &make(rows)?)?.slice_rows(first..first + terms.len())])
+    };
+    let sum = |terms| group.sum_by_halves(terms, slice_rows * width, &take);
+    let mut outputs = group.terms.part(shard, [0], take, sum)?;
     outputs.push(outline);
     Ok(outputs)
 }
@@ -213,13 +265,7 @@ pub(super) fn merge_reduction(reduce: &Reduce, along: &ShardedAxis, parts: &[[Te
         return kernels::reduce(reduce.op, &Tensor::scratch(dtype, &shape)?, &reduce.axes, reduce.keep_dims);
     }
     let group = Group::new(reduce, along, &shape);
-    let combine = match group.op {
-        ReduceOp::Sum | ReduceOp::Mean => BinaryOp::Add,
-        ReduceOp::Prod => BinaryOp::Mul,
-        ReduceOp::Min | ReduceOp::All => BinaryOp::Min,
-        ReduceOp::Max | ReduceOp::Any => BinaryOp::Max,
-    };
-    let merged = group.terms.merge(parts, [group.axes.start], |terms| group.sum(terms), combine)?;
+    let merged = group.terms.merge(parts, [group.axes.start], |terms| group.sum(terms), group.combiner())?;
     let mut output = kernels::reduce(group.op, &merged, &reduce.axes, reduce.keep_dims)?;
     if reduce.op != ReduceOp::Mean {
         return Ok(output);
@@ -244,7 +290,9 @@ pub(super) fn product_part(
     [a, b]: [&Tensor; 2],
 ) -> Result<Outputs> {
     let [a_axis, b_axis] = summed_axes(matmul, [a.shape().len(), b.shape().len()]);
-    product_terms(along).part(shard, [(a, a_axis), (b, b_axis)], |factors| multiply(matmul, factors))
+    let take =
+        |terms: &Range<usize>| Ok(vec![cut(a, a_axis, terms.clone())?, cut(b, b_axis, terms.clone())?]);
+    product_terms(along).part(shard, [a_axis, b_axis], take, |terms| multiply(matmul, &take(&terms)?))
 }
 
 pub(super) fn merge_product(matmul: &Matmul, along: &ShardedAxis, parts: &[[Tensor; 3]]) -> Result<Tensor> {
