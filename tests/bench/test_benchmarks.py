@@ -75,12 +75,28 @@ def test_a_small_run_equals_the_serial_one(capsys, cluster, arguments):
 
 
 @pytest.mark.parametrize("machines", [1, 3])
-@pytest.mark.parametrize("arguments", ["dlrm --examples=32", "tables --tables=24"])
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "dlrm --examples=32",
+        "tables --tables=24",
+        "dlrm --examples=32 --parts --transfer-dtype=bfloat16 --placer=flat",
+    ],
+)
 def test_a_small_ranker_equals_the_serial_one(capsys, arguments, machines):
     sizes = f"--most-rows=2000 --parameter-tasks=3 --compute-tasks=6 --machines={machines} --masters=1"
     assert main(f"{arguments} {sizes} --steps=5 --verify --json".split()) == 0
     found = json.loads(capsys.readouterr().out.splitlines()[-1])
     assert found["verified"] and found["examples_per_second"] > 0
+
+
+def test_a_rankers_files_are_the_same_wherever_they_are_written_and_can_be_kept(tmp_path):
+    def files(folder):
+        return {it.name: (it.read_bytes(), it.stat().st_mtime) for it in (tmp_path / folder).glob("*/*")}
+
+    job = f"tables --tables=3 --parameter-tasks=1 --compute-tasks=2 --masters=1 --input-folder={tmp_path}"
+    assert main(f"{job}/one --write-input".split()) == main(f"{job}/two --keep-input --steps=2".split()) == 0
+    assert len(files("one")) == 16 and files("one") == files("two")
 
 
 @pytest.mark.parametrize("seed_of_replay", [1, 2])

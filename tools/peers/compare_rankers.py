@@ -15,7 +15,7 @@ import sys
 from pathlib import Path
 
 MODELS = ["dlrm", "dlrm --examples 512 --most-rows 200000", "tables", "tables --tables 400 --examples 128"]
-OURS = [sys.executable, "-m", "stepwise.bench", "--save-every", "0"]
+OURS = [sys.executable, "-m", "stepwise.bench", "--save-every", "0", "--json"]
 THEIRS = [sys.executable, str(Path(__file__).with_name("pytorch_dlrm.py")), "--workers"]
 
 

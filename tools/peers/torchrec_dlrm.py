@@ -42,7 +42,7 @@ def loaded(options: Options, tasks: Tasks) -> list[Client]:
         }
         return sw.nn.sigmoid_cross_entropy(model(batch["numbers"], bags).ravel(), batch["labels"])
 
-    loss = sw.replicate(tower, towers)().mean()
+    loss = sw.replicate(tower, towers, transfer_dtype=options.transfer_dtype)().mean()
     sparse = [model.variables[name] for name in shards]
     return [Client({"loss": loss}, dlrm.updates(graph, loss, sparse), examples=towers * options.examples)]
 

@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import contextlib
 import contextvars
+import functools
 import itertools
 import math
 import re
@@ -59,9 +60,9 @@ def wrong_lengths(
 ) -> list[Expression]:
     """A comparison for each short length that must fail a step. `trace` exports for fixed shapes."""
     usual, varying = _lengths(program, specs)
-    wrong = []
+    wrong, named = [], [{it.name for n in call.lengths for it in n.node.expr.free_symbols} for call in calls]
     for name in sorted(varying):
-        affected = [it for it in calls if any(name in map(str, n.node.expr.free_symbols) for n in it.lengths)]
+        affected = [call for call, names in zip(calls, named, strict=True) if name in names]
         for lengths in (usual | {name: 0}, usual | {name: 1}):
             if not any(_is_misjudged(call, lengths) for call in affected):
                 continue
@@ -134,13 +135,16 @@ def _fixed_specs(program: Program, specs: Sequence[Spec], lengths: Mapping[str, 
 def _is_misjudged(call: TracedCall, lengths: Mapping[str, int]) -> bool:
     """Whether the exporter's account of a call may be untrue for these lengths."""
 
+    # A join of all features' ids is tried for each feature, and its arguments may as well be one tensor.
+    empty = functools.cache(torch.empty) if call.function is torch.cat else torch.empty
+
     def made(x: Any) -> Any:
         if isinstance(x, Shaped):
-            return torch.empty([made(n) for n in x.shape], dtype=x.dtype, device="cpu")
+            return empty(tuple(map(made, x.shape)), dtype=x.dtype, device="cpu")
         if not isinstance(x, torch.SymInt | torch.SymFloat):
             return x
         # A length that depends on the data may be anything.
-        return evaluate(length_of(x), {str(it): 2 for it in x.node.expr.free_symbols} | dict(lengths))
+        return evaluate(length_of(x), {it.name: 2 for it in x.node.expr.free_symbols} | dict(lengths))
 
     is_written = call.copy is not None and call.copy._version > 0
     # Aligning corners treats a length of 1 apart in its values, and not in its shape.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import stepwise as sw
+from stepwise._graph.tensor import transferred
 from stepwise.torch._translate.rules.indexing import first_greatest
 from stepwise.torch._translate.rules.table import (
     Call,
@@ -68,5 +69,5 @@ def embedding_bag(
         # An empty bag picks the last element, which is the padding's zero.
         winners = first_greatest(rows.ravel(), cells, count * width)
         return [sw.pad(rows.ravel(), [(0, 1)])[winners].reshape(count, width)]
-    sums = sw.segment_sum(rows if weights is None else rows * weights[:, None], bags, count)
+    sums = transferred(sw.segment_sum(rows if weights is None else rows * weights[:, None], bags, count))
     return [sums if mode == _SUM else sums / lengths.clip(1).astype(sums.dtype)[:, None]]
