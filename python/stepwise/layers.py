@@ -87,7 +87,7 @@ def _sum_bags_in_parts(table: Any, parts: int, ids: sw.Tensor, lengths: Any, wei
         )
     _check_bags(ids.ndim, lengths)
     outer = sw.shape(ids)[:-1] if lengths is None else (sw.size(lengths, 0),)
-    count, flat = math.prod(outer), ids.ravel()
+    count, flat = outer[0] if len(outer) == 1 else math.prod(outer), ids.ravel()
     bags = sw.repeat(sw.arange(count), sw.asarray(sw.size(ids, -1)) if lengths is None else lengths)
     if weights is not None:
         weights = sw.broadcast_to(sw.asarray(weights, table.computed_dtype), sw.shape(ids)).ravel()

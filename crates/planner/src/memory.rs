@@ -2,7 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_graph::ops::Ending;
-use stepwise_graph::{GraphError, NodeId, Op, UpdateKind};
+use stepwise_graph::{GraphError, NodeId, Op, Pure, UpdateKind};
 use stepwise_program::{Action, Place, TaskId};
 
 use crate::Cluster;
@@ -126,7 +126,9 @@ fn peaks(flow: &Flow, net: &Net, order: &[u32]) -> Vec<(TaskId, Usage)> {
         // A task spills an upload's rows to disk if it has no room for them.
         let can_spill = matches!(work.action, Some(Action::ReadUpload(_)))
             || matches!(&work.action, Some(Action::InSlices(formula)) if formula.ending == Ending::Spilled);
-        if !is_in_place && !can_spill {
+        let checks_in_place = matches!(work.action, Some(Action::Compute(Pure::CheckFinite(_))))
+            && held[work.inputs[0].index()] == 0;
+        if !is_in_place && !can_spill && !checks_in_place {
             // Nothing is refused on a guess at a length.
             let certain = work.outputs().filter(|wire| is_certain[wire.index()]);
             certain.for_each(|wire| held[wire.index()] = net.wire(wire).size.bytes);

@@ -5,6 +5,9 @@ use stepwise_graph::{NodeId, Op, Pure, Value};
 use super::{Bagging, Flow};
 use crate::place::row_bytes;
 
+/// The size of what says where a ragged bag ends.
+pub(crate) const RUN_BYTES: u64 = size_of::<[i64; 2]>() as u64;
+
 /// The bytes that one machine of replicas exchanges with a table in a step, in both directions.
 #[derive(Clone, Copy)]
 pub(crate) struct Crossing {
@@ -18,7 +21,7 @@ impl Flow<'_> {
     /// For the bags of a lookup, or those of one section of a sum of rows, with so many replicas on the machine.
     pub fn crossing(&self, id: NodeId, section: usize, replicas: usize) -> Option<Crossing> {
         let (node, section) = (self.node(id), self.bags.section(id, section));
-        let Bagging { pooled, weights, .. } =
+        let Bagging { pooled, segments, weights, .. } =
             section.map(|it| it.bagging).or(self.bags.of.get(&id).copied())?;
         let (ids, table) =
             (section.map_or(node.inputs[0], |it| it.ids), self.graph.variable(node.op.variable()?));
@@ -27,6 +30,7 @@ impl Flow<'_> {
             _ => pooled,
         };
         let each: u64 = [ids, sums, sums].into_iter().chain(weights).map(|value| self.bytes(value)).sum();
+        let each = each + segments.map_or(0, |_| RUN_BYTES * self.shape(pooled)[0] as u64);
         let rows = distinct_rows(self.elements(ids) as f64 * replicas as f64, table.sharding().rows as f64);
         let distinct = rows * (size_of::<i64>() as f64 + 2.0 * row_bytes(table) as f64);
         Some(Crossing { pooled: each.saturating_mul(replicas as u64), distinct: distinct as u64 })

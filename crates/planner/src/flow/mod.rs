@@ -15,7 +15,7 @@ mod sink;
 mod sizes;
 
 pub(crate) use bags::{Bagging, Baggings, Section};
-pub(crate) use crossing::distinct_rows;
+pub(crate) use crossing::{RUN_BYTES, distinct_rows};
 pub(crate) use layout::Layout;
 use rustc_hash::FxHashMap;
 pub(crate) use sharded::Distribution;

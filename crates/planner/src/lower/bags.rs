@@ -10,16 +10,13 @@ use stepwise_graph::ops::Cast;
 use stepwise_graph::{NodeId, Op, Pure, Value, VariableRef};
 use stepwise_program::{Action, BagPart, BagSums, Place, Pooling, TaskId};
 
-use super::exchange::{Exchange, ID_BYTES, Junction, count, sizes};
+use super::exchange::{Exchange, Junction, count, sizes};
 use super::{LAYER_BYTES, Lowering};
-use crate::flow::{Bagging, Section};
+use crate::flow::{Bagging, RUN_BYTES, Section};
 use crate::net::{Dispatch, Size, WireId, Wires, Work};
 
 /// A task that shares a junction's sums holds all of its rows, which may take only one part in this many of the task's free memory.
 const MEMORY_PARTS: u64 = 3;
-
-/// The size of one of a replica's [`Action::Runs`].
-const RUN_BYTES: u64 = 2 * ID_BYTES;
 
 #[derive(Default)]
 pub(super) struct Pools {

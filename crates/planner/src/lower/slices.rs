@@ -146,9 +146,11 @@ impl Lowering<'_> {
     /// The candidates that only give a whole update its value, on a task that has no room for all such values, with their writes.
     fn new_values_without_room(&self, readers: &[Vec<usize>]) -> BTreeMap<usize, usize> {
         let (work, mut by_task) = (&self.net.work, BTreeMap::<_, Vec<(usize, usize)>>::new());
-        let only_reader = |&at: &usize| match readers[work[at].outputs.start as usize][..] {
-            [reader] if work[reader].place == work[at].place => Some(reader),
-            _ => None,
+        let only_reader = |&at: &usize| {
+            let output = WireId(work[at].outputs.start);
+            let mut all =
+                readers[output.index()].iter().copied().filter(|&it| work[it].inputs.contains(&output));
+            all.next().filter(|&reader| work[reader].place == work[at].place && all.next().is_none())
         };
         for (&position, _) in self.candidates.by_position.iter().filter(|(_, it)| !it.is_last) {
             let mut later = std::iter::successors(only_reader(&position), |at| {

@@ -98,6 +98,11 @@ impl Tables {
         demands.filter(|it| it.seconds > 0.0).max_by_key(|it| it.row_bytes)
     }
 
+    /// What a family sends to other machines in a step, if it is placed as [`Self::suggest`] would have it.
+    pub fn crossing_bytes(&self, family: &[VariableRef]) -> u64 {
+        self.demand(family).map_or(0, |it| it.crossing_bytes)
+    }
+
     /// One of these tasks for each of a family's shards of so many bytes, if it has a busy table and they have room to spare.
     pub fn suggest(
         &self,

@@ -15,6 +15,8 @@ use crate::flow::{Flow, Layout};
 /// Whole variables that are used together share a task up to this size, and so share their messages. Updating
 /// much more than this on one task would take longer than those messages do.
 const PACK_BYTES: u64 = 4 << 20;
+/// A shard of no more than one part in this many of a task's memory fits anywhere.
+const SMALL_PARTS: u64 = 32;
 
 pub(super) fn place(
     flow: &Flow,
@@ -30,17 +32,21 @@ pub(super) fn place(
         }
     }
     let allowed = allowed_tasks(flow, room, constraints, homes)?;
+    let cluster = room.cluster;
     let new = variables.iter().zip(homes).filter(|(_, homes)| homes.is_none());
     let tables =
         Tables::new(flow, room, new.map(|(it, _)| row_bytes(it) as f64 * it.sharding().rows as f64).sum());
     let mut home_chooser = HomeChooser { flow, room, allowed, homes: homes.to_vec(), pack: None, tables };
     let mut families: Vec<&Vec<VariableRef>> = affinity.families.iter().collect();
     // Those that already have a home start the pack. Then the largest go first, while there is room.
-    families.sort_by_key(|family| {
-        (
-            family.iter().all(|member| homes[member.index()].is_none()),
-            Reverse(home_chooser.shard_bytes(family)),
-        )
+    // Among those that fit anywhere, the links are what has to be evened out.
+    let has_links = cluster.tasks.iter().any(|task| task.id.machine != cluster.tasks[0].id.machine);
+    let small_bytes =
+        cluster.tasks.iter().map(|task| task.spec.memory_bytes / SMALL_PARTS).min().unwrap_or(0);
+    families.sort_by_cached_key(|family| {
+        let crossing = if has_links { home_chooser.tables.crossing_bytes(family) } else { 0 };
+        let bytes = home_chooser.shard_bytes(family).max(if crossing > 0 { small_bytes } else { 0 });
+        (family.iter().all(|member| homes[member.index()].is_none()), Reverse((bytes, crossing)))
     });
     let packed = packed_variables(flow);
     for family in families {
