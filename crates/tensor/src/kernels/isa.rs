@@ -8,7 +8,7 @@ use std::cell::Cell;
 pub enum Isa {
     /// Whatever the compilation target guarantees.
     Portable,
-    /// AVX2 with fused multiply-add.
+    /// AVX2 with fused multiply-add, and the instructions on bits that came with it.
     Avx2,
     /// AVX-512 F, BW, DQ and VL.
     Avx512,
@@ -29,7 +29,7 @@ impl Isa {
         #[cfg(target_arch = "x86_64")]
         {
             use std::arch::is_x86_feature_detected as has;
-            if has!("avx2") && has!("fma") {
+            if has!("avx2") && has!("fma") && has!("bmi1") && has!("bmi2") && has!("lzcnt") {
                 let wide = has!("avx512f") && has!("avx512bw") && has!("avx512dq") && has!("avx512vl");
                 return if wide { Self::Avx512 } else { Self::Avx2 };
             }
@@ -44,10 +44,19 @@ impl Isa {
 
     #[inline]
     pub(super) fn current() -> Self {
-        CHOSEN.get().unwrap_or_else(|| {
-            Self::Avx512.limit_this_thread();
-            Self::best()
-        })
+        CHOSEN.get().unwrap_or_else(Self::choose)
+    }
+
+    /// The best set, unless `STEPWISE_ISA` names a lesser one, so that a whole cluster can be timed as on an older processor.
+    #[cold]
+    fn choose() -> Self {
+        let limit = match std::env::var("STEPWISE_ISA").as_deref() {
+            Ok("portable") => Self::Portable,
+            Ok("avx2") => Self::Avx2,
+            _ => Self::Avx512,
+        };
+        limit.limit_this_thread();
+        Self::current()
     }
 }
 
@@ -74,13 +83,13 @@ fn portably<R>(work: impl FnOnce() -> R) -> R {
 }
 
 #[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx2,fma")]
+#[target_feature(enable = "avx2,fma,bmi1,bmi2,lzcnt")]
 fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
     work()
 }
 
 #[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl")]
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,bmi1,bmi2,lzcnt")]
 fn with_avx512<R>(work: impl FnOnce() -> R) -> R {
     work()
 }
