@@ -26,7 +26,7 @@ pub use form::Form;
 pub use half::{bf16, f16};
 pub use kernels::vectorized;
 pub use rows::{
-    ColdBuffer, ColdWriter, NO_ROW, copy_row, prefetch, prefetch_all, prefetch_end, prefetch_far,
-    prefetch_output, rows_ahead, with_row_bytes,
+    ColdBuffer, ColdWriter, NO_ROW, copy_row, for_each_cold_row, prefetch, prefetch_all, prefetch_end,
+    prefetch_far, prefetch_output, rows_ahead, with_row_bytes,
 };
 pub use tensor::{MAX_RANK, Shape, Tensor};

@@ -35,15 +35,20 @@ pub fn prefetch(row: &[u8]) {
 /// Starts claiming the lines that a loop which is writing `row` will come to soon. Other cores may still hold them from an earlier step,
 /// and stores wait for that one after another.
 #[inline(always)]
-#[allow(unsafe_code, unused_variables)]
 pub fn prefetch_output<T>(row: &[T]) {
     for line in 0..size_of_val(row).min(512) / 64 {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: it is only a hint, which a processor that lacks it skips.
-        unsafe {
-            let address = row.as_ptr().cast::<u8>().wrapping_add(2048 + 64 * line);
-            std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
-        }
+        claim_line(row.as_ptr().wrapping_byte_add(2048 + 64 * line));
+    }
+}
+
+/// Starts fetching one line in order to write it. The address need not be valid.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+pub(crate) fn claim_line<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: it is only a hint, which a processor that lacks it skips.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
     }
 }
 
@@ -51,6 +56,38 @@ pub fn prefetch_output<T>(row: &[T]) {
 #[inline(always)]
 pub fn rows_ahead(row_bytes: usize) -> usize {
     4096 / row_bytes.clamp(128, 512)
+}
+
+/// Visits each pick with its position. Their rows, which are `width` bytes from each `address`, are prefetched a batch at a time.
+///
+/// A cold row also needs its address translated, and its prefetch holds up the core's window of instructions until then. Only in a loop that
+/// does nothing else are there enough of them in that window.
+#[inline(always)]
+pub fn for_each_cold_row<P: Copy>(
+    picks: &[P],
+    width: usize,
+    address: impl Fn(P) -> *const u8 + Copy,
+    mut visit: impl FnMut(usize, P),
+) {
+    let (batch, last_byte) = (rows_ahead(width), width.clamp(1, 512) - 1);
+    let mut fetched = 0;
+    for start in (0..picks.len()).step_by(batch) {
+        let coming = &picks[fetched..picks.len().min(start + 2 * batch)];
+        fetched += coming.len();
+        for &pick in coming {
+            let row = address(pick);
+            for line in 0..=last_byte / 64 {
+                prefetch_far(row.wrapping_add(64 * line));
+            }
+            // A row that does not begin a line may end in one more.
+            if width > 8 && !row.addr().is_multiple_of(64) {
+                prefetch_far(row.wrapping_add(last_byte));
+            }
+        }
+        for (at, &pick) in (start..).zip(&picks[start..picks.len().min(start + batch)]) {
+            visit(at, pick);
+        }
+    }
 }
 
 /// Runs a [`vectorized`](crate::vectorized) loop over rows of this many bytes, which for the usual widths is a constant.
@@ -171,6 +208,18 @@ fn halves<const HALF: usize>(to: &mut [u8], from: &[u8]) {
     for start in [0, HALF] {
         let half: [u8; HALF] = from[start..][..HALF].try_into().expect("just that long");
         to[start..][..HALF].copy_from_slice(&half);
+    }
+}
+
+/// Starts bringing one line into the first-level cache, which can await only a few at once. Unlike [`prefetch_far`], it also works on AMD's
+/// processors for a line that another core has just written. The address need not be valid.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+pub(crate) fn prefetch_near<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has the instruction, and it is only a hint.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
     }
 }
 

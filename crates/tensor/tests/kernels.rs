@@ -43,6 +43,28 @@ fn each_element_of_a_product_is_one_chain_of_fused_multiply_adds() {
 }
 
 #[test]
+fn a_product_gives_one_nan_and_keeps_the_infinities_beside_it() {
+    for [m, k, n] in [[16, 200, 64], [13, 7, 37], [101, 900, 147]] {
+        let [mut a, mut b] = [[m, k], [k, n]].map(|shape| uniform(1, DType::F32, &shape, -9.0, 9.0));
+        a.values_mut()[2 * k] = f32::INFINITY;
+        a.values_mut()[m * k - 1] = f32::from_bits(0xffc0_1234);
+        b.values_mut()[n - 1] = 0f32;
+        let (left, right) = (a.values::<f32>(), b.values::<f32>());
+        let chain =
+            |at: usize| (0..k).fold(0.0, |sum, i| left[at / n * k + i].mul_add(right[i * n + at % n], sum));
+        let expected = Vec::from_iter((0..m * n).map(|at| chain(at).canonical()));
+        for isa in Isa::ALL {
+            isa.limit_this_thread();
+            assert_eq!(
+                kernels::matmul(&a, false, &b, false),
+                Tensor::from_slice(&[m, n], &expected),
+                "{isa:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_long_dot_product_has_the_bits_of_one_element_of_a_wider_product() {
     for (depth, dtype) in [1025, 5003, 8192, 70_001].into_iter().zip([DType::F32, DType::F64].repeat(2)) {
         let [a, b] = [1, 2].map(|seed| uniform(seed, dtype, &[depth], -9.0, 9.0));

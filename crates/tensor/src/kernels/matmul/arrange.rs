@@ -12,7 +12,8 @@ use super::sums::{self, Term};
 use super::tiles::{self, Matrix};
 use crate::cancel::{self, Counter, STRETCH};
 use crate::kernels::{Isa, Number, Pairwise, accumulate};
-use crate::{Result, Tensor, prefetch};
+use crate::rows::claim_line;
+use crate::{Result, Tensor};
 
 /// What transposing one vector costs, in multiply-adds.
 const TRANSPOSE_COST: usize = 12;
@@ -37,7 +38,7 @@ pub(in crate::kernels) struct Tiles<T> {
     width: usize,
     product: unsafe fn(&mut [T], Matrix<'_, T>, Matrix<'_, T>),
     transpose: unsafe fn(&mut [T], usize, Matrix<'_, T>),
-    sum: unsafe fn(&mut [T], &[Term<'_, T>]),
+    sum: unsafe fn(&mut [T], &[Term<'_, T>], &mut [T]),
     packed: Packed<T>,
     sum_lines: unsafe fn(&mut [T], &[T]),
     greatest_of_lines: unsafe fn(&mut [T], &[T]),
@@ -66,9 +67,9 @@ macro_rules! tiled {
                             unsafe { tiles::transpose::<$lanes>(output, stride, x) }
                         }
                         #[target_feature(enable = $features)]
-                        fn sum(output: &mut [$type], terms: &[Term<'_, $type>]) {
+                        fn sum(output: &mut [$type], terms: &[Term<'_, $type>], room: &mut [$type]) {
                             // SAFETY: as above.
-                            unsafe { sums::sum::<$lanes>(output, terms) }
+                            unsafe { sums::sum::<$lanes>(output, terms, room) }
                         }
                         #[target_feature(enable = $features)]
                         fn packed(output: &mut [$type], factors: [Matrix<'_, $type>; 2], chains: Chains, room: &mut [$type]) {
@@ -218,7 +219,9 @@ impl<T: Number> Tiles<T> {
                 (&mut flipped.values_mut()[..height * rows], left.some_rows(start..start + height));
             // The band's place is a short piece of each row, which the hardware would not fetch ahead.
             for row in output.chunks_exact(columns) {
-                prefetch(bytemuck::cast_slice(&row[start..start + height]));
+                row[start..start + height]
+                    .chunks(LINE_BYTES / size_of::<T>())
+                    .for_each(|it| claim_line(it.as_ptr()));
             }
             // SAFETY: `Isa::current` names only sets that the processor has.
             unsafe {
@@ -230,9 +233,9 @@ impl<T: Number> Tiles<T> {
     }
 
     /// Writes the sum of some products, whose right factors must have dense rows.
-    pub(super) fn sum(&self, output: &mut [T], terms: &[Term<'_, T>]) {
+    pub(super) fn sum(&self, output: &mut [T], terms: &[Term<'_, T>], room: &mut [T]) {
         // SAFETY: `Isa::current` names only sets that the processor has.
-        unsafe { (self.sum)(output, terms) };
+        unsafe { (self.sum)(output, terms, room) };
     }
 
     /// A copy of `x`, if its rows are not dense already.

@@ -27,6 +27,7 @@ pub(super) trait Lanes: Copy {
     /// Changes no bit, as an operation that only moves elements must not.
     unsafe fn store_bits(self, to: *mut Self::Element, count: usize);
     fn canonical(self) -> Self;
+    fn has_nan(self) -> bool;
     unsafe fn plus(self, other: Self) -> Self;
     /// Either of them, if one is a NaN.
     unsafe fn greater(self, other: Self) -> Self;
@@ -68,6 +69,11 @@ impl<T: Number> Lanes for Portable<T> {
     #[inline(always)]
     fn canonical(self) -> Self {
         Self(self.0.map(T::canonical))
+    }
+
+    #[inline(always)]
+    fn has_nan(self) -> bool {
+        self.0.into_iter().any(T::is_nan)
     }
 
     #[inline(always)]
@@ -128,6 +134,15 @@ mod x86 {
                         *element = element.canonical();
                     }
                     bytemuck::cast(elements)
+                }
+
+                #[inline(always)]
+                fn has_nan(self) -> bool {
+                    let mut any = false;
+                    for element in bytemuck::cast::<_, [$element; $width]>(self) {
+                        any |= element.is_nan();
+                    }
+                    any
                 }
 
                 #[inline(always)]

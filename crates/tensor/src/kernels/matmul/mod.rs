@@ -11,6 +11,7 @@ mod lanes;
 mod lines;
 mod packed;
 mod sums;
+mod tile;
 mod tiles;
 
 pub(super) use self::arrange::Tiled;
@@ -20,7 +21,7 @@ use super::checks::check_same_type;
 use super::walk::{Walk, broadcast};
 use super::{Pairwise, sum_to};
 use crate::cancel::Counter;
-use crate::{DType, Result, Tensor, ensure};
+use crate::{DType, Result, Tensor, ensure, mismatch};
 
 /// Refuses the types and ranks of operands that cannot be multiplied.
 pub fn check_factors((a, a_rank): (DType, usize), (b, b_rank): (DType, usize)) -> Result<()> {
@@ -103,7 +104,9 @@ pub fn sum_of_products(
     {
         return Ok(None);
     }
-    ensure!(joins.len() == pairs.len() && sums::leaves_one_sum(joins), "the joins do not make one sum");
+    let room = sums::room_for(joins.iter().copied()).filter(|_| joins.len() == pairs.len());
+    let mut room =
+        Tensor::scratch(dtype, &[room.ok_or_else(|| mismatch!("the joins do not make one sum"))?])?;
     let mut output = Tensor::scratch(dtype, &[rows, columns])?;
     for_type!(numbers, dtype, |T| {
         let tiles = T::tiles();
@@ -114,7 +117,7 @@ pub fn sum_of_products(
             b: copy.as_ref().map_or(b.matrix(0), Matrix::of),
             joins,
         });
-        tiles.sum(output.values_mut(), &terms.collect::<Vec<_>>());
+        tiles.sum(output.values_mut(), &terms.collect::<Vec<_>>(), room.values_mut());
         Ok(Some(output))
     })
 }

@@ -4,10 +4,9 @@
 //! A tile runs the whole length of a leaf, so the output is written once, and from left to right.
 #![allow(unsafe_code)]
 
-use std::hint::black_box;
-
 use super::lanes::Lanes;
-use super::tiles::{Matrix, multiply_add, transpose};
+use super::tile::{Ahead, Factors, Place, STEPS_A_TURN, Tile};
+use super::tiles::{Matrix, transpose};
 use crate::kernels::Number;
 use crate::rows::prefetch_far;
 
@@ -151,16 +150,22 @@ unsafe fn pack<V: Lanes>(panels: &mut [V::Element], x: Matrix<'_, V::Element>, w
 /// As for [`tile`], for all the block's panels.
 #[inline(always)]
 unsafe fn across<V: Lanes, const ROWS: usize>(block: Block<V::Element>, panel: usize) -> usize {
+    let length = if block.a_strides == [block.depth, 1] { ROWS * block.depth } else { 0 };
+    let ahead = &mut Ahead::over(
+        block.a.wrapping_add(length),
+        length,
+        block.columns.div_ceil(panel) * block.depth / STEPS_A_TURN,
+    );
     for left in (0..block.columns).step_by(panel) {
         // SAFETY: the panel is within the block.
         unsafe {
             let (b, output) = (block.b.add(left * block.depth), block.output.add(left));
             let one = Block { b, output, columns: panel.min(block.columns - left), ..block };
             match one.columns.div_ceil(V::WIDTH) {
-                4 if V::PLENTIFUL => tile::<V, ROWS, 4>(one, panel),
-                3 if V::PLENTIFUL => tile::<V, ROWS, 3>(one, panel),
-                2 => tile::<V, ROWS, 2>(one, panel),
-                _ => tile::<V, ROWS, 1>(one, panel),
+                4 if V::PLENTIFUL => tile::<V, ROWS, 4>(one, panel, ahead),
+                3 if V::PLENTIFUL => tile::<V, ROWS, 3>(one, panel, ahead),
+                2 => tile::<V, ROWS, 2>(one, panel, ahead),
+                _ => tile::<V, ROWS, 1>(one, panel, ahead),
             }
         }
     }
@@ -172,42 +177,28 @@ unsafe fn across<V: Lanes, const ROWS: usize>(block: Block<V::Element>, panel: u
 /// The processor must have `V`'s instruction set. The block must be one panel with `VECTORS` vectors in use, and its pointers must be
 /// valid for `ROWS` rows.
 #[inline(always)]
-#[allow(clippy::needless_range_loop, reason = "constant indices are what keep the sums in registers")]
-unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(block: Block<V::Element>, panel: usize) {
-    let lanes =
-        |vector: usize| if vector + 1 == VECTORS { block.columns - vector * V::WIDTH } else { V::WIDTH };
-    // SAFETY: every access is to a row, step and lane inside the extent that the caller vouches for.
-    unsafe {
-        let place =
-            |row: usize, vector: usize| block.output.add(row * block.output_stride + vector * V::WIDTH);
-        for row in 0..ROWS {
-            for vector in 0..VECTORS {
-                prefetch_far(place(row, vector));
+unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
+    Block { a, a_strides, b, output, output_stride, depth, columns, chains }: Block<V::Element>,
+    panel: usize,
+    ahead: &mut Ahead,
+) {
+    let place =
+        Place { first: output, stride: output_stride, last_lanes: columns - (VECTORS - 1) * V::WIDTH };
+    Tile::<V, ROWS, VECTORS>::claim(place);
+    let mut first = 0;
+    while first < depth {
+        // SAFETY: as the caller promises. A panel has whole vectors.
+        unsafe {
+            let (mut tile, a, b) =
+                (Tile::<V, ROWS, VECTORS>::zero(), a.add(first * a_strides[1]), b.add(first * panel));
+            let factors =
+                Factors { a, a_strides, b, b_stride: panel, depth: chains.length, last_lanes: V::WIDTH };
+            tile.multiply_add(factors, ahead, 1);
+            if first > 0 || chains.adds_first {
+                tile.add_stored(place);
             }
+            tile.store(place);
         }
-        // Hidden from the compiler, which would otherwise work each row out from the one before, in every step.
-        let rows: [_; ROWS] = black_box(std::array::from_fn(|row| block.a.add(row * block.a_strides[0])));
-        let mut first = 0;
-        while first < block.depth {
-            let mut sums = [[V::splat(V::Element::ZERO); VECTORS]; ROWS];
-            for step in first..first + block.chains.length {
-                let b = block.b.add(step * panel);
-                multiply_add(&mut sums, |row| *rows[row].add(step * block.a_strides[1]), b, V::WIDTH);
-            }
-            if first > 0 || block.chains.adds_first {
-                for row in 0..ROWS {
-                    for vector in 0..VECTORS {
-                        sums[row][vector] =
-                            V::load(place(row, vector), lanes(vector)).plus(sums[row][vector]);
-                    }
-                }
-            }
-            for row in 0..ROWS {
-                for vector in 0..VECTORS {
-                    sums[row][vector].store(place(row, vector), lanes(vector));
-                }
-            }
-            first += block.chains.length;
-        }
+        first += chains.length;
     }
 }

@@ -1,18 +1,19 @@
-//! A sum of thin products, a tile at a time. Each term's tile is made in registers and added there, so the only
-//! memory that it writes is the answer.
+//! A sum of thin products, a patch of the output at a time. Each term's tiles are made in registers and added there, and the
+//! sums that wait stay in the first-level cache, so the only other memory that it writes is the answer.
 #![allow(unsafe_code)]
 
-use std::mem::MaybeUninit;
-
 use super::lanes::Lanes;
-use super::tiles::{LONG_PRODUCT, Matrix, multiply_add};
-use crate::kernels::Number;
-use crate::rows::prefetch_far;
+use super::tile::{Ahead, Factors, Place, STEPS_A_TURN, Tile};
+use super::tiles::{Matrix, strips};
 
-/// Enough for a binary tree over 32-bit indices.
-const MOST_UNJOINED: usize = 33;
 /// How many rows ahead the left factors are fetched. They were written by other cores.
-const ROWS_AHEAD: usize = 48;
+const ROWS_AHEAD: usize = 56;
+/// The height of a tile.
+const TILE_ROWS: usize = 6;
+/// The height of a patch. One term's factors for a patch stay in the first-level cache, where those of all the terms would not.
+const PATCH_ROWS: usize = 48;
+/// The width of a patch.
+const PATCH_COLUMNS: usize = 64;
 
 /// One product, and how many of the latest unjoined sums are added to it.
 pub(super) struct Term<'a, T> {
@@ -21,22 +22,26 @@ pub(super) struct Term<'a, T> {
     pub joins: u32,
 }
 
-/// Whether every join finds a sum, few enough wait at once, and just one is left.
-pub(super) fn leaves_one_sum(joins: &[u32]) -> bool {
-    let join = |unjoined: usize, &joins: &u32| {
-        Some(unjoined.checked_sub(joins as usize)? + 1).filter(|&unjoined| unjoined <= MOST_UNJOINED)
-    };
-    joins.iter().try_fold(0, join) == Some(1)
+/// The elements of room for the sums that wait. `None` unless every join finds a sum, and just one is left.
+pub(super) fn room_for(joins: impl Iterator<Item = u32>) -> Option<usize> {
+    let (mut unjoined, mut most) = (0usize, 0);
+    for joins in joins {
+        unjoined = unjoined.checked_sub(joins as usize)? + 1;
+        most = most.max(unjoined);
+    }
+    (unjoined == 1).then_some(most * PATCH_ROWS * PATCH_COLUMNS)
 }
 
-/// Some columns of the output.
+/// One term's share of some columns of a patch.
 #[derive(Clone, Copy)]
 struct Strip<T> {
-    output: *mut T,
-    shape: [usize; 2],
-    column: usize,
-    /// The lanes in use in a row's last vector.
-    last_lanes: usize,
+    /// Those of its first tile.
+    factors: Factors<T>,
+    place: Place<T>,
+    rows: usize,
+    /// The same columns of the earliest sum that is added to it. The later ones follow, a patch apart.
+    earliest: *mut T,
+    joins: usize,
 }
 
 /// Writes the sum, densely.
@@ -45,38 +50,58 @@ struct Strip<T> {
 ///
 /// The processor must have `V`'s instruction set.
 #[inline(always)]
-pub(super) unsafe fn sum<V: Lanes>(output: &mut [V::Element], terms: &[Term<'_, V::Element>]) {
-    let shape @ [rows, columns] = [terms[0].a.shape()[0], terms[0].b.shape()[1]];
-    assert!(output.len() == rows * columns);
+pub(super) unsafe fn sum<V: Lanes>(
+    output: &mut [V::Element],
+    terms: &[Term<'_, V::Element>],
+    room: &mut [V::Element],
+) {
+    let [rows, columns] = [terms[0].a.shape()[0], terms[0].b.shape()[1]];
+    assert!(
+        output.len() == rows * columns && room_for(terms.iter().map(|term| term.joins)) == Some(room.len())
+    );
     for Term { a, b, .. } in terms {
         assert!(
             [a.shape(), b.shape()] == [[rows, b.shape()[0]], [a.shape()[1], columns]] && b.has_dense_rows()
         );
     }
-    let mut column = 0;
-    let is_long = output.len().saturating_mul(terms.len() * terms[0].b.shape()[0]) >= LONG_PRODUCT;
-    while column < columns {
-        if is_long {
-            crate::cancel::check();
-        }
-        let left = (columns - column).div_ceil(V::WIDTH);
-        let vectors = if V::PLENTIFUL && left >= 4 { 4 } else { left.min(2) };
-        let width = (columns - column).min(vectors * V::WIDTH);
-        let strip = Strip {
-            output: output.as_mut_ptr(),
-            shape,
-            column,
-            last_lanes: width - (vectors - 1) * V::WIDTH,
-        };
-        // SAFETY: the strip lies within all the matrices, whose shapes were checked above.
-        unsafe {
-            match vectors {
-                4 if V::PLENTIFUL => sweep::<V, 6, 4>(strip, terms),
-                2 => sweep::<V, 6, 2>(strip, terms),
-                _ => sweep::<V, 8, 1>(strip, terms),
+    let (output, room, mut covered) =
+        (output.as_mut_ptr(), room.as_mut_ptr(), crate::cancel::Counter::default());
+    for top in (0..rows).step_by(PATCH_ROWS) {
+        for left in (0..columns).step_by(PATCH_COLUMNS) {
+            let (rows, width, mut unjoined) =
+                (PATCH_ROWS.min(rows - top), PATCH_COLUMNS.min(columns - left), 0);
+            for (index, term) in terms.iter().enumerate() {
+                let (joins, [depth, _]) = (term.joins as usize, term.b.shape());
+                covered.add(depth * PATCH_COLUMNS);
+                unjoined -= joins;
+                for (column, vectors, last_lanes) in strips::<V>(width) {
+                    let ((a, a_strides), (b, [b_stride, _])) =
+                        (term.a.at(top, 0), term.b.at(0, left + column));
+                    let factors = Factors { a, a_strides, b, b_stride, depth, last_lanes };
+                    // SAFETY: the strip lies within the room and all the matrices, whose sizes were checked above.
+                    unsafe {
+                        let earliest = room.add(unjoined * PATCH_ROWS * PATCH_COLUMNS + column);
+                        let (first, stride) = match index + 1 == terms.len() {
+                            true => (output.add(top * columns + left + column), columns),
+                            false => (earliest, PATCH_COLUMNS),
+                        };
+                        let strip = Strip {
+                            factors,
+                            place: Place { first, stride, last_lanes },
+                            rows,
+                            earliest,
+                            joins,
+                        };
+                        match vectors {
+                            4 if V::PLENTIFUL => sweep::<V, 4>(strip),
+                            2 => sweep::<V, 2>(strip),
+                            _ => sweep::<V, 1>(strip),
+                        }
+                    }
+                }
+                unjoined += 1;
             }
         }
-        column += width;
     }
 }
 
@@ -84,70 +109,39 @@ pub(super) unsafe fn sum<V: Lanes>(output: &mut [V::Element], terms: &[Term<'_, 
 ///
 /// As for [`tile`], for all the strip's rows.
 #[inline(always)]
-unsafe fn sweep<V: Lanes, const ROWS: usize, const VECTORS: usize>(
-    strip: Strip<V::Element>,
-    terms: &[Term<'_, V::Element>],
-) {
-    let rows = strip.shape[0];
-    // SAFETY: no tile goes past the last row. The last may overlap the one before, and writes the same bits.
+unsafe fn sweep<V: Lanes, const VECTORS: usize>(strip: Strip<V::Element>) {
+    // SAFETY: no tile goes past the last row.
     unsafe {
-        if rows < ROWS {
-            for row in 0..rows {
-                tile::<V, 1, VECTORS>(strip, row, terms);
-            }
-            return;
+        for index in 0..strip.rows / TILE_ROWS {
+            tile::<V, TILE_ROWS, VECTORS>(strip, index);
         }
-        let mut covered = crate::cancel::Counter::default();
-        for row in (0..rows).step_by(ROWS) {
-            covered.add(terms.len() * terms[0].b.shape()[0] * ROWS * VECTORS);
-            tile::<V, ROWS, VECTORS>(strip, row.min(rows - ROWS), terms);
+        for row in strip.rows / TILE_ROWS * TILE_ROWS..strip.rows {
+            tile::<V, 1, VECTORS>(strip, row);
         }
     }
 }
 
 /// # Safety
 ///
-/// The processor must have `V`'s instruction set, and the strip must be `VECTORS` wide, have `ROWS` rows from
-/// `first`, and lie within the output and every term's product.
+/// The processor must have `V`'s instruction set. The strip must be `VECTORS` wide, and its pointers must be valid for `index + 1` tiles.
 #[inline(always)]
-#[allow(clippy::needless_range_loop, reason = "constant indices are what keep the sums in registers")]
 unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
-    strip: Strip<V::Element>,
-    first: usize,
-    terms: &[Term<'_, V::Element>],
+    Strip { factors, place, earliest, joins, .. }: Strip<V::Element>,
+    index: usize,
 ) {
-    let lanes = |vector: usize| if vector + 1 == VECTORS { strip.last_lanes } else { V::WIDTH };
-    let (mut unjoined, mut count) = ([MaybeUninit::<[[V; VECTORS]; ROWS]>::uninit(); MOST_UNJOINED], 0usize);
-    // SAFETY: every access is inside the extent that the caller vouches for, and the first `count` sums are written.
+    let (row, [a_row, a_step]) = (index * ROWS, factors.a_strides);
+    // SAFETY: as the caller promises.
     unsafe {
-        let zero = V::splat(V::Element::ZERO);
-        for term in terms {
-            let ((mut a, [a_row, a_step]), (mut b, [b_step, _])) =
-                (term.a.at(first, 0), term.b.at(0, strip.column));
-            let mut sums = [[zero; VECTORS]; ROWS];
-            for _ in 0..term.b.shape()[0] {
-                prefetch_far(a.wrapping_add(ROWS_AHEAD * a_row));
-                multiply_add(&mut sums, |row| *a.add(row * a_row), b, strip.last_lanes);
-                (a, b) = (a.wrapping_add(a_step), b.wrapping_add(b_step));
-            }
-            for _ in 0..term.joins {
-                count = count.wrapping_sub(1);
-                let earlier = unjoined[count].assume_init_ref();
-                for row in 0..ROWS {
-                    for vector in 0..VECTORS {
-                        sums[row][vector] = earlier[row][vector].plus(sums[row][vector]);
-                    }
-                }
-            }
-            unjoined[count].write(sums);
-            count += 1;
+        let (a, place) = (factors.a.add(row * a_row), place.below(row));
+        // A tile fetches only some of the steps, and the next one takes the others.
+        let next = a.wrapping_add(ROWS_AHEAD * a_row + index % STEPS_A_TURN * a_step).cast();
+        let ahead = &mut Ahead { next, stride: STEPS_A_TURN * a_step * size_of::<V::Element>() };
+        let mut tile = Tile::<V, ROWS, VECTORS>::zero();
+        tile.multiply_add(Factors { a, ..factors }, ahead, 1);
+        for later in (0..joins).rev() {
+            let first = earliest.add((later * PATCH_ROWS + row) * PATCH_COLUMNS);
+            tile.add_stored(Place { first, stride: PATCH_COLUMNS, ..place });
         }
-        // Whatever is added to a NaN gives a NaN, so it is enough that this store makes it the canonical one.
-        for (row, sums) in unjoined[0].assume_init_ref().iter().enumerate() {
-            let output = strip.output.add((first + row) * strip.shape[1] + strip.column);
-            for vector in 0..VECTORS {
-                sums[vector].store(output.add(vector * V::WIDTH), lanes(vector));
-            }
-        }
+        tile.store(place);
     }
 }

@@ -5,12 +5,17 @@
 use std::hint::black_box;
 
 use super::lanes::Lanes;
+use super::tile::{Ahead, Factors, Place, STEPS_A_TURN, Tile};
 use crate::Tensor;
 use crate::kernels::Number;
 use crate::rows::prefetch_far;
 
 /// Steps along the summed axis between visits to the output, so that a panel stays in the first-level cache.
 const DEPTH_BLOCK: usize = 96;
+/// A right factor of up to this many elements stays there whole.
+const SMALL_FACTOR: usize = 4096;
+/// How many rows ahead a tall left factor is fetched.
+const ROWS_AHEAD: usize = 16;
 /// A product of this many multiply-adds can be cancelled part of the way through.
 pub(super) const LONG_PRODUCT: usize = 1 << 20;
 /// The lanes in the widest vector.
@@ -79,7 +84,6 @@ impl<'a, T: Number> Matrix<'a, T> {
 ///
 /// The processor must have `V`'s instruction set.
 #[inline(always)]
-#[allow(clippy::needless_range_loop, reason = "constant indices are what keep the square in registers")]
 pub(super) unsafe fn transpose<V: Lanes>(
     output: &mut [V::Element],
     stride: usize,
@@ -91,27 +95,55 @@ pub(super) unsafe fn transpose<V: Lanes>(
         for left in (0..x.columns).step_by(V::WIDTH) {
             covered.add(V::WIDTH * V::WIDTH);
             let (rows, columns) = (V::WIDTH.min(x.rows - top), V::WIDTH.min(x.columns - left));
-            // SAFETY: only the rows and columns of the square that are inside the matrix are read and written.
+            // SAFETY: these rows and columns are inside both matrices. A whole square has code of its own, with no masks.
             unsafe {
-                let mut square = [V::splat(V::Element::ZERO); MAX_WIDTH];
-                for row in 0..V::WIDTH {
-                    let start = (top + row.min(rows - 1)) * x.row_stride + left;
-                    square[row] = V::load(x.values.as_ptr().add(start), columns);
+                let (from, to) = (x.at(top, left).0, output.as_mut_ptr().add(left * stride + top));
+                if [rows, columns] == [V::WIDTH; 2] {
+                    transpose_square::<V>((to, stride), (from, x.row_stride), V::WIDTH, V::WIDTH);
+                } else {
+                    transpose_square::<V>(
+                        (to, stride),
+                        (from, x.row_stride),
+                        black_box(rows),
+                        black_box(columns),
+                    );
                 }
-                // Each perfect shuffle moves one bit of the position from the row to the column.
-                for _ in 0..V::WIDTH.ilog2() {
-                    let before = square;
-                    for row in 0..V::WIDTH / 2 {
-                        [square[2 * row], square[2 * row + 1]] =
-                            before[row].interleave(before[row + V::WIDTH / 2]);
-                    }
-                }
-                for column in 0..V::WIDTH {
-                    if column < columns {
-                        square[column]
-                            .store_bits(output.as_mut_ptr().add((left + column) * stride + top), rows);
-                    }
-                }
+            }
+        }
+    }
+}
+
+/// Takes each matrix as its start and the stride of its rows, and prefetches the square below.
+///
+/// # Safety
+///
+/// The processor must have `V`'s instruction set. `from` must have so many rows and columns, and `to` room for their transpose.
+#[inline(always)]
+#[allow(clippy::needless_range_loop, reason = "constant indices are what keep the square in registers")]
+unsafe fn transpose_square<V: Lanes>(
+    (to, to_stride): (*mut V::Element, usize),
+    (from, from_stride): (*const V::Element, usize),
+    rows: usize,
+    columns: usize,
+) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let mut square = [V::splat(V::Element::ZERO); MAX_WIDTH];
+        for row in 0..V::WIDTH {
+            let start = from.add(row.min(rows - 1) * from_stride);
+            prefetch_far(start.wrapping_add(V::WIDTH * from_stride));
+            square[row] = V::load(start, columns);
+        }
+        // Each perfect shuffle moves one bit of the position from the row to the column.
+        for _ in 0..V::WIDTH.ilog2() {
+            let before = square;
+            for row in 0..V::WIDTH / 2 {
+                [square[2 * row], square[2 * row + 1]] = before[row].interleave(before[row + V::WIDTH / 2]);
+            }
+        }
+        for column in 0..V::WIDTH {
+            if column < columns {
+                square[column].store_bits(to.add(column * to_stride), rows);
             }
         }
     }
@@ -120,21 +152,27 @@ pub(super) unsafe fn transpose<V: Lanes>(
 /// Some columns of the output, and one block of the summed axis.
 #[derive(Clone, Copy)]
 struct Panel<T> {
-    a: *const T,
-    a_row_stride: usize,
-    a_column_stride: usize,
-    b: *const T,
-    b_row_stride: usize,
-    output: *mut T,
-    output_row_stride: usize,
+    /// Those of its first tile.
+    factors: Factors<T>,
+    place: Place<T>,
     rows: usize,
-    depth: usize,
-    /// The lanes in use in a row's last vector.
-    last_lanes: usize,
     /// Whether an earlier block has left its sums in the output.
     resumes: bool,
-    /// How far it is from an element of `b` to its like in the next block, or zero if there is none.
-    next_block: usize,
+}
+
+/// Cuts so many columns into strips that are one tile wide. Gives each one's first column, its vectors, and the lanes of its last vector.
+#[inline(always)]
+pub(super) fn strips<V: Lanes>(columns: usize) -> impl Iterator<Item = (usize, usize, usize)> {
+    let mut next = 0;
+    std::iter::from_fn(
+        #[inline(always)]
+        move || {
+            let (first, left) = (next, (columns - next).div_ceil(V::WIDTH));
+            let vectors = if V::PLENTIFUL && left >= 4 { 4 } else { left.min(2) };
+            next = columns.min(first + vectors * V::WIDTH);
+            Some((first, vectors, next - first - vectors.checked_sub(1)? * V::WIDTH))
+        },
+    )
 }
 
 /// Writes `a × b`, densely. The rows of `b` must be dense.
@@ -150,41 +188,40 @@ pub(super) unsafe fn product<V: Lanes>(
 ) {
     assert!(a.columns == b.rows && output.len() == a.rows * b.columns && b.has_dense_rows());
     let is_long = output.len().saturating_mul(b.rows) >= LONG_PRODUCT;
-    // A block of the summed axis at a time, so that `b` is read once, from its start to its end.
-    for step in (0..b.rows).step_by(DEPTH_BLOCK) {
-        let mut column = 0;
-        while column < b.columns {
+    // In each turn, a tile prefetches an address for each line of its width.
+    let lines = (b.columns * size_of::<V::Element>()).div_ceil(64);
+    let prefetches = |depth: usize| (a.rows / 8 + 1) * lines * depth / STEPS_A_TURN;
+    // The larger factor is usually weights, from another core. What comes next of it is fetched while this much is in use.
+    let is_tall = a.rows > b.columns && a.row_stride == a.columns;
+    let mut ahead = Ahead::over(a.at(ROWS_AHEAD, 0).0, a.rows * a.columns, prefetches(b.rows));
+    // A block of the summed axis at a time, so that a large `b` is read once, from its start to its end.
+    let block = if is_tall && b.rows * b.columns <= SMALL_FACTOR { b.rows } else { DEPTH_BLOCK };
+    let mut step = 0;
+    while step < b.rows {
+        let depth = block.min(b.rows - step);
+        if !is_tall {
+            let next_rows = block.min(b.rows - step - depth);
+            ahead = Ahead::over(b.at(step + depth - 1, 0).0, next_rows * b.row_stride, prefetches(depth));
+        }
+        for (column, vectors, last_lanes) in strips::<V>(b.columns) {
             if is_long {
                 crate::cancel::check();
             }
-            let left = (b.columns - column).div_ceil(V::WIDTH);
-            let vectors = if V::PLENTIFUL && left >= 4 { 4 } else { left.min(2) };
-            let columns = (b.columns - column).min(vectors * V::WIDTH);
-            let panel = Panel {
-                a: a.values[step * a.column_stride..].as_ptr(),
-                a_row_stride: a.row_stride,
-                a_column_stride: a.column_stride,
-                b: b.values[step * b.row_stride + column..].as_ptr(),
-                b_row_stride: b.row_stride,
-                output: output[column..].as_mut_ptr(),
-                output_row_stride: b.columns,
-                rows: a.rows,
-                depth: DEPTH_BLOCK.min(b.rows - step),
-                last_lanes: columns - (vectors - 1) * V::WIDTH,
-                resumes: step > 0,
-                next_block: if step + DEPTH_BLOCK < b.rows { DEPTH_BLOCK * b.row_stride } else { 0 },
-            };
+            let place = Place { first: output[column..].as_mut_ptr(), stride: b.columns, last_lanes };
+            let (rows, (a, a_strides), (b, [b_stride, _])) = (a.rows, a.at(0, step), b.at(step, column));
+            let factors = Factors { a, a_strides, b, b_stride, depth, last_lanes };
+            let panel = Panel { factors, place, rows, resumes: step > 0 };
             // SAFETY: the panel lies within the three matrices, whose shapes were checked above.
             unsafe {
                 match vectors {
-                    4 if V::PLENTIFUL => sweep::<V, 6, 4>(panel),
-                    2 if V::PLENTIFUL => sweep::<V, 8, 2>(panel),
-                    2 => sweep::<V, 6, 2>(panel),
-                    _ => sweep::<V, 8, 1>(panel),
+                    4 if V::PLENTIFUL => sweep::<V, 6, 4>(panel, &mut ahead),
+                    2 if V::PLENTIFUL => sweep::<V, 8, 2>(panel, &mut ahead),
+                    2 => sweep::<V, 6, 2>(panel, &mut ahead),
+                    _ => sweep::<V, 8, 1>(panel, &mut ahead),
                 }
             }
-            column += columns;
         }
+        step += depth;
     }
 }
 
@@ -192,16 +229,19 @@ pub(super) unsafe fn product<V: Lanes>(
 ///
 /// As for [`tile`], for all the panel's rows.
 #[inline(always)]
-unsafe fn sweep<V: Lanes, const ROWS: usize, const VECTORS: usize>(panel: Panel<V::Element>) {
+unsafe fn sweep<V: Lanes, const ROWS: usize, const VECTORS: usize>(
+    panel: Panel<V::Element>,
+    ahead: &mut Ahead,
+) {
     let (mut row, mut covered) = (0, crate::cancel::Counter::default());
     while row < panel.rows {
-        covered.add(panel.depth * ROWS * VECTORS);
+        covered.add(panel.factors.depth * ROWS * VECTORS);
         // SAFETY: each tile is no taller than the rows that are left.
         row += unsafe {
             match panel.rows - row {
-                left if left >= ROWS => tile::<V, ROWS, VECTORS>(panel, row),
-                4.. => tile::<V, 4, VECTORS>(panel, row),
-                _ => tile::<V, 1, VECTORS>(panel, row),
+                left if left >= ROWS && (left, ROWS) != (8, 6) => tile::<V, ROWS, VECTORS>(panel, row, ahead),
+                4.. => tile::<V, 4, VECTORS>(panel, row, ahead),
+                _ => tile::<V, 1, VECTORS>(panel, row, ahead),
             }
         };
     }
@@ -214,88 +254,24 @@ unsafe fn sweep<V: Lanes, const ROWS: usize, const VECTORS: usize>(panel: Panel<
 /// The processor must have `V`'s instruction set, the panel's pointers must be valid for its extent, it must be
 /// `VECTORS` wide, and it must have these rows.
 #[inline(always)]
-#[allow(clippy::needless_range_loop, reason = "constant indices are what keep the sums in registers")]
 unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
-    panel: Panel<V::Element>,
+    Panel { factors, place, resumes, .. }: Panel<V::Element>,
     first: usize,
+    ahead: &mut Ahead,
 ) -> usize {
-    let lanes = |vector: usize| if vector + 1 == VECTORS { panel.last_lanes } else { V::WIDTH };
-    let offset = |row: usize, vector: usize| (first + row) * panel.output_row_stride + vector * V::WIDTH;
-    // SAFETY: every access is to a row, step and lane inside the extent that the caller vouches for.
-    unsafe {
-        let mut sums = [[V::splat(V::Element::ZERO); VECTORS]; ROWS];
-        if panel.resumes {
-            for row in 0..ROWS {
-                for vector in 0..VECTORS {
-                    sums[row][vector] = V::load(panel.output.add(offset(row, vector)), lanes(vector));
-                }
-            }
-        }
-        // Hidden from the compiler, which would otherwise work each row out from the one before, in every step.
-        let rows: [_; ROWS] =
-            black_box(std::array::from_fn(|row| panel.a.add((first + row) * panel.a_row_stride)));
-        // Weights come from another core. Each tile fetches some of the next block while this one is in use.
-        let ahead = DEPTH_BLOCK * panel.b_row_stride + first / ROWS % 2 * 2 * V::WIDTH;
-        macro_rules! take_step {
-            ($step:expr, $a_stride:expr, $last_lanes:expr) => {
-                let b = panel.b.add($step * panel.b_row_stride);
-                if VECTORS == 4 {
-                    prefetch_far(b.wrapping_add(ahead));
-                    prefetch_far(b.wrapping_add(ahead + V::WIDTH));
-                } else if VECTORS == 2 && !V::PLENTIFUL {
-                    prefetch_far(b.wrapping_add(panel.next_block));
-                }
-                multiply_add(&mut sums, |row| *rows[row].add($step * $a_stride), b, $last_lanes);
-            };
-        }
-        let mut step = 0;
-        // The usual case has a loop of its own, with no masks, and unrolled if a step is only a few instructions.
-        if panel.last_lanes == V::WIDTH && panel.a_column_stride == 1 {
-            let together = if VECTORS == 1 { 4 } else { 1 };
-            while step + together <= panel.depth {
-                for next in 0..together {
-                    take_step!(step + next, 1, V::WIDTH);
-                }
-                step += together;
-            }
-        }
-        for step in step..panel.depth {
-            take_step!(step, panel.a_column_stride, panel.last_lanes);
-        }
-        for row in 0..ROWS {
-            for vector in 0..VECTORS {
-                sums[row][vector].store(panel.output.add(offset(row, vector)), lanes(vector));
-            }
-        }
-    }
-    ROWS
-}
-
-/// Adds to `sums` the outer product of the column `a` and the row at `b`.
-///
-/// # Safety
-///
-/// The processor must have `V`'s instruction set, and `b` must be valid for all but the last vector's spare lanes.
-#[inline(always)]
-#[allow(clippy::needless_range_loop, reason = "constant indices are what keep the sums in registers")]
-pub(super) unsafe fn multiply_add<V: Lanes, const ROWS: usize, const VECTORS: usize>(
-    sums: &mut [[V; VECTORS]; ROWS],
-    a: impl Fn(usize) -> V::Element,
-    b: *const V::Element,
-    last_lanes: usize,
-) {
     // SAFETY: as the caller promises.
     unsafe {
-        let mut right = [V::splat(V::Element::ZERO); VECTORS];
-        for vector in 0..VECTORS {
-            let lanes = if vector + 1 == VECTORS { last_lanes } else { V::WIDTH };
-            right[vector] = V::load(b.add(vector * V::WIDTH), lanes);
+        let place = place.below(first);
+        let mut tile = Tile::<V, ROWS, VECTORS>::zero();
+        if resumes {
+            tile.load(place);
         }
-        for row in 0..ROWS {
-            let left = V::splat(a(row));
-            for vector in 0..VECTORS {
-                sums[row][vector] = left.times_plus(right[vector], sums[row][vector]);
-            }
-        }
+        tile.multiply_add(
+            Factors { a: factors.a.add(first * factors.a_strides[0]), ..factors },
+            ahead,
+            (VECTORS * size_of::<V>()).div_ceil(64),
+        );
+        tile.store(place);
     }
+    ROWS
 }
