@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use stepwise_tensor::{DType, Result, Tensor, prefetch, prefetch_output, rows_ahead, with_row_bytes};
+use stepwise_tensor::{DType, Result, Tensor, for_each_cold_row, prefetch_output, with_row_bytes};
 
 use super::changes::Bitmap;
 use super::snapshot::Snapshot;
@@ -180,20 +180,22 @@ impl Wanted<'_> {
 
 /// Copies `rows` of `value` into `out`.
 pub(super) fn gather(value: &Tensor, rows: &[usize], out: &mut [u8]) {
-    let (held, ahead) = (value.bytes(), rows_ahead(value.row_bytes()));
+    let held = value.bytes();
     with_row_bytes(
         value.row_bytes(),
         #[inline(always)]
         |width| {
-            let row = |row: usize| &held[row * width..][..width];
-            rows.iter().take(ahead).for_each(|&first| prefetch(row(first)));
-            for (at, (out, &own)) in out.chunks_exact_mut(width.max(1)).zip(rows).enumerate() {
-                if let Some(&coming) = rows.get(at + ahead) {
-                    prefetch(row(coming));
+            for_each_cold_row(
+                rows,
+                width,
+                move |row| held.as_ptr().wrapping_add(row * width),
+                #[inline(always)]
+                move |at, row| {
+                    let out = &mut out[at * width..][..width];
                     prefetch_output(out);
-                }
-                stepwise_tensor::copy_row(out, row(own));
-            }
+                    stepwise_tensor::copy_row(out, &held[row * width..][..width]);
+                },
+            )
         },
     );
 }

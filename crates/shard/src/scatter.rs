@@ -2,8 +2,7 @@
 
 use stepwise_tensor::sum::{self, Addend};
 use stepwise_tensor::{
-    ColdBuffer, ColdWriter, DType, Result, Tensor, copy_row, prefetch, rows_ahead, with_addend,
-    with_row_bytes,
+    ColdBuffer, ColdWriter, DType, Result, Tensor, copy_row, for_each_cold_row, with_addend, with_row_bytes,
 };
 
 use super::Shard;
@@ -48,18 +47,20 @@ impl Pass<'_> {
     #[inline(always)]
     fn run<T: Addend>(self, width: usize, add: bool) {
         let Self { held, rows, given, mut old } = self;
-        let ahead = rows_ahead(width);
-        rows.iter().take(ahead).for_each(|row| prefetch(&held[row * width..][..width]));
-        for (at, (&row, from)) in rows.iter().zip(given.chunks_exact(width.max(1))).enumerate() {
-            if let Some(coming) = rows.get(at + ahead) {
-                prefetch(&held[coming * width..][..width]);
-            }
-            let to = &mut held[row * width..][..width];
-            old.push(to);
-            match add {
-                true => sum::add_row::<T>(bytemuck::cast_slice_mut(to), bytemuck::cast_slice(from)),
-                false => copy_row(to, from),
-            }
-        }
+        let first = held.as_ptr();
+        for_each_cold_row(
+            rows,
+            width,
+            move |row| first.wrapping_add(row * width),
+            #[inline(always)]
+            move |at, row| {
+                let (to, from) = (&mut held[row * width..][..width], &given[at * width..][..width]);
+                old.push(to);
+                match add {
+                    true => sum::add_row::<T>(bytemuck::cast_slice_mut(to), bytemuck::cast_slice(from)),
+                    false => copy_row(to, from),
+                }
+            },
+        );
     }
 }

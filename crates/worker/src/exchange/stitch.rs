@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use stepwise_tensor::cancel::Counter;
 use stepwise_tensor::{
-    Result, Shape, Tensor, copy_row, prefetch, prefetch_output, rows_ahead, with_row_bytes,
+    Result, Shape, Tensor, copy_row, for_each_cold_row, prefetch, prefetch_output, with_row_bytes,
 };
 
 use super::map::Map;
@@ -44,20 +44,22 @@ fn pick_rows(map: &Map, picks: &[[u32; 2]], mut shape: Shape, targets: &[Tensor]
         first.row_bytes(),
         #[inline(always)]
         |width| {
-            let row = |[target, position]: [u32; 2]| {
-                &targets[target as usize][position as usize * width..][..width]
-            };
+            let mut covered = Counter::default();
             // The rows were written by other cores, so each is a miss.
-            let (ahead, mut covered) = (rows_ahead(width), Counter::default());
-            picks.iter().take(ahead).for_each(|&pick| prefetch(row(pick)));
-            for (at, (out, &pick)) in out.chunks_exact_mut(width.max(1)).zip(picks).enumerate() {
-                covered.add(width);
-                if let Some(&later) = picks.get(at + ahead) {
-                    prefetch(row(later));
-                }
-                prefetch_output(out);
-                copy_row(out, row(pick));
-            }
+            for_each_cold_row(
+                picks,
+                width,
+                move |[target, position]| {
+                    targets[target as usize].as_ptr().wrapping_add(position as usize * width)
+                },
+                #[inline(always)]
+                move |at, [target, position]| {
+                    covered.add(width);
+                    let out = &mut out[at * width..][..width];
+                    prefetch_output(out);
+                    copy_row(out, &targets[target as usize][position as usize * width..][..width]);
+                },
+            )
         },
     );
     Ok(rows)
