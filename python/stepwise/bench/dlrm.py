@@ -98,7 +98,7 @@ def tables(options: Options, tasks: Tasks) -> list[Client]:
 
 
 def box_size() -> tuple[int, int, int]:
-    """The parameter tasks, compute tasks and machines that these two start unless they are told."""
+    """The parameter tasks, compute tasks and machines that a job for one box starts unless it is told."""
     cores = len(os.sched_getaffinity(0))
     return cores, cores, 1
 

@@ -17,7 +17,7 @@ from stepwise.bench.engine import executor, planning
 from stepwise.bench.irregular import irregular
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.kernels import kernels
-from stepwise.bench.larkspur import gangs, heavy, larkspur, solo, solo_size
+from stepwise.bench.larkspur import gangs, heavy, larkspur, solo
 from stepwise.bench.null import null
 from stepwise.bench.options import Options
 from stepwise.bench.site import Site, open_site
@@ -60,11 +60,9 @@ def run(options: Options) -> dict[str, Any]:
         return write_input(options)
     if options.name in STUDIES:
         return STUDIES[options.name](options)
-    if options.name == "solo" and options.connect is None:
-        options = options.with_size(*solo_size())
     if options.name in sequence.SIZES and options.connect is None:
         options = options.with_size(*sequence.box_size())
-    if options.name in ("dlrm", "tables") and options.connect is None:
+    if options.name in ("solo", "dlrm", "tables") and options.connect is None:
         options = options.with_size(*box_size())
     with files.with_folder(options) as options, open_site(options) as site:
         return measure(site, options)

@@ -5,7 +5,6 @@ from __future__ import annotations
 import dataclasses
 import functools
 import itertools
-import os
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -49,12 +48,6 @@ def solo(options: Options, tasks: Tasks) -> list[Client]:
     shards = len(tasks.parameter)
     options = dataclasses.replace(options, shard_mb=options.shard_mb * FULL_SHARDS / shards)
     return [Ranker(options, shards, examples=FULL_BATCH // towers).client(towers)]
-
-
-def solo_size() -> tuple[int, int, int]:
-    """The parameter tasks, compute tasks and machines that `solo` starts unless it is told."""
-    cores = os.cpu_count() or 1
-    return max(1, cores // 2), cores, 1
 
 
 class Ranker:
