@@ -1,17 +1,18 @@
-"""`stepwise bench sequence` and `long_sequence` in PyTorch, with a replica on a thread for each core.
+"""`stepwise bench sequence` and `long_sequence` in PyTorch, with a replica in a process for each core.
 
+The processes share the weights and their gradients in memory. Threads would wait for each other in Python.
 Its batches are made beforehand. Try each option, and compare with the fastest.
 """
 
 from __future__ import annotations
 
 import argparse
-import itertools
+import ctypes
 import json
 import math
+import multiprocessing
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import torch
@@ -44,6 +45,7 @@ def times_transposed(a: Tensor, b: Tensor, bias: Tensor | None = None) -> Tensor
 
 
 class OneDnnLinear(nn.Linear):
+    @torch.compiler.disable
     def forward(self, x: Tensor) -> Tensor:
         return OneDnnProduct.apply(x, self.weight, self.bias)
 
@@ -86,6 +88,78 @@ def batch(size: Size) -> tuple[Tensor, Tensor, Tensor]:
     return ranks * 7919 % ITEMS, is_present, (ranks[:, 0] % 2).float()
 
 
+def shared(*shape: int, value: float = 0.0) -> Tensor:
+    return torch.full(shape, value).share_memory_()
+
+
+class Trainer:
+    """What the processes share. Each runs one replica, and then updates its share of every variable."""
+
+    def __init__(self, size: Size, replicas: int, linear: type[nn.Linear]) -> None:
+        self.replicas, self.tower = replicas, Tower(size, linear)
+        self.flat = nn.utils.parameters_to_vector(self.tower.parameters()).detach().share_memory_()
+        nn.utils.vector_to_parameters(self.flat, self.tower.parameters())
+        self.table = (torch.randn(ITEMS, size.width) / math.sqrt(size.width)).share_memory_()
+        self.squares = shared(*self.flat.shape, value=INITIAL_ACCUMULATOR)
+        self.table_squares = shared(*self.table.shape, value=INITIAL_ACCUMULATOR)
+        self.of_flat, self.losses = shared(replicas, len(self.flat)), shared(replicas)
+        self.of_rows = shared(replicas, size.examples, size.positions, size.width)
+        self.is_over, self.barrier = shared(), multiprocessing.Barrier(replicas)
+        self.batches = [[batch(size) for _ in range(replicas)] for _ in range(16)]
+
+    def step(self, number: int, rank: int, is_last: bool = False) -> float:
+        batches = self.batches[number % len(self.batches)]
+        ids, is_present, labels = batches[rank]
+        rows = functional.embedding(ids, self.table).requires_grad_()
+        loss = functional.binary_cross_entropy_with_logits(self.tower(rows, is_present), labels)
+        of_rows, *of_weights = torch.autograd.grad(loss / self.replicas, [rows, *self.tower.parameters()])
+        self.of_rows[rank], self.losses[rank] = of_rows, loss.detach()
+        torch.cat([it.flatten() for it in of_weights], out=self.of_flat[rank])
+        self.barrier.wait()
+        mean = float(self.losses.mean())
+        self.update_table(torch.cat([it[0].flatten() for it in batches]), rank)
+        weights, squares, terms = (
+            it.tensor_split(self.replicas, -1)[rank] for it in (self.flat, self.squares, self.of_flat)
+        )
+        grad = terms.sum(0)
+        weights.addcdiv_(grad, squares.addcmul_(grad, grad).sqrt(), value=-RATE)
+        if is_last:
+            self.is_over.fill_(1)
+        self.barrier.wait()
+        return mean
+
+    def update_table(self, ids: Tensor, rank: int) -> None:
+        own = (ids % self.replicas == rank).nonzero()[:, 0]
+        rows, inverse = ids[own].unique(return_inverse=True)
+        terms = self.of_rows.flatten(0, 2).index_select(0, own)
+        grad = torch.zeros(len(rows), terms.shape[1]).index_add_(0, inverse, terms)
+        summed = self.table_squares.index_select(0, rows).addcmul_(grad, grad)
+        self.table_squares.index_copy_(0, rows, summed)
+        self.table.index_add_(0, rows, grad.div_(summed.sqrt_()).mul_(-RATE))
+
+
+def train(trainer: Trainer, rank: int, options: argparse.Namespace) -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, [cores[rank % len(cores)]])
+    if options.compile:
+        trainer.tower.compile()
+    first_loss, _ = trainer.step(0, rank), trainer.step(1, rank)
+    began, losses = time.perf_counter(), list[float]()
+    while not trainer.is_over:
+        losses.append(trainer.step(2 + len(losses), rank, time.perf_counter() - began >= options.seconds))
+    examples = len(losses) * trainer.replicas * SIZES[options.name].examples
+    if rank == 0:
+        rate = round(examples / (time.perf_counter() - began), 1)
+        print(json.dumps({"examples_per_second": rate, "first_loss": first_loss, "last_loss": losses[-1]}))
+
+
+def keep_freed_memory() -> None:
+    """Stops glibc from giving each step's tensors back to the system, only to fault them in again."""
+    trim_threshold, mmap_max, mallopt = -1, -4, ctypes.CDLL(None).mallopt
+    mallopt(trim_threshold, 2**31 - 1)
+    mallopt(mmap_max, 0)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("name", choices=SIZES)
@@ -94,62 +168,12 @@ def main() -> None:
     parser.add_argument("--mkl", action="store_true", help="use PyTorch's own linear layers")
     parser.add_argument("--compile", action="store_true", help="use torch.compile")
     options = parser.parse_args()
-    size, replicas = SIZES[options.name], options.replicas
     torch.set_num_threads(1)
-    cores = itertools.cycle(os.sched_getaffinity(0))
-
-    def take_a_core() -> None:
-        torch.set_num_threads(1)
-        os.sched_setaffinity(0, [next(cores)])
-
-    pool = ThreadPoolExecutor(replicas, initializer=take_a_core)
-    tower = Tower(size, nn.Linear if options.mkl else OneDnnLinear)
-    forward, weights = torch.compile(tower) if options.compile else tower, list(tower.parameters())
-    table = torch.randn(ITEMS, size.width) / math.sqrt(size.width)
-    table_squares, *squares = (torch.full_like(it, INITIAL_ACCUMULATOR) for it in (table, *weights))
-    batches = [[batch(size) for _ in range(replicas)] for _ in range(16)]
-
-    def replica(examples: tuple[Tensor, Tensor, Tensor]) -> tuple[Tensor, ...]:
-        ids, is_present, labels = examples
-        rows = functional.embedding(ids, table).requires_grad_()
-        loss = functional.binary_cross_entropy_with_logits(forward(rows, is_present), labels) / replicas
-        of_rows, *of_weights = torch.autograd.grad(loss, [rows, *weights])
-        return loss.detach(), ids.flatten(), of_rows.flatten(0, 1), *of_weights
-
-    def step(number: int) -> float:
-        losses, ids, of_rows, *of_weights = zip(*pool.map(replica, batches[number % 16]), strict=True)
-
-        @torch.no_grad()
-        def update(share: int) -> None:
-            picks = [(it % replicas == share).nonzero()[:, 0] for it in ids]
-            own, terms = (
-                torch.cat([it.index_select(0, at) for it, at in zip(parts, picks, strict=True)])
-                for parts in (ids, of_rows)
-            )
-            rows, inverse = own.unique(return_inverse=True)
-            grad = torch.zeros(len(rows), size.width).index_add_(0, inverse, terms)
-            summed = table_squares.index_select(0, rows).addcmul_(grad, grad)
-            table_squares.index_copy_(0, rows, summed)
-            table.index_add_(0, rows, grad.div_(summed.sqrt_()).mul_(-RATE))
-            for at in range(share, len(weights), replicas):
-                grad = sum(of_weights[at][1:], of_weights[at][0])
-                weights[at].addcdiv_(grad, squares[at].addcmul_(grad, grad).sqrt(), value=-RATE)
-
-        list(pool.map(update, range(replicas)))
-        return float(sum(losses))
-
-    replica(batches[0][0])
-    first_loss, _ = step(0), step(1)
-    began, processor, losses = time.perf_counter(), time.process_time(), list[float]()
-    while (elapsed := time.perf_counter() - began) < options.seconds:
-        losses.append(step(2 + len(losses)))
-    figures = {
-        "examples_per_second": round(len(losses) * replicas * size.examples / elapsed, 1),
-        "core_ms_per_step": round(1000 * (time.process_time() - processor) / len(losses), 1),
-        "first_loss": first_loss,
-        "last_loss": losses[-1],
-    }
-    print(json.dumps(figures))
+    keep_freed_memory()
+    trainer = Trainer(SIZES[options.name], options.replicas, nn.Linear if options.mkl else OneDnnLinear)
+    torch.multiprocessing.start_processes(
+        lambda rank: train(trainer, rank, options), nprocs=options.replicas, start_method="fork"
+    )
 
 
 if __name__ == "__main__":
