@@ -24,7 +24,10 @@ pub fn tune_for_bursts(socket: &impl AsFd) -> io::Result<()> {
     }
     // No later packet shows that a burst's last was lost, so it is sent again only after a timeout, of 200 ms unless
     // told. With thousands of bursts a step, one lost packet in ten thousand would take most of the time.
-    let _ = LEAST_TIMEOUTS_MICROS.into_iter().any(|micros| set_least_timeout(&socket, micros));
+    // But Linux then delays no acknowledgement for long enough to ride with the next burst. Within a host no packet is lost.
+    if !socket.local_addr()?.as_socket().is_some_and(|address| address.ip().is_loopback()) {
+        let _ = LEAST_TIMEOUTS_MICROS.into_iter().any(|micros| set_least_timeout(&socket, micros));
+    }
     Ok(())
 }
 
