@@ -4,10 +4,9 @@
 use std::io;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mio::{Events, Poll, Token, Waker};
+use mio::{Events, Poll, Token};
 use stepwise_fabric::remote::{LinkDelay, Mesh, MeshEvent};
 use stepwise_program::{MachineId, TaskSpec};
 use stepwise_protocol::Slack;
@@ -33,6 +32,8 @@ use super::{AgentConfig, Forks, TICK, WorkerError, host, new_incarnation};
 const HEARTBEAT_TICKS: u64 = 5;
 /// An agent that has work asks the system about its sockets only this often.
 const LONGEST_WITHOUT_POLL: Duration = Duration::from_micros(100);
+/// The longest that an agent on a crowded host leaves unread what its steps are not waiting for. It is too short to count as a lag.
+const LONGEST_DEAFNESS: Duration = Duration::from_millis(8);
 
 /// Runs a machine until the leader says to stop, or its notice is over. Its first tasks are the `forks`. Tasks die with the calling thread.
 pub fn run_agent(config: AgentConfig, forks: Forks) -> Result<(), WorkerError> {
@@ -55,7 +56,7 @@ struct AgentProcess {
     uploads: UploadServer,
     side_links: SideLinks,
     resolver: Resolver,
-    leader_token: Token,
+    first_mesh_token: Token,
     leader_events: mpsc::Receiver<LeaderEvent>,
     /// `None` while there is no leader.
     reports: Option<mpsc::UnboundedSender<Report>>,
@@ -87,10 +88,10 @@ impl AgentProcess {
         let task_count = tasks.len();
         let memory_bytes = own_memory(&tasks);
         let mut children = Children::new(tasks.clone(), read_roots, forks, poll.registry())?;
-        let leader_token = children.end_token();
-        let mesh = Mesh::bind(listen, security.clone(), poll.registry(), Token(leader_token.0 + 1))?;
+        let first_mesh_token = children.end_token();
+        let mesh = Mesh::bind(listen, security.clone(), poll.registry(), first_mesh_token)?;
         let address = advertised(advertise, mesh.address()?)?;
-        let waker = Arc::new(Waker::new(poll.registry(), leader_token)?);
+        let waker = children.signals().waker()?;
         let side_links = SideLinks::new(security.clone(), waker.clone());
         let depot = stepwise_worker::Depot::default();
         let uploads =
@@ -116,7 +117,7 @@ impl AgentProcess {
         });
         let resolver = Resolver::new(waker.clone());
         let ringer = waker.clone();
-        let spawner = super::threads::spawner(|_| {}, move || drop(ringer.wake()));
+        let spawner = super::threads::spawner(|_| {}, move || ringer.wake_by_ref());
         let relayed_answers = watch::Sender::new(());
         let leader_events =
             leader::start(masters, security, join.subscribe(), relayed_answers.subscribe(), waker)?;
@@ -135,7 +136,7 @@ impl AgentProcess {
             uploads,
             side_links,
             resolver,
-            leader_token,
+            first_mesh_token,
             leader_events,
             reports: None,
             relayed_answers,
@@ -165,7 +166,12 @@ impl AgentProcess {
         events.clear();
         let mut woken_at = now;
         if wake > now || now >= self.polled_at + LONGEST_WITHOUT_POLL {
-            match self.poll.poll(events, Some(wake - now)) {
+            let timeout = if wake > now && self.sleep_on_awaited(wake - now).is_some() {
+                Duration::ZERO
+            } else {
+                wake - now
+            };
+            match self.poll.poll(events, Some(timeout)) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
                 _ => woken_at = Instant::now(),
             }
@@ -182,7 +188,7 @@ impl AgentProcess {
         self.mesh.read_on();
         events
             .iter()
-            .filter(|event| event.token() > self.leader_token)
+            .filter(|event| event.token() >= self.first_mesh_token)
             .for_each(|event| self.mesh.ready(event));
         while let Ok(event) = self.leader_events.try_recv() {
             if self.hear_leader(event)?.is_break() {
@@ -212,6 +218,14 @@ impl AgentProcess {
         self.time_deferred_sends(now);
         self.speak();
         Ok(ControlFlow::Continue(()))
+    }
+
+    /// Sleeps without hearing the peers that no step is waiting for just now. `None` if it must hear them all.
+    fn sleep_on_awaited(&self, timeout: Duration) -> Option<()> {
+        let peers = self.agent.awaited_peers().filter(|_| !self.mesh.is_congested())?;
+        let sockets: Vec<_> = peers.iter().map(|peer| self.mesh.socket(peer.0)).collect::<Option<_>>()?;
+        self.children.signals().sleep_on(&sockets, timeout.min(LONGEST_DEAFNESS));
+        Some(())
     }
 
     fn time_deferred_sends(&mut self, now: Instant) {

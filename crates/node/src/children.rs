@@ -98,6 +98,10 @@ impl Children {
         })
     }
 
+    pub(super) fn signals(&self) -> &AgentSignals {
+        &self.signals
+    }
+
     /// The first token that is not a task's.
     pub(super) fn end_token(&self) -> Token {
         Token(self.specs.len() + 1)

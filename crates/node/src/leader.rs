@@ -1,6 +1,6 @@
 //! An agent's connection to the leader, on a thread of its own so that control never queues behind data.
 
-use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use stepwise_graph::NodeId;
@@ -67,7 +67,7 @@ struct LeaderLink {
     /// Changes whenever the agent's loop hears, through its relay, that the leader has answered.
     relayed_answers: watch::Receiver<()>,
     events: mpsc::Sender<LeaderEvent>,
-    waker: Arc<mio::Waker>,
+    waker: Waker,
     /// None until a leader has said.
     slack: Option<Slack>,
 }
@@ -80,7 +80,7 @@ pub(super) fn start(
     security: Security,
     join: watch::Receiver<Join>,
     relayed_answers: watch::Receiver<()>,
-    waker: Arc<mio::Waker>,
+    waker: Waker,
 ) -> std::io::Result<mpsc::Receiver<LeaderEvent>> {
     let (events, receiver) = mpsc::channel(MOST_QUEUED_EVENTS);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -183,7 +183,7 @@ impl LeaderLink {
     async fn tell(&self, event: LeaderEvent) {
         // Either fails only when the agent is on its way out.
         let _ = self.events.send(event).await;
-        let _ = self.waker.wake();
+        self.waker.wake_by_ref();
     }
 }
 
@@ -357,7 +357,7 @@ mod tests {
         commands: Receiver<Command>,
         leader: Sender<Command>,
         heard: mpsc::Receiver<LeaderEvent>,
-        _kept_open: (Sender<Report>, Receiver<Report>, mio::Poll),
+        _kept_open: (Sender<Report>, Receiver<Report>),
     }
 
     async fn connected() -> Ends {
@@ -369,8 +369,8 @@ mod tests {
         let (reports, commands) = agent.unwrap().split::<Report, Command>();
         let (leader, unread) = leader.split::<Command, Report>();
 
-        let (poll, (events, heard)) = (mio::Poll::new().unwrap(), mpsc::channel(1));
-        let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let (events, heard) = mpsc::channel(1);
+        let waker = Waker::noop().clone();
         let (name, address, upload_address, incarnation, host, spare, zone, tasks, health, workspaces) =
             Default::default();
         let (_, join) = watch::channel(Join {
@@ -395,7 +395,7 @@ mod tests {
             waker,
             slack: None,
         };
-        Ends { link, commands, leader, heard, _kept_open: (reports, unread, poll) }
+        Ends { link, commands, leader, heard, _kept_open: (reports, unread) }
     }
 
     /// The reports of an agent that gets a ping after this many ticks, in each of which it gets a byte if the link `is_busy`.

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
+use std::task::Waker;
 
 use stepwise_program::MachineId;
 
@@ -11,7 +12,7 @@ type Answer = (String, io::Result<SocketAddr>);
 
 pub(super) struct Resolver {
     look_up: fn(&str) -> io::Result<SocketAddr>,
-    waker: Arc<mio::Waker>,
+    waker: Waker,
     /// The latest name of each peer that has yet to be found.
     sought: BTreeMap<MachineId, String>,
     /// The names being looked up. Each has one thread, so a slow one holds up no other.
@@ -28,7 +29,7 @@ pub(super) fn look_up(address: &str) -> io::Result<SocketAddr> {
 }
 
 impl Resolver {
-    pub(super) fn new(waker: Arc<mio::Waker>) -> Self {
+    pub(super) fn new(waker: Waker) -> Self {
         Self { look_up, waker, sought: BTreeMap::new(), asked: BTreeSet::new(), answers: mpsc::channel() }
     }
 
@@ -46,7 +47,7 @@ impl Resolver {
                 let answer = look_up(&asked);
                 // Either fails only when the agent is on its way out.
                 let _ = answers.send((asked, answer));
-                let _ = waker.wake();
+                waker.wake_by_ref();
             };
             if let Err(error) = std::thread::Builder::new().name("names".into()).spawn(ask) {
                 let _ = self.answers.0.send((name.into(), Err(error)));
@@ -75,6 +76,8 @@ impl Resolver {
 mod tests {
     use std::sync::Barrier;
 
+    use stepwise_fabric::local::{AgentSignals, Segment};
+
     use super::*;
 
     static STALL: Barrier = Barrier::new(2);
@@ -89,11 +92,10 @@ mod tests {
 
     #[test]
     fn a_slow_name_holds_up_no_other_and_overwrites_no_newer_address() {
-        let mut poll = mio::Poll::new().unwrap();
-        let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
-        let mut resolver = Resolver { look_up: stalling, ..Resolver::new(waker) };
-        let mut next_found = |resolver: &mut Resolver| {
-            poll.poll(&mut mio::Events::with_capacity(1), None).unwrap();
+        let signals = AgentSignals::new(Segment::create(1).unwrap()).unwrap();
+        let mut resolver = Resolver { look_up: stalling, ..Resolver::new(signals.waker().unwrap()) };
+        let next_found = |resolver: &mut Resolver| {
+            signals.sleep_on(&[], std::time::Duration::MAX);
             Vec::from_iter(resolver.found().into_iter().map(|(peer, address)| (peer.0, address.port())))
         };
         for (peer, name) in [(0, "slow:10"), (1, "slow:10"), (2, "quick:12")] {

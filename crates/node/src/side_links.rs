@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use mio::Waker;
 use stepwise_program::MachineId;
 use stepwise_protocol::upload::UploadMessage;
 use stepwise_transport::{self as transport, Receiver, Security, Sender, Service};
@@ -38,7 +38,7 @@ pub(super) enum SideEvent {
 #[derive(Clone)]
 pub(super) struct Inlet {
     events: UnboundedSender<SideEvent>,
-    waker: Arc<Waker>,
+    waker: Waker,
     received_bytes: Arc<AtomicU64>,
 }
 
@@ -74,7 +74,7 @@ fn as_piece(message: &PeerMessage) -> Option<(usize, PeerMessage)> {
 }
 
 impl SideLinks {
-    pub fn new(security: Security, waker: Arc<Waker>) -> Self {
+    pub fn new(security: Security, waker: Waker) -> Self {
         let ((sender, events), (peers, own, received_bytes)) =
             (mpsc::unbounded_channel(), Default::default());
         Self {
@@ -213,7 +213,7 @@ impl Inlet {
     /// The loop ends only with the process.
     fn tell(&self, event: SideEvent) {
         let _ = self.events.send(event);
-        let _ = self.waker.wake();
+        self.waker.wake_by_ref();
     }
 }
 
@@ -227,9 +227,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_stream_whose_piece_is_not_confirmed_is_refused_and_the_next_takes_no_side_link() {
-        let (poll, peer, stream) = (mio::Poll::new().unwrap(), MachineId(1), StreamId(7));
-        let mut links =
-            SideLinks::new(Security::Plain, Waker::new(poll.registry(), mio::Token(0)).unwrap().into());
+        let (peer, stream) = (MachineId(1), StreamId(7));
+        let mut links = SideLinks::new(Security::Plain, Waker::noop().clone());
         let mut listener = Listener::bind("127.0.0.1:0", Security::Plain, false).await.unwrap();
         links.locate(peer, listener.local_addr().to_string());
         tokio::spawn(async move {

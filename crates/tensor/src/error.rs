@@ -18,6 +18,19 @@ pub enum TensorError {
     /// More memory than this process may give to one tensor.
     #[error("a tensor of {0} bytes does not fit in memory")]
     TooLarge(usize),
+    /// More memory than its user may have just now.
+    #[error("it does not fit in memory: {0}")]
+    NoRoom(String),
+    /// The failure of one operation inside a loop or a branch, and where that is.
+    #[error("{0}: {1}")]
+    Inside(String, Box<Self>),
+}
+
+impl TensorError {
+    /// The error itself, wherever it arose.
+    pub fn innermost(&self) -> &Self {
+        if let Self::Inside(_, cause) = self { cause.innermost() } else { self }
+    }
 }
 
 /// The result of anything that makes a tensor.

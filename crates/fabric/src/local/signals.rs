@@ -8,17 +8,18 @@
 
 use std::io;
 use std::num::NonZeroU32;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::task::Wake;
+use std::task::{Wake, Waker};
 use std::time::Duration;
 
-use rustix::event::{EventfdFlags, eventfd};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use rustix::io::Errno;
 use rustix::thread::futex;
 use rustix::time::{ClockId, Timespec, clock_gettime};
+use smallvec::SmallVec;
 
 use super::Segment;
 
@@ -71,9 +72,25 @@ impl AgentSignals {
         Ok(Self { due: vec![(0, 0); segment.groups().len()], segment, event, sleeps: 0 })
     }
 
-    /// What tasks write to, to wake the agent. It is to be polled edge-triggered, and never read.
+    /// What tasks write to, to wake the agent. It is to be polled edge-triggered.
     pub fn event(&self) -> &OwnedFd {
         &self.event
+    }
+
+    /// Lets the agent's other threads wake it by that event.
+    pub fn waker(&self) -> io::Result<Waker> {
+        Ok(Arc::new(EventWaker(self.event.try_clone()?)).into())
+    }
+
+    /// Sleeps until the event has been written to, one of these sockets can be read, or the time is up. It may end early.
+    pub fn sleep_on(&self, sockets: &[BorrowedFd], timeout: Duration) {
+        let files = std::iter::once(self.event.as_fd()).chain(sockets.iter().copied());
+        let mut watched: SmallVec<[_; 16]> =
+            files.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN)).collect();
+        let _ = poll(&mut watched, Timespec::try_from(timeout).ok().as_ref());
+        if !watched[0].revents().is_empty() {
+            let _ = rustix::io::read(&self.event, &mut [0; 8]);
+        }
     }
 
     /// Adds a task to the next [`Self::wake`].
@@ -137,6 +154,18 @@ impl AgentSignals {
     }
 }
 
+struct EventWaker(OwnedFd);
+
+impl Wake for EventWaker {
+    fn wake(self: Arc<Self>) {
+        ring(&self.0);
+    }
+}
+
+fn ring(event: &OwnedFd) {
+    let _ = rustix::io::write(event, &1u64.to_ne_bytes());
+}
+
 /// One task's side. As a [`std::task::Waker`], it lets the task's other threads wake the main one.
 pub struct TaskSignals {
     segment: Arc<Segment>,
@@ -180,7 +209,7 @@ impl TaskSignals {
         let sleep = agent_sleep.load(SeqCst);
         if sleep != 0 && news.load(SeqCst) != 0 {
             // Others are spared the call only once it has been made, since this task could be frozen in between.
-            let _ = rustix::io::write(&self.agent_event, &1u64.to_ne_bytes());
+            ring(&self.agent_event);
             let _ = agent_sleep.compare_exchange(sleep, 0, SeqCst, SeqCst);
         }
     }

@@ -106,6 +106,10 @@ impl<M: Payload> Link<M> {
         Ok(None)
     }
 
+    pub(super) fn has_unsent(&self) -> bool {
+        !self.outbox.is_empty() || self.stream.has_unsent()
+    }
+
     /// A link that is carrying a long frame either way is not silent, though there may be nothing to read for seconds. Whether
     /// the peer itself runs is for the leader to find.
     ///

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
 use mio::net::{TcpListener, TcpStream};
@@ -89,6 +90,7 @@ pub struct Mesh<M> {
     unflushed: Vec<Token>,
     /// The links whose sockets may have more to read.
     undrained: BTreeSet<Token>,
+    is_congested: bool,
     events: Vec<MeshEvent<M>>,
     delays: Vec<LinkDelay>,
     stalled: BTreeSet<PeerId>,
@@ -122,6 +124,7 @@ impl<M: Payload> Mesh<M> {
             links: FxHashMap::default(),
             unflushed: Vec::new(),
             undrained: BTreeSet::new(),
+            is_congested: false,
             events: Vec::new(),
             delays: Vec::new(),
             stalled: BTreeSet::new(),
@@ -231,6 +234,16 @@ impl<M: Payload> Mesh<M> {
         }
     }
 
+    /// The socket on which a peer's messages come.
+    pub fn socket(&self, peer: PeerId) -> Option<BorrowedFd<'_>> {
+        Some(self.links.get(&self.peers.get(&peer)?.link?)?.stream.socket.as_fd())
+    }
+
+    /// Whether a socket has lately been too full for what was written to it.
+    pub fn is_congested(&self) -> bool {
+        self.is_congested
+    }
+
     /// How much is waiting to be sent to a peer.
     pub fn backlog(&self, to: PeerId) -> usize {
         let Some(peer) = self.peers.get(&to) else { return 0 };
@@ -293,6 +306,7 @@ impl<M: Payload> Mesh<M> {
     /// Pings, redials, and gives up on the silent.
     pub fn tick(&mut self) {
         let (checksum, stamp) = (self.checksums(), self.stamp());
+        self.is_congested = self.is_congested && self.links.values().any(Link::has_unsent);
         for token in self.links.keys().copied().collect::<Vec<_>>() {
             let link = self.links.get_mut(&token).expect("only this turn of the loop closes it");
             link.watch_backlog();
@@ -397,7 +411,7 @@ impl<M: Payload> Mesh<M> {
             Ok(Some(backlog)) if backlog >= SHORTEST_DELAY => {
                 self.delays.extend(link.peer.map(|peer| LinkDelay::SendQueue(peer, backlog)))
             }
-            Ok(_) => {}
+            Ok(_) => self.is_congested |= link.has_unsent(),
             Err(error) => self.close(token, &error),
         }
     }

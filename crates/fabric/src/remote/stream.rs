@@ -64,6 +64,11 @@ impl Stream {
         })
     }
 
+    /// Whether sealed records are waiting for the socket.
+    pub(super) fn has_unsent(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| !tls.unsent.is_empty())
+    }
+
     /// Reads once, and gives what that yields to `sink`. True if there may be more.
     pub(super) fn read(
         &mut self,

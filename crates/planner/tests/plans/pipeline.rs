@@ -177,7 +177,7 @@ impl<'a> Pipeline<'a> {
         let queue = self.links.get_mut(&link).unwrap();
         for message in queue.drain(..count) {
             match message {
-                Message::Transfer(transfer) => executor.deliver(transfer),
+                Message::Transfer(transfer) => _ = executor.deliver(transfer),
                 Message::Launch(launch, feeds) => {
                     if executor.launch(&launch, feeds) {
                         shards.values_mut().for_each(|shard| shard.fold(&launch.watermark));

@@ -89,6 +89,13 @@ impl Echoes {
         }
     }
 
+    /// Whether only machines on this host have answered, and it has fewer cores than these `processes`.
+    pub fn share_fewer_cores_than(&self, processes: usize) -> bool {
+        !self.links.is_empty()
+            && self.distant.is_empty()
+            && (1..processes).contains(&(self.host.cores as usize))
+    }
+
     /// The watched link, once most of its echoes have stood out.
     pub fn slow_link(&self) -> Option<SlowLink> {
         let peer = self.watched?;

@@ -3,6 +3,7 @@
 mod deferred_sends;
 mod depot;
 mod echoes;
+mod fan_ins;
 mod kept_plans;
 mod piggyback;
 mod relay;
@@ -64,6 +65,8 @@ pub struct Agent {
     parts: BTreeMap<PlanId, Part>,
     kept_plans: KeptPlans,
     staging: BTreeMap<StepKey, Staging>,
+    /// The plan of the last launch, and how many in a row it has had.
+    streak: (PlanId, u32),
     executor: Executor,
     echoes: Echoes,
     relaying: Relaying,
@@ -86,6 +89,7 @@ impl Agent {
             parts,
             kept_plans: KeptPlans::default(),
             staging,
+            streak: Default::default(),
             executor,
             echoes,
             relaying: Relaying::default(),
@@ -310,11 +314,11 @@ impl Agent {
     pub fn peer_said(&mut self, peer: MachineId, message: PeerMessage) {
         match message {
             PeerMessage::Launch(launch) => self.launch(launch, Vec::new()),
-            PeerMessage::Transfer(transfer) => self.executor.deliver(transfer),
+            PeerMessage::Transfer(transfer) => self.deliver(Some(peer), transfer),
             PeerMessage::Fragment(head, tensors) if self.executor.is_live(head.key) => {
                 let key = head.key;
                 match self.reassembly.add(*head, &tensors) {
-                    Ok(whole) => whole.into_iter().for_each(|transfer| self.executor.deliver(transfer)),
+                    Ok(whole) => whole.into_iter().for_each(|transfer| self.deliver(Some(peer), transfer)),
                     Err(error) => {
                         let failure = Failure::new(NodeId(u32::MAX), error);
                         self.outputs.push(AgentOutput::Leader(Report::Failed(key, failure)));
@@ -347,7 +351,7 @@ impl Agent {
         let report = match message {
             FromTask::Reset => return task.resets = task.resets.saturating_sub(1),
             _ if task.resets > 0 => return,
-            FromTask::Transfer(transfer) => return self.executor.deliver(transfer),
+            FromTask::Transfer(transfer) => return self.deliver(None, transfer),
             FromTask::Staged(key) => {
                 return self.staged(key, Place::Task(TaskId { machine: self.id(), index }));
             }

@@ -10,9 +10,15 @@ use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
+use super::fan_ins::{FanIns, Peers};
 use super::{Agent, AgentOutput};
 use crate::executor::{BatchRequest, Event, Shards, starts_by_itself};
 use crate::{PeerMessage, ToTask};
+
+/// An agent listens to all of its peers until so many launches in a row have been of one plan.
+const LEAST_LAUNCHES_IN_A_ROW: u32 = 32;
+/// So it does while fewer steps than this are running, since a launch or a commit that is late could then hold up the chain.
+const LEAST_STEPS_AHEAD: usize = 5;
 
 /// The machine's part of an installed plan.
 pub(super) struct Part {
@@ -24,6 +30,7 @@ pub(super) struct Part {
     tasks: Vec<(u16, bool)>,
     /// The least lead of each of [`MachinePlan::riders`].
     riders: FxHashMap<(Place, EdgeId), usize>,
+    fan_ins: FanIns,
 }
 
 /// A step that this machine has not yet reported.
@@ -60,9 +67,11 @@ impl Agent {
             self.outputs
                 .push(AgentOutput::Task(task, ToTask::Install(id, hand_over(program), variables.clone())));
         }
+        let fan_ins = FanIns::of(&plan.agent);
         self.executor.install(id, hand_over(&mut plan.agent), variables);
         let riders = plan.riders.iter().map(|&(to, edge, lead)| ((to, edge), lead as usize)).collect();
-        self.parts.insert(id, Part { plan, stamp: stamp.map(|stamp| (workspace, stamp)), tasks, riders });
+        self.parts
+            .insert(id, Part { plan, stamp: stamp.map(|stamp| (workspace, stamp)), tasks, riders, fan_ins });
         self.outputs.push(AgentOutput::Leader(Report::Installed(id)));
     }
 
@@ -76,6 +85,8 @@ impl Agent {
         if self.staging.contains_key(&launch.key) || !self.executor.launch(&launch, feeds) {
             return;
         }
+        let before = if self.streak.0 == launch.plan { self.streak.1 } else { 0 };
+        self.streak = (launch.plan, before.saturating_add(1));
         let (machine, part) = (self.id(), &self.parts[&launch.plan]);
         let mut awaited = vec![Place::Agent(machine)];
         for &child in &part.plan.children {
@@ -102,6 +113,30 @@ impl Agent {
         );
     }
 
+    /// Takes a transfer from a peer, or else from this machine.
+    pub(super) fn deliver(&mut self, peer: Option<MachineId>, transfer: Transfer) {
+        let edge = transfer.edge;
+        if let Some(part) = self.executor.deliver(transfer).and_then(|plan| self.parts.get_mut(&plan)) {
+            part.fan_ins.note_arrival(edge, peer);
+        }
+    }
+
+    /// The only peers that are worth waking for. Its two oldest steps can do nothing until one of them, or a task, has spoken.
+    ///
+    /// It is `None` unless the plan's machines share too few cores. With cores to spare, frames are best read as they come.
+    pub fn awaited_peers(&self) -> Option<Peers> {
+        let (plan, launches) = self.streak;
+        let is_steady =
+            launches >= LEAST_LAUNCHES_IN_A_ROW && self.executor.running_steps() >= LEAST_STEPS_AHEAD;
+        let part = self.parts.get(&plan).filter(|_| is_steady)?;
+        self.echoes.share_fewer_cores_than(part.plan.peers.len() * part.tasks.len()).then_some(())?;
+        let mut awaited = Peers::new();
+        for (other, lacks) in self.executor.lacking().take(2) {
+            (other == plan).then(|| part.fan_ins.add_awaited(lacks, &mut awaited))??;
+        }
+        Some(awaited)
+    }
+
     /// Whether [`Self::advance`] has anything to do.
     pub fn is_ready(&self) -> bool {
         self.executor.is_ready()
@@ -119,7 +154,7 @@ impl Agent {
                     events.extend(self.executor.batch_read(id, Err(refusal.into())));
                 }
                 // A machine that has taken over another's part runs both ends of the transfers between the two.
-                Event::Send(to, transfer) if to == Place::Agent(self.id()) => self.executor.deliver(transfer),
+                Event::Send(to, transfer) if to == Place::Agent(self.id()) => self.deliver(None, transfer),
                 Event::Send(to, transfer) => self.send(to, transfer),
                 Event::Failed(key, failure) => {
                     self.outputs.push(AgentOutput::Leader(Report::Failed(key, failure)))

@@ -1,13 +1,13 @@
 //! Reading data is I/O, so it is asked of whoever runs the executor. Everything else goes on meanwhile.
 
-use stepwise_data::Result;
+use stepwise_data::{DataError, Result};
 use stepwise_graph::ops::{Outputs, ReadBatch};
 use stepwise_program::Action;
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
 use stepwise_tensor::account::Charging;
 
-use super::memory::Holder;
+use super::memory::{Holder, failure_of};
 use super::{Event, Executor, RunId};
 
 /// One instruction of one step, which waits for its batch.
@@ -67,8 +67,13 @@ impl Executor {
                 None
             }
             Err(error) => {
-                let is_transient = error.is_transient();
-                let failure = Failure { is_transient, ..Failure::new(instruction.node, error) };
+                let failure = match error {
+                    DataError::Batch(error) => failure_of(instruction.node, error),
+                    _ => Failure {
+                        is_transient: error.is_transient(),
+                        ..Failure::new(instruction.node, &error)
+                    },
+                };
                 Some(self.end(id.run_id, Some(failure)))
             }
         }

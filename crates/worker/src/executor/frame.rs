@@ -71,6 +71,12 @@ impl Frame {
         None
     }
 
+    /// Whether a receive's transfer has yet to come.
+    #[inline]
+    pub fn lacks(&self, receive: u32) -> bool {
+        self.counters[self.slots.len() + receive as usize] == 1
+    }
+
     /// Notes that a receive's transfer has come. False if it had already.
     #[inline]
     pub fn note_arrival(&mut self, receive: u32) -> bool {

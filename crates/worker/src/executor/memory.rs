@@ -10,8 +10,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
+use stepwise_graph::NodeId;
 use stepwise_protocol::client::Priority;
-use stepwise_protocol::step::{Failure, Launch};
+use stepwise_protocol::step::{Failure, Launch, Shortage};
 use stepwise_protocol::{PlanId, WorkspaceId};
 use stepwise_shard::Shard;
 use stepwise_tensor::account::{Account, Charging, DiskSpace, charging};
@@ -38,12 +39,16 @@ const DISK_HEADROOM_BYTES: usize = 1 << 30;
 /// fills it, and each that comes finds room.
 const SPILLED_PER_FREE: usize = 4;
 
-/// How every refusal of memory begins.
-const REFUSAL: &str = "it does not fit in memory: the limit 'task_memory'";
-
-/// Whether a failure is a [`TensorError::TooLarge`].
-pub(super) fn is_too_large(failure: &Failure) -> bool {
-    failure.message.ends_with(" bytes does not fit in memory")
+/// The failure of an operation. If it had no room, other steps are taken to be to blame until the step's end has looked.
+pub(super) fn failure_of(node: NodeId, error: TensorError) -> Failure {
+    let is_crowded = match error.innermost() {
+        TensorError::NoRoom(_) => Some(true),
+        // One tensor is larger than the whole process, so nothing beside it is to blame.
+        TensorError::TooLarge(_) => Some(false),
+        _ => None,
+    };
+    let shortage = is_crowded.map(|is_crowded| Shortage { task: None, is_crowded });
+    Failure { shortage, ..Failure::new(node, error) }
 }
 
 /// The memory of one task or agent.
@@ -282,9 +287,9 @@ impl Holder {
         tensors.iter().for_each(|tensor| tensor.charge_to(&account));
     }
 
-    /// Whether a failure comes of a refusal of memory. If two steps are refused at once, only its words show that of the second.
+    /// Whether a failure comes of a refusal of memory. A kernel that cannot return one panics, and only the flag shows that.
     pub fn take_refusal(&self, failure: &Failure) -> bool {
-        self.was_refused.swap(false, Relaxed) || failure.message.contains(REFUSAL)
+        self.was_refused.swap(false, Relaxed) || failure.shortage.is_some_and(|it| it.is_crowded)
     }
 
     /// Whether other users' steps hold enough to matter.
@@ -298,8 +303,8 @@ impl Holder {
         let [steps, retained, taken] =
             [&self.steps, &self.retained, &self.budget.taken].map(|it| it.load(Relaxed));
         let room = self.budget.limit.saturating_sub(taken);
-        TensorError::Invalid(format!(
-            "{REFUSAL} is {} bytes here, of which shards and programs leave {room} for all \
+        TensorError::NoRoom(format!(
+            "the limit 'task_memory' is {} bytes here, of which shards and programs leave {room} for all \
              steps. Your steps need {}, and your unsaved or pinned old versions hold {retained}",
             self.budget.limit,
             steps.saturating_add(bytes)

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use stepwise_graph::NodeId;
-use stepwise_program::{Place, Program};
+use stepwise_program::{EdgeId, Place, Program};
 use stepwise_protocol::step::{Failure, Launch, Shortage, Transfer, Watermark};
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, Ticket, TraceId, VariableId, Version, WorkspaceId};
 use stepwise_shard::Shard;
@@ -35,7 +35,7 @@ pub use self::background::{Job, Spawner};
 pub use self::batches::{BatchId, BatchRequest};
 use self::fusion::Tables;
 use self::loops::Unfinished;
-use self::memory::Memory;
+use self::memory::{Memory, failure_of};
 use self::perform::ShardVersion;
 pub use self::recorder::Clock;
 use self::recorder::Recorder;
@@ -253,18 +253,22 @@ impl Executor {
         true
     }
 
-    /// Hands over a transfer.
+    /// Hands over a transfer, and gives the plan of its step if that is running.
     ///
     /// Rule: a transfer is matched by epoch as well as ticket. One from the past leaves nothing behind.
-    pub fn deliver(&mut self, transfer: Transfer) {
+    pub fn deliver(&mut self, transfer: Transfer) -> Option<PlanId> {
         if let Some(run_id) = self.runs.id_of(transfer.key) {
-            self.runs.get_mut(run_id).expect("every id has a run").receive(transfer, &mut self.recorder);
+            let run = self.runs.get_mut(run_id).expect("every id has a run");
+            let plan = run.claim.plan;
+            run.receive(transfer, &mut self.recorder);
             // The memory limit is enforced only in a turn.
             let is_full = || self.memory.as_ref().is_some_and(|memory| memory.culprit().is_some());
             self.runs.queue_if(run_id, |run| run.frame.can_advance() || is_full());
+            return Some(plan);
         } else if is_live(&self.standings, transfer.key) {
             self.early.entry(transfer.key).or_default().push(transfer);
         }
+        None
     }
 
     /// Whether a step is running, or may yet be launched.
@@ -298,6 +302,16 @@ impl Executor {
         self.runs.has_ready() || !self.loops.is_empty() || self.background.has_finished()
     }
 
+    /// For each running step, the oldest first, its plan and whether it lacks a transfer.
+    pub fn lacking(&self) -> impl Iterator<Item = (PlanId, impl Fn(EdgeId) -> bool)> {
+        self.runs.iter().map(|(_, run)| (run.claim.plan, |edge: EdgeId| run.frame.lacks(edge.0)))
+    }
+
+    /// How many steps are running.
+    pub fn running_steps(&self) -> usize {
+        self.runs.iter().len()
+    }
+
     /// Whether nothing of any step is held, apart from what an installed plan keeps for its next one.
     pub fn is_empty(&self) -> bool {
         self.runs.oldest().is_none()
@@ -316,8 +330,11 @@ impl Executor {
         // The last of them would otherwise seem to have been alone.
         let shortage = (doomed.len() > 1).then_some(Shortage { task: None, is_crowded: true });
         for run_id in doomed {
-            let failure = Failure { shortage, ..Failure::new(NodeId(u32::MAX), culprit.refuse(0)) };
-            events.push(self.end(run_id, Some(failure)));
+            let mut event = self.end(run_id, Some(failure_of(NodeId(u32::MAX), culprit.refuse(0))));
+            if let Event::Failed(_, failure) = &mut event {
+                failure.shortage = shortage.or(failure.shortage);
+            }
+            events.push(event);
         }
     }
 
@@ -325,8 +342,7 @@ impl Executor {
     fn shortage_of(&self, run_id: RunId, run: &Run, failure: &Failure) -> Option<Shortage> {
         let holder = run.holder.as_ref()?;
         if !holder.take_refusal(failure) {
-            // One tensor is larger than the whole process, so nothing beside it is to blame.
-            return memory::is_too_large(failure).then_some(Shortage { task: None, is_crowded: false });
+            return failure.shortage;
         }
         let has_other_runs = self.runs.iter().any(|(_, other)| other.tenant.id == run.tenant.id);
         let is_crowded = has_other_runs
@@ -353,7 +369,7 @@ impl Executor {
         match failure {
             Some(failure) => {
                 self.background.keep_only(|other| other != run_id);
-                Event::Failed(run.key, Failure { shortage: failure.shortage.or(shortage), ..failure })
+                Event::Failed(run.key, Failure { shortage, ..failure })
             }
             None => Event::Done(run.key, run.fetches.into_iter().map(|(_, fetch)| fetch).collect()),
         }

@@ -13,6 +13,7 @@ use stepwise_protocol::{ShardId, StepKey, Version, WorkspaceId};
 use stepwise_shard::Shard;
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
+use super::memory::failure_of;
 use super::registers::Registers;
 use super::run::Run;
 use super::table::Table;
@@ -282,7 +283,7 @@ pub(super) fn contain_panic<T>(
         Action::Write(..) => resume_unwind(panic),
         _ => Err(describe(panic)),
     });
-    outcome.map_err(|error| Failure::new(instruction.node, error))
+    outcome.map_err(|error| failure_of(instruction.node, error))
 }
 
 /// The same, for work that touches no shard whatever its instruction.
@@ -291,7 +292,7 @@ pub(super) fn contain_harmless_panic<T>(
     work: impl FnOnce() -> Result<T>,
 ) -> std::result::Result<T, Failure> {
     let outcome = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| Err(describe(panic)));
-    outcome.map_err(|error| Failure::new(instruction.node, error))
+    outcome.map_err(|error| failure_of(instruction.node, error))
 }
 
 #[cold]

@@ -65,7 +65,7 @@ impl Runs {
         self.all.binary_search_by_key(&id, |(id, _)| *id).ok()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (RunId, &Run)> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (RunId, &Run)> {
         self.all.iter().map(|(id, run)| (*id, &**run))
     }
 

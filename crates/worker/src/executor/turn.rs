@@ -11,7 +11,7 @@ use stepwise_tensor::fused_kernel::Scratch;
 
 use super::fusion::Observation;
 use super::loops::{Unfinished, Work};
-use super::memory::Holder;
+use super::memory::{Holder, failure_of};
 use super::perform::{ShardVersion, compute, contain_panic, effort, is_product};
 use super::recorder::Recorder;
 use super::registers::Registers;
@@ -253,7 +253,7 @@ impl Turn<'_> {
             }
             if let Some(shard) = self.shards.get_mut(&(workspace, shard)) {
                 large_rows::reserve_for_write(action, inputs, (shard, run.key.version()))
-                    .map_err(|error| Failure::new(instruction.node, error))?;
+                    .map_err(|error| failure_of(instruction.node, error))?;
                 if let Some(work) = large_rows::instead_of(action, inputs, (shard, version), self.longest) {
                     return Ok(Started::Deferred(work));
                 }

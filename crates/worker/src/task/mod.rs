@@ -191,7 +191,7 @@ impl Task {
                     self.catch_up();
                 }
             }
-            ToTask::Transfer(transfer) => self.executor.deliver(transfer),
+            ToTask::Transfer(transfer) => _ = self.executor.deliver(transfer),
             ToTask::SendTrace(workspace, trace, place) => {
                 let timeline = self.executor.take_timeline(trace, place);
                 self.outputs.push(TaskOutput::Agent(FromTask::Timeline(workspace, trace, timeline)));

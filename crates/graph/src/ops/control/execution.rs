@@ -161,8 +161,9 @@ impl Frame {
                 let results: Vec<_> = source.results.iter().map(|&result| self.take(result)).collect();
                 return check_types(&source.types, &results).map(|()| Some(results));
             };
-            let blame =
-                |error| TensorError::Invalid(format!("{} at {}: {error}", line.op.name(), line.origin));
+            let blame = |error| {
+                TensorError::Inside(format!("{} at {}", line.op.name(), line.origin), Box::new(error))
+            };
             if let Some(outputs) = self.run(line, budget).map_err(blame)? {
                 self.put(body.0.first_slots[source.parameters.len() + self.line], outputs);
                 (self.line, self.inner) = (self.line + 1, None);
