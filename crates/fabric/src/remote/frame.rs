@@ -20,6 +20,8 @@ const USUAL_HEAD_BYTES: usize = 128;
 const MOST_HEAD_BYTES: usize = 64 << 20;
 /// A tensor this small is copied next to its head, which saves an entry in the system call.
 const MOST_INLINE_BYTES: usize = 1024;
+/// A piece of a frame that is this large is sealed where it lies, since one more TLS record costs less than a copy.
+const LEAST_UNCOPIED_BYTES: usize = 8 << 10;
 
 /// The type and shape of each of a frame's tensors.
 type Types<S = Shape> = SmallVec<[(DType, S); 2]>;
@@ -100,12 +102,12 @@ impl Outbox {
         self.pieces().take(64).map(IoSlice::new).collect()
     }
 
-    /// As many of the next bytes as `scratch` has room for. They are copied there only if they lie apart.
+    /// Some of the next bytes, and no more than `scratch` has room for. Only small pieces are put together there.
     pub(super) fn front<'a>(&'a self, scratch: &'a mut [u8]) -> &'a [u8] {
-        if let Some(whole) = self.pieces().next().and_then(|first| first.get(..scratch.len())) {
-            return whole;
+        if let Some(mut large) = self.pieces().next().filter(|first| first.len() >= LEAST_UNCOPIED_BYTES) {
+            return take(&mut large, scratch.len());
         }
-        let (mut pieces, mut end) = (self.pieces(), 0);
+        let (mut pieces, mut end) = (self.pieces().take_while(|piece| piece.len() < LEAST_UNCOPIED_BYTES), 0);
         while end < scratch.len()
             && let Some(mut piece) = pieces.next()
         {
