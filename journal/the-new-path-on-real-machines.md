@@ -35,3 +35,22 @@ So we drained the compute machines with the most stolen time, and the planner pu
 | 13 | 2,160 | 2,855 | 3,384 | 1,261 | 23.6 |
 
 On all 50, the direct exchange made 1,781 and the nested one 1,851, so the planner was right to choose the flat one. But all 400 towers take only about 50 core-ms, and fewer machines do better.
+One run's record of 865 steps equalled its serial replay.
+
+## 300 machines, at `832353ea`
+
+There were 50 parameter and 250 compute machines of 2 cores, with 4,800 tasks and shards of 50 MB. By then the planner chose the steadiest half of the compute machines itself. Each figure is one run of 20 to 25 s with no saves, without its first 5 s.
+
+| Steps a minute | All 250 compute machines | The planner's 125 |
+|---|---|---|
+| The job as it is | 420 | 700 |
+| A delay of 2, with 16 steps in flight | | 1,390 |
+| The same with 32 | 730 | 1,290 |
+
+So each lever nearly doubles the rate. But `1ba85748` had made about 730 on all 250 on another day, so days differ as much as designs do. The worst parameter machines lost 25 to 45% of their time, and the median one 1%.
+
+**With a save every 30 s,** the delayed job made 815 over 72 s. Three things went wrong.
+
+- The one save, of 25.7 GB, took 68 s.
+- Machines were marked slow for answering 18 to 33 ms late, which ended three epochs.
+- Stalls were taken for a slow link. Going round it moved 64 shards in the middle of the save, which cost two fifths of the rate and a pause of 2 s.
