@@ -17,6 +17,8 @@ const LATENESS_POWER: f64 = 0.6;
 const LEAST_UNSTEADINESS: f64 = 0.1;
 /// A forecast takes no host to steal more than this share of a machine's time.
 const MOST_STOLEN_SHARE: f64 = 0.85;
+/// So many bytes cost a virtual machine's link as much processor time as an empty frame does.
+const LINK_FRAME_BYTES: f64 = 40e3;
 
 /// What moving and running things costs. Operations estimate their own time.
 #[derive(Clone, Debug, PartialEq)]
@@ -188,6 +190,11 @@ impl Costs {
         share * self.link_frame_seconds + for_bytes
     }
 
+    /// The processor time that a virtual machine's link takes for a transfer, at each end, outside the agent.
+    pub(crate) fn link_work(&self, bytes: u64, share: f64) -> f64 {
+        self.link_frame_seconds * (share + bytes as f64 / LINK_FRAME_BYTES)
+    }
+
     /// How much longer work takes on a task than it would with no other plan there.
     pub(crate) fn stretch(&self, task: TaskId) -> f64 {
         1.0 + self.contention.get(&task).copied().unwrap_or(0.0)
@@ -202,11 +209,17 @@ impl Costs {
         self.shared_cores.is_none() && self.machine_cores.is_some()
     }
 
+    /// The share of the time that a machine wants, for which its host lets it run.
+    pub(crate) fn granted_share(&self, machine: MachineId) -> f64 {
+        1.0 - self
+            .stolen_shares
+            .get(machine.index())
+            .map_or(0.0, |&it| MOST_STOLEN_SHARE.min(it.abs().into()))
+    }
+
     /// How much a machine's stalls weigh. A host that steals more does so more often, and also for longer.
     pub(crate) fn unsteadiness(&self, machine: MachineId) -> f64 {
-        let share =
-            self.stolen_shares.get(machine.index()).map_or(0.0, |&it| MOST_STOLEN_SHARE.min(it.abs().into()));
-        let odds = share / (1.0 - share);
+        let odds = 1.0 / self.granted_share(machine) - 1.0;
         odds + odds * odds + LEAST_UNSTEADINESS * (self.frame_latency_seconds / 1e-3).min(1.0)
     }
 

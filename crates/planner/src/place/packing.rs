@@ -20,6 +20,7 @@ impl Placement {
     /// Raises the replicas on each machine to a power of two, so that at least a third of their machines are left out. Gives `None`
     /// if the stalls that this avoids would not even make up for the longer work.
     pub fn packed(&self, flow: &Flow, cluster: &Cluster) -> Option<Self> {
+        flow.costs.has_late_machines().then_some(())?;
         let (mut placement, mut packed) = (self.clone(), FxHashMap::default());
         for spread in placement.spreads.iter_mut().flatten() {
             if let Some(new) =

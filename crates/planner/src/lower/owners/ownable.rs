@@ -106,6 +106,11 @@ impl Ownable {
         self.holders.iter().any(|(spread, holders)| count_machines(spread) > holders.len())
     }
 
+    /// Whether any table's rows can have owners.
+    pub fn has_tables(&self) -> bool {
+        self.families.iter().any(|family| matches!(family.rows, Rows::Listed(_)))
+    }
+
     /// For each set of replicas that trains tables, how many machines have those replicas and those tables.
     pub fn ends(&self) -> impl Iterator<Item = Ends> {
         self.holders.iter().map(|(spread, it)| Ends { sources: count_machines(spread), holders: it.len() })

@@ -1,0 +1,118 @@
+//! From a placement to a plan: chooses the form of its exchange, and writes out its programs.
+
+mod search;
+
+use stepwise_graph::GraphError;
+use stepwise_program::{Homes, Standbys};
+
+use crate::flow::Flow;
+use crate::links::Links;
+use crate::lower::{self, Ownable};
+use crate::net::Net;
+use crate::partition::{self, Message};
+use crate::place::{self, Placement};
+use crate::precedent::Choices;
+use crate::threads::Threads;
+use crate::{Cluster, EarlierTasks, Model, Plan, Precedent, Request, Traffic, explain, memory, predict};
+
+/// What all of one step's drafts share.
+pub(crate) struct Drafter<'a> {
+    request: &'a Request<'a>,
+    flow: &'a Flow<'a>,
+    /// The part of the request's cluster that one plan can use.
+    cluster: &'a Cluster,
+    links: &'a Links,
+    threads: Threads,
+}
+
+/// A placement with all that follows from it, whatever the form of its exchange.
+struct Placed {
+    placement: Placement,
+    standbys: Vec<Standbys>,
+    ownable: Ownable,
+}
+
+/// One form of exchange, worked out in full.
+struct Draft {
+    choices: Choices,
+    net: Net,
+    messages: Vec<Message>,
+    /// The positions of the net's work, the most urgent first.
+    order: Vec<u32>,
+    most_in_flight: u32,
+}
+
+impl Draft {
+    fn model(&self) -> Model {
+        Model::new(&self.net, &self.messages, &self.order, self.most_in_flight)
+    }
+}
+
+impl<'a> Drafter<'a> {
+    pub fn new(request: &'a Request, flow: &'a Flow, cluster: &'a Cluster, links: &'a Links) -> Self {
+        Self { request, flow, cluster, links, threads: Threads::for_size(request.step.expanded_size()) }
+    }
+
+    /// A placement's plan, with the form of exchange that suits it best or else with that of the precedent.
+    pub fn plan(
+        &self,
+        placement: Placement,
+        precedent: Option<&Precedent>,
+    ) -> Result<(Plan, Vec<Homes>), GraphError> {
+        let (Request { homes, standbys, placer, costs, .. }, flow) = (*self.request, self.flow);
+        let standbys =
+            place::place_standbys(flow.graph.variables(), (homes, standbys), &placement.homes, self.cluster)?;
+        let placed = Placed { ownable: Ownable::find(flow, &placement), placement, standbys };
+        let (placed, draft, judged) = self.choose(placed, precedent)?;
+        let judge = || {
+            let model = draft.model();
+            let forecast = precedent.map_or_else(|| model.forecast(self.cluster, costs), Precedent::forecast);
+            (model, forecast)
+        };
+        let (Placed { placement, standbys, ownable }, Draft { choices, net, messages, order, .. }) =
+            (placed, &draft);
+        let (((model, forecast), traffic), machines) = self.threads.join(
+            || self.threads.join(|| judged.unwrap_or_else(judge), || Traffic::new(flow, net, messages)),
+            || partition::machine_plans((net, messages, order), placement.root, self.links, self.threads),
+        );
+        let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
+        let report = explain::Report { flow, cluster: self.cluster, placement: &placement };
+        let plan = Plan {
+            root: placement.root,
+            machines,
+            standbys,
+            operations,
+            description: report.describe_plan(placer, operations, model.places())
+                + &ownable.describe(flow, choices.form),
+            precedent: Precedent::new(&placement, *choices, &forecast).into(),
+            forecast,
+            model: model.into(),
+            searched_tasks: (!costs.is_hasty).then(|| EarlierTasks::new(flow, &placement.tasks).into()),
+            traffic: traffic.into(),
+        };
+        Ok((plan, placement.homes))
+    }
+
+    fn draft(&self, placed: &Placed, choices: Choices) -> Result<Draft, GraphError> {
+        let (&Self { flow, cluster, links, .. }, costs) = (self, self.request.costs);
+        let mut net = lower::lower(
+            flow,
+            cluster,
+            &placed.placement,
+            &placed.ownable,
+            choices,
+            self.request.memory_limit,
+        );
+        let free_bytes = |task| cluster.position(task).map_or(0, |at| placed.placement.free_bytes[at]);
+        lower::delegate_to_tasks(&mut net, costs, free_bytes);
+        let net = partition::insert_transfers(net, links, costs);
+        let net = partition::mirror_writes(net, &placed.standbys, links, costs);
+        let fit = || {
+            let order = predict::by_urgency(&net, costs);
+            memory::order_that_fits(flow, cluster, &placed.placement, &net, order)
+        };
+        let (fit, messages) = self.threads.join(fit, || partition::bundle(&net));
+        let (order, most_in_flight) = fit?;
+        Ok(Draft { choices, net, messages, order, most_in_flight })
+    }
+}
