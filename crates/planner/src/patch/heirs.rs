@@ -79,7 +79,12 @@ fn candidates(plan: &Plan, change: &Change) -> Vec<MachineId> {
     firsts.sort_by_cached_key(|task| {
         let part = plan.machines.get(&task.id.machine);
         let work = part.map(|part| (!part.children.is_empty(), part.agent.instructions.len()));
-        (holders.contains(&task.id.machine), work, task.load.to_bits())
+        (
+            holders.contains(&task.id.machine),
+            work,
+            task.load.to_bits(),
+            change.costs.unsteadiness(task.id.machine).to_bits(),
+        )
     });
     firsts.into_iter().map(|task| task.id.machine).collect()
 }

@@ -2,7 +2,7 @@
 //! that machines hold aligned subtrees wherever the numbers allow.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -12,8 +12,8 @@ use stepwise_program::{MachineId, TaskId};
 use super::Room;
 use super::affinity::Sets;
 use super::constraints::{Allowed, Anchor, Constraints, NOT_NEAR};
-use crate::Precedent;
 use crate::flow::{Flow, Layout};
+use crate::{Costs, Precedent};
 
 /// A lost machine's replicas are divided among at most this many others.
 const MOST_BLOCKS_A_MACHINE: usize = 8;
@@ -42,7 +42,7 @@ pub(super) fn place(
         let seconds = gang.members.iter().map(|&id| flow.seconds(id) + flow.costs.instruction_seconds).sum();
         let before = precedent.and_then(|precedent| precedent.spread_of(&gang.members));
         let spread = match before.filter(|before| before.len() == gang.replicas as usize) {
-            Some(before) => respread(room, &tasks, before),
+            Some(before) => respread(room, &tasks, before, flow.costs),
             None => spread(room, &tasks, gang.replicas as usize, seconds),
         };
         spread.iter().for_each(|&task| room.busy[task] += seconds * room.slowness(task));
@@ -146,10 +146,23 @@ fn spread(room: &mut Room, tasks: &[usize], replicas: usize, seconds: f64) -> Ve
     machines.concat()
 }
 
-/// Leaves each replica where it was, if that is one of `tasks`.
-fn respread(room: &Room, tasks: &[usize], before: &[TaskId]) -> Vec<usize> {
+/// Leaves each replica where it was, if that is one of `tasks`. Those of a machine that has none go to the steadiest idle one like it.
+fn respread(room: &Room, tasks: &[usize], before: &[TaskId], costs: &Costs) -> Vec<usize> {
     let keep = |&task: &TaskId| room.position(task).filter(|task| tasks.binary_search(task).is_ok());
-    fill_gaps(room, tasks, before.iter().map(keep).collect())
+    let used = BTreeSet::from_iter(before.iter().map(|task| task.machine));
+    let mut idle =
+        Vec::from_iter(tasks.iter().map(|&it| room.id(it).machine).filter(|it| !used.contains(it)));
+    idle.dedup();
+    idle.sort_by_key(|&machine| costs.unsteadiness(machine).to_bits());
+    let place = |replicas: &[TaskId]| {
+        let on = |machine| replicas.iter().map(move |&task| keep(&TaskId { machine, ..task }));
+        let is_lost = replicas.iter().all(|task| keep(task).is_none());
+        let is_like =
+            |&machine: &MachineId| on(machine).all(|task| task.is_some_and(|it| room.busy[it] == 0.0));
+        let heir = is_lost.then(|| idle.iter().position(is_like)).flatten();
+        Vec::from_iter(on(heir.map_or(replicas[0].machine, |at| idle.remove(at))))
+    };
+    fill_gaps(room, tasks, before.chunk_by(|a, b| a.machine == b.machine).flat_map(place).collect())
 }
 
 /// Finds tasks for the replicas that have none. They go to idle tasks in order, so that a spare machine takes over a whole subtree.

@@ -302,9 +302,10 @@ fn the_values_of_all_variables_share_one_frame_each_way_between_two_owners() {
 
 #[test]
 fn fifty_machines_get_a_flat_exchange_and_a_hundred_a_nested_one() {
-    for (towers, form) in [(400, "flat"), (800, "nested")] {
+    // Lighter towers would be put on fifty of the hundred.
+    for (towers, compute_scale, form) in [(400, 1.0, "flat"), (800, 20.0, "nested")] {
         let (model, cluster) = (Ranker { towers, ..Ranker::FULL }, cluster(80, towers as usize, 8));
-        let owners = owners_of(model, &cluster, &between_hosts()).unwrap();
+        let owners = owners_of(model, &cluster, &Costs { compute_scale, ..between_hosts() }).unwrap();
         assert!(owners.contains(form), "{owners}");
     }
 }
@@ -427,4 +428,11 @@ fn replicas_go_on_the_machines_whose_hosts_steal_least_and_a_repair_leaves_them_
     };
     let (repaired, _) = stepwise_planner::repair(&request, &plan.precedent).unwrap();
     assert!(repaired.machines == plan.machines);
+
+    let mut left = cluster.clone();
+    left.tasks.retain(|task| task.id.machine.0 != used[0]);
+    let (repaired, _) =
+        stepwise_planner::repair(&Request { cluster: &left, ..request }, &plan.precedent).unwrap();
+    let new = repaired.machines.keys().filter(|it| !plan.machines.contains_key(it)).map(|it| share(&it.0));
+    assert!(new.eq(idle.iter().map(share).reduce(f32::min)), "the steadiest of the idle takes over");
 }
