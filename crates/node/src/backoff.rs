@@ -18,8 +18,8 @@ const TOLERATED_SLOWDOWN: f64 = 1.25;
 const TOLERATED_OVER_LEAST: f64 = 1.15;
 /// However much steps suffer, a machine's tasks together save this fast, so that a large save ends.
 const LEAST_BYTES_A_SECOND: f64 = 24e6;
-/// Nor does it take more than this many times as long as planned, since the next checkpoint waits for it.
-const MOST_STRETCH: f64 = 6.0;
+/// Nor does it take more than this many times as long as planned, so that it ends before a training loop's next is due.
+const MOST_STRETCH: f64 = 3.0;
 /// A longer gap between two steps is a pause in training, and says nothing of their speed.
 const PAUSE: Duration = Duration::from_secs(5);
 

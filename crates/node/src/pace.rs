@@ -39,6 +39,8 @@ pub(super) struct Pace {
 
 struct Schedule {
     unsaved_bytes: usize,
+    /// A task saves its large shards in turn, so the later ones have the shares of those that are done.
+    share: f64,
     bytes_a_second: f64,
     next_slice: Instant,
 }
@@ -77,8 +79,9 @@ impl Pace {
         }
         let share = f64::from(share).min(1.0);
         let rate = (unsaved_bytes as f64 / SPREAD_SECONDS).max(share * LEAST_BYTES_A_SECOND);
-        self.backoff.set_share(share);
         let schedule = self.schedule.get_or_insert_with(|| Schedule::new(now, unsaved_bytes, rate));
+        schedule.share = schedule.share.max(share);
+        self.backoff.set_share(schedule.share);
         schedule.follow(now, unsaved_bytes, rate, &self.backoff);
         let (due, latest) = (schedule.next_slice, schedule.next_slice + MOST_WAIT_FOR_IDLE_GAP);
         let start = match self.rhythm.map(|(ended, usual)| ended + usual.mul_f64(IDLE_GAP)) {
@@ -93,7 +96,12 @@ impl Pace {
 impl Schedule {
     fn new(now: Instant, unsaved_bytes: usize, rate: f64) -> Self {
         let late = super::luck() * MOST_STAGGER_SECONDS.min(unsaved_bytes.min(STAGGER_BYTES) as f64 / rate);
-        Self { unsaved_bytes, bytes_a_second: 0.0, next_slice: now + Duration::from_secs_f64(late) }
+        Self {
+            unsaved_bytes,
+            share: 0.0,
+            bytes_a_second: 0.0,
+            next_slice: now + Duration::from_secs_f64(late),
+        }
     }
 
     /// Charges for what has been copied since the last call, and speeds up if another save has begun.
@@ -144,6 +152,29 @@ mod tests {
             }
             let copied = (all - left) * tasks;
             assert!((11_000_000..39_000_000).contains(&copied), "{tasks}: {copied}");
+        }
+    }
+
+    #[test]
+    fn a_save_ends_within_30_s_however_steps_suffer() {
+        for bytes in [32_000_000, 15_000_000_000] {
+            let (mut pace, began) = (Pace::default(), Instant::now());
+            let (mut now, mut left, mut step) =
+                (began + Duration::from_secs(2), bytes, Duration::from_millis(10));
+            (0..200).for_each(|count| pace.note_step_ended(began + count * step));
+            let mut next_end = now;
+            while left > 0 {
+                let share = if left > bytes / 2 { 1.0 / 16.0 } else { 1.0 / 32.0 };
+                match pace.rest(now, (left, share), true) {
+                    Duration::ZERO => left = left.saturating_sub(256 << 10),
+                    rest if now + rest < next_end => now += rest,
+                    _ => {
+                        (now, next_end, step) = (next_end, next_end + step, step.mul_f64(1.02));
+                        pace.note_step_ended(now);
+                    }
+                }
+            }
+            assert!((12..=27).contains(&(now - began).as_secs()), "{bytes}: {:?}", now - began);
         }
     }
 
