@@ -8,6 +8,7 @@ import numpy as np
 
 __all__ = [
     "Connection",
+    "DirectFile",
     "Feeds",
     "Files",
     "Graph",
@@ -206,6 +207,12 @@ def export_checkpoint(
     show: Callable[[int, int], None],
 ) -> None: ...
 def apply_delta(base: str, delta: str, show: Callable[[int, int], None]) -> bool: ...
+
+@final
+class DirectFile:
+    def __new__(cls, path: str, length: int) -> DirectFile: ...
+    def write_at(self, bytes: np.ndarray, offset: int) -> None: ...
+    def finish(self) -> None: ...
 
 @final
 class Shipment:

@@ -19,7 +19,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::time::timeout;
 
 /// How many side links an agent has to each peer that is taking a new copy from it.
-const LINKS_A_PEER: usize = 2;
+const LINKS_A_PEER: usize = 4;
 /// A smaller piece of a new copy takes the agents' own link.
 const LEAST_PIECE_BYTES: usize = 128 << 10;
 /// A side link is closed once no piece has arrived over it for this long.

@@ -102,8 +102,36 @@ impl Shipment {
     }
 }
 
+/// A file that several threads write past the page cache.
+#[pyclass(frozen, module = "stepwise._core")]
+struct DirectFile(stepwise_serving::DirectFile);
+
+#[pymethods]
+impl DirectFile {
+    /// The file must exist, and be empty.
+    #[new]
+    fn new(path: PathBuf, length: usize) -> PyResult<Self> {
+        Ok(Self(stepwise_serving::DirectFile::new(std::fs::File::options().write(true).open(path)?, length)))
+    }
+
+    fn write_at(
+        &self,
+        py: Python<'_>,
+        bytes: numpy::PyReadonlyArray1<'_, u8>,
+        offset: usize,
+    ) -> PyResult<()> {
+        let bytes = bytes.as_slice()?;
+        Ok(py.detach(|| self.0.write_at(bytes, offset))?)
+    }
+
+    fn finish(&self, py: Python<'_>) -> PyResult<()> {
+        Ok(py.detach(|| self.0.finish())?)
+    }
+}
+
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(export_checkpoint, module)?)?;
     module.add_function(wrap_pyfunction!(apply_delta, module)?)?;
+    module.add_class::<DirectFile>()?;
     module.add_class::<Shipment>()
 }

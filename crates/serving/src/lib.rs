@@ -5,6 +5,7 @@
 
 mod apply;
 mod checksum;
+mod direct_file;
 mod export;
 mod file;
 mod index;
@@ -15,6 +16,7 @@ mod shipment;
 mod work;
 
 pub use apply::apply;
+pub use direct_file::DirectFile;
 pub use export::{FILE_BYTES, Order, export};
 pub use index::{Index, Summary};
 pub use one_file::export_file;

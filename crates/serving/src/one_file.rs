@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fremovexattr, fsetxattr, getxattr};
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 use serde_json::json;
-use stepwise_checkpoint::{BLOCK_BYTES, Selection, Store, read_manifest, set_direct};
+use stepwise_checkpoint::{BLOCK_BYTES, Selection, Store, read_manifest};
 use stepwise_ledger::catalog::SavedVariable;
 use stepwise_protocol::client::Checkpoint;
 use stepwise_tensor::{DType, Tensor};
@@ -17,7 +17,7 @@ use stepwise_tensor::{DType, Tensor};
 use crate::file::{NOTES, header};
 use crate::rows::{Parts, Reader, Stack};
 use crate::work::{Progress, runtime};
-use crate::{Error, Precision, Result};
+use crate::{DirectFile, Error, Precision, Result};
 
 /// An export to one file is made and written in stretches of this size.
 const STRETCH_BYTES: usize = 16 << 20;
@@ -61,41 +61,28 @@ pub fn export_file(
         let write_stretch = |Stretch { bytes, stacks }: Stretch| {
             let mut room = Tensor::private(DType::Bool, &[STRETCH_BYTES])
                 .map_err(|error| failure(io::Error::other(error)))?;
-            let zeros = &mut room.bytes_mut()[..bytes.len().next_multiple_of(BLOCK_BYTES)];
+            let zeros = &mut room.bytes_mut()[..bytes.len()];
             for (place, stack) in stacks {
                 let zeros = &mut zeros[place.saturating_sub(bytes.start)..];
                 reader.fill(&stack, bytes.start.saturating_sub(place), zeros)?;
             }
-            // Some file systems accept direct writes and then refuse them.
-            let write = || file.write_all_at(zeros, (header.len() + bytes.start) as u64);
-            write()
-                .or_else(|error| {
-                    if error.kind() == io::ErrorKind::InvalidInput {
-                        set_direct(&file, false).and_then(|()| write())
-                    } else {
-                        Err(error)
-                    }
-                })
-                .map_err(failure)
+            file.write_at(zeros, header.len() + bytes.start).map_err(failure)
         };
         progress.run(stretches(&variables), write_stretch)?;
-        file.set_len(length).and_then(|()| file.sync_all()).map_err(failure)?;
+        file.finish().map_err(failure)?;
         fs::rename(&draft, path).and_then(|()| sync_folder_of(path)).map_err(failure)
     };
     write().inspect_err(|_| _ = fs::remove_file(&draft)).map(|()| (checkpoint, bytes))
 }
 
-fn begin(path: &Path, draft: &Path, header: &[u8], length: u64) -> io::Result<File> {
+fn begin(path: &Path, draft: &Path, header: &[u8], length: u64) -> io::Result<DirectFile> {
     // Whoever opened the draft before it had the old file's mode could go on reading it.
     let mode = if path.exists() { 0o600 } else { 0o666 };
     let file = File::options().write(true).create_new(true).mode(mode).open(draft)?;
     // A file that was kept from other users must stay so. Some file systems have no modes.
     let _ = copy_access(path, &file);
-    file.write_all_at(header, 0)?;
-    // Writes that lengthen a file go one at a time. Without either of these it is only slower.
-    let _ = fallocate(&file, FallocateFlags::empty(), 0, length);
-    let _ = set_direct(&file, true);
-    Ok(file)
+    let file = DirectFile::new(file, length as usize);
+    file.write_at(header, 0).map(|()| file)
 }
 
 fn padded_header(Checkpoint { id, step, .. }: &Checkpoint, variables: &[&SavedVariable]) -> Vec<u8> {

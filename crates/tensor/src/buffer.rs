@@ -139,6 +139,15 @@ impl Buffer {
         Self::zeroed(bytes, Self::admit(bytes)?)
     }
 
+    /// The same, for a caller that is about to write them all.
+    pub(crate) fn prefaulted(bytes: usize) -> Result<Self> {
+        if bytes < MAPPED_BYTES {
+            return Self::private(bytes);
+        }
+        let charge = Self::admit(bytes)?;
+        Ok(Self::managed(Box::new(crate::prefault::Prefaulted::new(Self::map(bytes)?)), charge))
+    }
+
     /// Zeroes on disk, which stay charged to the account that they begin with.
     pub(crate) fn spilled(bytes: usize) -> Result<Self> {
         let charge = Charge::for_spilled(bytes)?;
@@ -163,12 +172,16 @@ impl Buffer {
                 charge,
             ));
         }
+        Ok(Self::managed(Box::new(Self::map(bytes)?), charge))
+    }
+
+    fn map(bytes: usize) -> Result<memmap2::MmapMut> {
         leave_pool_room(POOL_ROOM_BYTES.load(Ordering::Relaxed).saturating_sub(bytes));
         let pages = memmap2::MmapMut::map_anon(bytes).map_err(|_| TensorError::TooLarge(bytes))?;
         // Only a hint: a kernel without huge pages gives small ones.
         #[cfg(target_os = "linux")]
         let _ = pages.advise(memmap2::Advice::HugePage);
-        Ok(Self::managed(Box::new(pages), charge))
+        Ok(pages)
     }
 
     #[inline]

@@ -13,6 +13,7 @@ pub mod fused_kernel;
 mod id;
 pub mod kernels;
 mod portions;
+mod prefault;
 mod rows;
 mod spill;
 pub mod sum;

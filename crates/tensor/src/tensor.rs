@@ -108,6 +108,11 @@ impl Tensor {
         Self::allocate(dtype, shape, Buffer::private)
     }
 
+    /// As [`Self::private`], for a caller that is about to write it all. Another thread gets its pages meanwhile.
+    pub fn prefaulted(dtype: DType, shape: &[usize]) -> Result<Self> {
+        Self::allocate(dtype, shape, Buffer::prefaulted)
+    }
+
     /// Zeroes in a temporary file, for a value that has no room in memory.
     pub fn spilled(dtype: DType, shape: &[usize]) -> Result<Self> {
         Self::allocate(dtype, shape, Buffer::spilled)

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 
+from stepwise._core import DirectFile
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import VariableInfo
 from stepwise._session.snapshot import Snapshot
@@ -22,8 +23,6 @@ from stepwise.errors import InvalidRequest
 
 DTYPES = {"bool": "BOOL", "int32": "I32", "int64": "I64", "float32": "F32", "float64": "F64"}
 DTYPES |= {"float16": "F16", "bfloat16": "BF16"}
-WRITEBACK_BYTES = 16 << 20
-"""An export starts the disk on each so many bytes, and lets go of the pages that are written."""
 _ACCESS_LIST = "system.posix_acl_access"
 
 
@@ -41,27 +40,27 @@ def write(
     create = functools.partial(os.open, mode=0o600 if os.path.exists(path) else 0o666)
     try:
         with open(draft, "xb", opener=create) as file, bytes_bar("Exporting", total, progress) as bar:
+            direct = DirectFile(f"/proc/self/fd/{file.fileno()}", len(header) + total)
             with contextlib.suppress(OSError):
                 # A file that was kept from other users must stay so. Some file systems have no modes.
                 _copy_access(path, file.fileno())
-            file.write(header)
-            first, written = len(header), 0
+            direct.write_at(np.frombuffer(header, np.uint8), 0)
+            offset = len(header)
             for info in ordered.values():
-                row_bytes = math.prod(info.shape[1:]) * info.dtype.itemsize
-                for start, chunk in snapshot.chunks(info, range(info.shape[0] if info.shape else 1)):
-                    file.seek(first + start * row_bytes)
-                    # NumPy's own `tofile` says nothing if the end of a chunk cannot be written.
-                    file.write(np.ascontiguousarray(chunk).reshape(-1).view(np.uint8).data)
-                    bar.update(chunk.nbytes)
-                    if (written := written + chunk.nbytes) % WRITEBACK_BYTES < chunk.nbytes:
-                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                first = len(header) + written
-            file.flush()
-            os.fsync(file.fileno())
+                rows = range(info.shape[0] if info.shape else 1)
+                snapshot.hand_out(info, rows, functools.partial(_write_chunk, direct, offset), bar.update)
+                offset += math.prod(info.shape) * info.dtype.itemsize
+            direct.finish()
         draft.replace(path)
         _sync_folder(draft.parent)
     finally:
         draft.unlink(missing_ok=True)
+
+
+def _write_chunk(file: DirectFile, offset: int, start: int, chunk: np.ndarray) -> None:
+    """Writes the rows from `start` on, of the variable that begins at `offset`."""
+    rows = np.ascontiguousarray(chunk)
+    file.write_at(rows.reshape(-1).view(np.uint8), offset + start * rows[:1].nbytes)
 
 
 def _copy_access(path: str | os.PathLike[str], descriptor: int) -> None:

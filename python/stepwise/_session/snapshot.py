@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
@@ -17,7 +17,9 @@ CHUNK_BYTES = 1 << 20
 STRIPES = 4
 """A sharded variable is read at this many places at once, so that several machines share the work."""
 THREADED_BYTES = 32 << 20
-"""A read of this size fills its array on several threads."""
+"""The chunks of a read of this size are used on several threads."""
+THREADS = 8
+"""How many those are."""
 
 Rows = range | np.ndarray
 """Consecutive rows, or int64 ids. A scalar is row 0."""
@@ -52,19 +54,31 @@ class Snapshot(ABC):
     def read(self, info: VariableInfo, rows: Rows) -> np.ndarray:
         ids = rows if isinstance(rows, range) else rows.ravel()
         values = np.empty((len(ids), *info.shape[1:]), info.dtype)
-        # Left to one thread, getting the new array's pages is most of a large read's time.
-        with ThreadPoolExecutor(STRIPES) as threads:
-            copying: deque[Future[None]] = deque()
-            for start, chunk in self.chunks(info, ids):
-                if values.nbytes < THREADED_BYTES:
-                    values[start : start + len(chunk)] = chunk
-                    continue
-                copying.append(threads.submit(np.copyto, values[start : start + len(chunk)], chunk))
-                if len(copying) > 4 * STRIPES:
-                    copying.popleft().result()
-            for copy in copying:
-                copy.result()
+        self.hand_out(info, ids, lambda start, chunk: np.copyto(values[start : start + len(chunk)], chunk))
         return shaped(values, info, rows)
+
+    def hand_out(
+        self,
+        info: VariableInfo,
+        rows: Rows,
+        use: Callable[[int, np.ndarray], None],
+        count: Callable[[int], object] = int,
+    ) -> None:
+        """Calls `use` with each of the `chunks`, on any thread, and `count` with its size."""
+        is_large = len(rows) * row_cost(info) >= THREADED_BYTES
+        # Left to one thread, getting an array's pages or waiting for a disk is most of the time.
+        with ThreadPoolExecutor(THREADS) as threads:
+            running: deque[Future[None]] = deque()
+            for start, chunk in self.chunks(info, rows):
+                if is_large:
+                    running.append(threads.submit(use, start, chunk))
+                else:
+                    use(start, chunk)
+                count(chunk.nbytes)
+                if len(running) > 2 * THREADS:
+                    running.popleft().result()
+            for call in running:
+                call.result()
 
     def chunks(self, info: VariableInfo, rows: Rows) -> Iterator[tuple[int, np.ndarray]]:
         """The values of a range or a vector of rows, in no order, and where each chunk starts among them."""

@@ -4,109 +4,157 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import multiprocessing
+import os
+import signal
 import socket
 import tempfile
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 import numpy as np
 
 import stepwise as sw
+from stepwise._local.command import run_command
 from stepwise.bench import disk
 from stepwise.bench.larkspur import Ranker
 from stepwise.bench.options import Options
 from stepwise.bench.site import Site, open_site
 
 SPELL_SECONDS = 2.0
-READERS = 8
+READERS = 16
 READ_ROWS = 64
 READS_A_SECOND = 2000
 """What the readers ask for together, while their cost to training is measured."""
 ROUNDS = 3
-"""How often training is timed with them and without, in turn."""
+"""How often each thing is timed. The figure is the median."""
+
+Place = tuple[str, str, str | Path | None]
+"""A cluster's address, a workspace and the credentials for it."""
+RateDuring = Callable[[Callable[[], object]], float]
 
 
 def bulk(options: Options) -> dict[str, Any]:
-    """Reads, feeds, fetches, an export, moves and new copies, beside the loopback's and the disk's speed."""
+    """Reads, feeds, fetches, exports, moves, new copies and a recovery, beside the loopback and the disk."""
     options = options.with_size(4, 4, 8)
-    with open_site(options) as site:
-        loopback = _loopback_speed()
-        found: dict[str, Any] = {"benchmark": options.name, "loopback_gb_s": round(loopback / 1e9, 2)}
-        for name, speed in _speeds(site, found):
-            limit = found["disk_gb_s"] * 1e9 if name == "export" else loopback
-            found |= {f"{name}_gb_s": round(speed / 1e9, 3), f"{name}_share": round(speed / limit, 3)}
-    return found | {"verified": None}
+    with open_site(options) as site, tempfile.TemporaryDirectory(dir=options.data) as folder:
+        figures = _Figures(benchmark=options.name)
+        session, tasks = site.session, site.tasks()
+        job = Ranker(replace(options, copies=1), len(tasks.parameter)).client(len(tasks.compute))
+        with site.open_session() as trainer:
+            step = trainer.compile(job.fetch, job.updates)
+            step.run()
+            table = max(session.variables(), key=_bytes_of)
+            figures["table_mb"] = round(_bytes_of(table) / 1e6)
+            _transfers(figures, session, table, folder)
+            _moves(figures, site, table, step)
+        _second_copy(figures, session, table)
+        if site.cluster and "://" not in site.cluster.store:
+            _from_the_store(figures, site.cluster, table, folder)
+    return {**figures, "verified": None}
 
 
-def _speeds(site: Site, found: dict[str, Any]) -> Iterator[tuple[str, float]]:
-    """The bytes a second of each operation. Other figures go into `found`."""
-    session, tasks = site.session, site.tasks()
-    job = Ranker(replace(site.options, copies=1), len(tasks.parameter)).client(len(tasks.compute))
-    with site.open_session() as trainer:
-        step = trainer.compile(job.fetch, job.updates)
-        step.run()
-        table = max(session.variables(), key=_bytes_of)
-        found["table_mb"] = round(_bytes_of(table) / 1e6)
-        yield "read", _bytes_of(table) / _seconds(lambda: session.read(table.name))
-        with tempfile.TemporaryDirectory(dir=site.options.data) as folder:
-            found["disk_gb_s"] = round(disk.write_speed(folder, _bytes_of(table), 4) / 1e9, 2)
-            export = functools.partial(session.export, Path(folder, "table"), table.name, progress=False)
-            yield "export", _bytes_of(table) / _seconds(export)
-        yield from _feeds_and_fetches(session, min(_bytes_of(table) // 100, 60_000_000))
-        own = [it for it in session.variables() if it.name.split("/")[0] == table.name]
-        moved = sum(_bytes_of(it) / len(it.homes) for it in own)
-        yield "move", moved / _seconds(lambda: session.move(table.name, 0))
-        with _training(step) as rate_during:
-            calm = rate_during(lambda: time.sleep(SPELL_SECONDS))
-            began = time.monotonic()
-            moving = rate_during(lambda: session.move(table.name, 0))
-            yield "move_in_training", moved / (time.monotonic() - began)
-            found |= {"steps_per_second": round(calm), "rate_during_move": round(moving / calm, 3)}
-            found |= _small_reads(site, table, rate_during)
-    yield "second_copy", _second_copy(site, table)
+class _Figures(dict[str, Any]):
+    def measure(
+        self, name: str, speed: Callable[[], float], limit: Callable[[], float] | None = None
+    ) -> None:
+        """Times an operation in turn with the bare hardware, which is by default the loopback."""
+        bare, ours = zip(*[((limit or _loopback_speed)(), speed()) for _ in range(ROUNDS)], strict=True)
+        self[f"{name}_gb_s"] = round(median(ours) / 1e9, 2)
+        self[f"{name}_least_gb_s"] = round(min(ours) / 1e9, 2)
+        self[f"{name}_share"] = round(median(ours) / median(bare), 2)
 
 
-def _feeds_and_fetches(session: sw.Session, size: int) -> Iterator[tuple[str, float]]:
-    values = np.random.default_rng(0).random(size // 4, np.float32)
+def _transfers(figures: _Figures, session: sw.Session, table: sw.VariableInfo, folder: str) -> None:
+    size = _bytes_of(table)
+    figures.measure("read", lambda: size / _seconds(lambda: session.read(table.name)))
+    figures.measure(
+        "export",
+        lambda: size / _seconds_to_write(folder, lambda to: session.export(to, table.name, progress=False)),
+        lambda: min(_loopback_speed(), disk.write_speed(folder, size, 4)),
+    )
+    values = np.random.default_rng(0).random(min(size // 100, 60_000_000) // 4, np.float32)
     feed = session.compile(sw.Graph().input("x", values.shape)[0])
-    yield "feed", values.nbytes * _steps_per_second(lambda: feed.submit({"x": values}))
+    figures.measure("feed", lambda: values.nbytes * _steps_per_second(lambda: feed.submit({"x": values})))
     fetch = session.compile(sw.broadcast_to(sw.Graph().input("x", ()), values.shape))
-    yield "fetch", values.nbytes * _steps_per_second(lambda: fetch.submit({"x": 1}))
+    figures.measure("fetch", lambda: values.nbytes * _steps_per_second(lambda: fetch.submit({"x": 1})))
 
 
-def _second_copy(site: Site, like: sw.VariableInfo) -> float:
+def _moves(figures: _Figures, site: Site, table: sw.VariableInfo, step: sw.CompiledStep) -> None:
+    own = [it for it in site.session.variables() if it.name.split("/")[0] == table.name]
+    moved, loopback, rates = sum(_bytes_of(it) / len(it.homes) for it in own), _loopback_speed(), []
+    move = functools.partial(site.session.move, table.name, 0)
+    figures.measure("move", lambda: moved / _seconds(move))
+    with _training(step) as rate_during:
+        calm = rate_during(lambda: time.sleep(SPELL_SECONDS))
+        figures.measure(
+            "move_in_training",
+            lambda: moved / _seconds(lambda: rates.append(rate_during(move))),
+            lambda: loopback,
+        )
+        figures |= {"steps_per_second": round(calm), "rate_during_move": round(median(rates) / calm, 3)}
+        figures |= _small_reads(site, table, rate_during)
+
+
+def _second_copy(figures: _Figures, session: sw.Session, like: sw.VariableInfo) -> None:
     """A shard that has two copies is moved to a third machine, so its home streams a new standby."""
     shape = (like.shape[0] // len(like.homes), *like.shape[1:])
     variable = sw.Graph(copies=2).variable("doubled", shape, init=sw.init.uniform(-1, 1, seed=1))
-    site.session.compile(updates=variable.scatter_add([0], np.ones((1, *shape[1:]), np.float32))).run()
-    return _bytes_of(like) / len(like.homes) / _seconds(lambda: site.session.move("doubled"))
+    session.compile(updates=variable.scatter_add([0], np.ones((1, *shape[1:]), np.float32))).run()
+    size = _bytes_of(like) / len(like.homes)
+    figures.measure("second_copy", lambda: size / _seconds(lambda: session.move("doubled")))
 
 
-def _small_reads(
-    site: Site, table: sw.VariableInfo, rate_during: Callable[[Callable[[], object]], float]
-) -> dict[str, float]:
+def _from_the_store(figures: _Figures, cluster: sw.LocalCluster, like: sw.VariableInfo, folder: str) -> None:
+    """`stepwise export`, and the time from killing every task that holds a table until it can be read."""
+    size, table = _bytes_of(like), sw.Graph().variable("t", like.shape, init=1.0, shards=like.shards)
+    with cluster.session("stored") as session:
+        rows = np.linspace(0, like.shape[0] - 1, 4 * like.shards).astype(np.int64)
+        session.read(table, rows)
+        session.save(full=True)
+        parts = sorted(Path(cluster.store).glob("workspaces/stored-*/parts/*/*"))
+        read_speed = functools.partial(disk.read_speed, parts, 8)
+
+        def export(to: Path) -> None:
+            run_command("export", "stored", to, "--store", cluster.store)
+
+        def recover() -> None:
+            homes = session.variables()[0].homes
+            for pid in [node.pid for node in cluster.nodes("parameter") if node.name in homes and node.pid]:
+                os.kill(pid, signal.SIGKILL)
+            session.read(table, rows)
+
+        figures.measure(
+            "store_export",
+            lambda: size / _seconds_to_write(folder, export),
+            lambda: 1 / (1 / read_speed() + 1 / disk.write_speed(folder, size, 4)),
+        )
+        figures.measure("recovery", lambda: size / _seconds(recover), read_speed)
+        session.drop_workspace()
+
+
+def _seconds_to_write(folder: str, write: Callable[[Path], object]) -> float:
+    with tempfile.TemporaryDirectory(dir=folder) as scratch:
+        return _seconds(lambda: write(Path(scratch, "table.safetensors")))
+
+
+def _small_reads(site: Site, table: sw.VariableInfo, rate_during: RateDuring) -> dict[str, float]:
+    """The readers have a process of their own, as a server would, apart from the trainer's interpreter."""
     latencies: list[float] = []
-
-    def read(session: sw.Session) -> None:
-        rng, due = np.random.default_rng(), time.monotonic()
-        end = due + SPELL_SECONDS
-        while (began := time.monotonic()) < end:
-            session.read(table.name, rng.integers(table.shape[0], size=READ_ROWS))
-            latencies.append(time.monotonic() - began)
-            due += READERS / READS_A_SECOND
-            time.sleep(max(0, due - time.monotonic()))
-
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(READERS) as pool:
-        sessions, calm, beside = [stack.enter_context(site.open_session()) for _ in range(READERS)], 0.0, 0.0
+    place, calm, beside = (site.address, site.workspace, site.credentials), 0.0, 0.0
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+        read = functools.partial(process.submit, _read_for, place, table.name, table.shape[0])
+        read(0.1).result()
         for _ in range(ROUNDS):
             calm += rate_during(lambda: time.sleep(SPELL_SECONDS))
-            beside += rate_during(lambda: list(pool.map(read, sessions)))
+            beside += rate_during(lambda: latencies.extend(read(SPELL_SECONDS).result()))
     return {
         "small_reads_per_second": round(len(latencies) / ROUNDS / SPELL_SECONDS),
         "small_read_p99_ms": round(1e3 * float(np.quantile(latencies, 0.99)), 1),
@@ -114,8 +162,31 @@ def _small_reads(
     }
 
 
+def _read_for(place: Place, name: str, rows: int, seconds: float) -> list[float]:
+    """Reads random rows at an even pace, and gives the time that each read took."""
+
+    def read(session: sw.Session) -> list[float]:
+        rng, latencies, end = np.random.default_rng(), [], time.monotonic() + seconds
+        due = time.monotonic() - rng.random() * READERS / READS_A_SECOND
+        while (began := time.monotonic()) < end:
+            session.read(name, rng.integers(rows, size=READ_ROWS))
+            latencies.append(time.monotonic() - began)
+            due += READERS / READS_A_SECOND
+            time.sleep(max(0, due - time.monotonic()))
+        return latencies
+
+    with ThreadPoolExecutor(READERS) as pool:
+        return [latency for latencies in pool.map(read, _readers(place)) for latency in latencies]
+
+
+@functools.cache
+def _readers(place: Place) -> list[sw.RemoteSession]:
+    address, workspace, credentials = place
+    return [sw.connect(address, workspace, credentials=credentials) for _ in range(READERS)]
+
+
 @contextlib.contextmanager
-def _training(step: sw.CompiledStep) -> Iterator[Callable[[Callable[[], object]], float]]:
+def _training(step: sw.CompiledStep) -> Iterator[RateDuring]:
     """Trains on another thread. It gives a function that says how many steps a second went during a call."""
     stop, steps = threading.Event(), 0
 
@@ -153,7 +224,7 @@ def _steps_per_second(submit: Callable[[], Future[sw.Result]]) -> float:
 
 def _loopback_speed() -> float:
     """Bytes a second over one plain TCP connection, from one warm buffer into another."""
-    block, blocks = bytearray(1 << 20), 1024
+    block, blocks = bytearray(1 << 20), round(256 * SPELL_SECONDS)
     with (
         socket.create_server(("127.0.0.1", 0)) as server,
         socket.create_connection(server.getsockname()) as sender,

@@ -20,6 +20,8 @@ use super::{LinkId, Output};
 const QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// The least and the most of its parcels that a session keeps in flight.
 const WINDOW_BYTES: RangeInclusive<usize> = 16 << 10..=32 << 20;
+/// A parcel with this much in flight keeps its link busy, so the session's next parcels may have the rest of the window.
+const BUSY_LINK_BYTES: usize = 4 << 20;
 /// The largest piece that the leader is asked to forward.
 const FORWARDED_PIECE_BYTES: usize = 128 << 10;
 /// The leader is asked to forward no more while this much is in flight, since the session's other calls wait behind it.
@@ -239,7 +241,7 @@ impl Courier {
 
     /// Sends or asks for as many pieces as there is room for.
     pub fn send(&mut self, now: Duration) {
-        while let Some(&key @ (_, id)) = self.unasked.first()
+        while let Some(key @ (_, id)) = self.next_to_send()
             && let Some(room) = self.window.room(now, self.piece_bytes)
         {
             let transfer = self.transfers.get_mut(&key).expect("it is under way");
@@ -272,6 +274,12 @@ impl Courier {
                 self.unasked.remove(&key);
             }
         }
+    }
+
+    fn next_to_send(&self) -> Option<Key> {
+        let has_room =
+            |key: &&Key| self.transfers[*key].asked - self.transfers[*key].arrived < BUSY_LINK_BYTES;
+        self.unasked.iter().find(has_room).or(self.unasked.first()).copied()
     }
 
     /// What it has to ask of the leader. The answers do not matter.

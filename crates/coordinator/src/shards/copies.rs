@@ -30,7 +30,8 @@ const REPORTS_TAKE: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(super) struct Copies {
-    reviewed_at: Duration,
+    /// When the holders are next reviewed, while all is settled.
+    pub(super) review_at: Duration,
     /// When holders changed, if more changes may follow from the inventory. Planning waits for those.
     unsettled_since: Option<Duration>,
     /// The shards that failed over, onto tasks that have work of their own, and the home that each had before.
@@ -107,12 +108,12 @@ impl Shards {
     pub fn review_copies(&mut self, cx: &mut Context, needs: &Needs) -> Option<Interruption> {
         let is_due = match self.copies.unsettled_since {
             Some(since) => cx.now - since >= REPORTS_TAKE || self.states.has_heard_all(cx),
-            None => cx.now - self.copies.reviewed_at >= REVIEW_EVERY,
+            None => cx.now >= self.copies.review_at,
         };
         if !is_due {
             return None;
         }
-        (self.copies.reviewed_at, self.copies.unsettled_since) = (cx.now, None);
+        (self.copies.review_at, self.copies.unsettled_since) = (cx.now + REVIEW_EVERY, None);
         self.forget_hopeless_destinations(cx);
         self.copies.displaced.retain(|shard, _| cx.metadata(self.id).catalog.contains_key(&shard.variable));
         let drained =

@@ -159,6 +159,10 @@ impl Shards {
         };
         let homes = shards.iter().map(|&shard| home_of(metadata, shard)).collect();
         let shards = shards.into_iter().zip(tasks).map(pair).collect::<Result<Vec<_>, Error>>()?;
+        // A review goes through every shard, so the moves that pile up behind this one wait for the usual time.
+        if self.moves.is_empty() && shards.iter().any(|&(shard, to)| home_of(metadata, shard) != Some(to)) {
+            self.copies.review_at = cx.now;
+        }
         self.moves.destinations.extend(shards.iter().copied());
         self.moves.waiting.push(Waiting {
             caller,

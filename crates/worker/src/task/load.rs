@@ -60,8 +60,12 @@ impl Load {
     pub(super) fn new(recipe: Recipe) -> Result<Self, ChoreError> {
         let mut shape = recipe.shape.clone();
         shape.first_mut().into_iter().for_each(|length| *length = recipe.rows.len());
+        let to_read: u64 = recipe.source.parts.iter().chain(&recipe.saved).map(|part| part.bytes).sum();
+        let is_mostly_read =
+            Tensor::bytes_for(recipe.dtype, &shape).is_ok_and(|bytes| to_read >= bytes as u64 / 2);
         let value = match recipe.is_sparse {
             true => Packing::empty(recipe.dtype, &shape[1..]),
+            false if is_mostly_read => Tensor::prefaulted(recipe.dtype, &shape),
             false => Tensor::private(recipe.dtype, &shape),
         };
         let value = value.map_err(invalid)?;
@@ -72,10 +76,9 @@ impl Load {
             std::mem::swap(&mut unfilled, &mut covered);
         }
         let to_fill = unfilled.iter().map(|rows| (rows.len() * value.row_bytes()) as u64);
-        let to_read = recipe.source.parts.iter().chain(&recipe.saved).map(|part| part.bytes);
         let (arrived, failed) = Default::default();
         Ok(Self {
-            total_bytes: to_fill.chain(to_read).sum(),
+            total_bytes: to_fill.sum::<u64>() + to_read,
             written: Bitmap::new(recipe.rows.len(), value.row_bytes()),
             recipe,
             value,

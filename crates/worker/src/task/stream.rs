@@ -97,7 +97,7 @@ impl Streams {
             _ if pass.is_sparse => (None, Packing::empty(pass.dtype, &pass.shape[1..])),
             (Some(incoming), _) => (incoming.base, Ok(incoming.value)),
             (None, Some(copy)) => (Some(copy.head()), Ok(copy.into_value())),
-            (None, None) => (None, Tensor::private(pass.dtype, &pass.shape)),
+            (None, None) => (None, Tensor::prefaulted(pass.dtype, &pass.shape)),
         };
         TaskOutput::Agent(match value {
             Ok(value) => {
